@@ -311,7 +311,6 @@ def test_only_the_remaining_files_of_an_indexed_table_decide_on_an_attribute(cre
         table.append([{"id": 4, "vector": [4], "year": "2024"}])
 
 
-@pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="it needs a rebuild")
 def test_filter_on_a_new_attribute_works_before_the_rebuild(tmp_path: Path):
     with run_node(tmp_path) as (_, url):
         table = vlake.connect(url).create_table("media", 1)

@@ -77,7 +77,7 @@ pub struct UpdateTableRequest {
     /// Applies to every snapshot that has not expired yet.
     #[serde(default, skip_serializing_if = "is_default")]
     pub retention_seconds: Option<u64>,
-    /// Replaces the list. A new one can be filtered once a rebuild has stored its values.
+    /// Replaces the list. A filter on a new one reads all data files until a rebuild has stored its values.
     #[serde(default, skip_serializing_if = "is_default")]
     pub attributes: Option<Vec<String>>,
     /// As at the creation, for names in `attributes`. A changed type makes the attribute a new one.
@@ -110,7 +110,7 @@ pub struct TableStatus {
     /// The attributes whose types were not declared.
     #[serde(default)]
     pub inferred_attributes: Vec<String>,
-    /// The attributes that cannot be filtered until a rebuild has stored their values.
+    /// The attributes that filters read from the data files until a rebuild has stored their values.
     #[serde(default)]
     pub pending_attributes: Vec<String>,
     pub snapshot: u64,

@@ -12,7 +12,7 @@ use std::time::Duration;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::sleep;
-use vlake_api::{RowFormat, SearchRequest};
+use vlake_api::{BatchSearchRequest, RowFormat, SearchRequest};
 use vlake_catalog::Operation;
 use vlake_cluster::{LocalNetwork, Role};
 use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
@@ -129,6 +129,25 @@ async fn stored_tables_are_verified_and_searched() {
         for expected in &table.snapshots {
             check_searches(&node, &table, Some(expected.snapshot), expected).await;
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stored_tables_are_filtered_before_their_rebuild() {
+    let node = start_node(copy_store().await, &[Role::Query]).await;
+    for ExpectedTable { name, queries, snapshots: [_, expected] } in read_expected_tables() {
+        let (nearest_id, other_ids) = expected.results[0].split_first().unwrap();
+        let filter = Some(format!("id != {nearest_id}").replace('"', "'"));
+        let request = SearchRequest::new(queries[0].clone(), K - 1);
+        let request = SearchRequest { filter: filter.clone(), ..request };
+        assert_eq!(search_ids(&node, &name, request).await, other_ids);
+
+        let batch = BatchSearchRequest { filter, ..BatchSearchRequest::new(queries, K) };
+        let search_batch = async |exact| {
+            let request = BatchSearchRequest { exact, ..batch.clone() };
+            node.search_batch(&name, request).await.unwrap().results
+        };
+        assert_eq!(search_batch(false).await, search_batch(true).await);
     }
 }
 

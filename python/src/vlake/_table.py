@@ -476,7 +476,7 @@ class Table:
     def set_attributes(
         self, attributes: Sequence[str], attribute_types: Mapping[str, str] | None = None
     ) -> TableStatus:
-        """Replace the attributes. A new one can be filtered after `wait_until_indexed`."""
+        """Replace the attributes. A filter on a new one is slow until `wait_until_indexed`."""
         body = encode_json(describe_attributes(attributes, attribute_types))
         return parse_status(self._transport.write(self._path, body, method="PATCH"))
 

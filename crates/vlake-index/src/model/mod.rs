@@ -264,7 +264,8 @@ impl Model {
             || space.is_before_v3 && space.projection.is_some()
     }
 
-    fn has_version_1(&self) -> bool {
+    /// If so, its runs may lack the columns that filters read.
+    pub fn has_version_1(&self) -> bool {
         self.transform.scan_space.row_rotation.is_none()
     }
 

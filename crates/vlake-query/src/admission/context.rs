@@ -69,6 +69,11 @@ impl<'a> Context<'a> {
         result.unwrap_or_else(|| Err(self.resources.create_timeout_error(self.started_at)))
     }
 
+    /// See [`CallTimer::run_as_work`].
+    pub async fn run_as_work<T>(&self, step: impl Future<Output = T>) -> T {
+        self.timer.run_as_work(step).await
+    }
+
     /// Waits behind the work that has started on this node.
     pub async fn wait_for_turn(&self) -> Result<()> {
         self.resources.admission.wait_for_turn(self.may_shed).await

@@ -10,18 +10,18 @@ use vlake_api::{
 };
 use vlake_catalog::Snapshot;
 use vlake_core::{
-    Deadline, Error, ErrorKind, FileId, Neighbor, Priority, Reservation, Result, RowId, SnapshotId,
+    Deadline, Error, ErrorKind, FileId, Neighbor, Reservation, Result, RowId, SnapshotId,
 };
 use vlake_table::validate_vector;
 
 use super::Searcher;
 use super::attempts::Attempts;
+use super::brute_force::{admit_and_search_all_files, lacks_filter_values, search_all_files};
 use super::criteria::{Criteria, Goal};
 use super::data_files::{locate_neighbors, read_columns, rescore_neighbors};
 use super::get::read_query_row;
 use super::id_memory::IdMemory;
 use super::index_search::Answer;
-use super::shared_scan::search_file_range;
 use super::speculation::search_fresh_head;
 use super::view_search::search_view;
 use crate::admission::Context;
@@ -233,16 +233,19 @@ async fn search_vectors(
         false => context.admit_scans(value_count, vectors.len().min(task_count))?,
     };
     let mut id_memory = IdMemory::reserve(context, view, vectors.len(), plan.goal.k).await?;
-    let mut exact_results = Vec::new().into_iter();
-    if parameters.criteria.is_exact && !vectors.is_empty() {
-        let file_ids = 0..snapshot.get_next_file_id();
-        // Brute force takes as long as the table is large, so other searches go first.
-        let background = Context::new(&searcher.resources, Priority::Background);
-        let results =
-            search_file_range(searcher, &background, view, file_ids, vectors, &plan.goal).await?;
-        context.count_reads(background.get_read_count());
-        exact_results = results.into_iter();
-    }
+    let exact_results = if vectors.is_empty() {
+        Vec::new()
+    } else if parameters.criteria.is_exact {
+        search_all_files(searcher, context, view, vectors, &plan.goal).await?
+    } else if context
+        .run_until_deadline(lacks_filter_values(context, table, view, &plan.goal))
+        .await?
+    {
+        admit_and_search_all_files(searcher, context, view, vectors, &plan.goal).await?
+    } else {
+        Vec::new()
+    };
+    let (is_exact, mut exact_results) = (!exact_results.is_empty(), exact_results.into_iter());
 
     // A task for each vector spreads a batch over the threads. Each vector after the first takes a
     // turn in the queue, so a batch gets the share of as many searches as it has tasks.
@@ -251,7 +254,7 @@ async fn search_vectors(
         let (task_searcher, table, view) = (searcher.clone(), table.clone(), view.clone());
         let (plan, parameters) = (plan.clone(), parameters.clone());
         // A vector that has waited for the request's own work gets a new deadline.
-        let has_waited = parameters.criteria.is_exact || index >= task_count;
+        let has_waited = is_exact || index >= task_count;
         let deadline = if has_waited { searcher.resources.start_call() } else { deadline };
         searcher.resources.environment.spawn_scoped(async move {
             let context =
@@ -299,11 +302,8 @@ async fn search_vectors(
     for Outcome { stats: query_stats, .. } in &outcomes {
         stats.probed_cluster_count += query_stats.probed_cluster_count;
         stats.storage_read_count += query_stats.storage_read_count;
-        stats.scanned_row_count += if parameters.criteria.is_exact {
-            snapshot.get_row_count()
-        } else {
-            query_stats.scanned_row_count
-        };
+        stats.scanned_row_count +=
+            if is_exact { snapshot.get_row_count() } else { query_stats.scanned_row_count };
     }
     if !parameters.criteria.is_exact {
         searcher.sampler.sample_query(

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use vlake_catalog::Snapshot;
-use vlake_core::{Error, Result};
+use vlake_core::Result;
 use vlake_filter::{Attribute, Filter};
 use vlake_table::Selection;
 
@@ -65,16 +65,6 @@ impl Criteria {
         let has_alias = id_attribute.name != alias.name && !snapshot.get_columns().has_column("id");
         let mut names = [&attributes[..], &[id_attribute]].concat();
         names.extend(has_alias.then_some(alias));
-        let predicate = filter.bind(&names)?;
-        let used_ids = predicate.list_attribute_ids();
-        let is_missing = |it: &&Attribute| used_ids.contains(&it.id) && !is_available(it.id);
-        if let Some(Attribute { name, .. }) = attributes.iter().find(is_missing) {
-            return Err(Error::invalid_argument(format!(
-                "filter: the index of snapshot {} does not have attribute {name:?} yet; wait until \
-                 the table's pending_attributes no longer lists it, or search with exact",
-                snapshot.get_id()
-            )));
-        }
-        Ok(Selection::new(Some(predicate), returns_attributes))
+        Ok(Selection::new(Some(filter.bind(&names)?), returns_attributes))
     }
 }

@@ -5,9 +5,11 @@
 //! are resolved (`covered_search`), and the files that it does not cover are scanned exactly (`uncovered_scan`).
 //! What this node holds in memory it scans itself; the rest goes to the owners, and in the last resort is
 //! read from the store.
-//! `criteria` binds a filter to the snapshot. `id_lookup` finds rows by their ids, for `get`.
+//! `criteria` binds a filter to the snapshot, and `brute_force` searches without the index.
+//! `id_lookup` finds rows by their ids, for `get`.
 
 mod attempts;
+mod brute_force;
 mod coordinator;
 mod covered_search;
 mod criteria;

@@ -7,6 +7,7 @@ use vlake_core::Result;
 use vlake_table::{merge_neighbors, validate_vector};
 
 use super::Searcher;
+use super::brute_force::{admit_and_search_all_files, lacks_filter_values};
 use super::covered_search::search_covered_files;
 use super::criteria::Goal;
 use super::index_search::Answer;
@@ -25,6 +26,14 @@ pub(crate) async fn search_view(
 ) -> Result<Answer> {
     let (snapshot, k) = (&view.snapshot, goal.k);
     validate_vector(snapshot.get_settings(), vector)?;
+    if lacks_filter_values(context, table, view, goal).await? {
+        let vectors = Arc::new(vec![vector.to_vec()]);
+        let scan = admit_and_search_all_files(searcher, context, view, &vectors, goal);
+        let neighbors = Box::pin(scan).await?.remove(0);
+        let scanned_row_count =
+            snapshot.get_row_count().saturating_sub(snapshot.get_uncovered_row_count());
+        return Ok(Answer { neighbors, scanned_row_count, ..Answer::default() });
+    }
     let search_index = || search_covered_files(searcher, context, table, view, vector, goal);
     let file_ids = snapshot.get_covered_end()..snapshot.get_next_file_id();
     // The index's k-th distance would save such a scan less than its round trip costs.

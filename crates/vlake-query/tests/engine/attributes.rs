@@ -58,7 +58,7 @@ async fn filter_and_columns_apply_to_uncovered_files_within_any_memory() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn added_attribute_can_be_filtered_once_a_rebuild_has_stored_it() {
+async fn added_attribute_is_filtered_in_the_data_files_until_a_rebuild_has_stored_it() {
     let (mut cluster, _indexer) = TestCluster::create_indexed().await;
     let node = cluster.start_node("query", Role::Query, |_| {}).await;
     let request = create_request(&cluster, "title IN ('row 7', 'row 3999') AND absent IS NULL", K);
@@ -69,11 +69,9 @@ async fn added_attribute_can_be_filtered_once_a_rebuild_has_stored_it() {
     let status = set_attributes(&cluster, &["title", "absent"]).await.unwrap();
     assert_eq!(status.pending_attributes, ["title"]);
     let pinned = SearchRequest { snapshot: Some(status.snapshot), ..request.clone() };
-    let error = search(&pinned).await.unwrap_err();
-    assert_eq!(error.kind(), ErrorKind::InvalidArgument);
-    assert!(error.to_string().contains("pending_attributes"), "{error}");
-    let expected = search(&SearchRequest { exact: true, ..pinned }).await.unwrap().results;
+    let expected = search(&SearchRequest { exact: true, ..pinned.clone() }).await.unwrap().results;
     assert_eq!(expected.len(), 2);
+    assert_eq!(search(&pinned).await.unwrap().results, expected);
 
     cluster.wait_for_head(|head| head.is_attribute_indexed(head.get_attributes()[0].id)).await;
     node.node.get_query_engine().wait_until_warm().await;

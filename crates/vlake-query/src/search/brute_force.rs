@@ -1,0 +1,63 @@
+//! Searches all data files of a snapshot: for `exact`, and for a filter whose values the index lacks.
+
+use std::sync::Arc;
+
+use vlake_core::{Neighbor, Priority, Result};
+
+use super::Searcher;
+use super::criteria::Goal;
+use super::shared_scan::search_file_range;
+use crate::admission::Context;
+use crate::cache::{TableState, View};
+
+/// Whether the filter of `goal` reads an attribute that only a rebuild will store, or the index has format
+/// version 1, which stores neither attributes nor a column of ids.
+pub(super) async fn lacks_filter_values(
+    context: &Context<'_>,
+    table: &Arc<TableState>,
+    view: &View,
+    goal: &Goal,
+) -> Result<bool> {
+    let (Some(filter), Some(index)) = (goal.selection.get_filter(), &view.index) else {
+        return Ok(false);
+    };
+    if !filter.list_attribute_ids().into_iter().all(|id| view.snapshot.is_attribute_indexed(id)) {
+        return Ok(true);
+    }
+    let model = index.load_model(context).await;
+    let model = model.inspect_err(|it| table.report_index_error(context.resources, index, it))?;
+    Ok(model.has_version_1())
+}
+
+/// Brute force takes as long as the table is large, so other searches go first, and the deadline of `context`
+/// moves with it.
+pub(super) async fn search_all_files(
+    searcher: &Arc<Searcher>,
+    context: &Context<'_>,
+    view: &View,
+    vectors: &Arc<Vec<Vec<f32>>>,
+    goal: &Goal,
+) -> Result<Vec<Vec<Neighbor>>> {
+    let background = Context::new(&searcher.resources, Priority::Background);
+    let file_ids = 0..view.snapshot.get_next_file_id();
+    let scan = search_file_range(searcher, &background, view, file_ids, vectors, goal);
+    let results = context.run_as_work(scan).await?;
+    context.count_reads(background.get_read_count());
+    Ok(results)
+}
+
+/// As [`search_all_files`], for a request without `exact`. Such requests arrive at the rate of index searches, so
+/// without a limit they would take the memory of all others.
+pub(super) async fn admit_and_search_all_files(
+    searcher: &Arc<Searcher>,
+    context: &Context<'_>,
+    view: &View,
+    vectors: &Arc<Vec<Vec<f32>>>,
+    goal: &Goal,
+) -> Result<Vec<Vec<Neighbor>>> {
+    let query_value_count = vectors.len() * view.snapshot.get_settings().dimension;
+    let value_count = view.snapshot.get_row_count() * query_value_count as u64;
+    let _cost_permit = searcher.resources.admission.cpu_queue.admit_cost(value_count)?;
+    metrics::counter!("vlake_query_exact_fallbacks_total").increment(vectors.len() as u64);
+    search_all_files(searcher, context, view, vectors, goal).await
+}
