@@ -9,7 +9,8 @@
 **Fix.** Replays draw on a budget of the size of the catalog's cache, and up to 16 run at once. The size of a snapshot is unknown before its replay, so a table's first replay runs alone. A later one reserves the
 largest size so far, or that of the head's tombstones if it is larger. Callers for one snapshot share a replay. The cache counts shared ids and hash tables once.
 
-**Cost.** Snapshots whose tombstones take more than half of that budget are still replayed one at a time, and a slow store can then cause 503.
+**Cost.** Snapshots whose tombstones take more than half of that budget are still replayed one at a time, and a slow store can then cause 503. That is open:
+`replays_of_snapshots_whose_tombstones_fill_the_cache_overlap` is an expected failure.
 
 **Test.** `replays_of_small_snapshots_overlap` in `crates/vlake-catalog/tests/catalog/slow_loads.rs`.
 

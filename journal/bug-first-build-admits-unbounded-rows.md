@@ -17,3 +17,4 @@
 
 **Limits.** Writes within the reserved rate are never refused, so they are not bounded. Nor are the rows that arrive during the rebuild for a bulk
 backlog, which remains when no index node ran: no delta can pass the backlog, and a rebuild must not make a write fail.
+That is open: `slow_rebuild_for_a_backlog_bounds_the_further_uncovered_rows` is an expected failure. A fix needs coverage that is not one prefix of the files.

@@ -16,3 +16,4 @@ positions of the rows that it drops. The leader commits those. The id index was 
 
 **Limits.** If the file is uncovered or pending, nothing else has the ids of its rows. The tombstones then stay until it is restored or removed, as
 they do without a build.
+That is open: `tombstones_retire_although_an_uncovered_file_is_lost` is an expected failure. Retiring them would bring back deleted rows when the file is restored.

@@ -10,6 +10,7 @@
 
 **Cost.** 8 bytes a row, up to an eighth of the memory for writes.
 
-**Limits.** Beyond that, each match still causes a comparison, and the fifth ends the call with 503.
+**Limits.** Beyond that, each match still causes a comparison, and the fifth ends the call with 503. That is open:
+`rewritten_file_is_replaced_during_deletes_of_other_ids_within_any_memory` in `vlake-table` is an expected failure.
 
 **Test.** `test_rewritten_file_is_replaced_during_upserts_of_other_ids`.

@@ -80,8 +80,19 @@ async fn replay_keeps_its_progress_after_a_failed_read() {
 
 #[tokio::test(start_paused = true)]
 async fn replays_of_small_snapshots_overlap() {
+    check_replays_overlap(CatalogOptions::default()).await;
+}
+
+/// An open bug: see journal/bug-concurrent-earlier-snapshots-get-503.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the replays do not overlap")]
+async fn replays_of_snapshots_whose_tombstones_fill_the_cache_overlap() {
+    check_replays_overlap(CatalogOptions { cache_size_bytes: 1 << 10, ..Default::default() }).await;
+}
+
+async fn check_replays_overlap(options: CatalogOptions) {
     const READ_LATENCY: Duration = Duration::from_millis(100);
-    let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
+    let fixture = Fixture::with_options(0, options, RETENTION).await;
     let (writer, mut ids) = (fixture.start_node().await, Vec::new());
     for id in 0..24 {
         ids.push(writer.delete(&[id]).await.snapshot);

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::pin::pin;
 
 use anyhow::Result;
+use bytes::Bytes;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use vlake_api::{GetRequest, RowFormat};
@@ -32,6 +33,12 @@ fn limit_backlog(config: &mut Config) {
 async fn wait_until_pending(simulation: &Simulation) -> Result<Snapshot> {
     let has_pending = |head: &Snapshot| head.get_pending_writes().get_row_count() > 0;
     simulation.wait_for_head("the write is pending", has_pending).await
+}
+
+fn encode_rows(simulation: &Simulation, ids: Range<i64>) -> Bytes {
+    let vector = vec![1.0; simulation.get_config().table.dimension];
+    let rows: Vec<_> = ids.map(|id| format!(r#"{{"id": {id}, "vector": {vector:?}}}"#)).collect();
+    format!(r#"{{"rows": [{}]}}"#, rows.join(",")).into()
 }
 
 /// The rows of `snapshot` that searches scan exactly.
@@ -76,6 +83,28 @@ fn bulk_write_takes_effect_after_the_writes_that_commit_while_it_is_indexed() {
     }
 }
 
+/// An open bug: see journal/bug-abandoned-write-is-released-without-index.md.
+#[test]
+#[should_panic(expected = "rows of an abandoned write are uncovered")]
+fn abandoned_bulk_write_is_indexed_before_it_is_visible() {
+    run_scenario(limit_backlog, async |simulation| {
+        let (trap, _hold) = hold_request(simulation, match_put("/builds/", ".base"));
+        // The model of the table cannot order a cancelled write, so this calls the node directly.
+        let node = simulation.get_machine(0).get_node().expect("machine 0 runs");
+        let append =
+            node.append(TABLE, RowFormat::Json, encode_rows(simulation, DEFERRED_IDS), None);
+        tokio::select! {
+            biased;
+            outcome = append => panic!("the write has ended with {outcome:?}"),
+            hit = trap.wait_for_hit() => drop(hit?),
+        }
+        let snapshot = delete_rows(simulation, 0..1).await;
+        let row_count = count_uncovered_rows(simulation, snapshot).await?;
+        assert!(row_count == 0, "{row_count} rows of an abandoned write are uncovered");
+        Ok(())
+    });
+}
+
 #[test]
 fn pending_write_whose_call_has_failed_takes_effect_before_later_writes() {
     for (ids, extension) in [(QUEUED_IDS, ".delta"), (DEFERRED_IDS, ".base")] {
@@ -86,12 +115,7 @@ fn pending_write_whose_call_has_failed_takes_effect_before_later_writes() {
                 let [writer, other] = machines.each_ref().map(|it| it.get_node().expect("it runs"));
                 let set_store_condition =
                     |condition| machines.iter().for_each(|it| it.set_store_condition(condition));
-                let vector = vec![1.0; simulation.get_config().table.dimension];
-                let encode_rows = |ids: Range<i64>| {
-                    let rows: Vec<_> =
-                        ids.map(|id| format!(r#"{{"id": {id}, "vector": {vector:?}}}"#)).collect();
-                    format!(r#"{{"rows": [{}]}}"#, rows.join(",")).into()
-                };
+                let encode_rows = |ids| encode_rows(simulation, ids);
                 // The model of the table cannot order a failed write, so this calls the nodes directly.
                 let mut write = pin!(async {
                     let (content, options) = (encode_rows(ids.clone()), WriteOptions::default());

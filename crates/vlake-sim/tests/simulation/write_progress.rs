@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use tokio::time::sleep;
 use vlake_api::{CreateTableRequest, GetRequest, RowFormat};
 use vlake_catalog::Snapshot;
-use vlake_core::{ErrorKind, RowId};
+use vlake_core::{Error, ErrorKind, RowId};
 use vlake_sim::{Config, Simulation, TABLE, Write, simulate};
 use vlake_storage::Store;
 use vlake_table::WriteOptions;
@@ -86,6 +86,32 @@ fn slow_first_build_bounds_the_uncovered_rows_and_covers_them_all() {
         append_without_refusal(simulation, 1000..1200).await?;
         let head = wait_until_covered(simulation).await?;
         ensure!(get_generation_number(&head) == 1, "the rows had to wait for a rebuild");
+        Ok(())
+    });
+}
+
+/// An open bug: see journal/bug-first-build-admits-unbounded-rows.md.
+#[test]
+#[should_panic(expected = "uncovered rows were added to the backlog")]
+fn slow_rebuild_for_a_backlog_bounds_the_further_uncovered_rows() {
+    run_scenario(limit_scan_budget, async |simulation| {
+        let index_machines = [2, 3].map(|index| simulation.get_machine(index));
+        index_machines.iter().for_each(|machine| machine.pause());
+        sleep(30 * SECOND).await;
+        for start in (1000..1100).step_by(10) {
+            append_rows(simulation, start..start + 10).await;
+        }
+        let (trap, _hold) = hold_request(simulation, match_put("/builds/", ".base"));
+        index_machines.iter().for_each(|machine| machine.resume());
+        trap.wait_for_hit().await?;
+        let backlog_row_count = simulation.read_head().await?.get_uncovered_row_count();
+        append_without_refusal(simulation, 2000..2400).await?;
+        let row_count = simulation.read_head().await?.get_uncovered_row_count();
+        let added_count = row_count.saturating_sub(backlog_row_count);
+        ensure!(
+            added_count <= 9 * SCAN_BUDGET_ROW_COUNT,
+            "{added_count} uncovered rows were added to the backlog"
+        );
         Ok(())
     });
 }
@@ -210,6 +236,30 @@ fn tombstones_retire_during_a_rebuild_although_a_registered_file_is_lost_or_rewr
             simulation.search_every_machine().await
         });
     }
+}
+
+/// An open bug: see journal/bug-lost-file-blocks-tombstone-resolution.md.
+#[test]
+#[should_panic(expected = "a delete beside a lost uncovered file got Overloaded")]
+fn tombstones_retire_although_an_uncovered_file_is_lost() {
+    run_scenario(limit_tombstones, async |simulation| {
+        let index_machines = [2, 3].map(|index| simulation.get_machine(index));
+        index_machines.iter().for_each(|machine| machine.pause());
+        simulation.write(Write::Register(simulation.generate_rows(1000..1010))).await;
+        let (head, store) = (simulation.read_head().await?, simulation.get_store());
+        let path = head.get_file(head.get_next_file_id() - 1).await?.path;
+        let content = store.get(&path).await?;
+        store.delete(&path).await?;
+        index_machines.iter().for_each(|machine| machine.resume());
+        if let Err(error) = send_many_deletes(simulation).await {
+            bail!(
+                "a delete beside a lost uncovered file got {:?}",
+                error.downcast::<Error>()?.kind()
+            );
+        }
+        store.put(&path, content).await?;
+        simulation.search_every_machine().await
+    });
 }
 
 #[test]

@@ -11,7 +11,7 @@ use serde_json::json;
 use tokio::sync::watch;
 use vlake_catalog::{CatalogOptions, TableSettings};
 use vlake_core::{ErrorKind, RowId, RowIdRef};
-use vlake_storage::{Fault, RequestKind, Store};
+use vlake_storage::{Fault, LatencyProfile, RequestKind, Store};
 use vlake_table::{FileChange, RowFormat, TableOptions, Write};
 
 use crate::fixture::*;
@@ -284,4 +284,36 @@ async fn reads_of_a_replacement_are_not_quadratic_in_its_rows() {
 #[tokio::test(start_paused = true)]
 async fn keys_of_skipped_files_that_exceed_the_memory_go_to_the_store() {
     replace_with_small_memory(4, true).await;
+}
+
+/// An open bug for the second size: see journal/bug-rewritten-file-starves-during-upserts.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "replacement with memory_bytes 2097152 got Unavailable")]
+async fn rewritten_file_is_replaced_during_deletes_of_other_ids_within_any_memory() {
+    let encode_file = |seed| {
+        let batch = create_float32_batch(&generate_values(100_000, seed), 2);
+        encode_parquet(&batch, create_small_page_properties())
+    };
+    for memory_bytes in [1 << 30, 2 << 20] {
+        let options = TableOptions::default();
+        let fixture = Fixture::with_options(TableSettings::new(2), options, memory_bytes).await;
+        let path = fixture.register(encode_file(1)).await.unwrap().path.to_string();
+        fixture.store.put(&path, encode_file(2)).await.unwrap();
+        fixture.store.set_latency(Some(LatencyProfile::S3));
+        let delete_other_ids = async {
+            for start in (1_000_000..).step_by(3000) {
+                let ids = (start..start + 3000).map(RowId::Int64).collect();
+                fixture.write(Write::Delete { ids }).await.unwrap();
+            }
+        };
+        let change = FileChange::from_paths(vec![path.clone()], vec![path]);
+        let result = tokio::select! {
+            biased;
+            result = fixture.write(Write::ChangeFiles(change)) => result,
+            () = delete_other_ids => unreachable!(),
+        };
+        if let Err(error) = result {
+            panic!("replacement with memory_bytes {memory_bytes} got {:?}: {error}", error.kind());
+        }
+    }
 }
