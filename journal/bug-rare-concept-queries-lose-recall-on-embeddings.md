@@ -87,7 +87,6 @@ The second command finds the peak of the 4 cores, and then offers it for 10 s. N
 | | 2,063 | 0 | 49 | 0.9958 | 0.9963 | 1.88 | 23 | 41 |
 | | 1,938 | 3.6 | 93 | 0.9954 | 0.9961 | 2.16 | 32 | 45 |
 
-**What remains.** A search still opens only 4,096 clusters unless its results come from the later ones. With 25,000 small clusters, which stand for 50 million rows, the reported queries have 0.953.
-Opening all would make each cross-modal search scan about half of a table of any size. A cheaper fix needs a description of each cluster's unusual rows, and so a new index format.
+This fix left a limit of 4,096 clusters, which [a later one](bug-large-tables-miss-rare-rows.md) removed.
 
-**Tests.** In `vlake-index`, the tests whose names contain `rare_concept` or `rare_direction`. The one with 25,000 clusters is an expected failure, because these tests require 0.985.
+**Tests.** In `vlake-index`, the tests whose names contain `rare_concept` or `rare_direction`.

@@ -18,9 +18,9 @@ impl OutlyingClusters {
         self.distances.iter().copied()
     }
 
-    /// If the list is full, any other cluster may have such a row too, up to this distance beyond its radius.
-    pub fn get_max_unlisted_distance(&self) -> Option<f32> {
-        self.distances.get(MAX_CLUSTER_COUNT - 1).map(|&(_, distance)| distance)
+    /// If so, any other cluster may have such a row too.
+    pub fn is_full(&self) -> bool {
+        self.distances.len() >= MAX_CLUSTER_COUNT
     }
 }
 

@@ -51,6 +51,9 @@ pub struct QueryOptions {
     /// Searches with a long scan of uncovered files are refused while those in flight scan this many
     /// vector components for each thread, which take about a second. See journal/shared-scan.md.
     pub max_scanned_value_count: u64,
+    /// A search that opens this many clusters is *wide*: it waits for the memory of its state, is planned on the
+    /// compute pool, and gets a later deadline.
+    pub min_wide_cluster_count: usize,
     /// A calibration adds no further query to a class once its searches have read the store this often.
     pub max_calibration_read_count: u64,
     /// The interval between the calibrations of a generation whose table changes.
@@ -91,6 +94,7 @@ impl Default for QueryOptions {
             call_timeout: Deadline::CALL_TIMEOUT,
             max_concurrent_query_count: 16_384,
             max_scanned_value_count: 1 << 33,
+            min_wide_cluster_count: 8192,
             max_calibration_read_count: 1024,
             calibration_interval: Duration::from_secs(300),
             max_brute_force_read_count: 20,

@@ -134,7 +134,7 @@ impl Model {
         entries.iter().filter_map(measure_excess).collect()
     }
 
-    pub(crate) fn get_typical_radius(&self) -> f32 {
+    fn get_typical_radius(&self) -> f32 {
         self.get_training_error().sqrt() as f32
     }
 

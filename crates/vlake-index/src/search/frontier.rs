@@ -1,6 +1,8 @@
 //! The scored nodes of one level of the centroid tree, and which of them to visit next.
 
-use vlake_vector::{select_greater, select_largest, vectorize, visit_bits};
+use vlake_vector::{
+    get_sort_key, select_greater, select_largest, sort_by_integer, vectorize, visit_bits,
+};
 
 use super::ranking::{Node, Ranking, count_mean_greater};
 
@@ -97,10 +99,12 @@ impl Frontier {
         1.0 + count_mean_greater(&higher_priorities, &row_priorities)
     }
 
-    /// The number of visited nodes that rank before the last of `nodes`.
-    pub fn find_last_rank(&self, nodes: impl Iterator<Item = u32>) -> usize {
-        let lowest = nodes.map(|node| self.get_priority(node)).fold(f32::INFINITY, f32::min);
-        self.visited_nodes.iter().filter(|&&node| self.get_priority(node) > lowest).count()
+    /// The half of the visited nodes that has the lowest priorities.
+    pub fn list_late_nodes(&self) -> Vec<u32> {
+        let mut nodes = self.visited_nodes.clone();
+        sort_by_integer(&mut nodes, |&node| get_sort_key(self.get_priority(node)));
+        nodes.truncate(nodes.len() / 2);
+        nodes
     }
 
     /// The unvisited nodes among the best `target_count`, in increasing order.

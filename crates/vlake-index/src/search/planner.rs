@@ -19,6 +19,7 @@ use super::bound::{compute_hidden_deviation_count, widen_failed_bound};
 use super::calibration::PROMISED_K;
 use super::cell_ranks::CellRanks;
 use super::forecast::{CellMoments, Forecast};
+use super::frontier::Frontier;
 use super::parameters::StopParameters;
 use super::query::Query;
 use super::ranking::{Node, Ranking};
@@ -45,6 +46,9 @@ const NEGLIGIBLE_GROWTH: f32 = 0.12;
 const SAMPLED_CELL_COUNT: f32 = 128.0;
 /// A round that a check of the cells requires scans this times the required number, which grows with it.
 const REQUIRED_CELL_FACTOR: f32 = 1.5;
+/// The unopened clusters are negligible if the later half of the opened ones has at most this share of the cells that
+/// can hold a result.
+const MAX_LATE_CELL_SHARE: f32 = 0.01;
 /// However wrong the forecast is, a shard scans no more cells than the whole search still lacks, or
 /// than this share of the target.
 const MIN_SHARD_SHARE: f32 = 0.3;
@@ -470,12 +474,34 @@ impl<'a> Search<'a> {
             self.work.opened_cell_count as f32 / self.get_probed_cluster_count() as f32;
         self.rule.measure_growth(query, cells_per_cluster);
         let threshold = self.candidates.get(self.rule.k - 1).map_or(f32::MIN, |last| last.key);
-        let unlisted_distance = (self.outlying_clusters.get_max_unlisted_distance())
-            .or(query.model.may_omit_outlying_clusters().then_some(0.0));
+        let has_unlisted_rows =
+            self.outlying_clusters.is_full() || query.model.may_omit_outlying_clusters();
         let unexplained_part = self.get_unexplained_part();
-        self.rule.measure_uncertainty(query, threshold, unlisted_distance, unexplained_part);
-        let result_nodes = samples.iter().take(PROMISED_K).map(|row| row.cluster_node);
-        self.rule.allow_for_rank(self.router.get_clusters().find_last_rank(result_nodes));
+        self.rule.measure_uncertainty(query, threshold, has_unlisted_rows, unexplained_part);
+
+        let rows: Vec<_> = samples.iter().filter_map(|row| Some((row.key, row.cell?))).collect();
+        let ranking = self.rule.measure_cell_ranking(query, &rows, threshold);
+        let create_forecast = |clusters: &Frontier, ranking: Ranking, nodes: &[u32]| {
+            let nodes = nodes.iter().map(|&node| clusters.get_node(node));
+            Forecast::new(query, &self.moments, cells_per_cluster, &ranking, nodes)
+        };
+        let bonus = self.rule.compute_unexplained_bonus(query, unexplained_part, &rows);
+        // The cells in which a row reaches `threshold` if it points along the unexplained part.
+        let count_reaching_cells = |clusters: &Frontier, nodes: &[u32]| {
+            (bonus > 0.0 && threshold > f32::MIN)
+                .then(|| create_forecast(clusters, ranking.with_bonus(bonus), nodes))
+                .flatten()
+                .map_or(0.0, |forecast| forecast.count_cells_above(threshold))
+        };
+        let clusters = self.router.get_clusters();
+        self.rule.widen_for_late_clusters(clusters.get_visited_nodes().len(), || {
+            let late_nodes = clusters.list_late_nodes();
+            let [late_count, total_count] = [&late_nodes, clusters.get_visited_nodes()]
+                .map(|nodes| count_reaching_cells(clusters, nodes));
+            late_count > (MAX_LATE_CELL_SHARE * total_count).max(1.0)
+                || samples.iter().take(PROMISED_K).any(|row| late_nodes.contains(&row.cluster_node))
+        });
+
         let mut outlying_clusters = self.outlying_clusters.clone();
         outlying_clusters.extend(self.nearest_cluster.map(|cluster| (cluster, f32::INFINITY)));
         let outlying_nodes =
@@ -486,26 +512,19 @@ impl<'a> Search<'a> {
         let clusters = self.router.get_clusters();
         let opened_nodes = clusters.get_visited_nodes();
 
-        let rows: Vec<_> = samples.iter().filter_map(|row| Some((row.key, row.cell?))).collect();
-        let ranking = self.rule.measure_cell_ranking(query, &rows, threshold);
-        let create_forecast = |ranking: Ranking, nodes: &[u32]| {
-            let nodes = nodes.iter().map(|&node| clusters.get_node(node));
-            Forecast::new(query, &self.moments, cells_per_cluster, &ranking, nodes)
-        };
         let all_nodes = [opened_nodes, &new_nodes].concat();
-        let ranks =
-            CellRanks::new(ranking, &self.sampled_cells, create_forecast(ranking, &new_nodes));
+        let ranks = CellRanks::new(
+            ranking,
+            &self.sampled_cells,
+            create_forecast(clusters, ranking, &new_nodes),
+        );
         let mean_rank = ranks.estimate_mean_rank(&rows, 0.0);
         let required_count = ranks.count_required_cells(query, clusters, &self.moments, samples);
         let target_count = self.rule.compute_target(&self.rule.parameters.cell, mean_rank);
         // Nothing but a row's own code shows that it uses a rare dimension, or is a near-duplicate.
         let blindness = if self.options.keeps_equal_codes { 1.0 } else { query.rarity };
         let cell_count = cells_per_cluster * all_nodes.len() as f32;
-        let bonus = self.rule.compute_unexplained_bonus(query, unexplained_part, &rows);
-        let reaching_count = (bonus > 0.0 && threshold > f32::MIN)
-            .then(|| create_forecast(ranking.with_bonus(bonus), &all_nodes))
-            .flatten()
-            .map_or(0.0, |forecast| forecast.count_cells_above(threshold));
+        let reaching_count = count_reaching_cells(clusters, &all_nodes);
         let required_count = required_count
             .max(blindness.powi(3) * cell_count)
             .max(reaching_count / REQUIRED_CELL_FACTOR);
@@ -525,7 +544,7 @@ impl<'a> Search<'a> {
         // If the last round found fewer cells than predicted, this one asks for as many more.
         let correction = (self.requested_cell_count / ranked_count.max(1.0)).max(1.0);
         let requested_count = self.requested_cell_count.max(correction * target_count);
-        let forecast = create_forecast(ranking, &all_nodes);
+        let forecast = create_forecast(clusters, ranking, &all_nodes);
         let min_priority =
             forecast.map_or(f32::NEG_INFINITY, |forecast| forecast.find_priority(requested_count));
         self.requested_cell_count = requested_count;

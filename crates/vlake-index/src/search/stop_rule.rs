@@ -89,11 +89,10 @@ const NOVEL_RADIUS_RATIO: f32 = 1.2;
 /// clusters around them.
 const SINGLED_OUT_START: f32 = 0.5;
 const SINGLED_OUT_END: f32 = 0.9;
-/// These bound the clusters that a search opens without a sign of a result in them, and those that it opens for
-/// rows that are known to lie far outside them. They are all clusters of 8 and of 130 million rows.
-const MAX_UNCERTAIN_CLUSTER_COUNT: f32 = 4096.0;
-const MAX_OUTLYING_CLUSTER_COUNT: f32 = 65_536.0;
-/// Two such steps lead from the first to the second.
+/// An uncertain query opens up to this many clusters at first, which are all of 8 million rows. See
+/// [`StopRule::widen_for_late_clusters`].
+const FIRST_UNCERTAIN_CLUSTER_COUNT: f32 = 4096.0;
+/// A round multiplies the opened clusters by this, for as long as the unopened ones can hold results.
 const UNCERTAIN_GROWTH: f32 = 4.0;
 
 pub(super) struct StopRule<'a> {
@@ -104,8 +103,10 @@ pub(super) struct StopRule<'a> {
     pub novelty: f32,
     /// From 0 to 1: how little the centroids' scores exclude that a cluster's extreme rows are results.
     pub uncertainty: f32,
-    /// The clusters that a search opens at an uncertainty of 1.
-    uncertain_cluster_count: f32,
+    /// The part of `uncertainty` that is due to rows that can be results in any cluster, whatever its score.
+    unranked_uncertainty: f32,
+    /// The least share of the clusters that the search opens.
+    min_cluster_share: f32,
     /// Multiplies all targets. It grows while the search has fewer than `k` live rows.
     pub shortage_factor: f32,
     /// The share of the routed clusters that have a match for the search's filter.
@@ -138,7 +139,8 @@ impl<'a> StopRule<'a> {
             k: k.max(PROMISED_K),
             novelty: 0.0,
             uncertainty: 0.0,
-            uncertain_cluster_count: 0.0,
+            unranked_uncertainty: 0.0,
+            min_cluster_share: 0.0,
             shortage_factor: 1.0,
             cluster_share: 1.0,
             skew: 0.0,
@@ -238,45 +240,51 @@ impl<'a> StopRule<'a> {
         (missing_count * compute_ramp(share, SINGLED_OUT_START, SINGLED_OUT_END)) as usize
     }
 
-    /// Call it after [`Self::measure_samples`]. `threshold` is the k-th key. With `unlisted_distance`, any cluster
-    /// may hold an outlying row, up to that far beyond its radius.
+    /// Call it after [`Self::measure_samples`]. `threshold` is the k-th key. With `has_unlisted_rows`, any cluster
+    /// may hold an outlying row.
     pub fn measure_uncertainty(
         &mut self,
         query: &Query<'_>,
         threshold: f32,
-        unlisted_distance: Option<f32>,
+        has_unlisted_rows: bool,
         UnexplainedPart { tangent_ratio, .. }: UnexplainedPart,
     ) {
         let center_ratio =
             query.half_squared_norm.map_or(0.0, |center_gap| -threshold / center_gap);
-        let uncertainty = compute_ramp(center_ratio, CENTER_RATIO_START, CENTER_RATIO_END)
-            .max(compute_ramp(tangent_ratio, TANGENT_RATIO_START, TANGENT_RATIO_END))
+        self.unranked_uncertainty =
+            compute_ramp(center_ratio, CENTER_RATIO_START, CENTER_RATIO_END)
+                .max(query.rarity)
+                .max(f32::from(has_unlisted_rows));
+        let uncertainty = compute_ramp(tangent_ratio, TANGENT_RATIO_START, TANGENT_RATIO_END)
             .max(self.novelty)
-            .max(query.rarity)
-            .max(f32::from(unlisted_distance.is_some()));
+            .max(self.unranked_uncertainty);
         self.uncertainty = uncertainty * self.effort.min(1.0);
-        let has_far_rows =
-            unlisted_distance.is_some_and(|it| it > query.model.get_typical_radius());
-        self.uncertain_cluster_count =
-            if has_far_rows { MAX_OUTLYING_CLUSTER_COUNT } else { MAX_UNCERTAIN_CLUSTER_COUNT };
     }
 
-    /// Call it after [`Self::measure_uncertainty`]. A result from the later half of the clusters that an uncertain
-    /// query opens shows that the unopened ones hold results too.
-    pub fn allow_for_rank(&mut self, result_rank: usize) {
-        while 2.0 * result_rank as f32 > self.uncertain_cluster_count
-            && self.uncertain_cluster_count < MAX_OUTLYING_CLUSTER_COUNT
-        {
-            self.uncertain_cluster_count *= UNCERTAIN_GROWTH;
+    /// Call it after [`Self::measure_uncertainty`]. An uncertain query opens more than `opened_count` clusters if the
+    /// later half of them `can_hold_results`, because the unopened ones then can too. No count of clusters ends that.
+    pub fn widen_for_late_clusters(
+        &mut self,
+        opened_count: usize,
+        can_hold_results: impl FnOnce() -> bool,
+    ) {
+        let opened_ratio = opened_count as f32 / FIRST_UNCERTAIN_CLUSTER_COUNT;
+        let table_ratio = self.cluster_count / FIRST_UNCERTAIN_CLUSTER_COUNT;
+        let is_limited = self.uncertainty > 0.0 && table_ratio > 1.0 && opened_ratio > 0.5;
+        let needs_unranked_rows =
+            opened_ratio.max(1.0) < table_ratio.powf(self.unranked_uncertainty);
+        if is_limited && opened_ratio < table_ratio && (needs_unranked_rows || can_hold_results()) {
+            self.min_cluster_share = (UNCERTAIN_GROWTH * opened_ratio / table_ratio).min(1.0);
         }
     }
 
     /// As [`Self::compute_target`], for a level of the centroid tree that has `node_count` nodes. At an uncertainty of
-    /// 1 the target includes all of them, or in a larger table their share of [`Self::uncertain_cluster_count`].
+    /// 1 the target includes all of them, or in a larger table their share of [`FIRST_UNCERTAIN_CLUSTER_COUNT`].
     pub fn compute_tree_target(&self, rule: &LevelRule, mean_rank: f32, node_count: f32) -> usize {
         let target = self.compute_target(rule, mean_rank);
-        let share = (self.uncertain_cluster_count / self.cluster_count).min(1.0);
-        (target * (share * node_count / target).max(1.0).powf(self.uncertainty)).ceil() as usize
+        let share = (FIRST_UNCERTAIN_CLUSTER_COUNT / self.cluster_count).min(1.0);
+        let target = target * (share * node_count / target).max(1.0).powf(self.uncertainty);
+        target.max(self.min_cluster_share * node_count).ceil() as usize
     }
 
     /// `cells_per_cluster` is the mean of the opened clusters.

@@ -221,22 +221,39 @@ fn query_on_a_rare_concept_outside_the_scan_space_finds_its_rows() {
     check_rare_concepts(&mut create_rng(), Metric::Cosine, rows, [0.3, 1.7]);
 }
 
-/// 25,000 small clusters stand for a table of 50 million rows. An open bug: see
-/// journal/bug-rare-concept-queries-lose-recall-on-embeddings.md.
-#[test]
-#[should_panic(expected = "rare concepts in many clusters, Cosine: recall")]
-fn query_on_a_rare_concept_finds_its_rows_in_more_clusters_than_a_search_opens_at_first() {
-    let mut rng = create_rng();
-    let rows = generate_embeddings(&mut rng, 200_000 + QUERY_COUNT, 128);
-    let [rows, queries] = add_rare_concepts(&mut rng, rows, [0.5, 1.5]);
+/// 25,000 small clusters stand for a table of 50 million rows.
+fn check_rare_concepts_in_many_clusters(
+    rng: &mut Xoshiro256PlusPlus,
+    metric: Metric,
+    rows: Vectors,
+    weights: [f32; 2],
+) {
+    let [rows, queries] = add_rare_concepts(rng, rows, weights);
+    let dimension = rows[0].len();
     let (values, rare_row_count) = (rows.concat(), 20 * 24);
     let training = Training { cluster_row_count: 8, branch_count: 160, ..Training::default() };
     // A large table's sample has hardly any of the rare rows.
-    let sample = &values[rare_row_count * 128..];
-    let model = train_model_with(Metric::Cosine, sample, 128, ShardMap::Neighboring, training);
-    let entries = encode_rows(&model, &values, 128);
-    let index = Index::build(model, &entries, FileId::MAX);
-    check_recall("rare concepts in many clusters", &index, Metric::Cosine, &rows, &queries);
+    let sample = &values[rare_row_count * dimension..];
+    let model = train_model_with(metric, sample, dimension, ShardMap::Neighboring, training);
+    let entries = encode_rows(&model, &values, dimension);
+    let mut index = Index::build(model, &entries, FileId::MAX);
+    // Clusters of the default size are too wide for these rows to be outlying.
+    index.outlying_clusters = Default::default();
+    check_recall("rare concepts in many clusters", &index, metric, &rows, &queries);
+}
+
+#[test]
+fn query_on_a_rare_concept_finds_its_rows_in_more_clusters_than_a_search_opens_at_first() {
+    let mut rng = create_rng();
+    let rows = generate_embeddings(&mut rng, 200_000 + QUERY_COUNT, 128);
+    check_rare_concepts_in_many_clusters(&mut rng, Metric::Cosine, rows, [0.5, 1.5]);
+}
+
+/// Under dot no distance from the table's center shows that the query is unusual.
+#[test]
+fn dot_query_opens_clusters_for_as_long_as_their_cells_can_hold_a_rare_concept() {
+    let rows = generate_workload_rows(200_000 + QUERY_COUNT, 64);
+    check_rare_concepts_in_many_clusters(&mut create_rng(), Metric::Dot, rows, [0.8, 3.0]);
 }
 
 #[test]

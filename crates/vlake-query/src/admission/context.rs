@@ -16,6 +16,8 @@ use super::stages::StageTimer;
 /// read from S3, and the rate of one such read. Streamed vectors have 4 bytes a component.
 const TIME_PER_READ: Duration = Duration::from_millis(100);
 const READ_BYTES_PER_SECOND: f64 = 64e6;
+/// The same for the vector components of the opened clusters, on one thread.
+const INDEX_VALUES_PER_SECOND: f64 = 5e8;
 /// A search without competition keeps about this many reads in flight, if their buffers fit.
 const OVERLAPPING_READ_COUNT: u32 = 16;
 
@@ -102,6 +104,18 @@ impl<'a> Context<'a> {
         let admit =
             || self.resources.admission.cpu_queue.admit_cost(value_count * search_count as u64);
         self.expect_scan(value_count).then(admit).transpose()
+    }
+
+    /// See [`super::wide_searches`]. The wait does not count against the deadline, because each search before this one
+    /// may take longer than that.
+    pub async fn admit_wide_search(&self, cluster_count: usize) -> Result<impl Sized> {
+        let searches = &self.resources.wide_searches;
+        self.run_as_work(searches.admit_search(self.priority, self.may_shed, cluster_count)).await
+    }
+
+    /// Declares that the query will open clusters with `value_count` vector components.
+    pub fn expect_index_scan(&self, value_count: u64) {
+        self.timer.add_work(Duration::from_secs_f64(value_count as f64 / INDEX_VALUES_PER_SECOND));
     }
 
     /// The bytes are reserved until the result is dropped.

@@ -6,6 +6,7 @@ mod gate;
 mod peer_limit;
 mod read_budget;
 mod stages;
+mod wide_searches;
 
 use std::sync::Arc;
 
@@ -18,6 +19,7 @@ use self::gate::Admission;
 pub(crate) use self::peer_limit::RoundPermit;
 use self::read_budget::ReadBudget;
 pub(crate) use self::stages::Stage;
+use self::wide_searches::WideSearches;
 use crate::QueryOptions;
 
 /// What all queries and background tasks of a node compete for.
@@ -26,6 +28,7 @@ pub(crate) struct Resources {
     pub options: QueryOptions,
     pub admission: Admission,
     pub read_budget: ReadBudget,
+    wide_searches: WideSearches,
     shutdown: CancellationToken,
 }
 
@@ -35,6 +38,10 @@ impl Resources {
         let resources = Arc::new(Self {
             admission: Admission::new(&environment, &options),
             read_budget: ReadBudget::new(options.split_memory().read_buffer_bytes),
+            wide_searches: WideSearches::new(
+                options.split_memory().read_buffer_bytes,
+                environment.get_compute().get_thread_count(),
+            ),
             shutdown: CancellationToken::new(),
             environment,
             options,

@@ -42,17 +42,27 @@ pub(crate) async fn search_index(
         .with_outlying_clusters(index.generation.outlying_clusters.clone())
         .with_row_options(options);
     context.stages.start_stage(Stage::Local);
+    let mut wide_permit = None;
     for stage in iter::once(Stage::SeedRound).chain(iter::repeat(Stage::LaterRounds)) {
         let next_round;
-        if context.priority == Priority::Foreground {
+        if context.priority == Priority::Foreground && wide_permit.is_none() {
             next_round = search.plan_round(&mut query);
         } else {
-            // A reference search plans for many times as long as the searches that it would delay.
+            // A wide or reference search plans for many times as long as the searches that it would delay.
             let Executor { model, vector, .. } = executor.clone();
             let plan = move || (search.plan_round(&mut Query::new(&model, &vector)), search);
             (next_round, search) = context.compute(plan).await;
         }
         let Some(round) = next_round else { break };
+        if search.get_probed_cluster_count() >= context.resources.options.min_wide_cluster_count {
+            let cluster_count = executor.model.get_cluster_count();
+            let cluster_row_count = index.snapshot.get_row_count() / cluster_count as u64;
+            context
+                .expect_index_scan(cluster_row_count * (round.probes.len() * vector.len()) as u64);
+            if wide_permit.is_none() {
+                wide_permit = Some(Box::pin(context.admit_wide_search(cluster_count)).await?);
+            }
+        }
         let result = match executor.execute_in_memory(context, &mut query, &round) {
             Some(result) => result,
             None => {

@@ -7,13 +7,14 @@ use std::time::Duration;
 use futures::future;
 use parking_lot::Mutex;
 use tokio::time::{Instant, advance, sleep};
-use vlake_api::SearchRequest;
+use vlake_api::{BatchSearchRequest, SearchRequest};
 use vlake_cluster::Role;
 use vlake_core::{Environment, ErrorKind};
 use vlake_node::NodeOptions;
 use vlake_storage::{Fault, LatencyProfile, RequestKind};
+use vlake_workload::{Generator, Stream};
 
-use crate::harness::{K, TABLE, TestCluster, TestNode, measure_index_bytes};
+use crate::harness::{DIMENSION, K, TABLE, TestCluster, TestNode, measure_index_bytes};
 use crate::recall::{BAD_EFFORT, commit_bad_effort};
 
 #[tokio::test(start_paused = true)]
@@ -176,6 +177,46 @@ async fn searches_above_the_concurrency_limit_are_refused() {
     let kinds: Vec<_> = responses.iter().filter_map(|it| Some(it.as_ref().err()?.kind())).collect();
     assert_eq!(kinds, vec![ErrorKind::Overloaded; cluster.queries.len() - 20]);
     node.search(&cluster.queries[0]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn wide_searches_wait_for_memory_beyond_their_deadline_and_the_excess_is_refused() {
+    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+    let owner = cluster.start_node("query", Role::Query, |_| {}).await;
+    let expected = cluster.search_all(&owner).await;
+    let configure = |options: &mut NodeOptions| {
+        options.query.min_wide_cluster_count = 1;
+        options.query.memory_bytes = 256 << 10;
+        options.query.fallback_delay = Duration::from_secs(10);
+    };
+    let node = cluster.start_node("coordinator", Role::Ingest, configure).await;
+    cluster.network.set_link_hook(|_, _| Some(Duration::from_millis(150)));
+
+    let search = |query: &Vec<f32>| node.node.search(TABLE, SearchRequest::new(query.clone(), K));
+    let started_at = Instant::now();
+    let responses = future::join_all(cluster.queries.iter().map(search)).await;
+    let kinds: Vec<_> = responses.iter().filter_map(|it| Some(it.as_ref().err()?.kind())).collect();
+    assert_eq!(kinds, vec![ErrorKind::Overloaded; cluster.queries.len() - 8]);
+    assert!(started_at.elapsed() > Duration::from_secs(3), "{:?}", started_at.elapsed());
+
+    let batch = BatchSearchRequest::new(cluster.queries.clone(), K);
+    assert_eq!(node.node.search_batch(TABLE, batch).await.unwrap().results, expected);
+}
+
+/// An open bug: see journal/bug-cross-modal-searches-get-429-without-cache.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a concurrent search got Overloaded")]
+async fn concurrent_cross_modal_searches_succeed_on_a_node_that_cannot_cache_the_index() {
+    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+    let node = &cluster.start_query_nodes(1, 64 << 10).await[0];
+    node.store.set_latency(Some(LatencyProfile::S3));
+    let queries = Generator::new(7, DIMENSION).generate_rows(Stream::CrossModalQuery, 0..8);
+    node.search(&queries.row(0).to_vec()).await;
+    let requests = queries.outer_iter().map(|query| SearchRequest::new(query.to_vec(), K));
+    let responses = future::join_all(requests.map(|it| node.node.search(TABLE, it))).await;
+    if let Some(error) = responses.into_iter().find_map(Result::err) {
+        panic!("a concurrent search got {:?}: {error}", error.kind());
+    }
 }
 
 #[tokio::test(start_paused = true)]
