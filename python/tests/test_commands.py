@@ -230,6 +230,51 @@ def test_late_request_duplicates_no_row_of_an_upsert(create_table, url, tmp_path
     assert (list_ids(table), status) == ([0, 1, 2, 3], 409)
 
 
+def fence_appends(table, fence_count):
+    """Return a proxy's `forward` that fences the first `fence_count` appends, as upserts would."""
+    fences = iter(range(fence_count))
+
+    def forward_request(url, request):
+        if "/append" in request[1] and next(fences, None) is not None:
+            send_request(url, ("POST", f"/v1/tables/{table.name}/delete", '{"ids": []}'))
+        return send_request(url, request)
+
+    return forward_request
+
+
+UNFENCED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a load that starves goes on without the fence"
+)
+
+
+@pytest.mark.parametrize(
+    ("late_index", "fence_count"), [(0, 0), (1, 0), (1, 2), pytest.param(1, 3, marks=UNFENCED)]
+)
+def test_late_request_duplicates_no_row_of_an_upsert_on_another_machine(
+    create_table, url, tmp_path, monkeypatch, late_index, fence_count
+):
+    table, directory = create_table(1), tmp_path / "in"
+    for row_id in range(2):
+        write_row(directory / f"{row_id}.parquet", row_id)
+    forward = fence_appends(table, fence_count)
+    _, [late_request] = stop_ingest(url, table, directory, late_index, forward=forward)
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other_machine"))
+    run_command(url, "ingest", table.name, directory, "--upsert").check_returncode()
+    status, _ = send_request(url, late_request)
+    assert (list_ids(table), status) == ([0, 1], 410)
+
+
+@pytest.mark.parametrize("fence_count", [1, 1000])
+def test_running_ingest_completes_beside_upserts(create_table, url, tmp_path, fence_count):
+    table = create_table(1)
+    for row_id in range(3):
+        write_row(tmp_path / f"in/{row_id}.parquet", row_id)
+    with run_proxy(url, None, forward=fence_appends(table, fence_count)) as (proxy_url, _):
+        run_command(proxy_url, "ingest", table.name, tmp_path / "in").check_returncode()
+    assert list_ids(table) == [0, 1, 2]
+    assert table.get_status().snapshot < 50
+
+
 def test_ingest_replaces_a_recorded_key_that_was_revoked(create_table, url, tmp_path):
     table = create_table(1)
     write_row(tmp_path / "in/1.parquet", 1)

@@ -46,6 +46,8 @@ pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 pub const LOAD_HASH_HEADER: &str = "vlake-load-hash";
 /// A snapshot of the table that a write is meant for.
 pub const SEEN_SNAPSHOT_HEADER: &str = "vlake-seen-snapshot";
+/// A snapshot after which no delete without ids may have committed.
+pub const LOAD_SNAPSHOT_HEADER: &str = "vlake-load-snapshot";
 pub const MAX_IDEMPOTENCY_KEY_SIZE_BYTES: usize = 256;
 
 pub const MAX_BODY_SIZE_BYTES: usize = 256 << 20;

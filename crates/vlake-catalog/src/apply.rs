@@ -38,6 +38,7 @@ pub(crate) fn apply(state: &State, command: &Command) -> Result<(State, Receipt)
     match &*command.change {
         Change::Operation(operation) => {
             next.last_operation_snapshot = state.id;
+            apply_load_fence(&mut next, operation)?;
             apply_operation(&mut next, operation)?;
         }
         Change::RaiseWatermarks { watermarks, retention_seconds } => {
@@ -103,6 +104,25 @@ fn check_path(state: &State, path: &str, file_object_kind: Option<ObjectKind>) -
         }
         _ => Err(Error::internal(format!("{path} is not a staged path of the expected kind"))),
     }
+}
+
+/// Keeps a delayed append of a stopped load from repeating the ids of an upsert that has replaced it.
+fn apply_load_fence(state: &mut State, operation: &Operation) -> Result<()> {
+    match operation {
+        Operation::Delete { ids } if ids.is_empty() && !state.is_entry_before_v3 => {
+            state.load_fence_snapshot = state.id;
+        }
+        Operation::Append { files } | Operation::GatedWrite { files, .. } => {
+            let fence = state.load_fence_snapshot;
+            if let Some(seen) = files.iter().flat_map(|it| it.load_snapshot).find(|it| *it < fence)
+            {
+                let message = format!("load snapshot {seen} is below the load fence {fence}");
+                return Err(Error::new(ErrorKind::SnapshotExpired, message));
+            }
+        }
+        _ => {}
+    }
+    Ok(())
 }
 
 fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {

@@ -325,6 +325,7 @@ impl From<State> for state::State {
             source: None,
             last_write_snapshot: 0,
             last_detach_snapshot: 0,
+            load_fence_snapshot: 0,
             purge: None,
             earlier_purges: Vec::new(),
             tombstones: upgrade_all::<_, tombstones::TombstoneBatch, Vec<_>>(state.tombstones)

@@ -92,6 +92,9 @@ pub(crate) struct State {
     /// The last such entry that set `source` to `None`.
     #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
     pub last_detach_snapshot: SnapshotId,
+    /// The last such entry with a delete without ids, which fences the requests that loads have sent.
+    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
+    pub load_fence_snapshot: SnapshotId,
     /// The latest.
     pub purge: Option<Purge>,
     /// Oldest first: the last one that GC has collected, and those that are ahead of `purge`.
@@ -148,6 +151,7 @@ impl State {
             source: None,
             last_write_snapshot: 0,
             last_detach_snapshot: 0,
+            load_fence_snapshot: 0,
             purge: None,
             earlier_purges: Vec::new(),
             tombstones: Tombstones::default(),

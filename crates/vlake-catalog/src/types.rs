@@ -84,6 +84,9 @@ pub struct DataFile {
     /// The revision of the table's columns that `new_columns` was compared with, if any.
     #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
     pub column_set_revision: Option<u32>,
+    /// For a batch of a load. Its append fails if a delete without ids has committed after this snapshot.
+    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
+    pub load_snapshot: Option<SnapshotId>,
 }
 
 /// The value of a column in all rows of a file. It is stored, so add variants at the end only.

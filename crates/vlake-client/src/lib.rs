@@ -121,17 +121,24 @@ impl Client {
         self.connection.upload(request, idempotency_key).await
     }
 
-    /// As [`Self::append`]. A repeat of `idempotency_key` also needs the same `load_hash`.
-    pub async fn append_with_load_hash(
+    /// As [`Self::append`]. A repeat of `idempotency_key` also needs the same `load_hash`. It fails with
+    /// `SnapshotExpired` if a delete without ids has committed after `load_snapshot`.
+    pub async fn append_load_batch(
         &self,
         table: &str,
         format: RowFormat,
         body: Bytes,
         idempotency_key: &str,
-        load_hash: u128,
+        load_hash: Option<u128>,
+        load_snapshot: Option<u64>,
     ) -> Result<WriteResponse> {
-        let request = attach_rows(self.create_write(table, "append"), format, body)
-            .header(LOAD_HASH_HEADER, format!("{load_hash:032x}"));
+        let mut request = attach_rows(self.create_write(table, "append"), format, body);
+        if let Some(hash) = load_hash {
+            request = request.header(LOAD_HASH_HEADER, format!("{hash:032x}"));
+        }
+        if let Some(snapshot) = load_snapshot {
+            request = request.header(LOAD_SNAPSHOT_HEADER, snapshot);
+        }
         self.connection.upload(request, Some(idempotency_key)).await
     }
 

@@ -82,6 +82,8 @@ pub struct WriteOptions {
     pub load_hash: u128,
     /// The write fails with `TableNotFound` if the table was created after this snapshot.
     pub seen_snapshot: Option<u64>,
+    /// See [`DataFile::load_snapshot`].
+    pub load_snapshot: Option<u64>,
 }
 
 impl From<Option<String>> for WriteOptions {
@@ -209,7 +211,11 @@ impl Writer {
             self.catalog.measure_tombstones().check_capacity()?;
         }
         let (head, key) = (&head, key.as_ref());
-        let prepared = Box::pin(self.prepare_write(timer, head, write, skips_null_vectors)).await?;
+        let mut prepared =
+            Box::pin(self.prepare_write(timer, head, write, skips_null_vectors)).await?;
+        if let PreparedWrite::Rows(rows) = &mut prepared {
+            rows.file.load_snapshot = options.load_snapshot;
+        }
         if matches!(&prepared, PreparedWrite::Replacement(plan) if !plan.removed_files.is_empty()) {
             gate.announce_replacement(head);
         }

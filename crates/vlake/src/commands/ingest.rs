@@ -18,7 +18,9 @@ use vlake_table::{InputRules, RowCounts};
 
 use super::Command;
 use super::bulk::{BulkArguments, get_error_code, retry_refusals};
-use super::load_appender::{LoadAppender, check_load_key, format_batch_key, is_key_used};
+use super::load_appender::{
+    LoadAppender, check_load_key, fence_loads, format_batch_key, is_key_used,
+};
 use super::load_record::{KeyState, Load, LoadInput, LoadRecord, compute_content_hash};
 use super::output::{Output, create_progress_bar};
 use crate::input::{
@@ -120,9 +122,11 @@ impl Command for Ingest {
         let bar = create_progress_bar("commit", row_count);
         let load = async {
             let writer = writer?;
-            let appender =
-                LoadAppender { writer: &writer, table: &self.table, key: &key, load_hash };
-            if self.idempotency_key.is_some() && !self.upsert {
+            let appender = LoadAppender::new(&writer, &table, &key, load_hash);
+            if self.upsert && row_count > 0 {
+                fence_loads(client, &self.table, &key).await?;
+            }
+            if !self.upsert && self.idempotency_key.is_some() {
                 let concurrency = self.bulk.concurrency.get();
                 appender.check_unbound_key(concurrency, || input.stream_requests()).await?;
             }

@@ -2,12 +2,16 @@
 
 use std::collections::BTreeSet;
 use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use vlake_client::{Client, ErrorCode, MAX_IDEMPOTENCY_KEY_SIZE_BYTES, RowFormat, WriteResponse};
+use vlake_client::{
+    Client, ErrorCode, MAX_IDEMPOTENCY_KEY_SIZE_BYTES, RowFormat, TableStatus, WriteResponse,
+};
 
 use super::bulk::{get_error_code, retry_refusals};
 use crate::input::Batch;
@@ -15,20 +19,56 @@ use crate::input::Batch;
 const PROBE_CONCURRENCY: usize = 16;
 /// The batches that a stopped load lacks before its last commit are fewer than its `--concurrency`.
 const MAX_MISSING_BATCH_COUNT: usize = 256;
+/// A load whose batch is fenced this often goes on without the fence, which could otherwise starve it.
+const MAX_FENCED_ATTEMPT_COUNT: usize = 3;
 
 pub struct LoadAppender<'a> {
-    pub writer: &'a Client,
-    pub table: &'a str,
-    pub key: &'a str,
+    writer: &'a Client,
+    table: &'a str,
+    key: &'a str,
     /// Of all batches.
-    pub load_hash: u128,
+    load_hash: u128,
+    /// The newest snapshot that the load has read.
+    load_snapshot: AtomicU64,
+    uses_fence: AtomicBool,
 }
 
-impl LoadAppender<'_> {
+impl<'a> LoadAppender<'a> {
+    pub fn new(writer: &'a Client, table: &'a TableStatus, key: &'a str, load_hash: u128) -> Self {
+        let (load_snapshot, uses_fence) = (table.snapshot.into(), true.into());
+        Self { writer, table: &table.name, key, load_hash, load_snapshot, uses_fence }
+    }
+
     pub async fn append_batch(&self, index: usize, batch: &Batch) -> Result<WriteResponse> {
+        self.send_batch(index, batch, None).await
+    }
+
+    /// Sends the batch again after [`fence_loads`], as a stopped load cannot.
+    async fn send_batch(
+        &self,
+        index: usize,
+        batch: &Batch,
+        load_hash: Option<u128>,
+    ) -> Result<WriteResponse> {
+        let Self { writer, table, .. } = *self;
         let (key, Batch { format, content, .. }) = (format_batch_key(self.key, index), batch);
-        retry_refusals(|| self.writer.append(self.table, *format, content.clone(), Some(&key)))
-            .await
+        let mut fenced_count = 0;
+        loop {
+            let snapshot = self.uses_fence.load(Relaxed).then(|| self.load_snapshot.load(Relaxed));
+            let append = || {
+                writer.append_load_batch(table, *format, content.clone(), &key, load_hash, snapshot)
+            };
+            match retry_refusals(append).await {
+                Err(error)
+                    if snapshot.is_some()
+                        && get_error_code(&error) == Some(ErrorCode::SnapshotExpired) => {}
+                result => return result,
+            }
+            fenced_count += 1;
+            self.uses_fence.fetch_and(fenced_count < MAX_FENCED_ATTEMPT_COUNT, Relaxed);
+            let status = retry_refusals(|| writer.get_table_status(table)).await?;
+            self.load_snapshot.fetch_max(status.snapshot, Relaxed);
+        }
     }
 
     /// Binds the load's key to all its batches. No other batch is sent before this returns, so a run with
@@ -38,11 +78,7 @@ impl LoadAppender<'_> {
         batch: &Batch,
         stream_batches: impl FnOnce() -> Batches,
     ) -> Result<WriteResponse> {
-        let Self { writer, table, load_hash, .. } = *self;
-        let (key, Batch { format, content, .. }) = (format_batch_key(self.key, 0), batch);
-        let append =
-            || writer.append_with_load_hash(table, *format, content.clone(), &key, load_hash);
-        match retry_refusals(append).await {
+        match self.send_batch(0, batch, Some(self.load_hash)).await {
             Err(error) if get_error_code(&error) == Some(ErrorCode::IdempotencyKeyReused) => {}
             result => return result,
         }
@@ -101,6 +137,12 @@ impl LoadAppender<'_> {
         }
         Ok(indexes)
     }
+}
+
+/// No append that a load on any machine has sent before this commits after it.
+pub async fn fence_loads(client: &Client, table: &str, load_key: &str) -> Result<()> {
+    let key = format!("{load_key}/f");
+    retry_refusals(|| client.delete(table, Vec::new(), Some(&key))).await.map(drop)
 }
 
 pub fn format_batch_key(load_key: &str, batch_index: usize) -> String {

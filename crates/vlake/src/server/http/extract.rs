@@ -10,8 +10,8 @@ use http_body_util::BodyExt;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use vlake_api::{
-    IDEMPOTENCY_KEY_HEADER, LOAD_HASH_HEADER, MAX_IDEMPOTENCY_KEY_SIZE_BYTES, RowFormat,
-    SEEN_SNAPSHOT_HEADER, WriteParameters,
+    IDEMPOTENCY_KEY_HEADER, LOAD_HASH_HEADER, LOAD_SNAPSHOT_HEADER, MAX_IDEMPOTENCY_KEY_SIZE_BYTES,
+    RowFormat, SEEN_SNAPSHOT_HEADER, WriteParameters,
 };
 use vlake_core::{Error, Priority, Result};
 use vlake_table::WriteOptions;
@@ -84,6 +84,7 @@ impl<S: Send + Sync> FromRequestParts<S> for RowWrite {
             request_hash: None,
             load_hash: parse_load_hash(parts)?,
             seen_snapshot: parse_snapshot(parts, SEEN_SNAPSHOT_HEADER)?,
+            load_snapshot: parse_snapshot(parts, LOAD_SNAPSHOT_HEADER)?,
         }))
     }
 }
