@@ -9,6 +9,8 @@ from conftest import wait_until
 from deltalake import write_deltalake
 from lake_support import create_rows, run_lake
 
+import vlake
+
 
 @pytest.fixture
 def lake(tmp_path):
@@ -37,6 +39,24 @@ def test_python_follower_yields_a_table_that_was_created_again(lake, monkeypatch
 
     monkeypatch.setattr(table, "_sync_after", sync_once)
     assert next(versions).source.version == "0"
+
+
+@pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="the refusal is final")
+def test_follower_waits_while_the_directory_of_its_source_is_absent(lake, monkeypatch):
+    directory, table = lake.warehouse / "items", lake.create_table("items")
+    create_source_again(directory, [1])
+    versions, sync_after = table.follow(delta=directory, interval_seconds=0), table._sync_after
+    next(versions)
+    shutil.rmtree(directory)
+
+    def sync_before_creation(*arguments):
+        try:
+            return sync_after(*arguments)
+        finally:
+            write_deltalake(directory, create_rows([2]), mode="ignore")
+
+    monkeypatch.setattr(table, "_sync_after", sync_before_creation)
+    assert next(versions).is_changed
 
 
 def test_command_follower_prints_a_table_that_was_created_again(lake, tmp_path):

@@ -73,6 +73,17 @@ def delete_during_replacement(table, paths, deleted_id, wait_for_call):
         assert ("a.parquet" in table.get([99])["file"].to_pylist()) == is_live
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a skipped row records no delete")
+def test_rewrite_that_fills_in_a_null_vector_returns_no_deleted_id(create_table, store):
+    table, rows = create_table(2), pa.table({"id": [1, 2], "vector": [[1.0, 2.0], None]})
+    old_path = write_file(store, f"{table.name}.parquet", rows)
+    table.add_files(old_path, skip_null_vectors=True)
+    table.delete([2])
+    new_path = write_file(store, f"{table.name}-filled.parquet", create_rows([1, 2]))
+    table.add_files(new_path, remove=old_path)
+    assert table.get([2]).num_rows == 0
+
+
 def create_table_with_two_files(url, store, dimension=2):
     table = vlake.connect(url).create_table("media", dimension)
     for path, ids in [("a.parquet", [1, 2]), ("b.parquet", [98, 99])]:

@@ -18,7 +18,7 @@ from urllib.request import Request, urlopen
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from conftest import wait_until
+from conftest import run_node, wait_until
 from lake_support import (
     DIMENSION,
     S3_ENDPOINT,
@@ -438,6 +438,29 @@ def edit_metadata(source, edit, suffix=".metadata.json", encode=bytes):
         encode(json.dumps(metadata).encode())
     )
     return path
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a struct has its file's fields")
+def test_field_that_was_added_to_a_struct_is_null_in_older_files(lake, catalog):
+    table = lake.create_table("wider_struct")
+    source = create_source(catalog, "wider_struct", create_rows([1], meta=lambda _: {"a": 1}))
+    source.update_schema().add_column(("meta", "b"), LongType()).commit()
+    source.append(create_rows([2], meta=lambda _: {"a": 2, "b": 3}))
+    table.sync(iceberg=source)
+    values = table.get([1, 2], columns=["meta"])["meta"].to_pylist()
+    assert values == [{"a": 1, "b": None}, {"a": 2, "b": 3}]
+
+
+@pytest.mark.xfail(strict=True, raises=vlake.TooLargeError, reason="all snapshots are parsed")
+def test_metadata_file_may_have_any_number_of_snapshots(lake, catalog, tmp_path):
+    def add_snapshots(metadata):
+        [snapshot] = metadata["snapshots"]
+        metadata["snapshots"] += [snapshot | {"snapshot-id": id} for id in range(1, 10_000)]
+
+    path = edit_metadata(create_source(catalog, "long_history", create_rows([1])), add_snapshots)
+    arguments = ["--memory-limit=256MiB", f"--source={lake.warehouse}"]
+    with run_node(tmp_path / "store", *arguments) as (_, url):
+        assert vlake.connect(url).create_table("items", DIMENSION).sync(iceberg=path).is_changed
 
 
 def test_moved_table_replaces_the_files_of_its_old_location(lake, catalog):
