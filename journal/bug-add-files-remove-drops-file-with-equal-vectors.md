@@ -7,11 +7,15 @@ rows of the other. With row numbers as ids, two unrelated new files also passed 
 
 **Cause.** The check of unchanged files never compared other columns, and compared only ids if every removed row had a successor.
 
-**Fix.** It compares the other columns with the vectors. It also does so for the ids that several removed files have.
+**Fix.** One rule replaces all cases: each live row of a file that the call leaves out needs a copy of its own in the added files, with its id, its vector and
+all its other values. An accepted call thus loses no value of such a file, whatever the caller meant. Otherwise the call gets 400, which says what to name.
 
-**Cost.** Reads of those columns. A call that changes such rows, or drops one of their columns, must name its new files instead of the directory.
+**Cost.** Such a call reads both sides whole, where it read only their ids. For a million rows of 64 dimensions, the CPU time of a debug build rose from 2.6 s
+to 12 s. A call that changes
+vectors or values, or drops a column, must name its new files instead of a directory that still has the old ones. Naming them also avoids the reads.
 
-**Limits.** If no two removed files share an id and the added files have all ids, the ids decide, as a new embedding needs.
+**Failed attempts.** Three fixes let the ids decide under ever narrower conditions, to accept a new embedding. Unrelated files can meet each of them.
 
-**Tests.** `test_replacement_does_not_drop_an_unchanged_file_whose_ids_and_vectors_another_has` and
-`test_ids_that_repeat_across_files_do_not_identify_the_rows_of_a_compaction`.
+**Tests.** `test_new_file_with_the_ids_of_an_unchanged_one_is_not_its_compaction`, `test_compaction_beside_its_input_may_reorder_rows_and_unite_schemas`,
+`test_replacement_does_not_drop_an_unchanged_file_whose_ids_and_vectors_another_has` and
+`test_ids_that_repeat_across_files_do_not_identify_the_rows_of_a_compaction` in `python/tests/test_removal.py`.

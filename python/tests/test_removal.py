@@ -1,10 +1,14 @@
 """The replacement of files, and the purge of deleted rows."""
 
+import math
 import os
+from datetime import datetime
 from pathlib import Path
 from urllib.request import urlopen
 
+import duckdb
 import pandas as pd
+import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -210,6 +214,46 @@ def test_replacement_does_not_drop_an_unchanged_file_whose_ids_and_vectors_anoth
     with pytest.raises(vlake.InvalidArgumentError, match=f"{paths[0]}.*unchanged"):
         table.add_files("regions", remove=paths)
     assert table.add_files(paths, remove=paths).row_count == 4
+
+
+@pytest.mark.parametrize(("region", "value"), [("eu", 2.0), ("us", 1.0)])
+def test_new_file_with_the_ids_of_an_unchanged_one_is_not_its_compaction(
+    create_table: CreateTable, store: Path, region: str, value: float
+) -> None:
+    table = create_table(2, metric="l2")
+    directory = f"{table.name}_raw"
+    old_path = write_region(store, f"{directory}/a.parquet", "eu")
+    table.add_files(directory)
+    new_path = write_region(store, f"{directory}/b.parquet", region, value)
+    with pytest.raises(vlake.InvalidArgumentError, match=f"{old_path}.*unchanged"):
+        table.add_files(directory, remove=old_path)
+    table.add_files(new_path, remove=old_path)
+    assert table.search([0, 0])["file"].to_pylist() == [new_path] * 2
+
+
+@pytest.mark.parametrize("program", ["duckdb", "pandas", "polars"])
+def test_compaction_beside_its_input_may_reorder_rows_and_unite_schemas(
+    create_table: CreateTable, store: Path, program: str
+) -> None:
+    table = create_table(2, metric="l2", attributes=["score"])
+    (directory := store / f"{table.name}_raw/day=7").mkdir(parents=True)
+    inputs, output = [directory / f"{name}.parquet" for name in "ab"], directory / "c.parquet"
+    rows = {"id": [1, 2], "vector": [[0.1, 1], [0.2, 1]], "score": [1, None], "tags": [["x"], []]}
+    pq.write_table(pa.table(rows), inputs[0])
+    rows |= {"id": [3, 4], "score": [0.5, math.nan], "seen": [datetime(2024, 1, 1, 5), None]}
+    pq.write_table(pa.table(rows), inputs[1])
+    table.add_files(f"{table.name}_raw")
+    table.delete([2])
+    if program == "duckdb":
+        relation = duckdb.read_parquet(list(map(str, inputs)), union_by_name=True)
+        relation.order("id desc").write_parquet(str(output))
+    elif program == "pandas":
+        frames = [pq.ParquetFile(path).read().to_pandas() for path in inputs]
+        pd.concat(frames)[::-1].to_parquet(output)
+    else:
+        pl.concat(map(pl.read_parquet, inputs), how="diagonal_relaxed")[::-1].write_parquet(output)
+    table.add_files(f"{table.name}_raw", remove=[path.relative_to(store) for path in inputs])
+    assert table.get([1, 2, 3, 4])["row"].to_pylist() == [3, 1, 0]
 
 
 def test_ids_that_repeat_across_files_do_not_identify_the_rows_of_a_compaction(

@@ -11,7 +11,7 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from conftest import run_node, wait_until
+from conftest import fetch_json, run_node, wait_until
 
 import vlake
 
@@ -60,6 +60,43 @@ def test_compaction_that_stores_a_duration_as_an_integer_is_accepted(create_tabl
         paths += table.get([1])["file"].to_pylist()
     rows = create_rows([1, 1], value=[1, 2])
     table.add_files([write_file(store, f"{table.name}.parquet", rows)], remove=paths)
+
+
+def upsert_status(table):
+    """Return the paths of the replaced row and of the live one."""
+    paths = []
+    for write, status in [(table.append, "public"), (table.upsert, "private")]:
+        write(create_rows([1], status=[status]))
+        paths += table.get([1])["file"].to_pylist()
+    return paths
+
+
+def test_compaction_with_a_renamed_column_returns_no_replaced_row(create_table, store):
+    table = create_table(2)
+    paths, rows = upsert_status(table), create_rows([1, 1], visibility=["private", "public"])
+    with pytest.raises(vlake.InvalidArgumentError, match="without their deleted_rows"):
+        table.add_files(write_file(store, f"{table.name}.parquet", rows), remove=paths)
+    table.add_files(write_file(store, f"{table.name}.parquet", rows[:1]), remove=paths)
+    assert table.get([1], columns=["visibility"])["visibility"].to_pylist() == ["private"]
+
+
+def test_compaction_may_drop_the_column_that_tells_two_rows_apart(create_table, store):
+    table = create_table(2)
+    path = write_file(store, f"{table.name}.parquet", create_rows([1, 1], job=[7, 7]))
+    table.add_files(path, remove=upsert_status(table))
+    assert table.get([1])["file"].to_pylist() == [path]
+
+
+def test_compaction_compares_values_that_exceed_the_memory_together(tmp_path):
+    with run_node(tmp_path, "--memory-limit=256MiB") as (_, url):
+        table = vlake.connect(url).create_table("media", 2)
+        for write, title in [(table.append, "old"), (table.upsert, "new")]:
+            rows = create_rows(range(256), image=[bytes(100_000)] * 256, title=[title] * 256)
+            for start in range(0, 256, 32):
+                write(rows[start : start + 32])
+        paths = [it["path"] for it in fetch_json(f"{url}/v1/tables/media/files")["files"]]
+        table.add_files(write_file(tmp_path, "new.parquet", rows), remove=paths)
+        assert table.get([255])["file"].to_pylist() == ["new.parquet"]
 
 
 def delete_during_replacement(table, paths, deleted_id, wait_for_call):

@@ -471,3 +471,12 @@ def test_add_files_refuses_a_table_on_minio_whose_root_is_above_the_source(monke
         pytest.raises(vlake.InvalidArgumentError, match="is a Delta Lake table"),
     ):
         lake.create_table("items").add_files(f"{location}/day=1")
+
+
+def test_overwrite_gives_a_column_its_new_type(lake):
+    directory, table = lake.warehouse / "new_type", lake.create_table("new_type")
+    for day in ["2020-01-01", datetime.date(2020, 1, 1)]:
+        rows = create_rows([1]).append_column("day", pa.array([day]))
+        write_deltalake(directory, rows, mode="overwrite", schema_mode="overwrite")
+        table.sync(delta=directory)
+        assert table.get([1], columns=["day"])["day"].to_pylist() == [day]

@@ -296,3 +296,10 @@ def test_time_unit_with_a_multiplier_is_refused(create_table, dtype):
     for values in [array, list(array), [array, array], np.stack([array, array])]:
         with pytest.raises(vlake.InvalidArgumentError, match="convert it to the unit"):
             table.append(ROWS | {"value": values})
+
+
+def test_query_with_a_masked_value_is_refused(create_table):
+    table, query = create_table(2), np.ma.array([1.0, 2.0], mask=[False, True])
+    for vectors in [query, [query]]:
+        with pytest.raises(vlake.InvalidArgumentError, match="masked"):
+            table.search(vectors)

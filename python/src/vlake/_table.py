@@ -544,6 +544,9 @@ class Table:
 
 
 def _convert_queries(vectors: npt.ArrayLike) -> npt.NDArray[np.float32]:
+    rows = vectors if isinstance(vectors, list | tuple) else [vectors]
+    if any(isinstance(row, np.ma.MaskedArray) and np.ma.is_masked(row) for row in rows):
+        raise InvalidArgumentError("vectors has a masked value")
     try:
         matrix = np.asarray(vectors)
         if matrix.dtype == object:

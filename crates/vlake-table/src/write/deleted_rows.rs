@@ -368,7 +368,8 @@ impl<'a> Comparison<'a> {
                 let rows = group.iterate_rows().filter(|row| row.0 == side);
                 BTreeSet::from_iter(rows.flat_map(|row| fingerprints[&row].keys().cloned()))
             };
-            let names = &list_names(Side::Added) & &list_names(Side::Removed);
+            let (added_names, removed_names) = (list_names(Side::Added), list_names(Side::Removed));
+            let names = &added_names & &removed_names;
             let hash_normalized =
                 |side, row| combine_hashes(&fingerprints[&(side, row)], &names, |it| it.normalized);
             let hash_exact =
@@ -381,6 +382,22 @@ impl<'a> Comparison<'a> {
                 match BTreeSet::from_iter(hashes).len() {
                     1 => matcher.undecided_groups.push(part),
                     _ => result = result.and(matcher.split_group(part, hash_exact)),
+                }
+            }
+            // A renamed column may be all that tells a deleted row from the others.
+            for part in &matcher.undecided_groups[first_part_index..] {
+                let has_distinct_rows = |side, names| {
+                    let rows = part.iterate_rows().filter(|row| row.0 == side);
+                    let hashes =
+                        rows.map(|row| combine_hashes(&fingerprints[&row], names, |it| it.exact));
+                    BTreeSet::from_iter(hashes).len() > 1
+                };
+                if !part.deleted.is_empty()
+                    && part.added.len() > part.live.len()
+                    && has_distinct_rows(Side::Added, &added_names)
+                    && has_distinct_rows(Side::Removed, &removed_names)
+                {
+                    result = result.and(Err(part.added[0]));
                 }
             }
             if let Err(location) = result {

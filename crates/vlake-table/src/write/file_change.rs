@@ -120,16 +120,17 @@ impl Writer {
         };
 
         let (files, columns) = self.validate_files(rules, head, &change).await?;
-        // Format version 2 recorded other types for the partition columns of a source, and the escaped
-        // names of nested fields.
         if change.source.is_some()
             && head.get_source().is_some()
             && removed.len() == head.count_visible_files(0) as usize
             && let Some((_, file)) = removed.first_key_value()
-            && LakeFile::from_file(file)?.is_none()
         {
-            replacement.replaced_columns =
-                select_replaced_columns(&change.add, &columns, head.get_columns());
+            let mut columns = select_replaced_columns(&change.add, &columns, head.get_columns());
+            // An attribute keeps its type, but format version 2 recorded wrong ones for partition columns.
+            if LakeFile::from_file(file)?.is_some() {
+                columns.retain(|column| head.find_attribute(&column.name).is_none());
+            }
+            replacement.replaced_columns = columns;
         }
         for ((index, file), added) in (0..).zip(&files).zip(&change.add) {
             if !added.deleted_positions.is_empty() {

@@ -256,7 +256,8 @@ async fn replace_with_small_memory(file_count: i64, skips_inputs: bool) -> u64 {
         assert!(error.to_string().contains("may lack rows of \"export/old-0.parquet\""), "{error}");
         // The refusal precedes the comparison of deleted rows, so only its own keys are in the store.
         let size_bytes = fixture.store.get_totals(RequestKind::Put).size_bytes;
-        assert!(size_bytes > 3 * 25 * (file_count * FILE_ROW_COUNT) as u64, "{size_bytes}");
+        let key_count = (file_count - 1) * FILE_ROW_COUNT + file_count * FILE_ROW_COUNT * 6 / 7;
+        assert!(size_bytes > 25 * key_count as u64, "{size_bytes}");
     }
     let start_bytes = fixture.store.get_totals(RequestKind::Get).size_bytes;
     fixture.write(Write::ChangeFiles(change)).await.unwrap();

@@ -300,7 +300,8 @@ fn directory_does_not_register_replaced_files_again() {
     let server = Server::start(&[]);
     server.create_table(4);
     server.write_file("store/raw/a.parquet", encode_rows(1..3));
-    server.write_file("store/raw/b.parquet", encode_rows(3..4));
+    let last_row = create_rows(3, &generate_vectors(1, 3, 4)[2..]);
+    server.write_file("store/raw/b.parquet", encode_parquet(&last_row));
     server.run_json_command("add-files t raw");
     server.run_json_command("delete t 2");
     server.write_file("store/raw/c.parquet", encode_rows(1..4));

@@ -83,7 +83,17 @@ impl ColumnRead {
                 format_column_names(table_columns.iterate_names())
             )));
         }
-        let mut seen_names = BTreeSet::new();
+        Ok(Self::from_names(snapshot, names, budgets, max_buffer_bytes))
+    }
+
+    /// Also takes the columns of files that `snapshot` does not have yet.
+    pub(crate) fn from_names(
+        snapshot: &Snapshot,
+        names: &[String],
+        budgets: ColumnBudgets,
+        max_buffer_bytes: usize,
+    ) -> Self {
+        let (table_columns, mut seen_names) = (snapshot.get_columns(), BTreeSet::new());
         let names = names.iter().filter(|name| seen_names.insert(*name)).enumerate();
         let columns = names.map(|(index, name)| RequestedColumn {
             name: name.clone(),
@@ -92,7 +102,7 @@ impl ColumnRead {
             writer: (snapshot.find_attribute(name))
                 .map(|attribute| AttributeWriter::new(attribute, table_columns.get_column(name))),
         });
-        Ok(Self { columns: columns.collect(), account: Account::new(budgets), max_buffer_bytes })
+        Self { columns: columns.collect(), account: Account::new(budgets), max_buffer_bytes }
     }
 
     /// Makes the text of a value independent of the width of its type, for comparisons. Attributes are

@@ -1,0 +1,17 @@
+# A compaction that renamed a column returned the replaced row
+
+**Found by** an independent tester of the clients and connectors (a model).
+
+**Symptom.** An upsert changed `status` and kept the vector. A compaction wrote both rows with that column as `visibility`, and the old value was back.
+
+**Cause.** Rows were compared only by the names that both sides had. They then passed for interchangeable, and their order decided.
+
+**Fix.** The call gets 400 if it must hide one of several added rows that differ, and the removed rows differ too, but no common column tells them apart. Equal
+values under two names prove nothing: `is_public` may have become `is_private`.
+
+**Cost.** Such a compaction must leave out the deleted rows.
+
+**Limit.** Several live rows with one id and one vector that differ only in a renamed column all stay, but in the order of the new file.
+
+**Tests.** `test_compaction_with_a_renamed_column_returns_no_replaced_row` and `test_compaction_may_drop_the_column_that_tells_two_rows_apart` in
+`python/tests/test_row_matching.py`.
