@@ -7,5 +7,8 @@
 | `minio_keeps_the_contract` | A listing of the root had an object in `_checks`, where the trials write. | On MinIO, its listings ignore `_checks`. |
 | `minio_keeps_every_entry_that_is_probed_during_its_put` | A read met a connection that MinIO had closed, as it does after a trial. | It uses the store limiter, which repeats the request, as a node does. |
 
-An independent reviewer (a model) judged both as strict about entries and ordinary paths. On MinIO, the first no longer notices an object that a check
-leaves in `_checks`. A trial that a hedge cancels probably leaves one of a few bytes; that was neither confirmed nor fixed.
+An independent reviewer (a model) judged both as strict about entries and ordinary paths.
+
+A cancelled put did leave the objects of its trials. A trial now runs to its end, and the first test again fails if a temporary object stays in `_checks`.
+
+**Test.** `minio_keeps_no_trial_object_of_a_cancelled_put`.

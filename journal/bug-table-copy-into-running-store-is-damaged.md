@@ -6,15 +6,28 @@
 
 **Cause.** A table counted as complete once entry 1 existed.
 
-**Fix.** A log with a gap does not open. One that only lacks its end is recognized by an object that was staged
-under a later snapshot, and takes no commit. A backup [does not open](bug-partial-copy-of-registered-files-takes-writes.md) without its end. A copy of a table that was being written can stay in that state, so the refusal ends when the
-log has not grown for 60 s.
+**Fix.** A log with a gap does not open, and a backup [does not open](bug-partial-copy-of-registered-files-takes-writes.md) without its end.
+Any other table takes no commit while the store shows that it is incomplete. The first fix ended every such refusal after 60 s. Now a refusal has no time limit
+unless a documented procedure can leave the same objects:
 
-**Cost.** Such a copy takes its first write after 60 s. A copy that pauses for longer, or that writes the log in order before any other object,
-is not recognized, so the manual asks for one rename.
+| Order of the copy | Evidence |
+| --- | --- |
+| The log last | A marker of a later entry. No documented copy has one, and an orphan record does not exempt it. |
+| By path | A data file of a later snapshot, while the head's index and checkpoint are missing |
+| The log first | None of the head's files exists. A removal of files and a drop still commit, for a table that has lost them. |
 
-**Open.** Those two cases look like complete tables. The first has the objects of a finished copy of a table that was being written, and the
-second those of a table that has lost its files. Both of these must take commits, so no rule on the objects can refuse only the partial copy.
+The listings read only the first 1,000 names of each directory. In a larger one, they now also read the names after the head's number, and those with more digits.
 
-**Tests.** `log_that_is_still_being_copied_takes_no_commit`. `copy_that_pauses_for_over_a_minute_takes_no_commit` and
-`copy_that_writes_the_log_first_takes_no_commit` are expected to fail.
+**Cost.** One more request before a node's first commit to a table. A plain copy of a live table whose markers are newer than its log takes writes only after they are
+deleted, as the manual of 0.1.0 asked. So does a table that has lost its last entries. One that has lost all its files and its index takes only their removal.
+
+**Open.** No rule on the objects can refuse these two, because each has exactly the bytes of a table that must take commits:
+
+- A copy that pauses for over 60 s with all objects of its head, and no later marker. The procedure of 0.1.0 for a live table gives that: it copies everything,
+  and deletes the later entries and the markers.
+- A copy that writes the log first, while its head has no data file that vlake wrote. That is the table as it was at that entry, at most without its index.
+
+A record outside the table's directory could tell that this store did not create the table. But a finished copy lacks it too, and must work without a further step.
+
+**Tests.** `log_that_is_still_being_copied_takes_no_commit` and the tests `copy_*` beside it.
+`copy_without_markers_that_pauses_for_over_a_minute_takes_no_commit` is expected to fail.

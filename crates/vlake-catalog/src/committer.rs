@@ -443,11 +443,17 @@ impl Table {
         backoff: &mut Backoff,
     ) -> Result<bool> {
         let (id, head) = (entry.snapshot, &self.inner.head);
-        let (gap_check, started_at) =
-            (head.check_for_gap(self.inner.peers.is_some()).await, Instant::now());
-        let put = match gap_check {
-            Err(error) if error.is_damage() => Err(error),
+        let previous = head.get().snapshot;
+        let previous = previous.as_ref().map(|snapshot| snapshot.get_state());
+        let checks = future::join(
+            head.check_for_gap(self.inner.peers.is_some()),
+            self.inner.log.check_copy_progress(previous, state.as_ref()),
+        );
+        let (checks, started_at) = (checks.await, Instant::now());
+        let put = match checks {
+            (Err(error), _) if error.is_damage() => Err(error),
             _ if head.get_id() >= id => Ok(false),
+            (_, Err(error)) => Err(error),
             _ => self.put_with_hedge(&entry, streak.mean_put_duration).await,
         };
         let is_won = matches!(put, Ok(true));
@@ -461,11 +467,9 @@ impl Table {
             let mut read = head.read_ahead(head.get_id(), None).await;
             // A killed writer may have left a partial entry, which only `Store::get` repairs.
             if matches!(put, Ok(false)) && head.get_id() < id && self.has_entry_locks() {
-                let log = &self.inner.log;
-                let path = log.get_path(id);
-                let duration = self.get_options().operation_timeout;
-                if let Ok(Ok(_)) = timeout(duration, log.objects.store.get(&path)).await {
-                    read = head.read_ahead(head.get_id(), None).await;
+                match self.inner.log.confirm_listed_entry(id).await {
+                    Ok(true) => read = head.read_ahead(head.get_id(), None).await,
+                    result => read = read.and(result.map(drop)),
                 }
             }
             if head.get_id() < id {

@@ -351,7 +351,7 @@ impl HeadCache {
             Some(start) if head.id == 0 => {
                 let replay = self.log.replay_until(start.clone(), id);
                 let (state, ()) =
-                    future::try_join(replay, self.log.detect_partial_copy(&start)).await?;
+                    future::try_join(replay, self.log.detect_partial_copy(&start, id)).await?;
                 self.install(id, Some(state), None);
             }
             Some(start) => self.install(id, Some(self.log.replay_until(start, id).await?), None),

@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | State and rules | `state`, `operation`, `command`, `apply`, `tombstones`, `replacement`, `removals`, `origins`, `pending`, `columns`, `attributes`, `id_runs` |
 //! | Stored objects | `paths`, `log`, `checkpoint`, `files`, `path_table`, `keys`, `tombstone_chunks`, `objects`, `format_v1` |
-//! | Reading | `head`, `log_checks`, `probe`, `polling`, `snapshot` |
+//! | Reading | `head`, `log_checks`, `partial_copy`, `probe`, `polling`, `snapshot` |
 //! | Writing | `submit`, `forward`, `committer`, `lifecycle`, `peers`, `write_permit`, `write_window` |
 //! | Cleanup | `age`, `lease`, `reachability`, `gc`, `gc_schedule`, `verify`, `restore`, `backup` |
 //!
@@ -41,6 +41,7 @@ mod objects;
 mod operation;
 mod options;
 mod origins;
+mod partial_copy;
 mod path_table;
 mod paths;
 mod peers;

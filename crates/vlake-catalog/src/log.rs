@@ -17,14 +17,14 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 use vlake_core::envelope::Format;
 use vlake_core::{Error, ErrorKind, MemoryBudget, Result, SnapshotId};
-use vlake_storage::PutOutcome;
+use vlake_storage::{ObjectMetadata, PutOutcome};
 
 use crate::apply::apply;
 use crate::backup::BackupRecord;
 use crate::command::{Change, Command, Payload, StoredCommand};
 use crate::keys::CommitKey;
-use crate::log_checks::CopyProgress;
 use crate::objects::{FORMAT_VERSION, Objects, REQUEST_CONCURRENCY, StoredObject};
+use crate::partial_copy::CopyProgress;
 use crate::state::{CheckpointRef, Identity, State};
 use crate::{AttributeDefinition, TableSettings, format_v1, paths};
 
@@ -99,6 +99,8 @@ pub(crate) struct Log {
     /// As last read, if the table is a backup.
     pub backup_record: Arc<Mutex<Option<BackupRecord>>>,
     pub copy_progress: Arc<Mutex<CopyProgress>>,
+    /// Of the last entry whose nonce a reader has checked.
+    pub checked_entry: Arc<Mutex<Option<ObjectMetadata>>>,
 }
 
 impl Log {
@@ -168,7 +170,6 @@ impl Log {
     /// all the same, now or later: only a search of the log for its keys tells.
     pub async fn put(&self, entry: &Entry) -> Result<bool> {
         let path = self.get_path(entry.snapshot);
-        self.objects.store.expect_put_if_absent(&self.get_path(entry.snapshot + 1));
         let put = async {
             let put = self.objects.store.put_if_absent(&path, ENTRY_FORMAT.encode(entry));
             Ok(self.run_request(&path, put).await? == PutOutcome::Created)

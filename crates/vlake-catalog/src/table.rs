@@ -75,6 +75,7 @@ impl Table {
             objects,
             backup_record: Arc::default(),
             copy_progress: Arc::default(),
+            checked_entry: Arc::default(),
         };
         let replay_queue = ReplayQueue::new(log.objects.options.cache_size_bytes);
         let inner = TableInner {

@@ -275,10 +275,6 @@ impl Store for InstrumentedStore {
         self.shared.inner.get_min_part_size_bytes()
     }
 
-    fn expect_put_if_absent(&self, path: &str) {
-        self.shared.inner.expect_put_if_absent(path);
-    }
-
     fn has_blocking_reads(&self) -> bool {
         self.shared.injection.read().has_blocking_reads || self.shared.inner.has_blocking_reads()
     }

@@ -149,10 +149,6 @@ impl Store for SourcedStore {
         }
     }
 
-    fn expect_put_if_absent(&self, path: &str) {
-        self.store.expect_put_if_absent(path);
-    }
-
     fn has_blocking_reads(&self) -> bool {
         self.store.has_blocking_reads()
     }

@@ -65,10 +65,6 @@ pub trait Store: Send + Sync + 'static {
     /// content.
     async fn put_if_absent(&self, path: &str, content: Bytes) -> Result<PutOutcome>;
 
-    /// A hint that [`Store::put_if_absent`] of `path` will probably follow soon, for a store on which that
-    /// takes several requests.
-    fn expect_put_if_absent(&self, _path: &str) {}
-
     /// Starts a put in several parts. Callers use it through [`Upload`](crate::Upload).
     async fn start_multipart(&self, path: &str) -> Result<Arc<dyn Multipart>>;
 

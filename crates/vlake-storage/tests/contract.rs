@@ -6,10 +6,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep};
 use vlake_core::{Environment, ErrorKind};
 use vlake_storage::{
-    InstrumentedStore, LimitedStore, MemoryStore, Part, PutOutcome, S3Options, Store, StoreClass,
-    Upload, check_put_if_absent, open_store,
+    InstrumentedStore, LimitedStore, MemoryStore, ObjectMetadata, Part, PutOutcome, S3Options,
+    Store, StoreClass, Upload, check_put_if_absent, open_store,
 };
 
 #[tokio::test]
@@ -38,10 +39,41 @@ async fn directory_store_keeps_the_contract() {
 #[tokio::test]
 #[ignore = "needs the S3 server that .ci/run starts"]
 async fn minio_keeps_the_contract() {
+    let store = limit_store(open_minio_store());
+    check_contract(store.clone()).await;
+    wait_until_checks_are_deleted(&*store).await;
+}
+
+#[tokio::test]
+#[ignore = "needs the S3 server that .ci/run starts"]
+async fn minio_keeps_no_trial_object_of_a_cancelled_put() {
+    let store = open_minio_store();
+    let observer = limit_store(store.clone());
+    tokio::select! {
+        _ = store.put_if_absent("entry", Bytes::new()) => {}
+        () = async { while list_temporary_checks(&*observer).await.is_empty() {} } => {}
+    }
+    wait_until_checks_are_deleted(&*observer).await;
+}
+
+fn open_minio_store() -> Arc<dyn Store> {
     let endpoint = std::env::var("VLAKE_TEST_S3_ENDPOINT").expect("VLAKE_TEST_S3_ENDPOINT is set");
     let location = format!("s3://lake/contract/{:x}/", Environment::for_system(1).generate_id());
-    let options = S3Options::for_endpoint(&endpoint, "testkey", "testsecret");
-    check_contract(limit_store(open_store(&location, &options).unwrap())).await;
+    open_store(&location, &S3Options::for_endpoint(&endpoint, "testkey", "testsecret")).unwrap()
+}
+
+async fn list_temporary_checks(store: &dyn Store) -> Vec<ObjectMetadata> {
+    let mut objects = store.list_all("_checks").await.unwrap();
+    objects.retain(|object| object.path != "_checks/empty");
+    objects
+}
+
+async fn wait_until_checks_are_deleted(store: &dyn Store) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while let [object, ..] = &list_temporary_checks(store).await[..] {
+        assert!(Instant::now() < deadline, "a check has left {object:?}");
+        sleep(Duration::from_millis(50)).await;
+    }
 }
 
 fn limit_store(store: Arc<dyn Store>) -> Arc<dyn Store> {
@@ -62,7 +94,7 @@ async fn check_contract(shared_store: Arc<dyn Store>) {
 
 async fn list_paths(store: &dyn Store, prefix: &str) -> Vec<String> {
     let objects = store.list_all(prefix).await.unwrap();
-    // On MinIO, a periodic trial of the pools, or one that a hedge has cancelled, leaves such an object.
+    // On MinIO, a periodic trial of the pools may be running. The test checks this directory at its end.
     let is_trial = |path: &str| store.has_blocking_reads() && path.starts_with("_checks/");
     objects.into_iter().map(|object| object.path).filter(|path| !is_trial(path)).collect()
 }

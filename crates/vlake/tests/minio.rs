@@ -58,8 +58,12 @@ impl Server {
         self.process.kill().and_then(|()| self.process.wait()).unwrap();
         let address = self.endpoint.trim_start_matches("http://");
         self.process = spawn_minio(address, self.directory.path(), pools);
-        // The store retries until the server answers.
-        self.open_store().put("restarted", "".into()).await.unwrap();
+        // The store retries until the server answers. The bucket is missing until a new pool has it too.
+        let (store, started_at) = (self.open_store(), tokio::time::Instant::now());
+        while let Err(error) = store.put("restarted", "".into()).await {
+            assert!(started_at.elapsed() < Duration::from_secs(60), "{error}");
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
     }
 
     fn get_drive(&self, number: usize) -> PathBuf {
@@ -108,15 +112,16 @@ async fn delete_row(table: &Table, id: i64) -> Result<SnapshotId> {
 #[ignore = "needs the minio that .ci/run installs"]
 async fn minio_entry_on_half_of_the_drives_is_repaired_by_the_next_writers() {
     let server = Server::start(&["drive{1...4}"]);
-    assert_eq!(delete_row(&server.create_table().await, 1).await.unwrap(), 2);
-    let path = server.remove_last_entry(&[]).await;
-    let content = server.open_store().get(&path).await.unwrap();
-    server.remove_last_entry(&[1, 3]).await;
-
+    let writer = server.create_table().await;
     let mut tables = Vec::new();
     for _ in 0..3 {
         tables.push(server.start_catalog().await.open_table("media").await.unwrap());
     }
+    assert_eq!(delete_row(&writer, 1).await.unwrap(), 2);
+    let path = server.remove_last_entry(&[]).await;
+    let content = server.open_store().get(&path).await.unwrap();
+    server.remove_last_entry(&[1, 3]).await;
+
     assert!(tables.iter().all(|table| table.get_cached_head().unwrap().get_id() == 1));
     let deletes = tables.iter().zip(2..).map(|(table, id)| delete_row(table, id));
     let mut snapshots = futures::future::try_join_all(deletes).await.unwrap();
@@ -171,6 +176,38 @@ async fn minio_without_a_read_quorum_gives_no_fresh_head() {
 
 #[tokio::test]
 #[ignore = "needs the minio that .ci/run installs"]
+async fn minio_entry_whose_drives_are_offline_is_neither_absent_nor_replaced() {
+    let mut server = Server::start(&["drive{1...6}"]);
+    let writer = server.create_table().await;
+    let (running, starting) = (server.start_catalog().await, server.start_catalog().await);
+    let behind = running.open_table("media").await.unwrap();
+    delete_row(&writer, 1).await.unwrap();
+    let store = server.open_store();
+    let content = store.get(&server.remove_last_entry(&[]).await).await.unwrap();
+    // As in a rolling restart of three servers: one has missed the entry, and the next one stops.
+    let path = server.remove_last_entry(&[1, 2]).await;
+    let drives = [3, 4].map(|number| server.get_drive(number));
+    for drive in &drives {
+        std::fs::rename(drive, drive.with_extension("offline")).unwrap();
+    }
+    // The node's last listing of the log expires.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let errors = futures::join!(
+        async { starting.open_table("media").await.err() },
+        async { behind.get_fresh_head().await.err() },
+        async { delete_row(&behind, 2).await.err() },
+    );
+    let kinds = <[_; 3]>::from(errors).map(|error| error.map(|error| error.kind()));
+    assert_eq!(kinds, [Some(ErrorKind::Unavailable); 3]);
+    for drive in &drives {
+        std::fs::rename(drive.with_extension("offline"), drive).unwrap();
+    }
+    server.restart(&["drive{1...6}"]).await;
+    assert_eq!(store.get(&path).await.unwrap(), content);
+}
+
+#[tokio::test]
+#[ignore = "needs the minio that .ci/run installs"]
 async fn minio_with_two_pools_is_refused_at_every_start() {
     let server = Server::start(&["first{1...2}", "second{1...2}"]);
     for _ in 0..20 {
@@ -180,10 +217,8 @@ async fn minio_with_two_pools_is_refused_at_every_start() {
     }
 }
 
-/// An open bug: see journal/bug-minio-with-two-pools-loses-acknowledged-appends.md.
 #[tokio::test]
 #[ignore = "needs the minio that .ci/run installs"]
-#[should_panic(expected = "the store accepts a put-if-absent")]
 async fn minio_that_gets_a_second_pool_is_refused_by_a_running_node() {
     // A put that is retried can follow a periodic trial, and so be refused by chance.
     for _ in 0..3 {

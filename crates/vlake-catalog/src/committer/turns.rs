@@ -43,7 +43,6 @@ impl Table {
     pub(super) async fn wait_for_competitor(&self, interval: Duration) {
         let (log, head) = (&self.inner.log, &self.inner.head);
         let id = head.get_id() + 1;
-        log.objects.store.expect_put_if_absent(&log.get_path(id + 1));
         while head.get_id() < id {
             match log.read_if_present(id).await {
                 Ok(Some(entry)) if log.sync(id).await.is_ok() => {

@@ -212,10 +212,6 @@ impl Store for LimitedStore {
         self.inner.get_min_part_size_bytes()
     }
 
-    fn expect_put_if_absent(&self, path: &str) {
-        self.inner.expect_put_if_absent(path);
-    }
-
     fn has_blocking_reads(&self) -> bool {
         self.inner.has_blocking_reads()
     }

@@ -35,7 +35,7 @@ pub fn convert_error(path: &str, error: object_store::Error) -> Error {
     converted.with_source(TransientFailure { is_throttling, cause: error.into() })
 }
 
-fn is_transient(error: &object_store::Error) -> bool {
+pub fn is_transient(error: &object_store::Error) -> bool {
     match get_status(error) {
         // Status 200 is an error in the body of a completion, and 409 a conflict with another put.
         Some(200 | 408 | 409 | 429 | 500 | 502..) => true,

@@ -5,14 +5,11 @@
 //! is cut off blocks that key for 30 s. The completion of a multipart upload takes the lock only after
 //! the whole request has arrived. See journal/key-locks.md.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use bytes::Bytes;
 use object_store::client::{HttpRequest, HttpResponse};
 use object_store::{GetOptions, ObjectStore};
-use parking_lot::Mutex;
 use vlake_core::Result;
 
 use super::S3Store;
@@ -22,12 +19,6 @@ use crate::{Multipart, Part, PutOutcome};
 
 /// No object has this path.
 const DETECTION_PATH: &str = "_checks/server";
-
-/// A prepared upload that no put has used is aborted after this time.
-const PREPARED_UPLOAD_LIFETIME: Duration = Duration::from_secs(30);
-
-/// By path, the multipart uploads that were started before their put.
-pub type PreparedUploads = Arc<Mutex<BTreeMap<String, S3Multipart>>>;
 
 /// What must hold for the completion of an upload to store its object.
 #[derive(Clone)]
@@ -92,30 +83,30 @@ impl S3Store {
         Ok(self.key_locks.has_key_locks())
     }
 
-    /// Takes the first of its three requests off the path of a later put. An open upload holds no lock.
-    pub(super) fn prepare_upload(&self, path: &str) {
-        let (store, path) = (self.clone(), path.to_owned());
-        tokio::runtime::Handle::current().spawn(async move {
-            if let Ok(upload) = S3Multipart::start(store.clone(), &path).await {
-                store.prepared_uploads.lock().insert(path.clone(), upload);
-                tokio::time::sleep(PREPARED_UPLOAD_LIFETIME).await;
-                store.prepared_uploads.lock().remove(&path);
-            }
-        });
-    }
-
+    /// The upload does not start in advance, because the drives that are online at its start set its parity.
     pub(super) async fn put_conditionally(
         &self,
         path: &str,
         content: Bytes,
         condition: Condition,
     ) -> Result<PutOutcome> {
-        let prepared_upload = self.prepared_uploads.lock().remove(path);
-        let upload = match prepared_upload {
-            Some(upload) => upload,
-            None => S3Multipart::start(self.clone(), path).await?,
+        let upload = async {
+            let upload = S3Multipart::start(self.clone(), path).await?;
+            let part = Part { index: 0, offset: 0, content };
+            futures::try_join!(upload.put_part(part), self.check_no_pool_is_added())?;
+            Ok(upload)
         };
-        upload.put_part(Part { index: 0, offset: 0, content }).await?;
+        // For the condition, MinIO takes an object that too few online drives hold for absent.
+        let is_taken = async {
+            Result::<_>::Ok(
+                matches!(condition, Condition::IsAbsent)
+                    && self.find_listed_etag(path).await?.is_some(),
+            )
+        };
+        let (upload, is_taken) = futures::try_join!(upload, is_taken)?;
+        if is_taken {
+            return Ok(PutOutcome::Rejected);
+        }
         self.run_to_completion(async move { upload.complete_if(condition).await }).await
     }
 }

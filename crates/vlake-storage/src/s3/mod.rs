@@ -29,7 +29,7 @@ use vlake_core::{Error, Result};
 
 use self::credentials::BackgroundCredentials;
 use self::errors::{convert_error, get_status, ignore_absence};
-use self::key_locks::{Condition, KeyLockDetection, PreparedUploads};
+use self::key_locks::{Condition, KeyLockDetection};
 use self::listing::{Page, read_page};
 use self::multipart::S3Multipart;
 pub use self::options::S3Options;
@@ -48,7 +48,6 @@ pub struct S3Store {
     /// Empty, or ends with a slash.
     key_prefix: Arc<str>,
     key_locks: KeyLockDetection,
-    prepared_uploads: PreparedUploads,
     pool_check: Arc<PoolCheck>,
     /// Such a bucket lists its keys in any order, and cannot start after one.
     is_directory_bucket: bool,
@@ -78,7 +77,6 @@ impl S3Store {
             client,
             key_prefix: key_prefix.into(),
             key_locks: KeyLockDetection::default(),
-            prepared_uploads: PreparedUploads::default(),
             pool_check: Arc::default(),
             is_directory_bucket,
         })
@@ -197,12 +195,6 @@ impl Store for S3Store {
                 Ok(PutOutcome::Rejected)
             }
             Err(error) => Err(convert_error(path, error)),
-        }
-    }
-
-    fn expect_put_if_absent(&self, path: &str) {
-        if self.key_locks.has_key_locks() {
-            self.prepare_upload(path);
         }
     }
 

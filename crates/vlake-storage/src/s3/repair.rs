@@ -19,13 +19,21 @@ use crate::Store;
 
 impl S3Store {
     /// Returns the content of `path`, which a read has missed, or `None` if no such object exists.
+    /// Fails with `Unavailable` if it is listed, but too few of its drives are online to read it.
     pub(super) async fn repair_partial_object(&self, path: &str) -> Result<Option<Bytes>> {
         let Some(etag) = self.find_listed_etag(path).await? else { return Ok(None) };
         // The miss must follow the listing, to be one of the version with that ETag.
         if let Some(content) = self.get_if_present(path).await? {
             return Ok(Some(content));
         }
-        let Some(content) = self.read_through_copy(path, &etag).await? else { return Ok(None) };
+        let Some(content) = self.read_through_copy(path, &etag).await? else {
+            return match self.find_listed_etag(path).await? {
+                None => Ok(None),
+                Some(_) => Err(Error::unavailable(format!(
+                    "the store lists {path:?}, but cannot read it. Some of its drives may be offline"
+                ))),
+            };
+        };
         tracing::warn!(path, "repairing an object that only half of the drives hold");
         self.replace_version(path, etag, content).await?;
         self.get_if_present(path).await
@@ -35,7 +43,7 @@ impl S3Store {
     ///
     /// `max_keys` must not be 1. MinIO answers that with a lookup of the object without its lock, which
     /// deletes an object that only some drives have yet, although its put then succeeds.
-    async fn find_listed_etag(&self, path: &str) -> Result<Option<String>> {
+    pub(super) async fn find_listed_etag(&self, path: &str) -> Result<Option<String>> {
         let key = self.get_key(path)?;
         let options = PaginatedListOptions { max_keys: Some(2), ..Default::default() };
         let page = read_page(&self.client, key.as_ref(), options).await;
