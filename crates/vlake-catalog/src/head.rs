@@ -4,6 +4,7 @@ mod gap_check;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::{TryStreamExt, future};
@@ -98,6 +99,8 @@ pub(crate) struct HeadCache {
     /// The time from which a probe must check the log's end again.
     next_check_at: Arc<RwLock<Instant>>,
     gap_check_schedule: Arc<RwLock<GapCheckSchedule>>,
+    /// The latest head that a peer has reported.
+    reported_id: Arc<AtomicU64>,
 }
 
 impl HeadCache {
@@ -111,6 +114,7 @@ impl HeadCache {
             catch_up_lock: Arc::default(),
             next_check_at: Arc::new(Instant::now().into()),
             gap_check_schedule: Arc::default(),
+            reported_id: Arc::default(),
         }
     }
 
@@ -241,20 +245,41 @@ impl HeadCache {
     /// The freshness probe: on success, the cached head is at least the log's head at the time of
     /// the call. With nothing new, that takes one request, and now and then a few more beside it.
     pub async fn probe_store(&self, has_peers: bool) -> Result<()> {
-        future::try_join(self.probe_next_entry(), self.check_for_gap(has_peers)).await.map(drop)
+        let (id, reported_id) = (self.get_id(), self.reported_id.load(Ordering::Relaxed));
+        future::try_join(self.probe_next_entry(), self.check_for_gap(has_peers)).await?;
+        // The search for the new head has ended at a plain miss.
+        if self.get_id() > id
+            && self.log.objects.store.has_blocking_reads()
+            && let head_id = self.get_id()
+            && let Some(entry) = Box::pin(self.log.probe_entry(head_id + 1)).await?
+        {
+            Box::pin(self.read_ahead(head_id, Some(entry))).await?;
+        }
+        if self.get_id() < reported_id {
+            return Err(Error::corrupt(format!(
+                "another node has read log entry {}, but the store reports it absent",
+                self.log.get_path(reported_id)
+            )));
+        }
+        Ok(())
+    }
+
+    /// Makes each later probe fail unless it reaches entry `id`.
+    pub fn record_reported_head(&self, id: SnapshotId) {
+        self.reported_id.fetch_max(id, Ordering::Relaxed);
     }
 
     async fn probe_next_entry(&self) -> Result<()> {
         let (id, started_at) = (self.get_id(), Instant::now());
         if started_at < *self.next_check_at.read() {
-            return match self.log.read_if_present(id + 1).await? {
+            return match self.log.probe_entry(id + 1).await? {
                 None => Ok(()),
                 Some(entry) => Box::pin(self.read_ahead(id, Some(entry))).await,
             };
         }
         let head = self.get();
         let (first, has_later_entry, ()) = Box::pin(future::try_join3(
-            self.log.read_if_present(id + 1),
+            self.log.probe_entry(id + 1),
             self.log.contains(id + 2),
             self.check_head(&head),
         ))

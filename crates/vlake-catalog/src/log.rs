@@ -111,6 +111,28 @@ impl Log {
     pub async fn read_if_present(&self, id: SnapshotId) -> Result<Option<Entry>> {
         let path = self.get_path(id);
         let content = self.run_request(&path, self.objects.store.get_if_present(&path)).await?;
+        self.decode_content(id, &path, content).await
+    }
+
+    /// As [`Self::read_if_present`], for a caller that takes a miss for the end of the log. MinIO reports
+    /// an object absent while too few of its drives are online, which `Store::get` notices.
+    pub async fn probe_entry(&self, id: SnapshotId) -> Result<Option<Entry>> {
+        if !self.objects.store.has_blocking_reads() {
+            return self.read_if_present(id).await;
+        }
+        let path = self.get_path(id);
+        match self.run_request(&path, self.objects.store.get(&path)).await {
+            Err(error) if error.kind() == ErrorKind::ObjectNotFound => Ok(None),
+            content => self.decode_content(id, &path, Some(content?)).await,
+        }
+    }
+
+    async fn decode_content(
+        &self,
+        id: SnapshotId,
+        path: &str,
+        content: Option<Bytes>,
+    ) -> Result<Option<Entry>> {
         // A backup stores a lost entry as an empty object, and a node's first probe reads this one.
         if id == 1 && content.as_ref().is_some_and(Bytes::is_empty) && self.contains(2).await? {
             return Ok(None);
@@ -119,7 +141,7 @@ impl Log {
             .await?
             .map(|content| decode_entry(id, &content))
             .transpose()
-            .map_err(|error| error.with_context(&path))
+            .map_err(|error| error.with_context(path))
     }
 
     /// Reads an entry that is known to exist.

@@ -122,6 +122,7 @@ impl Table {
 
     /// On success, the cached head is at least the peer's.
     pub(crate) async fn apply_update(&self, update: Update) -> Result<()> {
+        self.inner.head.record_reported_head(update.head);
         for entry in update.entries {
             if self.inner.head.advance(entry).await.is_err() {
                 break;

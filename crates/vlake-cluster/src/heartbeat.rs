@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use vlake_core::Result;
 use vlake_core::envelope::Format;
-use vlake_storage::{ObjectMetadata, Store};
+use vlake_storage::Store;
 
 use crate::evictions::STANDALONE_PREFIX;
 use crate::{Address, proof};
 
 const CLUSTER_DIRECTORY: &str = "_cluster";
 const PREFIX: &str = "_cluster/nodes";
+const TIME_PATH: &str = "_cluster/listing-time";
 const FORMAT: Format = Format { name: "heartbeat", magic: *b"VLHB", version: 1 };
 
 /// A heartbeat or a challenge is deleted at this multiple of the timeout. A live node writes its
@@ -29,34 +30,33 @@ pub async fn exchange_heartbeats(
 ) -> Result<Vec<Address>> {
     let own_path = get_path(address);
     store.put(&own_path, FORMAT.seal(Vec::new())).await?;
-    let objects = store.list_all(CLUSTER_DIRECTORY).await?;
-    let own_heartbeat = objects.iter().find(|object| object.path == own_path);
-    let now = own_heartbeat.map_or(Duration::ZERO, |heartbeat| heartbeat.modified_at);
-    let (mut addresses, _) = select_live_nodes(store, &objects, now, timeout).await?;
+    let (mut addresses, _) = select_live_nodes(store, &own_path, timeout).await?;
     addresses.retain(|other| **other != *address);
     Ok(addresses)
 }
 
-/// Returns the addresses of the live members, and the paths of the live standalone nodes' records. The
-/// caller is one of them, so the newest object tells the store's time.
+/// Returns the addresses of the live members, and the paths of the live standalone nodes' records.
 pub async fn list_live_nodes(
     store: &dyn Store,
     timeout: Duration,
 ) -> Result<(Vec<Address>, Vec<String>)> {
-    let objects = store.list_all(CLUSTER_DIRECTORY).await?;
-    let now = objects.iter().map(|object| object.modified_at).max().unwrap_or_default();
-    select_live_nodes(store, &objects, now, timeout).await
+    // After a failure, the time is that of an earlier put, so no live node counts as dead.
+    store.put(TIME_PATH, FORMAT.seal(Vec::new())).await.ok();
+    select_live_nodes(store, TIME_PATH, timeout).await
 }
 
-/// Also deletes what dead nodes have left.
+/// Also deletes what dead nodes have left. The caller has put `time_path`, which tells the store's time.
+/// Another object's timestamp may be in the future, after a copy or a change of the clock.
 async fn select_live_nodes(
     store: &dyn Store,
-    objects: &[ObjectMetadata],
-    now: Duration,
+    time_path: &str,
     timeout: Duration,
 ) -> Result<(Vec<Address>, Vec<String>)> {
+    let objects = store.list_all(CLUSTER_DIRECTORY).await?;
+    let time_object = objects.iter().find(|object| object.path == time_path);
+    let now = time_object.map_or(Duration::ZERO, |object| object.modified_at);
     let (mut addresses, mut standalone_paths) = (Vec::new(), Vec::new());
-    for object in objects {
+    for object in &objects {
         let age = now.saturating_sub(object.modified_at);
         match object.path.rsplit_once('/') {
             Some((PREFIX, address)) if age <= timeout => addresses.push(address.into()),

@@ -8,9 +8,10 @@ use futures::future::join_all;
 use tokio::time::sleep;
 use vlake_cluster::{
     Cluster, ClusterOptions, LocalNetwork, Member, MemberState, Partition, Role, Service, View,
+    list_live_nodes,
 };
 use vlake_core::{Environment, Error, ErrorKind};
-use vlake_storage::{InstrumentedStore, MemoryStore, RequestKind, Store};
+use vlake_storage::{InstrumentedStore, MemoryStore, RequestKind, S3Options, Store, open_store};
 
 const SECOND: Duration = Duration::from_secs(1);
 const HALVE: Service<u32, u32> = Service::new("halve");
@@ -259,6 +260,19 @@ async fn idle_traffic_of_a_node_is_bounded_in_a_cluster_of_200() {
     let pings_per_node_second = message_count.load(Ordering::Relaxed) / 2 / 200 / 10;
     assert_eq!(pings_per_node_second, 20);
     assert_eq!(count_requests(), [put_count + 2, list_count + 2, get_count]);
+}
+
+#[tokio::test]
+async fn future_timestamp_of_another_object_ends_no_heartbeat() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path().to_str().unwrap(), &S3Options::default()).unwrap();
+    for path in ["_cluster/nodes/node:1", "_cluster/standalone/1", "_cluster/secret"] {
+        store.put(path, "".into()).await.unwrap();
+    }
+    let secret = std::fs::File::open(directory.path().join("_cluster/secret")).unwrap();
+    secret.set_modified(secret.metadata().unwrap().modified().unwrap() + 3600 * SECOND).unwrap();
+    let (members, standalone_paths) = list_live_nodes(&*store, 600 * SECOND).await.unwrap();
+    assert_eq!((members.len(), standalone_paths.len()), (1, 1));
 }
 
 fn create_view(states: &[MemberState]) -> View {

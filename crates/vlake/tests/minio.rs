@@ -190,15 +190,22 @@ async fn minio_entry_whose_drives_are_offline_is_neither_absent_nor_replaced() {
     for drive in &drives {
         std::fs::rename(drive, drive.with_extension("offline")).unwrap();
     }
-    // The node's last listing of the log expires.
-    tokio::time::sleep(Duration::from_secs(5)).await;
+    // The quorum of a listing falls once MinIO has noticed that the drives are offline.
+    let wait_until_listed = async {
+        while store.list_all("media/log").await.unwrap_or_default().len() < 2 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), wait_until_listed).await.unwrap();
     let errors = futures::join!(
         async { starting.open_table("media").await.err() },
         async { behind.get_fresh_head().await.err() },
         async { delete_row(&behind, 2).await.err() },
     );
-    let kinds = <[_; 3]>::from(errors).map(|error| error.map(|error| error.kind()));
-    assert_eq!(kinds, [Some(ErrorKind::Unavailable); 3]);
+    for error in <[_; 3]>::from(errors) {
+        let kind = error.expect("the call takes the entry for absent").kind();
+        assert!(matches!(kind, ErrorKind::Corrupt | ErrorKind::Unavailable), "{kind:?}");
+    }
     for drive in &drives {
         std::fs::rename(drive.with_extension("offline"), drive).unwrap();
     }
@@ -228,6 +235,7 @@ async fn minio_that_gets_a_second_pool_is_refused_by_a_running_node() {
         server.restart(&["first{1...2}", "second{1...2}"]).await;
         store.get("restarted").await.unwrap();
         let outcome = store.put_if_absent("entry", "content".into()).await;
-        assert!(outcome.is_err(), "the store accepts a put-if-absent");
+        let error = outcome.expect_err("the store accepts a put-if-absent");
+        assert!(error.to_string().contains("several server pools"), "{error}");
     }
 }

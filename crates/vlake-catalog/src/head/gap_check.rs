@@ -52,8 +52,10 @@ impl HeadCache {
             true => MAX_VALIDITY,
             false => (started_at.elapsed() * VALIDITY_FACTOR).min(MAX_VALIDITY),
         };
-        let result = self.reach_listed_entry(id, last_id).await;
-        result.inspect_err(|_| *self.gap_check_schedule.write() = Default::default())?;
+        if last_id > self.get_id().max(id + 1) {
+            let result = self.catch_up(last_id).await;
+            result.inspect_err(|_| *self.gap_check_schedule.write() = Default::default())?;
+        }
         let now = Instant::now();
         *self.gap_check_schedule.write() = GapCheckSchedule {
             expires_at: Some(now + validity),
@@ -62,32 +64,12 @@ impl HeadCache {
         Ok(())
     }
 
-    /// Moves the head from `id` to `last_id`. Entry `id + 1` is left to the probes, except on MinIO, which
-    /// reports it absent while too few of its drives are online.
-    async fn reach_listed_entry(&self, id: SnapshotId, last_id: SnapshotId) -> Result<()> {
-        // Without a head, nothing was listed.
-        let last_id = last_id.max(1);
-        if self.log.objects.store.has_blocking_reads()
-            && last_id > self.get_id()
-            && self.log.confirm_listed_entry(last_id).await?
-        {
-            return match last_id.saturating_sub(self.get_id()) {
-                0 => Ok(()),
-                1 if id > 0 => self.advance(self.log.read(last_id).await?).await,
-                _ => self.catch_up(last_id).await,
-            };
-        }
-        if last_id > self.get_id().max(id + 1) { self.catch_up(last_id).await } else { Ok(()) }
-    }
-
-    /// Returns the last entry of the log if that is after `id`, and otherwise at most `id`.
+    /// Returns the last entry of the log if that is after `id + 1`, and otherwise at most `id + 1`.
     async fn list_last_entry_after(&self, id: SnapshotId) -> Result<SnapshotId> {
         let (store, path) = (&self.log.objects.store, self.log.get_path(id + 1));
         let (directory, _) = path.rsplit_once('/').expect("an entry is in a directory");
         let (parent, name) = directory.rsplit_once('/').expect("that is in a directory too");
-        let after = Some(self.log.get_path(id))
-            .filter(|it| id >= FIRST_ORDERED_ID && it.starts_with(directory));
-        let entries = store.list_after(directory, after.as_deref());
+        let entries = store.list_after(directory, (id >= FIRST_ORDERED_ID).then_some(&path));
         let last_id = entries.try_fold(0, |last_id, object| {
             let listed_id = parse_snapshot(&object.path, |id| self.log.get_path(id));
             future::ok(listed_id.unwrap_or(0).max(last_id))

@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use tokio::time::sleep;
 use vlake_catalog::{CatalogOptions, Operation};
+use vlake_cluster::Role;
 use vlake_core::ErrorKind;
 use vlake_storage::{Fault, LatencyProfile, Store};
 
@@ -383,4 +384,21 @@ async fn log_that_ends_before_a_marker_takes_commits_once_the_markers_are_delete
         copy.store.delete(&path).await.unwrap();
     }
     assert_eq!(node.delete(&[1]).await.snapshot, 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_does_not_answer_before_an_entry_that_a_peer_has_announced() {
+    let fixture = Fixture::new().await;
+    let writer = fixture.start_member(&[Role::Ingest]).await;
+    let reader = fixture.start_member(&[Role::Query]).await;
+    reader.store.set_fault_hook(|_| Some(Fault::Fail));
+    // The announcement lacks the side object of this delete.
+    let path = format_entry_path(writer.delete(&Vec::from_iter(0..10_000)).await.snapshot);
+    sleep(Duration::from_millis(100)).await;
+    let content = fixture.store.get(&path).await.unwrap();
+    fixture.store.delete(&path).await.unwrap();
+    reader.store.set_fault_hook(|_| None);
+    assert_eq!(get_error_kind(reader.table.get_fresh_head().await), Some(ErrorKind::Corrupt));
+    fixture.store.put(&path, content).await.unwrap();
+    assert_eq!(reader.get_head().await.get_id(), 2);
 }

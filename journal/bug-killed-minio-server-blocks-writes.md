@@ -1,0 +1,11 @@
+# A killed MinIO server blocks the writes to a table that was searched through it (open)
+
+**Found by** an independent tester of histories (a model). After the SIGKILL of one of four servers during searches, writes to that table got 503 for one
+to two minutes. Nothing is lost.
+
+**Cause.** A probe holds a read lock on the key of the next log entry. The other servers keep the locks of a killed one until they expire.
+
+**No fix.** The next commit must write that key. A probe [needs a read](bug-minio-without-read-quorum-returns-deleted-row.md), because a listing, which takes no lock,
+can come from one stale drive.
+
+**Test.** None. It needs a MinIO of several servers, and so a network namespace of its own.
