@@ -15,6 +15,7 @@ pub struct MemoryBudget {
     semaphore: Arc<Semaphore>,
     capacity_bytes: usize,
     small_share: Option<Arc<MemoryBudget>>,
+    background_share: Option<Arc<MemoryBudget>>,
     waiter_count: Arc<AtomicUsize>,
 }
 
@@ -27,7 +28,13 @@ pub struct Reservation {
 impl MemoryBudget {
     pub fn new(capacity_bytes: usize) -> Self {
         let semaphore = Arc::new(Semaphore::new(count_permits(capacity_bytes) as usize));
-        Self { semaphore, capacity_bytes, small_share: None, waiter_count: Arc::default() }
+        Self {
+            semaphore,
+            capacity_bytes,
+            small_share: None,
+            background_share: None,
+            waiter_count: Arc::default(),
+        }
     }
 
     /// Adds `size_bytes` that only requests of up to half that size can use. They then do not wait
@@ -35,6 +42,13 @@ impl MemoryBudget {
     #[must_use]
     pub fn with_small_share(self, size_bytes: usize) -> Self {
         Self { small_share: Some(Arc::new(Self::new(size_bytes))), ..self }
+    }
+
+    /// Limits [`Self::reserve_background`] to `size_bytes` of the capacity. A request that needs some of
+    /// them waits for those outside the queue, so stalled background work blocks no smaller request.
+    #[must_use]
+    pub fn with_background_share(self, size_bytes: usize) -> Self {
+        Self { background_share: Some(Arc::new(Self::new(size_bytes))), ..self }
     }
 
     /// The most that one request can reserve.
@@ -61,6 +75,7 @@ impl MemoryBudget {
     /// waits for the whole budget. A task that reserves while it holds a reservation can deadlock.
     pub async fn reserve(&self, size_bytes: usize) -> Reservation {
         let Some(share) = self.find_small_share(size_bytes) else {
+            let _overlap = self.reserve_overlap(size_bytes).await;
             return self.acquire_permits(size_bytes).await;
         };
         tokio::select! {
@@ -68,6 +83,27 @@ impl MemoryBudget {
             reservation = share.acquire_permits(size_bytes) => reservation,
             reservation = self.acquire_permits(size_bytes) => reservation,
         }
+    }
+
+    /// For work that may hold its memory for any time. A request above the background share gets all of it.
+    pub async fn reserve_background(&self, size_bytes: usize) -> Vec<Reservation> {
+        let Some(share) = &self.background_share else {
+            return vec![self.reserve(size_bytes).await];
+        };
+        let size_bytes = size_bytes.min(share.capacity_bytes);
+        vec![share.acquire_permits(size_bytes).await, self.acquire_permits(size_bytes).await]
+    }
+
+    /// Reserves the part of the background share without which `size_bytes` do not fit.
+    async fn reserve_overlap(&self, size_bytes: usize) -> Option<Reservation> {
+        let share = self.background_share.as_ref()?;
+        let [size, share_size, capacity] =
+            [size_bytes, share.capacity_bytes, self.capacity_bytes].map(count_permits);
+        let permit_count = size.saturating_sub(capacity.saturating_sub(share_size));
+        if permit_count == 0 {
+            return None;
+        }
+        Some(share.acquire_permits(permit_count as usize * BYTES_PER_PERMIT).await)
     }
 
     pub fn try_reserve(&self, size_bytes: usize) -> Option<Reservation> {

@@ -10,6 +10,9 @@ use vlake_table::Reader;
 
 use crate::{Node, Shared};
 
+/// A backup takes at most this fraction of the memory for writes.
+pub(crate) const MEMORY_DIVISOR: usize = 4;
+
 impl Node {
     /// Runs to its end even if the caller gives up. A node runs one backup at a time, so a repeated
     /// call waits for the first and then finds little to copy. `check_path` refuses the paths of

@@ -114,7 +114,8 @@ impl Node {
             options.catalog,
         );
         let result_budget = create_request_budget(options.result_memory_bytes);
-        let write_budget = create_request_budget(options.write_memory_bytes);
+        let write_budget = create_request_budget(options.write_memory_bytes)
+            .with_background_share(options.write_memory_bytes / backup::MEMORY_DIVISOR);
         let column_budgets =
             ColumnBudgets { results: result_budget.clone(), overflow: write_budget.clone() };
         let query_engine = QueryEngine::start(

@@ -36,8 +36,6 @@ use crate::{Catalog, CatalogOptions, Snapshot, Table};
 
 /// A round fails if its lease has lapsed, or if another backup has extended the copy meanwhile.
 const MAX_ROUND_COUNT: usize = 3;
-/// A backup takes at most this fraction of the memory that it shares with other work.
-const MEMORY_DIVISOR: usize = 4;
 /// A backup reads most catalog objects of the copy once.
 const CACHE_SIZE_BYTES: usize = 1 << 20;
 
@@ -73,8 +71,6 @@ struct Backup {
     catalog: Catalog,
     destination: BackupDestination,
     create_check: CreateFileCheck,
-    /// The backup's share of `shared_memory`.
-    memory: MemoryBudget,
     shared_memory: MemoryBudget,
     report: Mutex<BackupReport>,
 }
@@ -107,9 +103,8 @@ impl Table {
             CatalogOptions { cache_size_bytes: CACHE_SIZE_BYTES, ..self.get_options().clone() };
         let catalog = Catalog::new(environment, destination.store.clone(), None, options);
         let copy = catalog.insert_table(self.get_name());
-        let memory = MemoryBudget::new(shared_memory.get_capacity_bytes() / MEMORY_DIVISOR);
         let report = Mutex::default();
-        let backup = Backup { catalog, destination, create_check, memory, shared_memory, report };
+        let backup = Backup { catalog, destination, create_check, shared_memory, report };
         let mut round_count = 0;
         loop {
             round_count += 1;
@@ -137,10 +132,9 @@ impl Table {
 }
 
 impl Backup {
-    /// For one object at a time, because a request that waits for the memory blocks all behind it.
-    async fn reserve_memory(&self, object: &RetainedObject) -> [Reservation; 2] {
-        let size_bytes = object.estimate_memory_bytes().min(self.memory.get_capacity_bytes());
-        [self.memory.reserve(size_bytes).await, self.shared_memory.reserve(size_bytes).await]
+    /// For one object at a time, because a large request may wait for the memory.
+    async fn reserve_memory(&self, object: &RetainedObject) -> Vec<Reservation> {
+        self.shared_memory.reserve_background(object.estimate_memory_bytes()).await
     }
 
     async fn run_round(

@@ -355,6 +355,31 @@ async fn backup_that_waits_for_its_destination_holds_only_the_memory_of_its_obje
 }
 
 #[tokio::test(start_paused = true)]
+async fn request_that_needs_the_memory_of_a_stalled_backup_blocks_no_smaller_one() {
+    let (source, copy) = (TestNode::start(&WRITER_ROLES).await, TestStore::new());
+    source.append_rows(0..10).await;
+    let stall = sleep(Duration::from_secs(10)).boxed().shared();
+    copy.0.set_fault_hook(move |request| {
+        request.path.ends_with(".parquet").then(|| Fault::Hold(stall.clone().boxed()))
+    });
+    let (_, budget) = source.node.get_write_resources();
+    let reserve_after = async |delay_seconds, size_bytes| {
+        sleep(Duration::from_secs(delay_seconds)).await;
+        let started_at = tokio::time::Instant::now();
+        budget.reserve(size_bytes).await;
+        started_at.elapsed()
+    };
+    let (response, large_wait, small_wait) = tokio::join!(
+        source.back_up(&copy),
+        reserve_after(1, budget.get_capacity_bytes()),
+        reserve_after(2, budget.get_capacity_bytes() / 3 * 2),
+    );
+    response.unwrap();
+    assert!(large_wait >= Duration::from_secs(9), "the request has taken the backup's memory");
+    assert_eq!(small_wait, Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
 async fn backup_across_a_drop_and_a_new_creation_keeps_the_earlier_backup() {
     let (source, copy) = (TestNode::start(&Role::ALL).await, TestStore::new());
     source.append_rows(0..10).await;
