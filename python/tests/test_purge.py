@@ -2,12 +2,13 @@
 
 import io
 import urllib.request
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from conftest import run_node
+from conftest import fetch_json, run_node
 
 import vlake
 
@@ -73,3 +74,45 @@ def test_file_that_exceeds_the_memory_for_writes_is_purged(tmp_path):
     arguments = ["--memory-limit", "192MiB", "--roles", "query,ingest"]
     with run_node(tmp_path, *arguments) as (_, url), vlake.connect(url) as connection:
         check_purge(connection.open_table("large"), [7, *range(0, 40_000, 1000), 39_999])
+
+
+def measure_purge_peak_mib(store, columns, row_group_count):
+    """Purge a file with one page for each column chunk on a node of 128 MiB, and check its copies."""
+    rows = pq.read_table(io.BytesIO(encode_rows(len(columns[0]), 4)))
+    for index, column in enumerate(columns):
+        rows = rows.append_column(f"column_{index}", column)
+    file, row_group_size = io.BytesIO(), len(rows) // row_group_count
+    options = {"data_page_size": 1 << 30, "dictionary_pagesize_limit": 1 << 30}
+    options |= {"compression": "zstd", "use_dictionary": ["column_0", "column_1"]}
+    pq.write_table(rows, file, row_group_size, **options)
+    with run_node(store) as (_, url), vlake.connect(url) as connection:
+        table = connection.create_table("wide", 4)
+        append_file(url, "wide", file.getvalue())
+        table.delete([7])
+    with (
+        run_node(store, "--memory-limit", "128MiB") as (node, url),
+        vlake.connect(url) as connection,
+    ):
+        assert connection.open_table("wide").purge().erased_row_count == 1
+        peak_kib = Path(f"/proc/{node.pid}/status").read_text().split("VmHWM:")[1].split()[0]
+        files = fetch_json(f"{url}/v1/tables/wide/files")["files"]
+    copies = pa.concat_tables(pq.read_table(store / file["path"]) for file in files)
+    if not copies.equals(pa.concat_tables([rows[:7], rows[8:]])):
+        pytest.fail("the copies do not have the live rows")
+    return int(peak_kib) // 1024
+
+
+def test_purge_of_large_compressed_pages_stays_within_the_memory_limit(tmp_path):
+    rng = np.random.default_rng(0)
+    # Without its dictionary this column is larger, so its pages are read as they are.
+    repeated = pa.array([rng.bytes(250) + bytes(750) for _ in range(500)] * 16)
+    texts = pa.array(None if row % 9 == 0 else f"{row}" + " text" * 450 for row in range(8000))
+    lists = pa.array([f"{row}" + " item" * 400] * (row % 3) for row in range(8000))
+    assert measure_purge_peak_mib(tmp_path, [repeated, *[texts] * 8, lists], 2) < 128
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it holds a page of every column")
+def test_purge_of_large_incompressible_pages_stays_within_the_memory_limit(tmp_path):
+    rng = np.random.default_rng(0)
+    values = pa.array(rng.bytes(4000) for _ in range(2000))
+    assert measure_purge_peak_mib(tmp_path, [values] * 18, 1) < 128

@@ -1,20 +1,30 @@
 //! Copies the levels and physical values of a leaf from one Parquet file to another.
 
-use parquet::basic::Type as PhysicalType;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parquet::basic::{Compression, Type as PhysicalType};
 use parquet::column::page::PageReader;
 use parquet::column::reader::ColumnReaderImpl;
+use parquet::column::writer::{get_column_writer, get_typed_column_writer};
 use parquet::data_type::{
     AsBytes, BoolType, ByteArrayType, DataType, DoubleType, FixedLenByteArrayType, FloatType,
     Int32Type, Int64Type, Int96Type,
 };
 use parquet::errors::{ParquetError, Result as ParquetResult};
-use parquet::file::writer::SerializedRowGroupWriter;
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::file::reader::SerializedPageReader;
+use parquet::file::writer::{SerializedPageWriter, SerializedRowGroupWriter, TrackedWrite};
 use parquet::schema::types::ColumnDescPtr;
 
 use super::delta_pages::ReadablePages;
 use super::vector_chunk::{FlatValues, encode_vector_chunk};
 use crate::InputRules;
 use crate::page::MaxLevels;
+
+/// Rows are read in steps, by which a piece or a page can exceed its size.
+pub(super) const MAX_STEP_ROW_COUNT: usize = 32;
+pub(super) const RECODED_PAGE_SIZE_BYTES: usize = 64 << 10;
 
 pub(super) type RowGroupWriter<'a> = SerializedRowGroupWriter<'a, Vec<u8>>;
 
@@ -34,6 +44,10 @@ pub(super) fn write_chunk<T: DataType>(
 /// The entries of one leaf for the rows of a piece.
 pub(super) trait LeafBuffer: Send {
     fn start_chunk(&mut self, pages: Box<dyn PageReader>);
+
+    /// Replaces the started chunk, which has `row_count` rows, by small compressed pages in memory. Returns
+    /// `false` if those would exceed `max_size_bytes`. The caller must then start the chunk again.
+    fn recode_chunk(&mut self, row_count: usize, max_size_bytes: usize) -> ParquetResult<bool>;
 
     /// Returns the size of the rows' values and nulls.
     fn read_rows(&mut self, row_count: usize) -> ParquetResult<usize>;
@@ -73,9 +87,19 @@ struct TypedBuffer<T: DataType> {
 }
 
 impl<T: DataType> TypedBuffer<T> {
+    fn new(column: ColumnDescPtr, reader: Option<ColumnReaderImpl<T>>) -> Self {
+        let (values, definitions, repetitions) = Default::default();
+        Self { column, reader, values, definitions, repetitions }
+    }
+
     fn create(column: ColumnDescPtr) -> Box<dyn LeafBuffer> {
-        let (reader, values, definitions, repetitions) = Default::default();
-        Box::new(Self { column, reader, values, definitions, repetitions })
+        Box::new(Self::new(column, None))
+    }
+
+    fn clear_entries(&mut self) {
+        self.values.clear();
+        self.definitions.clear();
+        self.repetitions.clear();
     }
 
     /// Returns `None` unless this is the vector column, and every row has all its floats.
@@ -107,6 +131,35 @@ impl<T: DataType> LeafBuffer for TypedBuffer<T> {
             (MaxLevels { repetition, definition }, T::get_physical_type() == PhysicalType::INT32);
         let pages = Box::new(ReadablePages { pages, levels, is_int32 });
         self.reader = Some(ColumnReaderImpl::new(self.column.clone(), pages));
+    }
+
+    fn recode_chunk(&mut self, row_count: usize, max_size_bytes: usize) -> ParquetResult<bool> {
+        let properties = WriterProperties::builder()
+            .set_compression(Compression::ZSTD(Default::default()))
+            .set_dictionary_enabled(false)
+            .set_data_page_size_limit(RECODED_PAGE_SIZE_BYTES)
+            .set_statistics_enabled(EnabledStatistics::None)
+            .set_offset_index_disabled(true);
+        let mut output = TrackedWrite::new(Vec::new());
+        let pages = Box::new(SerializedPageWriter::new(&mut output));
+        let writer = get_column_writer(self.column.clone(), properties.build().into(), pages);
+        let mut writer = get_typed_column_writer::<T>(writer);
+        // This buffer may hold rows of the previous row group.
+        let mut input = Self::new(self.column.clone(), self.reader.take());
+        for start in (0..row_count).step_by(MAX_STEP_ROW_COUNT) {
+            input.read_rows(MAX_STEP_ROW_COUNT.min(row_count - start))?;
+            let [definitions, repetitions] = [&input.definitions, &input.repetitions]
+                .map(|levels| (!levels.is_empty()).then_some(&levels[..]));
+            writer.write_batch(&input.values, definitions, repetitions)?;
+            input.clear_entries();
+            if writer.get_total_bytes_written() > max_size_bytes as u64 {
+                return Ok(false);
+            }
+        }
+        let metadata = writer.close()?.metadata;
+        let content = Arc::new(Bytes::from(output.into_inner()?));
+        self.start_chunk(Box::new(SerializedPageReader::new(content, &metadata, row_count, None)?));
+        Ok(true)
     }
 
     fn read_rows(&mut self, row_count: usize) -> ParquetResult<usize> {
@@ -146,9 +199,7 @@ impl<T: DataType> LeafBuffer for TypedBuffer<T> {
         } else {
             write_chunk::<T>(row_group, &self.values, &self.definitions, &self.repetitions)?;
         }
-        self.values.clear();
-        self.definitions.clear();
-        self.repetitions.clear();
+        self.clear_entries();
         Ok(())
     }
 }

@@ -1,5 +1,6 @@
 //! Replaces data files by copies without their deleted rows. Only a purge does this.
 
+mod page_plan;
 mod stored_file;
 
 use std::collections::BTreeMap;
@@ -13,12 +14,13 @@ use vlake_catalog::{
 };
 use vlake_core::{Deadline, Error, ErrorKind, FileId, MemoryBudget, Priority, Result};
 
+use self::page_plan::PagePlan;
 use self::stored_file::StoredFile;
 use super::prepare::{PreparedWrite, remove_known_columns};
 use super::replacement::ReplacementPlan;
 use super::validate::{MemoryShare, Validation};
 use super::{ParquetSplitter, WriteGate, Writer};
-use crate::errors::add_file_context;
+use crate::errors::{add_file_context, catch_decoder_panic};
 use crate::layout::FileLayout;
 use crate::read::{OpenFile, Source};
 use crate::{InputRules, RowPositions};
@@ -27,7 +29,7 @@ use crate::{InputRules, RowPositions};
 const MAX_COPY_SIZE_BYTES: usize = 32 << 20;
 /// A copy is held as values with their levels, as a column chunk and as a file.
 const COPY_MEMORY_FACTOR: usize = 6;
-/// A call takes at most this fraction of the memory for writes, unless a single page needs more. Half
+/// A call takes at most this fraction of the memory for writes, unless the pages of one file need more. Half
 /// of that is for the copies.
 const MEMORY_DIVISOR: usize = 2;
 const CONCURRENT_FILE_COUNT: usize = 8;
@@ -95,25 +97,41 @@ impl Writer {
             );
             return Err(Error::new(ErrorKind::TooLarge, message));
         }
-        let memory_bytes = match is_streamed {
-            true => (copy_memory_bytes + page_bytes).clamp(share_bytes, capacity_bytes),
-            false => copy_memory_bytes + record.size_bytes as usize,
+        let compute_memory_bytes = |open_page_bytes: usize| match is_streamed {
+            true => (copy_memory_bytes + page_bytes.max(open_page_bytes)).max(share_bytes),
+            false => copy_memory_bytes + open_page_bytes + record.size_bytes as usize,
         };
-        let _share = share.reserve(memory_bytes.min(share_bytes)).await;
-        let _memory = self.memory_budget.reserve(memory_bytes).await;
 
         let (settings, options) = (head.get_settings().clone(), self.options.clone());
         let rules = Arc::new(InputRules { options, is_copy: true, ..InputRules::new(settings) });
-        let positions = RowPositions::from_file(record)?.list_hidden_positions(deleted_rows);
         let start = if is_streamed { open_file.layout.footer.start } else { 0 };
-        let stored_file = StoredFile::open(open_file, start..record.size_bytes).await?;
-        let (splitter_rules, reader) = (rules.clone(), stored_file.clone());
-        let open = move || {
-            let splitter = ParquetSplitter::new(&splitter_rules, reader, &[], copy_size_bytes)?;
-            Ok(splitter.omit_rows(positions))
+        // Only the open file tells the size of its pages. If they need more memory, it is opened again,
+        // because a task that waits while it holds a reservation can deadlock.
+        let (mut memory_bytes, mut known_plan) = (compute_memory_bytes(0), None);
+        let (splitter, stored_file, _reservations) = loop {
+            let reservations =
+                (share.reserve(memory_bytes).await, self.memory_budget.reserve(memory_bytes).await);
+            let stored_file = StoredFile::open(open_file.clone(), start..record.size_bytes).await?;
+            let (rules, reader) = (rules.clone(), stored_file.clone());
+            let open = move || {
+                let splitter = ParquetSplitter::new(&rules, reader.clone(), &[], copy_size_bytes)?;
+                let read_plan =
+                    || PagePlan::read(&reader, splitter.get_metadata(), copy_size_bytes);
+                Ok((known_plan.map_or_else(|| catch_decoder_panic(read_plan), Ok)?, splitter))
+            };
+            let opened = self.run_splitter(is_streamed, open).await?;
+            let (plan, splitter) = opened.map_err(|error| {
+                add_file_context(stored_file.explain_error(error), &record.path)
+            })?;
+            let needed_bytes = compute_memory_bytes(plan.memory_bytes);
+            if needed_bytes <= memory_bytes {
+                break (splitter.recode_chunks(plan.recoded_chunks), stored_file, reservations);
+            }
+            (memory_bytes, known_plan) = (needed_bytes, Some(plan));
         };
+        let positions = RowPositions::from_file(record)?.list_hidden_positions(deleted_rows);
+        let mut splitter = splitter.omit_rows(positions);
         let add_path = |error| add_file_context(stored_file.explain_error(error), &record.path);
-        let mut splitter = self.run_splitter(is_streamed, open).await?.map_err(add_path)?;
         let mut copies = Vec::new();
         loop {
             let piece;
@@ -170,7 +188,7 @@ impl Writer {
     }
 }
 
-/// The memory of the largest page that `layout` describes. The other pages are small.
+/// The memory of the largest page that `layout` describes.
 fn measure_largest_page(layout: &FileLayout) -> usize {
     let pages = layout.page_maps.iter().flat_map(|map| &map.pages);
     let sizes = pages.map(|page| page.size_bytes as usize);

@@ -3,7 +3,7 @@
 //! Levels and physical values are copied under the same schema. So every type keeps its value, also
 //! those that a conversion to Arrow would change or refuse.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::iter::repeat_n;
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use parquet::data_type::{
     BoolType, ByteArray, ByteArrayType, DataType, DoubleType, Int32Type, Int64Type,
 };
 use parquet::errors::{ParquetError, Result as ParquetResult};
-use parquet::file::metadata::{FileMetaData, KeyValue};
+use parquet::file::metadata::{FileMetaData, KeyValue, ParquetMetaData};
 use parquet::file::properties::WriterPropertiesPtr;
 use parquet::file::reader::{ChunkReader, FileReader, SerializedFileReader};
 use parquet::file::writer::SerializedFileWriter;
@@ -24,16 +24,15 @@ use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 use vlake_core::{Error, Result};
 use vlake_filter::{AttributeType, decode_float};
 
-use super::leaf_buffer::{LeafBuffer, RowGroupWriter, create_buffer, write_chunk};
+use super::leaf_buffer::{
+    LeafBuffer, MAX_STEP_ROW_COUNT, RowGroupWriter, create_buffer, write_chunk,
+};
 use super::parquet::create_properties;
 use crate::errors::{catch_decoder_panic, create_decoder_error};
 use crate::inspect::{decode_footer, list_column_chunks, locate_footer, reject_concatenation};
 use crate::lake_table::reject_iceberg_data_file;
 use crate::schema::{FileSchema, PANDAS_KEY, RangeIndex, visit_arrow_schema};
 use crate::{ConstantColumn, InputRules};
-
-/// Rows are read in steps, by which a piece can exceed its size.
-const MAX_STEP_ROW_COUNT: usize = 32;
 
 enum AddedColumn {
     Constant(ConstantColumn),
@@ -58,6 +57,8 @@ pub struct ParquetSplitter<R: ChunkReader> {
     next_position: u64,
     /// Ascending.
     omitted_positions: VecDeque<u32>,
+    /// By row group and column, the `max_size_bytes` of [`LeafBuffer::recode_chunk`].
+    recoded_chunks: BTreeMap<(usize, usize), usize>,
 }
 
 impl<R: ChunkReader + 'static> ParquetSplitter<R> {
@@ -86,6 +87,14 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
     pub(super) fn omit_rows(self, positions: Vec<u32>) -> Self {
         let omitted_positions = positions.into();
         Self { omitted_positions, unchanged_content: None, next_row_group: 0, ..self }
+    }
+
+    pub(super) fn recode_chunks(self, recoded_chunks: BTreeMap<(usize, usize), usize>) -> Self {
+        Self { recoded_chunks, ..self }
+    }
+
+    pub(super) fn get_metadata(&self) -> &ParquetMetaData {
+        self.reader.metadata()
     }
 
     fn open(
@@ -142,6 +151,7 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
             unread_row_count: 0,
             next_position: 0,
             omitted_positions: VecDeque::new(),
+            recoded_chunks: BTreeMap::new(),
         })
     }
 
@@ -153,13 +163,19 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
                 if self.next_row_group == self.reader.num_row_groups() {
                     break;
                 }
-                let row_group = self.reader.get_row_group(self.next_row_group)?;
+                let group_index = self.next_row_group;
+                let row_group = self.reader.get_row_group(group_index)?;
                 (self.next_row_group, self.unread_row_count) =
                     (self.next_row_group + 1, row_group.metadata().num_rows().try_into()?);
                 for (index, buffer) in
                     self.buffers.iter_mut().enumerate().filter(|_| self.unread_row_count > 0)
                 {
                     buffer.start_chunk(row_group.get_column_page_reader(index)?);
+                    if let Some(&max_size_bytes) = self.recoded_chunks.get(&(group_index, index))
+                        && !buffer.recode_chunk(self.unread_row_count, max_size_bytes)?
+                    {
+                        buffer.start_chunk(row_group.get_column_page_reader(index)?);
+                    }
                 }
                 continue;
             }

@@ -37,7 +37,7 @@ impl StoredFile {
         self.0.failure.lock().take().unwrap_or(error)
     }
 
-    fn read_range(&self, range: Range<u64>) -> Result<Bytes> {
+    pub fn read_range(&self, range: Range<u64>) -> Result<Bytes> {
         let Shared { file, runtime, last_fetched, failure } = &*self.0;
         let mut last_fetched = last_fetched.lock();
         let mut read = || {
