@@ -363,6 +363,10 @@ async fn request_that_needs_the_memory_of_a_stalled_backup_blocks_no_smaller_one
         request.path.ends_with(".parquet").then(|| Fault::Hold(stall.clone().boxed()))
     });
     let (_, budget) = source.node.get_write_resources();
+    // Without the share for small requests, the small file takes its memory as a large one does.
+    let small_reservations = std::iter::from_fn(|| budget.try_reserve(1));
+    let is_budget_free = || budget.try_reserve(budget.get_capacity_bytes()).is_some();
+    let _small_share = Vec::from_iter(small_reservations.take_while(|_| is_budget_free()));
     let reserve_after = async |delay_seconds, size_bytes| {
         sleep(Duration::from_secs(delay_seconds)).await;
         let started_at = tokio::time::Instant::now();
