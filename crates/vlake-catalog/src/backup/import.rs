@@ -238,7 +238,12 @@ impl Log {
         if store.put_if_absent(&path, content.clone()).await? == PutOutcome::Created {
             return Ok(());
         }
-        if self.read_rejected_entry(&path).await? != content {
+        let stored = self.read_rejected_entry(&path).await?;
+        if is_placeholder(&stored) {
+            // That read has repaired it, so the next round finds it and completes its import.
+            return Err(Error::conflict(format!("{path} is the placeholder of another backup")));
+        }
+        if stored != content {
             return Err(Error::corrupt(format!("{path} differs from the entry of the backup")));
         }
         store.sync(&path).await

@@ -1,7 +1,7 @@
 //! A backup that succeeds restores, and one that does not leaves the earlier backup as it was.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -381,6 +381,40 @@ async fn request_that_needs_the_memory_of_a_stalled_backup_blocks_no_smaller_one
     response.unwrap();
     assert!(large_wait >= Duration::from_secs(9), "the request has taken the backup's memory");
     assert_eq!(small_wait, Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_completes_an_import_whose_placeholder_was_stored_in_part() {
+    const PLACEHOLDER_PATH: &str = "media/log/0/000/3";
+    let (source, copy) = (TestNode::start(&WRITER_ROLES).await, TestStore::new());
+    source.append_rows(0..10).await;
+    source.back_up(&copy).await.unwrap();
+    source.append_rows(10..20).await;
+    source.delete_rows(7..8).await;
+    let destination = copy.create_handle();
+    destination.0.set_fault_hook(|request| {
+        (request.content.is_some() && request.path.ends_with("/000/4")).then_some(Fault::Fail)
+    });
+    source.back_up(&destination).await.unwrap_err();
+
+    // As on a MinIO that was killed during the put: only listings have it, until it rejects a put.
+    let (store, placeholder) = (copy.0.clone(), copy.0.get(PLACEHOLDER_PATH).await.unwrap());
+    let is_repaired = AtomicBool::new(false);
+    destination.0.set_fault_hook(move |request| {
+        let is_placeholder = request.path == PLACEHOLDER_PATH;
+        is_repaired.fetch_or(is_placeholder && request.content.is_some(), Ordering::Relaxed);
+        let is_hidden = is_placeholder && !is_repaired.load(Ordering::Relaxed);
+        let (store, placeholder) = (store.clone(), placeholder.clone());
+        let set_visibility = async move {
+            match is_hidden {
+                true => store.delete(PLACEHOLDER_PATH).await.unwrap(),
+                false => _ = store.put_if_absent(PLACEHOLDER_PATH, placeholder).await.unwrap(),
+            }
+        };
+        Some(Fault::PauseBefore(set_visibility.boxed()))
+    });
+    source.back_up(&destination).await.unwrap();
+    copy.assert_restores(&source.read_history().await.unwrap()).await;
 }
 
 #[tokio::test(start_paused = true)]
