@@ -6,13 +6,18 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use vlake_api::{MAX_PROBLEM_COUNT, VerifyRequest, VerifyResponse};
 use vlake_catalog::{DataFile, Operation, Snapshot, Table, VerifyScope};
-use vlake_core::{Error, ErrorKind, FileId, Result};
+use vlake_core::{Error, ErrorKind, FileId, MemoryBudget, Result};
 use vlake_indexer::{RunCursor, verify_id_run, verify_runs};
 use vlake_table::Reader;
 
 use crate::{Node, Shared, explain_expiry};
 
 const FILE_CONCURRENCY: usize = 16;
+/// The files of one call take at most this fraction of the memory for writes, unless the repair of a
+/// file index needs more.
+const MEMORY_DIVISOR: usize = 2;
+/// The largest read of [`Reader::verify_file`].
+const MAX_READ_SIZE_BYTES: u64 = 8 << 20;
 /// A part ends with the object that reaches one of these limits.
 const PART_SIZE_BYTES: u64 = 1 << 30;
 const PART_FILE_COUNT: usize = 4096;
@@ -64,6 +69,8 @@ struct Verification<'a> {
     response: VerifyResponse,
     /// Reported already, and not read again.
     damaged_paths: BTreeSet<Arc<str>>,
+    /// The call's share of the memory for writes.
+    memory: MemoryBudget,
 }
 
 impl Node {
@@ -78,7 +85,9 @@ impl Node {
         let cursor = request.cursor.as_deref().map(Cursor::parse).transpose()?;
         let table = self.shared.catalog.open_log(table).await?;
         let (response, damaged_paths) = Default::default();
-        let verification = Verification { node: self, table, response, damaged_paths };
+        let memory =
+            MemoryBudget::new(self.shared.write_budget.get_capacity_bytes() / MEMORY_DIVISOR);
+        let verification = Verification { node: self, table, response, damaged_paths, memory };
         verification.run(cursor).await.map_err(|error| explain_expiry(error, None))
     }
 }
@@ -264,9 +273,22 @@ impl Verification<'_> {
     async fn read_file(&self, head: &Snapshot, file: DataFile) -> Result<u64> {
         let reader = self.node.create_reader(head);
         self.table.check_object_size(&file.path, file.size_bytes).await?;
+        // A source may stall, so this read must not hold the memory that writes wait for.
+        let share = self.memory.reserve(file.size_bytes.min(MAX_READ_SIZE_BYTES) as usize).await;
         reader.verify_file(&DataFile { index: None, ..file.clone() }).await?;
+        drop(share);
         let Some(index) = &file.index else { return Ok(file.size_bytes) };
+        // A file index is held both encoded and decoded.
+        let memory_bytes = 2 * index.size_bytes as usize;
+        let reserve_memory = async || {
+            let share = self.memory.reserve(memory_bytes).await;
+            (share, self.node.shared.write_budget.reserve(memory_bytes).await)
+        };
         let check_index = async {
+            if memory_bytes > self.memory.get_capacity_bytes() {
+                return self.table.verify_checksums(index, Reader::create_file_check).await;
+            }
+            let _reservations = reserve_memory().await;
             self.table.check_object_size(&index.path, index.size_bytes).await?;
             reader.verify_index(&file).await
         };
@@ -276,10 +298,11 @@ impl Verification<'_> {
         if !error.is_damage() {
             return Err(error);
         }
-        if !self.table.is_standby_copy(head).await?
-            && let Err(error) = reader.restore_index(&file, index).await
-        {
-            tracing::warn!(%error, "a damaged file index was not restored");
+        if !self.table.is_standby_copy(head).await? {
+            let _reservations = reserve_memory().await;
+            if let Err(error) = reader.restore_index(&file, index).await {
+                tracing::warn!(%error, "a damaged file index was not restored");
+            }
         }
         if self.damaged_paths.contains(&index.path) { Ok(file.size_bytes) } else { Err(error) }
     }

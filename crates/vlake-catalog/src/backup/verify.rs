@@ -13,7 +13,7 @@ use vlake_core::{Error, ErrorKind, Result};
 use super::content::{CreateFileCheck, RetainedObject, stream_retained_objects};
 use crate::objects::FORMAT_VERSION;
 use crate::reachability::{Extent, Reachability};
-use crate::{Snapshot, Table};
+use crate::{ObjectRef, Snapshot, Table};
 
 const CHECK_CONCURRENCY: usize = 4;
 const PART_OBJECT_COUNT: u32 = 4096;
@@ -47,6 +47,16 @@ impl Table {
     fn has_index_node(&self) -> bool {
         let view = self.inner.peers.as_ref().map(|peers| peers.cluster.get_view());
         view.is_some_and(|view| view.filter_members(Role::Index).next().is_some())
+    }
+
+    /// Checks the size and the checksums of `object`, and holds only one part of it at a time.
+    pub async fn verify_checksums(
+        &self,
+        object: &ObjectRef,
+        create_check: CreateFileCheck,
+    ) -> Result<()> {
+        let object = RetainedObject { object: object.into(), file: None };
+        object.check(&self.inner.log.objects, create_check).await.map(drop)
     }
 
     /// Checks those objects from the one with index `start` on, until they reach `max_size_bytes`.

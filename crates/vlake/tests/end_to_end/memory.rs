@@ -5,7 +5,9 @@ mod slow_clients;
 
 use std::io::{Cursor, Read, Write};
 use std::net::TcpStream;
+use std::sync::Arc;
 
+use arrow_array::{RecordBatch, StringArray};
 use reqwest::Method;
 use reqwest::blocking::{Body, RequestBuilder, Response};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -294,4 +296,33 @@ fn replay_of_large_deletes_stays_within_the_limit() {
     let reader = writer.start_peer(&["--memory-limit", &format!("{LIMIT_MIB}MiB"), "--standalone"]);
     wait_until("the log is replayed", || reader.get("/v1/tables/t").status == 200);
     assert!(read_peak_kib(&reader) < LIMIT_MIB << 10, "the replay exceeds the limit");
+}
+
+#[test]
+fn verify_of_large_file_indexes_stays_within_the_limit() {
+    let writer = Server::start(&["--roles", "ingest"]);
+    let settings = json!({"name": "t", "dimension": 4, "id_type": "string"});
+    writer.post("/v1/tables", settings).expect_status(201);
+    // The first file index exceeds the small node's memory for writes.
+    for row_count in [3500].into_iter().chain([500; 16]) {
+        let vectors = create_rows(0, &generate_vectors(0, row_count, 4)).column(1).clone();
+        let ids = (0..row_count).map(|row| format!("{row:>16000}"));
+        let ids = Arc::new(StringArray::from_iter_values(ids));
+        let rows = RecordBatch::try_from_iter([("vector", vectors), ("id", ids)]).unwrap();
+        writer.append_parquet(&rows).expect_status(200);
+    }
+    let limit = format!("{LIMIT_MIB}MiB");
+    let server =
+        writer.start_peer(&["--memory-limit", &limit, "--roles", "ingest", "--standalone"]);
+    let list_problems =
+        || server.post("/v1/tables/t/verify", json!({})).expect_status(200)["problems"].take();
+    assert_eq!(list_problems(), json!([]));
+    check_resident_set(&server, LIMIT_MIB);
+
+    let entries = server.get_directory().join("store/t/objects/1/staged").read_dir().unwrap();
+    let path = entries.flatten().max_by_key(|it| it.metadata().unwrap().len()).unwrap().path();
+    let file = std::fs::File::options().write(true).open(path).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, b"damage", 30_000_000).unwrap();
+    assert!(list_problems()[0].as_str().unwrap().contains(".file-index"));
+    assert_eq!(list_problems(), json!([]), "the file index is not restored");
 }
