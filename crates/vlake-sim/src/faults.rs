@@ -186,10 +186,10 @@ impl Simulation {
                 self.world.links.lock().cut.clear();
             }
             Episode::LossyNetwork => {
-                self.world.links.lock().loss_rate = choose(rng, &[0.02, 0.2]);
+                self.set_loss_rate(choose(rng, &[0.02, 0.2]));
                 tracing::info!("lossy network");
                 sleep(duration).await;
-                self.world.links.lock().loss_rate = 0.0;
+                self.set_loss_rate(0.0);
             }
             Episode::ClockSkew => machine.set_clock_offset(choose(
                 rng,

@@ -201,6 +201,11 @@ impl Simulation {
         self.world.links.lock().cut.insert((source, destination));
     }
 
+    /// Loses the share `loss_rate` of all messages, and delays the same share by up to 8 s.
+    pub fn set_loss_rate(&self, loss_rate: f64) {
+        self.world.links.lock().loss_rate = loss_rate;
+    }
+
     /// Ends every fault, and starts the machines that are down.
     pub fn clear_faults(&self) {
         *self.world.links.lock() = Links::default();

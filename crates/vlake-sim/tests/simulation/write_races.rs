@@ -4,6 +4,7 @@ use futures::future::join_all;
 use tokio::time::sleep;
 use vlake_core::ErrorKind;
 use vlake_sim::{CrashMode, Query, StoreCondition, Write};
+use vlake_storage::LatencyProfile;
 
 use crate::support::*;
 
@@ -92,4 +93,24 @@ fn appends_and_upserts_that_are_refused_as_overload_never_take_effect() {
             simulation.search_every_machine().await
         },
     );
+}
+
+/// An open bug: see journal/bug-writes-miss-deadline-on-lossy-network.md.
+#[test]
+#[should_panic(expected = "blocked: write")]
+fn writes_beside_pending_writes_end_in_time_on_a_lossy_network() {
+    let configure = |config: &mut vlake_sim::Config| {
+        *config = config.clone().with_small_scan_budget();
+        config.latency = LatencyProfile::S3;
+    };
+    run_scenario_with_seeds(0..20, configure, async |simulation| {
+        simulation.set_loss_rate(0.2);
+        let run_writer = async |writer_index: i64| {
+            for id in (1000 * writer_index..).take(20) {
+                append_rows(simulation, id..id + 1).await;
+            }
+        };
+        join_all((1..=8).map(run_writer)).await;
+        Ok(())
+    });
 }
