@@ -77,7 +77,7 @@ def test_file_that_exceeds_the_memory_for_writes_is_purged(tmp_path):
 
 
 def measure_purge_peak_mib(store, columns, row_group_count):
-    """Purge a file with one page for each column chunk on a node of 128 MiB, and check its copies."""
+    """Purge a file with one page in each chunk on a node of 128 MiB, and check its copies."""
     rows = pq.read_table(io.BytesIO(encode_rows(len(columns[0]), 4)))
     for index, column in enumerate(columns):
         rows = rows.append_column(f"column_{index}", column)
