@@ -1,6 +1,7 @@
 //! Resolves the names of an [`Expression`], checks its types, and turns its literals into ranges.
 
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use vlake_core::{Error, Result};
@@ -39,7 +40,18 @@ pub(super) fn bind_expression(
                 Ok(Some(attribute)) => attribute.value_type == Some(AttributeType::Timestamp),
                 _ => matches!(operand.term, Term::Timestamp(_)),
             };
-            bind_expression(comparisons, expected, attributes, operands.iter().any(is_timestamp))
+            let has_timestamp = operands.iter().any(is_timestamp);
+            let bind = |inner| bind_expression(inner, expected, attributes, has_timestamp);
+            let Expression::Or(elements) = &**comparisons else { return bind(comparisons) };
+            // Each element of `IN` that is an attribute gets a copy of the left literal, so repeats are skipped.
+            let mut attribute_ids = BTreeSet::new();
+            let elements = elements.iter().zip(operands).filter(|(_, element)| {
+                resolve(element).ok().flatten().is_none_or(|it| attribute_ids.insert(it.id))
+            });
+            Ok(Predicate::combine(
+                !expected,
+                elements.map(|(it, _)| bind(it)).collect::<Result<_>>()?,
+            ))
         }
         Expression::IsNull(operand) => Ok(match resolve(operand)? {
             Some(attribute) => {
@@ -259,6 +271,7 @@ fn create_rounded_set(number: i128, rounded: i128, orderings: Orderings) -> Rang
 /// From the ceiling of the number to its floor. Only an exponent makes it approximate.
 fn convert_to_integers(text: &str, approximation: f64) -> Range<i128> {
     let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+    let whole = if matches!(whole, "" | "-" | "+") { "0" } else { whole };
     let (floor, ceiling) = match whole.parse::<i128>() {
         Ok(whole) if fraction.bytes().all(|digit| digit == b'0') => (whole, whole),
         Ok(whole) if fraction.bytes().all(|digit| digit.is_ascii_digit()) => {
