@@ -14,4 +14,4 @@ largest size so far, or that of the head's tombstones if it is larger. Callers f
 
 **Test.** `replays_of_small_snapshots_overlap` in `crates/vlake-catalog/tests/catalog/slow_loads.rs`.
 
-**Limits.** The reservation is an estimate. Replays that begin together can exceed the budget if their snapshots have far more tombstones than the head and than every snapshot replayed before.
+The reservation is an estimate, which [a later fix](bug-concurrent-replays-exceed-memory-limit.md) checks.

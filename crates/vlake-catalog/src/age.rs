@@ -12,7 +12,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 use vlake_cluster::Role;
 use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
-use vlake_core::{Error, Result, SnapshotId};
+use vlake_core::{Deadline, Error, Result, SnapshotId};
 use vlake_storage::{ObjectMetadata, Store, StoreClass};
 
 use crate::lease::Leases;
@@ -29,6 +29,8 @@ const TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(1);
 /// Expiry may be late by 3 s or 1% of the retention. The resolution takes up to 2 s of that.
 const MIN_MARKER_DELAY: Duration = Duration::from_millis(500);
 const RETENTION_PER_MARKER_DELAY: u32 = 400;
+/// A full store's refusals are retried for longer than a call's deadline. This leaves the call half of its time.
+const AGE_READ_TIMEOUT: Duration = Duration::from_millis(1400);
 
 pub(crate) struct Ages {
     now: Duration,
@@ -104,7 +106,10 @@ impl Table {
         if let Some(reading) = last_reading.filter(is_valid) {
             return Ok(reading.oldest_snapshot);
         }
-        let oldest_snapshot = match self.read_ages(head.get_id()).await {
+        let deadline = Deadline::expire_after(AGE_READ_TIMEOUT);
+        let ages =
+            deadline.run_operation("reading the store's time", self.read_ages(head.get_id()));
+        let oldest_snapshot = match ages.await {
             Ok(ages) => self.find_snapshot_older_than(&ages, retention, floor).await?,
             // Only a write tells the store's time. Without it, no further snapshot expires, as in a GC round.
             Err(error) => {

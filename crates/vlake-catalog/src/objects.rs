@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::CatalogOptions;
 use crate::age::StoreClock;
+use crate::replay_queue::charge_replay;
 use crate::state::State;
 
 /// The number of store requests that one catalog task has in flight.
@@ -125,6 +126,7 @@ impl Objects {
             Some(cached) => cached,
             None => Box::pin(self.load_missing::<T>(path)).await?,
         };
+        charge_replay(cached.size_bytes as usize).await;
         Ok(cached.value.downcast().expect("a path's extension determines its type"))
     }
 
@@ -143,7 +145,9 @@ impl Objects {
 
     /// Bypasses the cache, for scans that would evict what queries need.
     pub async fn read<T: StoredObject>(&self, path: &str) -> Result<T> {
-        self.decode(path, self.store.get(path).await?).await
+        let content = self.store.get(path).await?;
+        charge_replay(content.len() * T::MEMORY_FACTOR as usize).await;
+        self.decode(path, content).await
     }
 
     async fn decode<T: StoredObject>(&self, path: &str, content: Bytes) -> Result<T> {

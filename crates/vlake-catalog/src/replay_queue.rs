@@ -1,18 +1,43 @@
 //! Admits the replays of one table's earlier snapshots, as many at once as their tombstones allow.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
+use tokio::sync::{Mutex as AsyncMutex, OnceCell, OwnedMutexGuard};
 use vlake_core::{MemoryBudget, Result, SnapshotId};
 
 use crate::Snapshot;
 
 const MAX_CONCURRENT_REPLAY_COUNT: usize = 16;
 
+tokio::task_local! {
+    /// Of the replay that the task is running.
+    static REPLAY_USAGE: Arc<ReplayUsage>;
+}
+
+struct ReplayUsage {
+    reserved_bytes: usize,
+    loaded_bytes: AtomicUsize,
+    overrun_lock: Arc<AsyncMutex<()>>,
+    overrun_guard: OnceCell<OwnedMutexGuard<()>>,
+}
+
+/// Counts an object that takes `size_bytes` when decoded against the task's replay, if it runs one. Beyond its
+/// reservation, that replay waits until no other one exceeds its own.
+pub(crate) async fn charge_replay(size_bytes: usize) {
+    let Ok(usage) = REPLAY_USAGE.try_with(Arc::clone) else { return };
+    let loaded_bytes = usage.loaded_bytes.fetch_add(size_bytes, Ordering::Relaxed) + size_bytes;
+    if loaded_bytes > usage.reserved_bytes {
+        Box::pin(usage.overrun_guard.get_or_init(|| usage.overrun_lock.clone().lock_owned())).await;
+    }
+}
+
 pub(crate) struct ReplayQueue {
     budget: MemoryBudget,
+    /// See [`charge_replay`].
+    overrun_lock: Arc<AsyncMutex<()>>,
     /// Is held while a replay waits for the budget, and throughout the first one.
     admission_lock: AsyncMutex<()>,
     /// The largest tombstones that a replay has returned.
@@ -22,9 +47,9 @@ pub(crate) struct ReplayQueue {
 
 impl ReplayQueue {
     pub fn new(capacity_bytes: usize) -> Self {
-        let (admission_lock, max_size_bytes, snapshot_locks) = Default::default();
+        let (overrun_lock, admission_lock, max_size_bytes, snapshot_locks) = Default::default();
         let budget = MemoryBudget::new(capacity_bytes);
-        Self { budget, admission_lock, max_size_bytes, snapshot_locks }
+        Self { budget, overrun_lock, admission_lock, max_size_bytes, snapshot_locks }
     }
 
     /// Makes the callers for one snapshot wait for the first, whose result they then find in the cache.
@@ -52,7 +77,13 @@ impl ReplayQueue {
         let size_bytes = max_size_bytes.unwrap_or(0).max(head_size_bytes).max(min_size_bytes);
         let _reservation = self.budget.reserve(size_bytes).await;
         let _guard = max_size_bytes.is_none().then_some(guard);
-        let result = replay.await;
+        let usage = Arc::new(ReplayUsage {
+            reserved_bytes: size_bytes,
+            loaded_bytes: AtomicUsize::new(0),
+            overrun_lock: self.overrun_lock.clone(),
+            overrun_guard: OnceCell::new(),
+        });
+        let result = REPLAY_USAGE.scope(usage, replay).await;
         if let Some(Ok(snapshot)) = &result {
             let mut max_size_bytes = self.max_size_bytes.lock();
             *max_size_bytes = max_size_bytes.max(Some(snapshot.get_tombstone_size_bytes()));

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
-use tokio::time::{sleep, timeout};
-use vlake_catalog::{Catalog, CatalogOptions, TableSettings};
+use tokio::time::{Instant, sleep, timeout};
+use vlake_catalog::{Catalog, CatalogOptions, Operation, TableSettings};
 use vlake_core::{Environment, ErrorKind, SnapshotId};
 use vlake_storage::{Fault, InstrumentedStore, RequestKind};
 
@@ -80,19 +80,31 @@ async fn replay_keeps_its_progress_after_a_failed_read() {
 
 #[tokio::test(start_paused = true)]
 async fn replays_of_small_snapshots_overlap() {
-    check_replays_overlap(CatalogOptions::default()).await;
+    check_replays_overlap(Fixture::with_options(0, CatalogOptions::default(), RETENTION).await)
+        .await;
 }
 
 /// An open bug: see journal/bug-concurrent-earlier-snapshots-get-503.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the replays do not overlap")]
 async fn replays_of_snapshots_whose_tombstones_fill_the_cache_overlap() {
-    check_replays_overlap(CatalogOptions { cache_size_bytes: 1 << 10, ..Default::default() }).await;
+    check_replays_overlap(create_fixture_with_many_tombstones().await.0).await;
 }
 
-async fn check_replays_overlap(options: CatalogOptions) {
-    const READ_LATENCY: Duration = Duration::from_millis(100);
+/// The tombstones have about the size of the cache. Also returns the last snapshot without them.
+async fn create_fixture_with_many_tombstones() -> (Fixture, SnapshotId) {
+    let options = CatalogOptions { cache_size_bytes: 1 << 20, ..Default::default() };
     let fixture = Fixture::with_options(0, options, RETENTION).await;
+    let writer = fixture.start_node().await;
+    let small_id = writer.append(&[0]).await.snapshot;
+    writer.delete(&Vec::from_iter(1000..31_000)).await;
+    assert_eq!(writer.get_head().await.get_tombstone_count(), 30_000);
+    writer.force_checkpoint(&fixture.options).await;
+    (fixture, small_id)
+}
+
+async fn check_replays_overlap(fixture: Fixture) {
+    const READ_LATENCY: Duration = Duration::from_millis(100);
     let (writer, mut ids) = (fixture.start_node().await, Vec::new());
     for id in 0..24 {
         ids.push(writer.delete(&[id]).await.snapshot);
@@ -106,4 +118,35 @@ async fn check_replays_overlap(options: CatalogOptions) {
     let loads = futures::future::try_join_all(ids.iter().map(|&id| table.get_snapshot(id)));
     let snapshots = timeout(20 * READ_LATENCY, loads).await.expect("the replays do not overlap");
     assert_eq!(Vec::from_iter(snapshots.unwrap().iter().map(|it| it.get_id())), ids);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replays_that_are_larger_than_all_earlier_ones_load_their_tombstones_one_at_a_time() {
+    const READ_LATENCY: Duration = Duration::from_millis(100);
+    let (fixture, small_id) = create_fixture_with_many_tombstones().await;
+    let (writer, mut ids) = (fixture.start_node().await, Vec::new());
+    for id in 0..8 {
+        ids.push(writer.delete(&[id]).await.snapshot);
+    }
+    let (head, rows) = (writer.get_head().await, Default::default());
+    let retirement = Operation::ResolveTombstones {
+        snapshot: head.get_id(),
+        file_id_end: head.get_next_file_id(),
+        rows,
+    };
+    writer.table.commit(&head, retirement).await.unwrap();
+    writer.force_checkpoint(&fixture.options).await;
+    let (catalog, store) = create_cold_catalog(&fixture);
+    let table = catalog.open_table(TABLE).await.unwrap();
+    assert!(table.get_fresh_head().await.unwrap().get_tombstone_count() < 1000);
+    table.get_snapshot(small_id).await.unwrap();
+    store.set_fault_hook(|_| Some(Fault::Hold(sleep(READ_LATENCY).boxed())));
+    let load_snapshot =
+        async |&id: &SnapshotId| table.get_snapshot(id).await.map(|_| Instant::now());
+    let mut end_times = futures::future::try_join_all(ids.iter().map(load_snapshot)).await.unwrap();
+    end_times.sort();
+    assert!(
+        end_times.is_sorted_by(|earlier, later| *later - *earlier >= READ_LATENCY),
+        "{end_times:?}"
+    );
 }

@@ -102,12 +102,22 @@ async fn restored_table_with_objects_above_its_head_waits_only_once() {
 
 #[tokio::test(start_paused = true)]
 async fn earlier_snapshot_is_read_without_an_index_node_on_a_store_that_rejects_writes() {
+    check_earlier_snapshot_with_put_fault(|| Fault::Fail).await;
+}
+
+/// The S3 client retries a put that gets 507 for longer than a call's deadline.
+#[tokio::test(start_paused = true)]
+async fn earlier_snapshot_is_read_without_an_index_node_on_a_store_whose_writes_do_not_return() {
+    check_earlier_snapshot_with_put_fault(|| Fault::Hold(Box::pin(std::future::pending()))).await;
+}
+
+async fn check_earlier_snapshot_with_put_fault(create_fault: fn() -> Fault) {
     let node = TestNode::start(&WRITER_ROLES).await;
     node.append_rows(0..1).await;
     let snapshot = Some(node.get_status().await.snapshot);
     node.append_rows(1..2).await;
-    node.store.0.set_fault_hook(|request| {
-        matches!(request.kind, RequestKind::Put | RequestKind::PutIfAbsent).then_some(Fault::Fail)
+    node.store.0.set_fault_hook(move |request| {
+        matches!(request.kind, RequestKind::Put | RequestKind::PutIfAbsent).then(create_fault)
     });
     let request = SearchRequest { snapshot, ..SearchRequest::new(create_vector(1), 10) };
     assert_eq!(node.node.search(TABLE, request).await.unwrap().results.len(), 1);
