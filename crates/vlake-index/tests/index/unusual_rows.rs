@@ -253,7 +253,7 @@ fn query_on_a_rare_concept_finds_its_rows_in_more_clusters_than_a_search_opens_a
 #[test]
 fn dot_query_opens_clusters_for_as_long_as_their_cells_can_hold_a_rare_concept() {
     let rows = generate_workload_rows(200_000 + QUERY_COUNT, 64);
-    check_rare_concepts_in_many_clusters(&mut create_rng(), Metric::Dot, rows, [0.8, 3.0]);
+    check_rare_concepts_in_many_clusters(&mut create_rng(), Metric::Dot, rows, [0.8, 1.3]);
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod table;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
+use rand_distr::LogNormal;
 use vlake_core::Metric;
 use vlake_workload::ndarray::{Axis, concatenate, s};
 use vlake_workload::{Generator, Stream, Vectors};
@@ -306,6 +307,21 @@ async fn long_rows_that_are_orthogonal_to_the_queries_displace_no_result() {
         }
         table.rebuild().await;
     }
+}
+
+/// The true results score about 0, which is within the error of most rows' codes.
+#[tokio::test(start_paused = true)]
+async fn rows_with_heavy_tailed_components_displace_no_result_of_a_negative_weight() {
+    const DIMENSION: usize = 64;
+    let (mut rng, weights) =
+        (Xoshiro256PlusPlus::seed_from_u64(1), LogNormal::new(0.0, 2.0).unwrap());
+    let rows =
+        Vectors::from_shape_simple_fn((MAX_TIED_ROW_COUNT, DIMENSION), || rng.sample(weights));
+    let queries = -Vectors::eye(DIMENSION).slice_move(s![..20, ..]);
+    TestTable::build_once(Metric::Dot, rows)
+        .await
+        .check_recall("negative weight", &queries, 10)
+        .await;
 }
 
 async fn check_bursts(spreads: &[f32]) {

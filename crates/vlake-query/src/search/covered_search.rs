@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use vlake_catalog::{Generation, QueryClass};
-use vlake_core::{Neighbor, Result};
+use vlake_core::{Metric, Neighbor, Result};
 use vlake_index::{MIN_EFFORT, PROMISED_K, RowOptions, StopParameters};
 
 use super::Searcher;
@@ -23,6 +23,10 @@ const UNMEASURED_EFFORT: f32 = 2.0;
 const MISSED_TARGET_EFFORT: f32 = 256.0;
 /// If imprecise rows displace more results than this, a search scans exactly.
 const MAX_EXTRA_ROW_COUNT: usize = 1000;
+/// A search whose threshold was too high starts again with this many times the results.
+const RESULT_COUNT_GROWTH: usize = 4;
+/// About three deviations of the error in an 8-bit code, relative to the root mean square of its values.
+const RELATIVE_CODE_ERROR: f64 = 0.02;
 
 /// The generation's `search_effort`, or a higher one unless a calibration has shown that it meets the target.
 pub(crate) fn select_effort(generation: &Generation) -> f32 {
@@ -52,7 +56,7 @@ pub(super) async fn search_covered_files(
         keeps_equal_codes: false,
     };
     // The results beyond `goal.k` replace imprecise rows that turn out to be none.
-    let mut extra_count = 0;
+    let (mut extra_count, mut needs_rescoring) = (0, false);
     loop {
         let effort = (select_effort(&index.generation), &StopParameters::FITTED, options.clone());
         let k = goal.k + extra_count;
@@ -70,25 +74,54 @@ pub(super) async fn search_covered_files(
                 }
             }
         }
+        if !answer.is_inconclusive && (answer.is_ambiguous || needs_rescoring) {
+            context.stages.start_stage(Stage::Rescoring);
+            let (metric, neighbors) = (view.snapshot.get_settings().metric, &mut answer.neighbors);
+            let min_pruned_distance =
+                estimate_min_pruned_distance(metric, vector.len(), k, neighbors);
+            let rescore = rescore_ambiguous(context, view, vector, k, neighbors);
+            if !Box::pin(rescore).await? && !options.keeps_equal_codes {
+                options.keeps_equal_codes = true;
+                continue;
+            }
+            if neighbors.get(goal.k - 1).is_some_and(|last| last.distance > min_pruned_distance) {
+                // The next search judges the order of the codes only at its own `k`.
+                needs_rescoring = true;
+                extra_count = RESULT_COUNT_GROWTH * k.max(PROMISED_K) - goal.k;
+                answer.is_inconclusive =
+                    extra_count > MAX_EXTRA_ROW_COUNT.max(RESULT_COUNT_GROWTH * goal.k);
+                if !answer.is_inconclusive {
+                    continue;
+                }
+            }
+        }
         if answer.is_inconclusive {
             context.stages.start_stage(Stage::Rescoring);
             answer.neighbors =
                 Box::pin(scan_exactly(searcher, context, view, vector, goal)).await?;
         } else {
-            if answer.is_ambiguous {
-                context.stages.start_stage(Stage::Rescoring);
-                let rescore = rescore_ambiguous(context, view, vector, k, &mut answer.neighbors);
-                if !Box::pin(rescore).await? && !options.keeps_equal_codes {
-                    options.keeps_equal_codes = true;
-                    continue;
-                }
-            }
             merge_rescored(&mut answer.neighbors, std::mem::take(&mut answer.imprecise_rows));
             answer.neighbors.truncate(goal.k);
         }
         context.stages.start_stage(Stage::UncoveredFiles);
         return Ok(answer);
     }
+}
+
+/// The least true distance of the rows that a search has pruned by the estimates of its sorted `neighbors`.
+///
+/// A search keeps a row within the error of that row's own code. Under dot, the rows that have set the threshold can be
+/// far longer, and so have far larger errors. Only its dot product bounds the length of a pruned row from below.
+fn estimate_min_pruned_distance(
+    metric: Metric,
+    dimension: usize,
+    k: usize,
+    neighbors: &[Neighbor],
+) -> f64 {
+    let last = neighbors.get(k.max(PROMISED_K) - 1).filter(|_| metric == Metric::Dot);
+    last.map_or(f64::INFINITY, |Neighbor { distance, .. }| {
+        distance + distance.abs() * RELATIVE_CODE_ERROR / (dimension as f64).sqrt()
+    })
 }
 
 /// Gives `answer.imprecise_rows` their exact distances. Returns by how many that reduces the rows up to the
