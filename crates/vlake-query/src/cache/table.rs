@@ -46,6 +46,8 @@ pub(crate) struct View {
     pub uncovered_files: OnceCell<Vec<UncoveredFile>>,
     /// An estimate of the mean text of an id, for the memory of results.
     pub id_size_bytes: OnceCell<usize>,
+    /// The same for the long attribute values of a row.
+    pub attribute_size_bytes: OnceCell<usize>,
 }
 
 pub(crate) struct TableState {
@@ -148,6 +150,7 @@ impl TableState {
                 loader: cache.loader.clone(),
                 uncovered_files: OnceCell::new(),
                 id_size_bytes: OnceCell::new(),
+                attribute_size_bytes: OnceCell::new(),
             };
             (Arc::new(view), now)
         });

@@ -101,11 +101,11 @@ async fn search_newest_snapshot(
     let value_count =
         table.handle.get_cached_head().map_or(0, |head| count_uncovered_values(&head));
     let _cost_permit = context.admit_scans(value_count, 1)?;
-    let (k, mut id_memory) = (parameters.criteria.k, None);
-    if IdMemory::is_needed(k)
+    let (criteria, mut id_memory) = (&parameters.criteria, None);
+    if (IdMemory::is_needed(criteria.k) || !criteria.columns.is_empty())
         && let Some(view) = table.get_head_view(&searcher.cache)
     {
-        id_memory = Some(Box::pin(IdMemory::reserve(context, &view, 1, k)).await?);
+        id_memory = Some(Box::pin(IdMemory::reserve(context, &view, 1, criteria)).await?);
     }
     searcher.sampler.sample_query(table, &[vector], &parameters.criteria, false);
     let (view, answer) =
@@ -174,19 +174,22 @@ async fn search_one_snapshot(
 ) -> Result<BatchSearchResponse> {
     let mut attempts = Attempts::new(searcher, table_name, parameters.snapshot, deadline);
     let parameters = Arc::new(parameters);
+    let search_count = if let Queries::Vectors(vectors) = &queries { vectors.len() } else { 1 };
     loop {
         let (context, table, view) = attempts.open_view().await?;
         let search = async {
+            // First, because it decides whether the plan's results hold attributes.
+            let id_memory =
+                IdMemory::reserve(&context, &view, search_count, &parameters.criteria).await?;
             let plan = plan_searches(&context, &table, &view, &queries, &parameters.criteria);
             let plan = Arc::new(context.run_until_deadline(plan).await?);
-            search_vectors(searcher, &context, &table, &view, &plan, &parameters).await
+            search_vectors(searcher, &context, &table, &view, &plan, &parameters, id_memory).await
         };
         let error = match search.await {
             Ok(response) => return Ok(response),
             Err(error) => error,
         };
-        let is_large = parameters.criteria.is_exact
-            || matches!(&queries, Queries::Vectors(vectors) if vectors.len() > 1);
+        let is_large = parameters.criteria.is_exact || search_count > 1;
         let deadline =
             if is_large { searcher.resources.start_call() } else { context.get_deadline() };
         attempts.prepare_retry(&table, &view, error, deadline).await?;
@@ -218,6 +221,7 @@ async fn search_vectors(
     view: &Arc<View>,
     plan: &Arc<Plan>,
     parameters: &Arc<Parameters>,
+    mut id_memory: IdMemory,
 ) -> Result<BatchSearchResponse> {
     let (snapshot, vectors) = (&view.snapshot, &plan.vectors);
     for (index, vector) in vectors.iter().enumerate() {
@@ -232,7 +236,6 @@ async fn search_vectors(
         true => None,
         false => context.admit_scans(value_count, vectors.len().min(task_count))?,
     };
-    let mut id_memory = IdMemory::reserve(context, view, vectors.len(), plan.goal.k).await?;
     let exact_results = if vectors.is_empty() {
         Vec::new()
     } else if parameters.criteria.is_exact {

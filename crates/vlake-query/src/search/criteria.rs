@@ -1,5 +1,7 @@
 //! The filter and the columns of a request, and their meaning on a snapshot.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use serde::{Deserialize, Serialize};
 use vlake_catalog::Snapshot;
 use vlake_core::Result;
@@ -25,6 +27,8 @@ pub(super) struct Criteria {
     pub columns: Vec<String>,
     /// Brute force reads attributes from the data files, and so has those that the index lacks.
     pub is_exact: bool,
+    /// Set if the results' attributes do not fit in memory. `columns` then come from the data files.
+    pub omits_attributes: AtomicBool,
 }
 
 impl Criteria {
@@ -41,20 +45,28 @@ impl Criteria {
             Some(text) if text.len() <= MAX_INLINE_FILTER_SIZE_BYTES => Some(Filter::parse(&text)?),
             Some(text) => Some(Box::pin(context.compute(move || Filter::parse(&text))).await?),
         };
-        Ok(Self { k, filter, filter_size_bytes, columns, is_exact })
+        Ok(Self { k, filter, filter_size_bytes, columns, is_exact, omits_attributes: false.into() })
     }
 
     pub fn bind(&self, snapshot: &Snapshot) -> Result<Goal> {
         Ok(Goal { k: self.k, selection: self.bind_selection(snapshot)? })
     }
 
-    fn bind_selection(&self, snapshot: &Snapshot) -> Result<Selection> {
+    /// Whether each candidate holds all attributes of its row.
+    pub fn returns_attributes(&self, snapshot: &Snapshot) -> bool {
         let is_available = |id| self.is_exact || snapshot.is_attribute_indexed(id);
         let attributes = snapshot.get_attributes();
         let find_id = |name: &String| Some(attributes.iter().find(|it| *it.name == **name)?.id);
         let names = self.columns.iter().filter(|name| **name != snapshot.get_settings().id_column);
         let mut ids = names.map(find_id).peekable();
-        let returns_attributes = ids.peek().is_some() && ids.all(|id| id.is_some_and(is_available));
+        ids.peek().is_some()
+            && ids.all(|id| id.is_some_and(is_available))
+            && !self.omits_attributes.load(Ordering::Relaxed)
+    }
+
+    fn bind_selection(&self, snapshot: &Snapshot) -> Result<Selection> {
+        let (attributes, returns_attributes) =
+            (snapshot.get_attributes(), self.returns_attributes(snapshot));
         let Some(filter) = &self.filter else {
             return Ok(Selection::new(None, returns_attributes));
         };

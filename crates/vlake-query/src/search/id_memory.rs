@@ -1,18 +1,20 @@
-//! The memory of the long ids of a request's results. The caller has reserved that of short ones.
+//! The memory of the long ids and attributes of a request's results. The caller has reserved that of short ones.
 //!
-//! The size of the ids is known only when they are found. So a request reserves an estimate from the
+//! Their size is known only when they are found. So a request reserves an estimate from the
 //! layouts of a few files before it searches, and the rest as its results arrive.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future;
 use vlake_api::SearchResult;
-use vlake_catalog::Snapshot;
+use vlake_catalog::{DataFile, Snapshot};
 use vlake_core::{
     Deadline, Error, ErrorKind, FileId, IdType, MemoryBudget, Reservation, Result, RowId,
 };
 use vlake_table::{MAX_ID_SIZE_BYTES, Reader};
 
+use super::criteria::Criteria;
 use crate::admission::Context;
 use crate::cache::View;
 
@@ -44,24 +46,51 @@ impl IdMemory {
         context: &Context<'_>,
         view: &View,
         search_count: usize,
-        k: usize,
+        criteria: &Criteria,
     ) -> Result<Self> {
-        let result_count = search_count * view.snapshot.get_row_count().min(k as u64) as usize;
+        let snapshot = &view.snapshot;
+        let result_count = search_count * snapshot.get_row_count().min(criteria.k as u64) as usize;
         let budget = context.resources.options.column_budgets.overflow.clone();
         let mut memory =
             Self { budget, text_bytes: 0, reserved_bytes: 0, reservations: Vec::new() };
-        if view.snapshot.get_settings().id_type != IdType::String || !Self::is_needed(result_count)
-        {
-            return Ok(memory);
+        if snapshot.get_settings().id_type == IdType::String && Self::is_needed(result_count) {
+            let estimate = view
+                .id_size_bytes
+                .get_or_init(|| estimate_row_bytes(snapshot, Reader::estimate_id_text_bytes));
+            let id_size_bytes =
+                *context.run_until_deadline(async { Ok(Box::pin(estimate).await) }).await?;
+            let text_bytes = result_count
+                * id_size_bytes.min(MAX_ID_SIZE_BYTES).saturating_sub(SHORT_ID_SIZE_BYTES);
+            // The estimate can be three times too high, so it refuses only what cannot fit even then.
+            memory.check_capacity(text_bytes)?;
+            memory.grow_to(text_bytes).await?;
         }
-        let estimate = view.id_size_bytes.get_or_init(|| estimate_id_size_bytes(&view.snapshot));
-        let id_size_bytes =
-            *context.run_until_deadline(async { Ok(Box::pin(estimate).await) }).await?;
-        let text_bytes = result_count * id_size_bytes.saturating_sub(SHORT_ID_SIZE_BYTES);
-        // The estimate can be three times too high, so it refuses only what cannot fit even then.
-        memory.check_capacity(text_bytes)?;
-        memory.grow_to(text_bytes).await?;
+        if criteria.returns_attributes(snapshot) {
+            let measure_file = |file: &DataFile| {
+                Reader::estimate_long_attribute_bytes(file, snapshot.get_attributes())
+                    * file.row_count as usize
+            };
+            let estimate = view
+                .attribute_size_bytes
+                .get_or_init(|| estimate_row_bytes(snapshot, measure_file));
+            let size_bytes = result_count
+                * context.run_until_deadline(async { Ok(Box::pin(estimate).await) }).await?;
+            if !memory.try_reserve_attributes(size_bytes) {
+                criteria.omits_attributes.store(true, Ordering::Relaxed);
+            }
+        }
         Ok(memory)
+    }
+
+    /// Leaves half of the budget free, because each holder still needs memory for its columns.
+    fn try_reserve_attributes(&mut self, value_bytes: usize) -> bool {
+        if value_bytes <= UNRESERVED_TEXT_BYTES {
+            return true;
+        }
+        let free_half = self.budget.try_reserve(self.budget.get_capacity_bytes() / 2);
+        let reservation =
+            free_half.as_ref().and_then(|_| self.budget.try_reserve(COPY_COUNT * value_bytes));
+        reservation.map(|reservation| self.reservations.push(reservation)).is_some()
     }
 
     pub async fn add_results(&mut self, results: &[SearchResult]) -> Result<()> {
@@ -114,15 +143,18 @@ pub(super) fn measure_long_id(id: &RowId) -> usize {
 }
 
 /// The mean over evenly spaced files. A record that cannot be read must not fail a search.
-async fn estimate_id_size_bytes(snapshot: &Snapshot) -> usize {
+async fn estimate_row_bytes(
+    snapshot: &Snapshot,
+    measure_file: impl Fn(&DataFile) -> usize,
+) -> usize {
     let ranges = snapshot.list_visible_ranges(0..snapshot.get_next_file_id());
     let file_count: usize = ranges.iter().map(ExactSizeIterator::len).sum();
     let stride = file_count.div_ceil(SAMPLED_FILE_COUNT as usize).max(1);
     let reads = ranges.into_iter().flatten().step_by(stride).map(|id| snapshot.get_file(id));
     let (mut text_bytes, mut row_count) = (0, 0);
     for file in future::join_all(reads).await.into_iter().flatten() {
-        text_bytes += Reader::estimate_id_text_bytes(&file);
+        text_bytes += measure_file(&file);
         row_count += file.row_count as usize;
     }
-    (text_bytes / row_count.max(1)).min(MAX_ID_SIZE_BYTES)
+    text_bytes / row_count.max(1)
 }

@@ -210,6 +210,14 @@ impl Reader {
         })
     }
 
+    /// About the size of one row's values of those `attributes` that have 256 bytes or more.
+    pub fn estimate_long_attribute_bytes(file: &DataFile, attributes: &[Attribute]) -> usize {
+        FileLayout::decode(file).map_or(0, |layout| {
+            let sizes = &layout.attribute_sizes;
+            (sizes.sum_columns(attributes).row_size_bytes - sizes.unlisted.row_size_bytes) as usize
+        })
+    }
+
     /// The buffers of one search, point read or load of `file`, apart from its result.
     pub fn estimate_read_memory_bytes(file: &DataFile) -> usize {
         let stream_bytes = (2 * file.size_bytes).min(MAX_STREAM_MEMORY_BYTES) as usize;

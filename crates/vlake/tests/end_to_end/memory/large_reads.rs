@@ -124,6 +124,43 @@ fn searches_whose_long_ids_do_not_fit_are_refused_within_the_limit() {
 }
 
 #[test]
+fn batches_that_return_attributes_of_rows_with_long_values_stay_within_the_limit() {
+    let writer = Server::start(&["--roles", "ingest"]);
+    let settings = json!({"name": "t", "dimension": 4, "attributes": ["year", "text"]});
+    writer.post("/v1/tables", settings).expect_status(201);
+    let create_row = |(id, vector)| json!({"id": id, "vector": vector, "year": 2020, "text": format_long_id(id).repeat(4)});
+    let rows = Vec::from_iter(generate_vectors(0, 100, 4).into_iter().enumerate().map(create_row));
+    writer.post("/v1/tables/t/append", json!({"rows": rows})).expect_status(200);
+    let server = start_reader(&writer);
+    for is_exact in [false, true] {
+        let send_batch = |count: usize, k: usize, column: &str| {
+            let vectors = vec![[1, 2, 3, 4]; count];
+            let body = json!({"vectors": vectors, "k": k, "exact": is_exact, "columns": [column]});
+            let reply = server.post("/v1/tables/t/search-batch", body);
+            check_resident_set(&server, LIMIT_MIB);
+            reply
+        };
+        assert_eq!(
+            send_batch(40, 100, "year").expect_status(200)["results"][39][99]["columns"]["year"],
+            2020
+        );
+        send_batch(40, 100, "text").expect_error(413, "too_large", "memory");
+        send_batch(2, 10, "text").expect_status(200);
+    }
+}
+
+#[test]
+fn filter_that_compares_a_long_literal_with_many_elements_stays_within_the_limit() {
+    let writer = Server::start(&["--roles", "ingest"]);
+    create_string_table(&writer);
+    writer.append_parquet(&create_rows_with_long_ids(0..1)).expect_status(200);
+    let server = start_reader(&writer);
+    let filter = format!("'{}' NOT IN (id{})", "x".repeat(60_000), ",ID,id".repeat(900));
+    assert_eq!(server.search_ids(json!({"vector": [1, 2, 3, 4], "filter": filter})).len(), 1);
+    check_resident_set(&server, LIMIT_MIB);
+}
+
+#[test]
 fn searches_of_many_earlier_snapshots_stay_within_the_limit() {
     let writer = Server::start(&["--roles", "ingest"]);
     writer.create_table(4);
