@@ -30,4 +30,7 @@ background pool, and new ones go there for 5 s. A job that has started cannot mo
 whose jobs take up to seconds, always runs in the background pool. So do loading and calibration,
 which a publication waits for.
 
+On an overloaded machine, searches once got 503 for up to 50 s, as if they had waited for a starved idle thread. That was not reproduced. One node shared one core with five busy loops
+for 50 s, during appends and rebuilds. All 1,277 searches succeeded, and the slowest took 0.31 s.
+
 Reads and writes of the store still run at normal priority.
