@@ -1,6 +1,7 @@
 # Writes on healthy nodes miss their deadline on a lossy network (open)
 
 **Found by** the simulator: in 8 of 1,000 seeds with `--small-scan-budget`, 1 of 600 with `--mixed-sizes` and 1 of 2,000 plain ones.
+[One of the causes](bug-pause-for-competitors-misses-deadline.md) has been fixed since.
 
 **Symptom.** A write gets 503 after 2.9 s, or succeeds after over 3 s. A repeat succeeds, and no answer was wrong. With eight writers whose writes are all pending, S3 latency
 and a fifth of the messages lost, it is frequent.

@@ -92,6 +92,7 @@ type Reply = oneshot::Sender<Result<Outcome>>;
 
 struct QueuedSubmission {
     submission: Submission,
+    deadline: Deadline,
     reply: Reply,
 }
 
@@ -110,6 +111,8 @@ pub(crate) struct Streak {
 
 pub(crate) struct Committer {
     queue: Mutex<Queue>,
+    /// Notified when `queue` gets a submission.
+    arrival: tokio::sync::Notify,
     /// Held while the node plans and puts an entry.
     pub streak: tokio::sync::Mutex<Streak>,
     is_checkpoint_running: AtomicBool,
@@ -121,12 +124,27 @@ pub(crate) struct Committer {
 }
 
 impl Committer {
+    /// Returns once the deadline of a waiting submission is at most `margin` away.
+    async fn wait_for_urgent_submission(&self, margin: Duration) {
+        loop {
+            let remaining_time = (self.queue.lock().waiting.iter())
+                .filter(|queued| !queued.reply.is_closed())
+                .map(|queued| queued.deadline.get_remaining_time())
+                .min();
+            let delay = remaining_time.unwrap_or(Duration::MAX).saturating_sub(margin);
+            if timeout(delay, self.arrival.notified()).await.is_err() {
+                return;
+            }
+        }
+    }
+
     pub fn new() -> Self {
         let now = Instant::now();
         let streak =
             Streak { started_at: now, last_put_end: now, mean_put_duration: Duration::ZERO };
         Self {
             queue: Mutex::default(),
+            arrival: Default::default(),
             streak: streak.into(),
             is_checkpoint_running: false.into(),
             window: Mutex::new(WriteWindow::new()),
@@ -156,7 +174,8 @@ impl CatalogOptions {
 
 impl Streak {
     /// Leaves a gap for each competitor that has just won an entry, so that all take turns. Without
-    /// any, it leaves one gap after `max_busy_duration`, for a node that has not won yet.
+    /// any, it leaves one gap after `max_busy_duration`, for a node that has not won yet. A submission
+    /// with no more than that time left ends the pause.
     async fn pause_if_due(&mut self, table: &Table) {
         let (options, competitor_count) = (table.get_options(), table.count_competitors());
         let pause = self.compute_pause(options, competitor_count);
@@ -167,11 +186,20 @@ impl Streak {
                 return;
             }
             let duration = pause.saturating_sub(self.last_put_end.elapsed());
-            // On a distant store, the rest of a used gap and a lost put would take most of a deadline.
-            if competitor_count.is_some_and(|it| it <= 1) && pause > options.max_busy_duration {
-                timeout(duration, table.wait_for_competitor(self.mean_put_duration / 8)).await.ok();
-            } else {
-                sleep(duration).await;
+            let gap = async {
+                // On a distant store, the rest of a used gap and a lost put would take most of a deadline.
+                if competitor_count.is_some_and(|it| it <= 1) && pause > options.max_busy_duration {
+                    timeout(duration, table.wait_for_competitor(self.mean_put_duration / 8))
+                        .await
+                        .ok();
+                } else {
+                    sleep(duration).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = gap => {}
+                () = table.inner.committer.wait_for_urgent_submission(options.max_busy_duration) => {}
             }
         }
         self.started_at = Instant::now();
@@ -280,13 +308,18 @@ impl Backoff {
 
 impl Table {
     /// Commits through this node's queue. After an error the outcome is unknown.
-    pub(crate) async fn commit_locally(&self, submission: Submission) -> Result<Outcome> {
+    pub(crate) async fn commit_locally(
+        &self,
+        submission: Submission,
+        deadline: Deadline,
+    ) -> Result<Outcome> {
         let (reply, outcome) = oneshot::channel();
         let was_running = {
             let mut queue = self.inner.committer.queue.lock();
-            queue.waiting.push(QueuedSubmission { submission, reply });
+            queue.waiting.push(QueuedSubmission { submission, deadline, reply });
             std::mem::replace(&mut queue.is_task_running, true)
         };
+        self.inner.committer.arrival.notify_waiters();
         if !was_running {
             self.get_environment().spawn(self.clone().run_committer());
         }

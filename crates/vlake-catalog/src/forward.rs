@@ -82,7 +82,8 @@ pub(crate) fn register_service(cluster: &Cluster, catalog: &Catalog) {
         deadline.run_operation("forwarded commit", async move {
             let table = catalog?.open_log(&name).await?;
             let command = table.inner.log.load_command(submission.command.clone()).await?;
-            let outcome = table.commit_locally(submission.replace_command(command)).await?;
+            let outcome =
+                table.commit_locally(submission.replace_command(command), deadline).await?;
             Ok((outcome, table.create_update(submission.checked_snapshot)))
         })
     });
@@ -100,7 +101,7 @@ impl Table {
         let Some((peers, committer)) =
             peers.zip(peers.and_then(|it| it.find_other_leader(Role::Ingest)))
         else {
-            return self.commit_locally(submission.clone()).await;
+            return self.commit_locally(submission.clone(), schedule.deadline).await;
         };
         let no_committer = Notify::new();
         let forward =
@@ -132,7 +133,7 @@ impl Table {
             let winner = tokio::select! {
                 biased;
                 winner = self.wait_for_winner(peers, schedule.first_snapshot, &excluded) => winner,
-                outcome = self.commit_locally(submission.clone()) => return outcome,
+                outcome = self.commit_locally(submission.clone(), schedule.deadline) => return outcome,
             };
             let call = self.send_submission(&peers.cluster, &winner, submission, schedule);
             // Leaves time for a direct commit, also after a second `hedge_delay`.

@@ -657,6 +657,22 @@ fn set_round_trip(node: &Node, round_trip: Duration) {
 }
 
 /// Commits as a call does that has spent `used_time` on its upload.
+#[tokio::test(start_paused = true)]
+async fn commit_with_little_time_left_ends_the_pause_for_competitors() {
+    let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
+    let nodes = join_all((0..4).map(|_| fixture.start_member(&Role::ALL))).await;
+    sleep(Duration::from_secs(6)).await;
+    nodes.iter().for_each(|node| set_round_trip(node, Duration::from_millis(60)));
+    fixture.network.set_link_hook(|_, _| None);
+    sleep(Duration::from_secs(6)).await;
+    for remaining_time in [300, 650].map(Duration::from_millis) {
+        for node in &nodes {
+            node.delete(&[1]).await;
+        }
+        assert_commit_in_time(&nodes[3], Deadline::CALL_TIMEOUT - remaining_time).await;
+    }
+}
+
 async fn assert_commit_in_time(node: &Node, used_time: Duration) {
     let deadline = Deadline::expire_after(Deadline::CALL_TIMEOUT - used_time);
     let head = node.table.get_cached_head().unwrap();
