@@ -25,7 +25,7 @@ An independent review (a model) read the history from 0.1.0 to format 2, and lis
 | B10 | Removal races without restarts of builds | They run with and without. `files_that_arrive_before_the_finish_step_go_into_the_base_runs` keeps its setting, because a restart leaves no such files. |
 | B11 | `array_contains(tags, NULL)` | Its refusal is tested. |
 | B12 | The rows in deltas of the lifetime benchmark | The old count of 300 is wrong once a fold runs. The test bounds the rows of all runs by the live and the written rows. |
-| B13 | The overload benchmark appends only to the loaded table | Unchanged. The stop of ingest that it avoided [is fixed](bug-appends-refused-while-table-grows.md), and has its own test. |
+| B13 | The overload benchmark appends only to the loaded table | It measures a new table too. The stop of ingest that it avoided [is fixed](bug-appends-refused-while-table-grows.md), and has its own test. |
 | B14 | A late search on idle links | A read of 2 s must succeed. |
 
 ## Weaker than the promise
@@ -33,9 +33,9 @@ An independent review (a model) read the history from 0.1.0 to format 2, and lis
 | Item | Rule | State |
 | --- | --- | --- |
 | C1 | Misses of a row's own vector in the history check | CI allows them in one answer of 200. There is still no check under `dot`, where a row need not be nearest to itself. |
-| C2 | One such miss in 5,000 in the benchmarks | Unchanged. The promise is a mean recall, so a limit of zero would fail correct runs. |
+| C2 | One such miss in 5,000 in the benchmarks | A miss that only the rounding allows now leads to a check of all rows, up to 20,000. The rate stays: the promise is a mean recall, so a limit of zero would fail correct runs. |
 | C3 | Cold and exact searches could fail at any time | They may fail only after their deadline, or with 503 after the retention. The limit of 15 s is unchanged. |
-| C4 | Any 429 for the writes of a burst | Unchanged. A burst exceeds the capacity on purpose, and the check requires that a refused write is in no snapshot. |
+| C4 | Any 429 for the writes of a burst | A run must accept at least one of them, and a refused one must be in no snapshot. A burst exceeds the capacity on purpose, so no single refusal is a violation. |
 | C5 | Estimated distances within 0.03 | Restored to the bound of docs/api.md. |
 | | The simulator accepted a 409 for a key after any earlier drop | The log of a dropped table must have that key. No key may commit twice. |
 
@@ -50,7 +50,7 @@ An independent review (a model) read the history from 0.1.0 to format 2, and lis
 | E5 | Leaks of `.files`, `.paths`, `.keys` and `.deletions` | Checked. There was none. |
 | E6 | Machines of one size | 40 seeds and `--mixed-sizes` give them 1, 4 or 16 times the memory. The 40 seeds with the small scan budget all have equal machines again, and 13 of them also run with larger index machines. Scripted runs still request their own rebuilds. |
 | E7 | No time limit for `flush` | In the simulator a healthy node may not fail it, and it takes under 3 s without pending rows. The history check has only its client's timeout. |
-| E8 | `fuzz/` and AArch64 were not compiled | CI type-checks `fuzz/`. It has no toolchain for AArch64, and the kernel tests still cover only the instruction sets of the machine. |
+| E8 | `fuzz/` and AArch64 were not compiled | CI type-checks `fuzz/`. It has no standard library for AArch64, and the kernel tests still cover only the instruction sets of the machine. |
 | E9 | The large recall tests and the upgrade check | Still run by hand: they need 18 GB, or the binary of a release. |
 | E10 | The benchmark compared no data file on S3 | It says so. |
 | E11 | The test of MinIO's key lock waited 200 ms | It waits for the server's `100 Continue`. |

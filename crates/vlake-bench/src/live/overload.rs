@@ -11,7 +11,7 @@ use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, sleep_until};
-use vlake_client::{Client, ClientError, RowFormat};
+use vlake_client::{Client, ClientError, CreateTableRequest, RowFormat};
 use vlake_workload::RowSource;
 use vlake_workload::live::{
     LiveTable, LoadOptions, Report, SearchSummary, Window, summarize_windows,
@@ -34,6 +34,8 @@ pub struct Output {
     searches_during_rebuilds: SearchSummary,
     published_generation_count: usize,
     appends: Overload,
+    /// Of a table that starts empty, and outgrows its models.
+    appends_to_new_table: Overload,
 }
 
 #[derive(Serialize)]
@@ -90,11 +92,18 @@ pub async fn measure_overload(
         LoadOptions { queries_per_second, rebuilds_continuously: true, ..options };
     let report = run_searches(table, &rebuild_options).await?;
     table.wait_until_indexed().await?;
+    let appends = measure_appends(arguments, clients, &arguments.target.table, duration).await?;
+    let dimension = clients[0].get_table_status(&arguments.target.table).await?.dimension;
+    let new_table = format!("{}-appends", arguments.target.table);
+    clients[0].create_table(&CreateTableRequest::new(&new_table, dimension)).await?;
+    let appends_to_new_table = measure_appends(arguments, clients, &new_table, duration).await;
+    clients[0].drop_table(&new_table).await?;
     Ok(Output {
         searches,
         searches_during_rebuilds: report.searches,
         published_generation_count: report.publication_times.len(),
-        appends: measure_appends(arguments, clients, duration).await?,
+        appends,
+        appends_to_new_table: appends_to_new_table?,
     })
 }
 
@@ -106,20 +115,21 @@ async fn run_searches(table: &mut LiveTable, options: &LoadOptions) -> Result<Re
     Ok(report)
 }
 
-/// Appends files of `--file-rows` new rows to the table. A data set that runs out of rows starts again.
+/// Appends files of `--file-rows` new rows to `table`. A data set that runs out of rows starts again.
 async fn measure_appends(
     arguments: &Arguments,
     clients: &[Client],
+    table: &str,
     duration: Duration,
 ) -> Result<Overload> {
-    let (dataset, table) = (Arc::new(arguments.data.open_dataset()?), &arguments.target.table);
+    let dataset = Arc::new(arguments.data.open_dataset()?);
     let initial_status = clients[0].get_table_status(table).await?;
     let (file_row_count, next_row) =
         (arguments.file_rows.get(), Cell::new(initial_status.row_count as usize));
     let accepted_count = Cell::new(0);
     let append = |index: usize| {
         let (client, table, dataset) =
-            (clients[index % clients.len()].clone(), table.clone(), dataset.clone());
+            (clients[index % clients.len()].clone(), table.to_owned(), dataset.clone());
         let start = next_row.replace(next_row.get() + file_row_count)
             % (dataset.get_row_count() - file_row_count + 1);
         let call = tokio::spawn(async move {

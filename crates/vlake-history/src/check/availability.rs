@@ -52,7 +52,11 @@ fn may_be_missing(table: &TableHistory, call: &Call) -> bool {
 }
 
 pub fn check_never_blocked(history: &History, limit: Option<Duration>, report: &mut Report) {
+    let (mut refused_burst_call, mut has_accepted_burst_call) = (None, false);
     for call in &history.calls {
+        let is_burst =
+            matches!(call.request, Request::Write(index) if history.writes[index].is_burst);
+        has_accepted_burst_call |= is_burst && call.response.is_success();
         let is_excused = history.episodes.iter().any(|episode| {
             let overlaps =
                 call.sent_at < episode.recovered_at && episode.started_at < call.returned_at;
@@ -61,8 +65,9 @@ pub fn check_never_blocked(history: &History, limit: Option<Duration>, report: &
         if is_excused {
             continue;
         }
-        let is_burst =
-            matches!(call.request, Request::Write(index) if history.writes[index].is_burst);
+        if is_burst && call.response.has_error_code("overloaded") {
+            refused_burst_call = Some(call);
+        }
         if matches!(call.response, Response::Lost(_) | Response::Error { status: 503, .. }) {
             let problem = "the node was running and reached the store".to_owned();
             report.add_call_violation(Guarantee::NeverBlocked, call, problem);
@@ -77,6 +82,10 @@ pub fn check_never_blocked(history: &History, limit: Option<Duration>, report: &
                 report.add_call_violation(Guarantee::NeverBlocked, call, problem);
             }
         }
+    }
+    if let Some(call) = refused_burst_call.filter(|_| !has_accepted_burst_call) {
+        let problem = "no append of any burst was accepted".to_owned();
+        report.add_call_violation(Guarantee::NeverBlocked, call, problem);
     }
     for episode in &history.episodes {
         check_work_during_episode(history, episode, report);

@@ -651,9 +651,13 @@ fn burst_append_may_be_refused_but_not_late() {
         let report = check_history(&script.finish_history(), Some(Duration::from_secs(3)));
         Vec::from_iter(report.violations.into_keys())
     };
+    assert_eq!(list_violations(&script), [Guarantee::NeverBlocked], "none was accepted");
+    let refusal_index = script.history.calls.len() - 1;
+    script.add_write(WriteKind::Append, &[100]);
+    script.history.writes.last_mut().unwrap().is_burst = true;
     assert_eq!(list_violations(&script), []);
     script.time += Duration::from_secs(4);
-    script.get_last_call().returned_at += Duration::from_secs(4);
+    script.history.calls[refusal_index].returned_at += Duration::from_secs(4);
     assert_eq!(list_violations(&script), [Guarantee::NeverBlocked]);
 }
 

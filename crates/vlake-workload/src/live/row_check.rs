@@ -51,8 +51,21 @@ enum Outcome {
 }
 
 impl LiveTable {
-    /// Searches for one row in every `step`. A large table is sampled more sparsely.
+    /// Searches for one row in every `step`. A large table is sampled more sparsely. If only the rounding
+    /// allows a miss, the largest sample decides.
     pub async fn find_missing_rows(&self, step: usize) -> Result<RowReport> {
+        let report = self.check_row_sample(step).await?;
+        let allowed_miss_count = report.checked_row_count / ROWS_PER_ALLOWED_MISS;
+        if step > 1
+            && report.violations.is_empty()
+            && report.approximate_miss_count > allowed_miss_count
+        {
+            return self.check_row_sample(1).await;
+        }
+        Ok(report)
+    }
+
+    async fn check_row_sample(&self, step: usize) -> Result<RowReport> {
         let (row_count, snapshot) =
             (self.history.get_row_count(), self.history.get_last_snapshot());
         let step = step.max(row_count / MAX_CHECKED_ROW_COUNT);
