@@ -3,8 +3,9 @@
 **Found by** an independent tester of the fixes to indexing and limits (a model).
 
 **Symptom.** A first generation of a few clusters was followed by over 100,000 rows in deltas. One search with a `k` of 1,000 then took a node of
-128 MiB to 303 MiB. One run of appends beside searches with the default `k` took a node of 256 MiB to 816 MiB. That peak did not repeat in
-further runs, so it is not shown that it had this cause.
+128 MiB to 303 MiB. One run of appends beside searches with the default `k` took a node of 256 MiB to 816 MiB. That run did not repeat, but this
+cause gives such peaks: on 120,000 rows in deltas, 8 and 80 clients with the default `k` took a node of 256 MiB to 657 and 687 MiB at dfe20fa, before the fix.
+At 97a11bf they took 164 and 169 MiB.
 
 **Cause.** A node that cannot hold the entries of the deltas reads them from the store. A search started the loads of all its candidates at once,
 here about 20,000, and each took about 10 KB outside the budgets.

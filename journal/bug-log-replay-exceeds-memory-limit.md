@@ -16,4 +16,5 @@ objects of one entry are still loaded together.
 **Test.** `replay_of_large_deletes_stays_within_the_limit` in `crates/vlake/tests/end_to_end/memory.rs`.
 
 **Other memory outside the budgets.** Two further suspects stayed within 256 MiB: a replacement of a file of 3 million rows, nearly all deleted (167 MiB),
-and an attribute of 8,000 bytes that was added to 30,000 rows during their build (164 MiB). The models and a build's byte ranges at 4 billion rows were not measured.
+and an attribute of 8,000 bytes that was added to 30,000 rows during their build (164 MiB). See also [the models](bug-large-model-exceeds-memory-limit.md) and
+[a build's byte ranges](bug-byte-ranges-of-build-are-outside-budget.md).

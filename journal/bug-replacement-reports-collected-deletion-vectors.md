@@ -1,7 +1,7 @@
 # A replacement that outlasted the retention reported a data loss
 
 **Found by** the simulator, with seed 4027 and `--small-scan-budget`: a call got `ObjectNotFound` for a collected `.deletions` object. Later changes
-had shifted that run, so the cause comes from reading. A scripted run then gave the same error.
+had shifted that run, so the cause comes from reading. A scripted run then gave the same error, and so did a real node that was paused during the validation.
 
 **Symptom.** `add-files --remove` got `data_loss` on an intact table. It committed nothing, and a repeat succeeded.
 

@@ -75,6 +75,19 @@ async fn models_of_many_tables_stay_within_the_memory_and_follow_the_searches() 
     }
 }
 
+/// An open bug: see journal/bug-large-model-exceeds-memory-limit.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "routing_bytes exceeds the budget")]
+async fn model_of_the_only_table_stays_within_the_memory() {
+    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+    let memory_bytes = cluster.get_head().await.get_generation().unwrap().model.size_bytes / 2;
+    let configure = |options: &mut NodeOptions| options.query.memory_bytes = memory_bytes as usize;
+    let node = cluster.start_node("query", Role::Query, configure).await;
+    sleep(Duration::from_secs(10)).await;
+    let usage = node.node.get_query_engine().get_memory_usage();
+    assert!(usage.routing_bytes <= memory_bytes, "routing_bytes exceeds the budget: {usage:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn uncovered_files_of_idle_tables_give_way_to_those_that_are_searched() {
     let mut cluster = TestCluster::create_empty(3600).await;
