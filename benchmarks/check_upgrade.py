@@ -181,6 +181,9 @@ def upgrade_cluster(stack: ExitStack, arguments: argparse.Namespace, directory: 
     run_phase("new release, old index")
     workload.phase = "migration"
     start_node(stack, new, store, "index")
+    # The upgrade keeps this table's index unless 0.1.0 has built it.
+    if "0.1.0" not in subprocess.check_output([old, "--version"], text=True).split():
+        nodes[0].run_command(new, "rebuild", "items")
     wait_until(lambda: nodes[0].call("")["generation"] > old_status["generation"])
     run_phase("new index")
     workload.is_done.set()

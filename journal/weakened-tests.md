@@ -51,7 +51,7 @@ An independent review (a model) read the history from 0.1.0 to format 2, and lis
 | E6 | Machines of one size | 40 seeds and `--mixed-sizes` give them 1, 4 or 16 times the memory. The 40 seeds with the small scan budget all have equal machines again, and 13 of them also run with larger index machines. Scripted runs still request their own rebuilds. |
 | E7 | No time limit for `flush` | In the simulator a healthy node may not fail it, and it takes under 3 s without pending rows. The history check has only its client's timeout. |
 | E8 | `fuzz/` and AArch64 were not compiled | CI type-checks `fuzz/`. It has no standard library for AArch64, and the kernel tests still cover only the instruction sets of the machine. |
-| E9 | The large recall tests and the upgrade check | Still run by hand: they need 18 GB, or the binary of a release. |
+| E9 | The large recall tests and the upgrade check | Still run by hand: they need 18 GB, or the binary of a release. From 081f52b the upgrade check waited for a rebuild that is not due, and now requests it. It passes from both releases on 40,000 rows. |
 | E10 | The benchmark compared no data file on S3 | It says so. |
 | E11 | The test of MinIO's key lock waited 200 ms | It waits for the server's `100 Continue`. |
 
