@@ -1,6 +1,6 @@
 # A killed MinIO server blocks the writes to a table that was searched through it (open)
 
-**Found by** an independent tester of histories (a model). After the SIGKILL of one of four servers during searches, writes to that table got 503 for one
+**Found by** an independent tester of histories (a model). After the SIGKILL or SIGTERM of one of four servers during searches, writes to that table got 503 for one
 to two minutes. Nothing is lost.
 
 **Cause.** A probe holds a read lock on the key of the next log entry. The other servers keep the locks of a killed one until they expire.

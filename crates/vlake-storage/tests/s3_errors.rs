@@ -173,3 +173,33 @@ async fn listing_skips_invalid_keys_and_markers_and_starts_at_its_offset() {
     assert_eq!(paths.try_collect::<Vec<_>>().await.unwrap(), ["b/day.parquet/0 & 1"]);
     assert_eq!(store.list_directories("").await.unwrap(), ["b"]);
 }
+
+#[tokio::test]
+async fn abandoned_reads_of_a_paused_minio_are_bounded() {
+    let (sender, mut requests) = mpsc::unbounded_channel();
+    let handler = async move |method: Method| {
+        if method == Method::GET {
+            sender.send(()).ok();
+            std::future::pending::<()>().await;
+        }
+        (StatusCode::NOT_FOUND, [("server", "MinIO")])
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    let router = axum::Router::new().fallback(handler);
+    Environment::for_test(0).spawn(async { axum::serve(listener, router).await.unwrap() });
+    let store =
+        open_store("s3://bucket", &S3Options::for_endpoint(&endpoint, "key", "secret")).unwrap();
+    // The first put detects the server.
+    tokio::select! {
+        _ = store.put_if_absent("entry", Bytes::new()) => panic!("the server is paused"),
+        _ = requests.recv() => {}
+    }
+    for _ in 0..300 {
+        tokio::select! {
+            _ = timeout(Duration::from_secs(1), store.get_if_present("entry")) => return,
+            _ = requests.recv() => {}
+        }
+    }
+    panic!("300 abandoned reads are in flight");
+}

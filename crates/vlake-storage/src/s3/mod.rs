@@ -25,6 +25,7 @@ use object_store::aws::AmazonS3;
 use object_store::list::PaginatedListOptions;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode};
+use tokio::sync::Semaphore;
 use vlake_core::{Error, Result};
 
 use self::credentials::BackgroundCredentials;
@@ -40,6 +41,8 @@ use crate::{Listing, Multipart, ObjectMetadata, PutOutcome, Store, StoreClass, v
 
 /// S3 requires at least 5 MiB.
 const MIN_PART_SIZE_BYTES: usize = 8 << 20;
+/// Of the reads that outlive their callers. Each holds a connection while the server is paused.
+const MAX_DETACHED_READ_COUNT: usize = 256;
 const RANGE_NOT_SATISFIABLE: u16 = 416;
 
 #[derive(Clone)]
@@ -49,6 +52,7 @@ pub struct S3Store {
     key_prefix: Arc<str>,
     key_locks: KeyLockDetection,
     pool_check: Arc<PoolCheck>,
+    read_permits: Arc<Semaphore>,
     /// Such a bucket lists its keys in any order, and cannot start after one.
     is_directory_bucket: bool,
 }
@@ -78,6 +82,7 @@ impl S3Store {
             key_prefix: key_prefix.into(),
             key_locks: KeyLockDetection::default(),
             pool_check: Arc::default(),
+            read_permits: Arc::new(Semaphore::new(MAX_DETACHED_READ_COUNT)),
             is_directory_bucket,
         })
     }
@@ -107,6 +112,22 @@ impl S3Store {
         })
     }
 
+    /// As [`Self::run_to_completion`], after a wait that can be cancelled.
+    async fn run_read<T: Send + 'static>(
+        &self,
+        read: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        if !self.has_blocking_reads() {
+            return read.await;
+        }
+        let permit = self.read_permits.clone().acquire_owned().await;
+        self.run_to_completion(async move {
+            let _permit = permit;
+            read.await
+        })
+        .await
+    }
+
     /// MinIO can keep the lock of a cancelled request for a minute, which blocks every write to that
     /// key. So on such a store a request continues when its future is dropped.
     async fn run_to_completion<T: Send + 'static>(
@@ -126,7 +147,7 @@ impl Store for S3Store {
     async fn get_if_present(&self, path: &str) -> Result<Option<Bytes>> {
         let (client, key) = (self.client.clone(), self.get_key(path)?);
         let get = async move { client.get(&key).await?.bytes().await };
-        ignore_absence(path, self.run_to_completion(get).await)
+        ignore_absence(path, self.run_read(get).await)
     }
 
     async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
@@ -163,7 +184,7 @@ impl Store for S3Store {
                 Err(error) => Err(error),
             }
         };
-        let object = ignore_absence(path, self.run_to_completion(head).await)?;
+        let object = ignore_absence(path, self.run_read(head).await)?;
         Ok(object.map(|object| describe_object(path, object.size, object.last_modified)))
     }
 
