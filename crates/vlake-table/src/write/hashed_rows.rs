@@ -12,7 +12,7 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, future, stream};
-use vlake_catalog::{DataFile, IdHash, ObjectKind, Snapshot};
+use vlake_catalog::{DataFile, FenceLease, IdHash, ObjectKind, Snapshot};
 use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 use vlake_core::{Environment, Error, FileId, Priority, Result, RowId};
 use vlake_storage::Store;
@@ -137,12 +137,22 @@ pub(super) struct PartitionedRows<'a> {
     open_ranges: Vec<PartitionRange>,
     /// In descending order.
     unread_ranges: Vec<PartitionRange>,
+    /// The snapshot under which the objects are staged, and the lease that keeps GC from them.
+    staging: Option<(Snapshot, FenceLease)>,
 }
 
 impl<'a> PartitionedRows<'a> {
     pub fn new(writer: &'a Writer, head: &'a Snapshot, partition_count: u64) -> Self {
         let (open_ranges, unread_ranges) = (split_range(0..partition_count), Vec::new());
-        Self { writer, head, partition_count, buffer: Vec::new(), open_ranges, unread_ranges }
+        Self {
+            writer,
+            head,
+            partition_count,
+            buffer: Vec::new(),
+            open_ranges,
+            unread_ranges,
+            staging: None,
+        }
     }
 
     pub async fn add_rows(&mut self, rows: Vec<HashedRow>) -> Result<()> {
@@ -218,13 +228,27 @@ impl<'a> PartitionedRows<'a> {
         let (environment, store) = (self.writer.environment.clone(), self.writer.store.clone());
         let (content, byte_ranges) =
             environment.get_compute().run(Priority::Background, encode_sections).await;
-        let path = self.head.create_staged_path(ObjectKind::RowHashes);
+        let path = self.create_path().await?;
         let object = Arc::new(TemporaryObject { environment, store, path });
         object.store.put(&object.path, content.into()).await?;
         for (range, bytes) in self.open_ranges.iter_mut().zip(byte_ranges) {
             range.sections.extend((!bytes.is_empty()).then(|| (object.clone(), bytes)));
         }
         Ok(())
+    }
+
+    async fn create_path(&mut self) -> Result<Arc<str>> {
+        let staging = match self.staging.take() {
+            Some(staging) => staging,
+            // The fence may have passed `self.head` already.
+            None => {
+                let table = self.writer.catalog.open_table(self.head.get_table_name()).await?;
+                let head = table.get_fresh_head().await?;
+                let lease = table.hold_fence(&head);
+                (head, lease)
+            }
+        };
+        Ok(self.staging.insert(staging).0.create_staged_path(ObjectKind::RowHashes))
     }
 
     fn stream_sections(

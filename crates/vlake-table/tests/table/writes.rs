@@ -227,6 +227,38 @@ async fn replacement_whose_ids_exceed_its_memory_matches_all_rows() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn slow_replacement_keeps_its_temporary_objects_beside_gc() {
+    let settings = TableSettings { retention_seconds: 60, ..TableSettings::new(1) };
+    let fixture = Fixture::with_options(settings, TableOptions::default(), 48 << 10).await;
+    let vectors = create_list(Arc::new(Float32Array::from(vec![1.0; 2000])), 1);
+    let batch = create_batch(Arc::new(Int64Array::from_iter_values(0..2000)), vectors);
+    let content = encode_parquet(&batch, create_small_page_properties());
+    fixture.store.put("new.parquet", content.clone()).await.unwrap();
+    let old_path = fixture.register(content).await.unwrap().path.to_string();
+    fixture.write(Write::Delete { ids: vec![RowId::Int64(7)] }).await.unwrap();
+
+    let options = CatalogOptions::default();
+    let end = tokio::time::Instant::now() + 3 * options.staging_grace;
+    fixture.store.set_fault_hook(move |request| {
+        let is_slow = request.kind == RequestKind::Get && request.path.ends_with(".row-hashes");
+        is_slow.then(|| Fault::PauseBefore(tokio::time::sleep_until(end).boxed()))
+    });
+    let collect_garbage = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        for _ in 0..2 * options.checkpoint_interval {
+            let head = fixture.table.get_fresh_head().await.unwrap();
+            fixture.table.commit(&head, vlake_catalog::Operation::RequestRebuild).await.unwrap();
+        }
+        tokio::time::sleep(2 * options.staging_grace).await;
+        fixture.table.collect_garbage().await.unwrap();
+    };
+    let change = FileChange::from_paths(vec!["new.parquet".into()], vec![old_path]);
+    let (receipt, ()) = tokio::join!(fixture.write(Write::ChangeFiles(change)), collect_garbage);
+    receipt.unwrap();
+    assert!(fixture.table.get_fresh_head().await.unwrap().is_hidden(RowIdRef::Int64(7), 1, 7));
+}
+
 /// Replaces files of 2,000 rows on a writer whose partitions hold 256 rows. With `skips_inputs`, the old
 /// files are in an added directory. Returns the bytes that the replacement has read.
 async fn replace_with_small_memory(file_count: i64, skips_inputs: bool) -> u64 {
