@@ -52,3 +52,18 @@ async fn write_with_a_slow_body_ends_within_one_deadline() {
     };
     timeout(MAX_RESPONSE_TIME, write).await.expect("the write has timed out").unwrap();
 }
+
+/// An open bug: see journal/bug-unreadable-table-keeps-node-unready.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the node is not ready")]
+async fn query_node_gets_ready_beside_a_table_with_a_read_error() {
+    let (_, store) = start_node().await;
+    store.set_fault_hook(|request| request.path.ends_with("/log/0/000/1").then_some(Fault::Fail));
+    let environment = Environment::for_test(2);
+    let transport = LocalNetwork::new().create_transport(&environment, "node:2");
+    let options = NodeOptions::new("node:2", &[Role::Query], 1 << 30);
+    let node = Node::start(environment, Arc::new(store), transport, options).await.unwrap();
+    timeout(Duration::from_secs(120), node.wait_until_ready())
+        .await
+        .expect("the node is not ready");
+}

@@ -196,3 +196,24 @@ async fn release_shares_the_hash_tables_of_the_tombstones() {
     let head = node.get_head().await;
     assert!((0..20).all(|id| is_hidden(&head, id, 20 + id as u32) == (id > 0)));
 }
+
+/// An open bug: see journal/bug-standalone-write-releases-pending-write.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the write of an open call is released")]
+async fn write_of_a_node_without_peers_leaves_the_write_of_an_open_call_pending() {
+    let fixture = Fixture::new().await;
+    let (node, other) = (fixture.start_node().await, fixture.start_node().await);
+    node.append(&[1]).await;
+    node.rebuild().await;
+    let call = node.table.begin_write_call();
+    call.run_commit(async { Ok(upsert_gated(&node, &[1, 2, 3]).await) }).await.unwrap();
+    assert_eq!(other.get_head().await.get_pending_writes().get_row_count(), 3);
+    other
+        .table
+        .begin_write_call()
+        .run_commit(async { Ok(other.delete(&[9]).await) })
+        .await
+        .unwrap();
+    let row_count = other.get_head().await.get_pending_writes().get_row_count();
+    assert_eq!(row_count, 3, "the write of an open call is released");
+}
