@@ -122,10 +122,25 @@ def test_backup_restores_and_is_continued(directory):
         check_snapshots(table)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 2 has no hash of the path")
-def test_old_catalog_object_with_the_content_of_another_one_is_damaged(directory):
-    first, *others = sorted((directory / "store/loaded").rglob("*.keys"))
-    for path in others:
-        shutil.copyfile(first, path)
-    with run_node(directory / "store", "--roles", "query") as (_, url):
-        assert subprocess.run([BINARY, "verify", "loaded", "--url", url]).returncode != 0
+def verify_with_foreign_objects(store, extension, source_directory=None):
+    """Overwrite the objects of one kind with one of another table, and return the exit status."""
+    source = min((source_directory or store / "purged").rglob(f"*.{extension}"))
+    for path in (store / "loaded").rglob(f"*.{extension}"):
+        shutil.copyfile(source, path)
+    with run_node(store, "--roles", "query") as (_, url):
+        return subprocess.run([BINARY, "verify", "loaded", "--url", url]).returncode
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reference fits both objects")
+def test_old_tombstone_chunk_with_other_ids_of_the_same_snapshots_is_damaged(directory):
+    assert verify_with_foreign_objects(directory / "store", "tombstones") != 0
+
+
+def test_old_deletion_vectors_with_the_content_of_others_are_damaged(directory):
+    source_directory = Path(__file__).parents[2] / "crates/vlake-node/tests/fixtures/format-1"
+    assert verify_with_foreign_objects(directory / "store", "deletions", source_directory) != 0
+
+
+@pytest.mark.parametrize("extension", ["keys", "files", "paths", "checkpoint"])
+def test_old_catalog_object_with_the_content_of_another_one_is_damaged(directory, extension):
+    assert verify_with_foreign_objects(directory / "store", extension) != 0

@@ -12,8 +12,9 @@ use vlake_core::{Error, FileId, Result, SnapshotId};
 
 use crate::keys::{self, Key, KeyRecord};
 use crate::objects::{FORMAT_VERSION, Objects, REQUEST_CONCURRENCY, StoredObject};
-use crate::path_table::PathTable;
-use crate::paths::Scope;
+use crate::path_table::{BLOCK_PATH_COUNT, PathTable};
+use crate::paths::{Scope, find_staged_snapshot};
+use crate::references::Reference;
 use crate::state::{ObjectUse, State};
 use crate::{DataFile, ObjectRef, Snapshot, Table, format_v1};
 
@@ -61,22 +62,38 @@ impl FileChunk {
         snapshots.is_none_or(|it| it.range(self.staged_snapshots.clone()).next().is_some())
     }
 
+    pub fn matches_files(&self, files: &[DataFile]) -> bool {
+        files.len() == self.file_ids.len()
+            && compute_staged_snapshots(files) == self.staged_snapshots
+    }
+
+    pub fn matches_paths(&self, paths: &PathTable) -> bool {
+        let is_in_range = |path: String| {
+            find_staged_snapshot(&path).is_none_or(|seen| self.staged_snapshots.contains(&seen))
+        };
+        (0..self.file_ids.len())
+            .step_by(BLOCK_PATH_COUNT)
+            .chain([self.file_ids.len() - 1])
+            .all(|index| paths.get_path(index).is_some_and(is_in_range))
+    }
+
     /// Stages the chunk of `file_ids`, which are in the tail of `state`.
     pub async fn write(objects: &Objects, state: &State, file_ids: Range<FileId>) -> Result<Self> {
         // File indexes below the watermark stay recorded: older snapshots still reference them.
         let files: Vec<DataFile> = iterate_tail(state, &file_ids).cloned().collect();
-        let index_paths = files.iter().filter_map(|file| Some(&file.index.as_ref()?.path));
-        let staged = files.iter().map(|file| &file.path).chain(index_paths).filter_map(|path| {
-            let Scope::Staged(seen) = state.get_namespace().parse_scope(path)? else { return None };
-            Some(seen..seen + 1)
-        });
-        let staged_snapshots =
-            staged.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default();
+        let staged_snapshots = compute_staged_snapshots(&files);
         let paths = Arc::new(PathTable::new(&files));
         let writes = (objects.stage(state, Arc::new(files)), objects.stage(state, paths));
         let (files, paths) = future::try_join(writes.0, writes.1).await?;
         Ok(Self { file_ids, files, paths, deletion_vectors: None, staged_snapshots })
     }
+}
+
+fn compute_staged_snapshots(files: &[DataFile]) -> Range<SnapshotId> {
+    let index_paths = files.iter().filter_map(|file| Some(&file.index.as_ref()?.path));
+    let paths = files.iter().map(|file| &file.path).chain(index_paths);
+    let staged = paths.filter_map(|path| find_staged_snapshot(path)).map(|seen| seen..seen + 1);
+    staged.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default()
 }
 
 /// The chunks that hold any of `file_ids`.
@@ -115,7 +132,8 @@ pub(crate) async fn get_files(
         {
             return Ok(vec![file]);
         }
-        let files = objects.load::<Vec<DataFile>>(&chunk.files).await?;
+        let files =
+            objects.load::<Vec<DataFile>>(&chunk.files, || Reference::Files(chunk.clone())).await?;
         let Range { start: chunk_start, end: chunk_end } = chunk.file_ids;
         let indexes = start.saturating_sub(chunk_start)..end.min(chunk_end) - chunk_start;
         let selected = files.get(indexes.start as usize..indexes.end as usize);
@@ -172,9 +190,10 @@ pub(crate) async fn get_file_path(objects: &Objects, state: &State, id: FileId) 
 
 /// A damaged path table is computed from its file chunk.
 pub(crate) async fn load_paths(objects: &Objects, chunk: &FileChunk) -> Result<Arc<PathTable>> {
-    match objects.load::<PathTable>(&chunk.paths).await {
+    match objects.load::<PathTable>(&chunk.paths, || Reference::Paths(chunk.clone())).await {
         Err(error) if error.is_damage() => {
-            let files: Vec<DataFile> = Box::pin(objects.read(&chunk.files)).await?;
+            let files: Vec<DataFile> =
+                Box::pin(objects.read(&chunk.files, Reference::Files(chunk.clone()))).await?;
             tracing::warn!(%error, "computed a path table from its file chunk");
             let paths = Arc::new(PathTable::new(&files));
             objects.insert(chunk.paths.clone(), paths.clone());
@@ -238,10 +257,8 @@ async fn load_deletion_vectors(
     if file_ids.is_empty() {
         return Ok(DeletionVectors::new());
     }
-    let chunks = select_chunks(state, &file_ids).iter();
-    let mut paths: Vec<_> = chunks.filter_map(|chunk| chunk.deletion_vectors.clone()).collect();
-    paths.extend(state.deletion_vectors.iter().map(|object| object.path.clone()));
-    load_union(objects, paths, file_ids).await
+    load_union(objects, state.list_deletion_references(select_chunks(state, &file_ids)), file_ids)
+        .await
 }
 
 /// The latest file at each of `paths` that the table has or had, unless it is void.
@@ -283,11 +300,13 @@ pub(crate) async fn find_file_ids(
 
 async fn load_union(
     objects: &Objects,
-    paths: Vec<Arc<str>>,
+    references: Vec<(Arc<str>, Reference)>,
     file_ids: Range<FileId>,
 ) -> Result<DeletionVectors> {
-    let load = move |path| async move { objects.load::<DeletionVectors>(&path).await };
-    let mut parts = stream::iter(paths).map(load).buffered(REQUEST_CONCURRENCY).boxed();
+    let load = move |(path, reference)| async move {
+        objects.load::<DeletionVectors>(&path, || reference).await
+    };
+    let mut parts = stream::iter(references).map(load).buffered(REQUEST_CONCURRENCY).boxed();
     let mut union = DeletionVectors::new();
     while let Some(part) = parts.try_next().await? {
         for (file_id, rows) in part.range(file_ids.clone()) {
@@ -310,8 +329,8 @@ pub(crate) struct DeletionMerge {
 impl DeletionMerge {
     /// Distributes the deletion vectors of `state` over `chunks`.
     pub async fn write(objects: &Objects, state: &State, chunks: &[FileChunk]) -> Result<Self> {
-        let paths = state.deletion_vectors.iter().map(|object| object.path.clone()).collect();
-        let mut added = load_union(objects, paths, 0..FileId::MAX).await?;
+        let mut added =
+            load_union(objects, state.list_deletion_references(&[]), 0..FileId::MAX).await?;
         let is_kept =
             |file_id: &FileId, _: &mut RoaringBitmap| !state.removals.files.contains(*file_id);
         added.retain(is_kept);
@@ -325,7 +344,8 @@ impl DeletionMerge {
         }
         let merge_chunk = move |(index, mut part): (usize, DeletionVectors)| async move {
             if let Some(path) = &chunks[index].deletion_vectors {
-                for (file_id, rows) in objects.read::<DeletionVectors>(path).await? {
+                let reference = Reference::DeletionsOfFiles(chunks[index].file_ids.clone());
+                for (file_id, rows) in objects.read::<DeletionVectors>(path, reference).await? {
                     *part.entry(file_id).or_default() |= rows;
                 }
                 part.retain(is_kept);

@@ -16,6 +16,7 @@ use vlake_core::{Environment, Error, ErrorKind, FileId, Result, SnapshotId};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::objects::{FORMAT_VERSION, Objects, REQUEST_CONCURRENCY, StoredObject};
+use crate::references::Reference;
 use crate::state::{ObjectUse, State};
 use crate::{IdempotencyKey, Receipt};
 
@@ -152,7 +153,51 @@ pub(crate) struct KeyRun {
     chunks: Vec<(Key, Arc<str>)>,
 }
 
+/// What a [`KeyRun`] records about one of its chunks.
+#[derive(Clone, Debug)]
+pub(crate) struct KeyChunkBounds {
+    first_key: Key,
+    /// The first key of the next chunk.
+    end_key: Option<Key>,
+    run_chunk_count: usize,
+    run_record_count: usize,
+    last_snapshot: SnapshotId,
+}
+
+impl KeyChunkBounds {
+    pub fn matches_chunk(&self, KeyChunk(records): &KeyChunk) -> bool {
+        // All chunks of a run have one length, except that the last may be shorter.
+        let (length, other_count) = (records.len(), self.run_chunk_count - 1);
+        let rest = self.run_record_count.checked_sub(length);
+        let is_length_valid = rest.is_some_and(|rest| match self.end_key {
+            Some(_) => length * (other_count - 1) < rest && rest <= length * other_count,
+            None => rest >= length * other_count && rest.is_multiple_of(other_count),
+        });
+        is_length_valid
+            && records.first().is_some_and(|(key, _)| *key == self.first_key)
+            && records.iter().all(|(key, record)| {
+                self.end_key.is_none_or(|end| *key < end)
+                    && record.get_snapshot() <= self.last_snapshot
+            })
+    }
+}
+
 impl KeyRun {
+    fn get_reference(&self, index: usize) -> Reference {
+        Reference::Keys(KeyChunkBounds {
+            first_key: self.chunks[index].0,
+            end_key: self.chunks.get(index + 1).map(|(key, _)| *key),
+            run_chunk_count: self.chunks.len(),
+            run_record_count: self.record_count,
+            last_snapshot: self.last_snapshot,
+        })
+    }
+
+    pub fn list_references(&self) -> Vec<(Arc<str>, Reference)> {
+        let chunks = self.chunks.iter().enumerate();
+        chunks.map(|(index, (_, path))| (path.clone(), self.get_reference(index))).collect()
+    }
+
     pub fn list_objects(&self) -> impl Iterator<Item = ObjectUse> {
         self.chunks.iter().map(|(_, path)| path.into())
     }
@@ -166,17 +211,19 @@ pub(crate) async fn find_records(
     keys: &[Key],
     after: SnapshotId,
 ) -> Result<BTreeMap<Key, KeyRecord>> {
-    let mut lookups: BTreeMap<(usize, Arc<str>), Vec<Key>> = BTreeMap::new();
+    let mut lookups: BTreeMap<(usize, usize), Vec<Key>> = BTreeMap::new();
     for (run_index, run) in state.key_runs.iter().enumerate() {
         for key in keys.iter().filter(|_| run.last_snapshot > after) {
             let chunk_count = run.chunks.partition_point(|(first_key, _)| first_key <= key);
-            if let Some((_, path)) = run.chunks[..chunk_count].last() {
-                lookups.entry((run_index, path.clone())).or_default().push(*key);
+            if let Some(index) = chunk_count.checked_sub(1) {
+                lookups.entry((run_index, index)).or_default().push(*key);
             }
         }
     }
-    let search_chunk = |((_, path), keys): ((usize, Arc<str>), Vec<Key>)| async move {
-        let chunk = objects.load::<KeyChunk>(&path).await?;
+    let search_chunk = |((run_index, index), keys): ((usize, usize), Vec<Key>)| async move {
+        let run = &state.key_runs[run_index];
+        let chunk =
+            objects.load::<KeyChunk>(&run.chunks[index].1, || run.get_reference(index)).await?;
         let find_index = |key: &Key| chunk.0.binary_search_by_key(key, |record| record.0).ok();
         Ok::<Vec<_>, Error>(keys.iter().filter_map(find_index).map(|it| chunk.0[it]).collect())
     };
@@ -198,10 +245,11 @@ pub(crate) async fn write_run(objects: &Objects, state: &State) -> Result<(usize
         && run.record_count <= record_count * RUN_SIZE_RATIO
     {
         (kept_count, record_count) = (kept_count - 1, record_count + run.record_count);
-        let paths: Vec<Arc<str>> = run.chunks.iter().map(|(_, path)| path.clone()).collect();
-        let read =
-            move |path: Arc<str>| async move { Ok(objects.read::<KeyChunk>(&path).await?.0) };
-        cursors.push(Cursor::new(stream::iter(paths).map(read).buffered(8).boxed()));
+        let read = move |(path, reference): (Arc<str>, Reference)| async move {
+            Ok(objects.read::<KeyChunk>(&path, reference).await?.0)
+        };
+        cursors
+            .push(Cursor::new(stream::iter(run.list_references()).map(read).buffered(8).boxed()));
     }
     let chunks = stream::try_unfold(cursors, move |mut cursors| async move {
         let records = merge_chunk(&mut cursors, state, objects.options.chunk_key_count).await?;

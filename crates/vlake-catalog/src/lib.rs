@@ -50,6 +50,7 @@ mod polling;
 mod probe;
 mod purges;
 mod reachability;
+mod references;
 mod removals;
 mod replacement;
 mod replay_queue;

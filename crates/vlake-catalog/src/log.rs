@@ -25,6 +25,7 @@ use crate::command::{Change, Command, Payload, StoredCommand};
 use crate::keys::CommitKey;
 use crate::objects::{FORMAT_VERSION, Objects, REQUEST_CONCURRENCY, StoredObject};
 use crate::partial_copy::CopyProgress;
+use crate::references::Reference;
 use crate::state::{CheckpointRef, Identity, State};
 use crate::{AttributeDefinition, TableSettings, format_v1, paths};
 
@@ -250,7 +251,9 @@ impl Log {
     pub async fn load_command(&self, stored: StoredCommand) -> Result<Command> {
         let (change, side_object) = match stored.payload {
             Payload::Inline(change) => (change, None),
-            Payload::SideObject(path) => (self.objects.load(&path).await?, Some(path)),
+            Payload::SideObject(path) => {
+                (self.objects.load(&path, || Reference::Path).await?, Some(path))
+            }
         };
         Ok(Command { key: stored.key, change, side_object })
     }
@@ -428,7 +431,7 @@ impl Log {
 
     async fn read_root(&self, checkpoint: &CheckpointRef) -> Result<State> {
         if let Some(root) = &checkpoint.root {
-            let mut state: State = self.objects.read(root).await?;
+            let mut state: State = self.objects.read(root, Reference::Path).await?;
             if state.id != checkpoint.snapshot || !state.is_consistent() {
                 let id = checkpoint.snapshot;
                 return Err(Error::corrupt(format!(

@@ -11,13 +11,14 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use rustc_hash::FxBuildHasher;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
-use vlake_core::envelope::Format;
+use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 use vlake_core::{Environment, Error, Priority, Result};
 use vlake_storage::Store;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::CatalogOptions;
 use crate::age::StoreClock;
+use crate::references::Reference;
 use crate::replay_queue::charge_replay;
 use crate::state::State;
 
@@ -120,11 +121,15 @@ impl Objects {
         }
     }
 
-    /// Reads through the cache. Concurrent misses share one request.
-    pub async fn load<T: StoredObject>(&self, path: &Arc<str>) -> Result<Arc<T>> {
+    /// Reads through the cache. Concurrent misses share one request. Only a miss calls `get_reference`.
+    pub async fn load<T: StoredObject>(
+        &self,
+        path: &Arc<str>,
+        get_reference: impl FnOnce() -> Reference,
+    ) -> Result<Arc<T>> {
         let cached = match self.cache.get(path) {
             Some(cached) => cached,
-            None => Box::pin(self.load_missing::<T>(path)).await?,
+            None => Box::pin(self.load_missing::<T>(path, get_reference())).await?,
         };
         charge_replay(cached.size_bytes as usize).await;
         Ok(cached.value.downcast().expect("a path's extension determines its type"))
@@ -134,25 +139,46 @@ impl Objects {
         self.cache.get(key)?.value.downcast().ok()
     }
 
-    async fn load_missing<T: StoredObject>(&self, path: &Arc<str>) -> Result<CachedObject> {
+    async fn load_missing<T: StoredObject>(
+        &self,
+        path: &Arc<str>,
+        reference: Reference,
+    ) -> Result<CachedObject> {
         let read = async {
             let content = self.store.get(path).await?;
             let size_bytes = content.len() as u64 * T::MEMORY_FACTOR;
-            Ok(CachedObject { value: Arc::new(self.decode::<T>(path, content).await?), size_bytes })
+            Ok(CachedObject {
+                value: Arc::new(self.decode::<T>(path, reference, content).await?),
+                size_bytes,
+            })
         };
         self.cache.get_or_insert_async(path, read).await
     }
 
     /// Bypasses the cache, for scans that would evict what queries need.
-    pub async fn read<T: StoredObject>(&self, path: &str) -> Result<T> {
+    pub async fn read<T: StoredObject>(&self, path: &str, reference: Reference) -> Result<T> {
         let content = self.store.get(path).await?;
         charge_replay(content.len() * T::MEMORY_FACTOR as usize).await;
-        self.decode(path, content).await
+        self.decode(path, reference, content).await
     }
 
-    async fn decode<T: StoredObject>(&self, path: &str, content: Bytes) -> Result<T> {
+    async fn decode<T: StoredObject>(
+        &self,
+        path: &str,
+        reference: Reference,
+        content: Bytes,
+    ) -> Result<T> {
         let path = path.to_owned();
-        let decode = move || T::decode(&path, &content).map_err(|error| error.with_context(&path));
+        let decode = move || {
+            let value = T::decode(&path, &content).map_err(|error| error.with_context(&path))?;
+            let payload = &content[..content.len() - TRAILER_SIZE_BYTES];
+            if payload.ends_with(&hash_path(&path))
+                || reference.matches_object(&path, &value, content.len() as u64)
+            {
+                return Ok(value);
+            }
+            Err(Error::corrupt(format!("{path}: {} does not match its reference", T::FORMAT.name)))
+        };
         self.run_job(true, decode).await
     }
 

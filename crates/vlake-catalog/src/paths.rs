@@ -228,6 +228,12 @@ pub(crate) fn find_created_snapshot(path: &str) -> Option<SnapshotId> {
     parse_managed_path(path).map(|(namespace, _)| namespace.created_snapshot)
 }
 
+/// The snapshot under which a table has staged `path`.
+pub(crate) fn find_staged_snapshot(path: &str) -> Option<SnapshotId> {
+    let (_, Scope::Staged(seen)) = parse_managed_path(path)? else { return None };
+    Some(seen)
+}
+
 /// The name of the table that manages `path`, if such a table exists or has existed.
 pub(crate) fn find_managing_table(path: &str) -> Option<&str> {
     let mut segments = path.split('/');

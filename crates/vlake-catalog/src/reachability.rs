@@ -11,6 +11,7 @@ use crate::command::Command;
 use crate::files::FileChunk;
 use crate::log::Log;
 use crate::paths::Scope;
+use crate::references::Reference;
 use crate::state::{ObjectUse, State};
 use crate::tombstones::Tombstones;
 use crate::{DataFile, FileSet, Snapshot, is_managed_path};
@@ -104,8 +105,12 @@ impl Reachability {
     }
 
     pub fn list_objects(&self) -> Vec<ObjectUse> {
-        let objects = self.objects.iter();
-        objects.map(|(path, size)| ObjectUse { path: path.clone(), size_bytes: *size }).collect()
+        let mut references = BTreeMap::from_iter(self.head.get_state().list_references());
+        let create_use = |(path, size_bytes): (&Arc<str>, &Option<u64>)| {
+            let reference = references.remove(path).unwrap_or(Reference::Path);
+            ObjectUse { path: path.clone(), size_bytes: *size_bytes, reference }
+        };
+        self.objects.iter().map(create_use).collect()
     }
 
     /// The file records of the head, which has those of all earlier snapshots. With `staged_snapshots`,
@@ -119,7 +124,8 @@ impl Reachability {
         let chunks: Vec<FileChunk> =
             state.file_chunks.iter().filter(is_selected).cloned().collect();
         let read_chunk = move |chunk: FileChunk| async move {
-            let files: Vec<DataFile> = self.log.objects.read(&chunk.files).await?;
+            let files: Vec<DataFile> =
+                self.log.objects.read(&chunk.files, Reference::Files(chunk.clone())).await?;
             Ok(chunk.file_ids.zip(files).collect())
         };
         let tail = (state.get_tail_start()..).zip(state.tail_files.iter().cloned()).collect();

@@ -13,15 +13,17 @@ use crate::log::{Body, Log};
 use crate::objects::REQUEST_CONCURRENCY;
 use crate::path_table::{BLOCK_PATH_COUNT, PathTable};
 use crate::paths::Scope;
+use crate::references::Reference;
 use crate::state::State;
 use crate::verify::check_objects;
 use crate::{DataFile, Operation, RowOrigins, RowPosition};
 
 /// Returns a message for each object that it has restored.
 pub(crate) async fn restore_file_list(log: &Log, head: &State) -> Result<Vec<String>> {
-    let paths = head.file_chunks.iter().flat_map(|chunk| [&chunk.files, &chunk.paths]);
+    let mut objects = head.list_objects();
+    objects.retain(|it| matches!(it.reference, Reference::Files(_) | Reference::Paths(_)));
     let mut messages = Vec::new();
-    for (object, error) in check_objects(&log.objects, paths.map(Into::into).collect()).await? {
+    for (object, error) in check_objects(&log.objects, objects).await? {
         let is_owner = |chunk: &&FileChunk| [&chunk.files, &chunk.paths].contains(&&object.path);
         let chunk = head.file_chunks.iter().find(is_owner).expect("the path is from a chunk");
         match restore_object(log, head, chunk, &object.path).await {

@@ -15,6 +15,7 @@ use crate::id_runs::IdRuns;
 use crate::keys::{Key, KeyRecord, KeyRun};
 use crate::origins::NewRows;
 use crate::paths::Namespace;
+use crate::references::Reference;
 use crate::removals::Removals;
 use crate::tombstone_chunks::TombstoneChunk;
 use crate::tombstones::Tombstones;
@@ -250,11 +251,13 @@ impl State {
     /// The paths of all objects that the state references, apart from data files and file indexes.
     pub fn list_objects(&self) -> Vec<ObjectUse> {
         let mut objects: Vec<ObjectUse> = self.checkpoint.root.iter().map(Into::into).collect();
-        objects.extend(self.file_chunks.iter().flat_map(FileChunk::list_objects));
         objects.extend(self.recovery_objects.iter().map(|(_, path)| path.into()));
-        objects.extend(self.key_runs.iter().flat_map(KeyRun::list_objects));
-        objects.extend(self.deletion_vectors.iter().map(|object| (&object.path).into()));
-        objects.extend(self.tombstone_chunks.iter().map(|chunk| (&chunk.path).into()));
+        let references = self.list_references().into_iter();
+        objects.extend(references.map(|(path, reference)| ObjectUse {
+            path,
+            size_bytes: None,
+            reference,
+        }));
         objects.extend(self.id_runs.0.iter().map(|run| (&run.object).into()));
         if let Some(generation) = &self.generation {
             objects.push((&generation.model).into());
@@ -272,28 +275,41 @@ pub(crate) struct ObjectUse {
     pub path: Arc<str>,
     /// `None` for the catalog's own objects, which are always read whole and checksummed.
     pub size_bytes: Option<u64>,
+    pub reference: Reference,
 }
 
 impl From<&Arc<str>> for ObjectUse {
     fn from(path: &Arc<str>) -> Self {
-        Self { path: path.clone(), size_bytes: None }
+        Self { path: path.clone(), size_bytes: None, reference: Reference::Path }
     }
 }
 
 impl From<&ObjectRef> for ObjectUse {
     fn from(object: &ObjectRef) -> Self {
-        Self { path: object.path.clone(), size_bytes: Some(object.size_bytes) }
+        Self {
+            path: object.path.clone(),
+            size_bytes: Some(object.size_bytes),
+            reference: Reference::Path,
+        }
     }
 }
 
 impl From<&crate::RunObject> for ObjectUse {
     fn from(object: &crate::RunObject) -> Self {
-        Self { path: object.path.clone(), size_bytes: Some(object.size_bytes) }
+        Self {
+            path: object.path.clone(),
+            size_bytes: Some(object.size_bytes),
+            reference: Reference::Path,
+        }
     }
 }
 
 impl From<&DataFile> for ObjectUse {
     fn from(file: &DataFile) -> Self {
-        Self { path: file.path.clone(), size_bytes: Some(file.size_bytes) }
+        Self {
+            path: file.path.clone(),
+            size_bytes: Some(file.size_bytes),
+            reference: Reference::Path,
+        }
     }
 }

@@ -8,6 +8,7 @@ use vlake_core::envelope::Format;
 use vlake_core::{Error, FileId, Result, SnapshotId};
 
 use crate::objects::{FORMAT_VERSION, Objects, StoredObject};
+use crate::references::Reference;
 use crate::state::State;
 use crate::tombstones::{TombstoneBatch, Tombstones};
 
@@ -30,6 +31,13 @@ pub(crate) struct TombstoneChunk {
     last_file_id_end: FileId,
     /// The object's earlier batches are retired.
     live_batch_count: usize,
+}
+
+impl TombstoneChunk {
+    pub fn matches_batches(&self, batches: &[TombstoneBatch]) -> bool {
+        let last = batches.last().map(|batch| (batch.snapshot, batch.file_id_end));
+        last == Some((self.last_snapshot, self.last_file_id_end))
+    }
 }
 
 /// The batches of a new chunk, and the last one's snapshot.
@@ -96,7 +104,8 @@ pub(crate) async fn write_chunks(
 /// Returns all tombstones of `root`, a decoded checkpoint root.
 pub(crate) async fn read_chunks(objects: &Objects, root: &State) -> Result<Tombstones> {
     let read_chunk = move |chunk: TombstoneChunk| async move {
-        let mut batches: Vec<TombstoneBatch> = objects.read(&chunk.path).await?;
+        let mut batches: Vec<TombstoneBatch> =
+            objects.read(&chunk.path, Reference::Tombstones(chunk.clone())).await?;
         let retired_count = batches.len().checked_sub(chunk.live_batch_count).ok_or_else(|| {
             Error::corrupt(format!("{} has fewer batches than its checkpoint records", chunk.path))
         })?;

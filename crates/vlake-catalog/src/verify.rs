@@ -12,6 +12,7 @@ use crate::objects::{Objects, REQUEST_CONCURRENCY, StoredObject};
 use crate::path_table::PathTable;
 use crate::paths::find_file_object_kind;
 use crate::reachability::{Extent, Reachability};
+use crate::references::Reference;
 use crate::restore::restore_file_list;
 use crate::state::{ObjectUse, State};
 use crate::tombstones::TombstoneBatch;
@@ -46,7 +47,11 @@ impl Table {
     }
 
     pub async fn check_object_size(&self, path: &Arc<str>, size_bytes: u64) -> Result<()> {
-        let object = ObjectUse { path: path.clone(), size_bytes: Some(size_bytes) };
+        let object = ObjectUse {
+            path: path.clone(),
+            size_bytes: Some(size_bytes),
+            reference: Reference::Path,
+        };
         check_object(&self.inner.log.objects, &object).await
     }
 
@@ -162,16 +167,19 @@ pub(crate) async fn check_object(objects: &Objects, object: &ObjectUse) -> Resul
     let path = &*object.path;
     let extension = path.rsplit('.').next().unwrap_or_default();
     let Some(expected) = object.size_bytes else {
+        let reference = object.reference.clone();
         return match extension {
-            State::EXTENSION => objects.read::<State>(path).await.map(drop),
-            Change::EXTENSION => objects.read::<Change>(path).await.map(drop),
-            KeyChunk::EXTENSION => objects.read::<KeyChunk>(path).await.map(drop),
-            PathTable::EXTENSION => objects.read::<PathTable>(path).await.map(drop),
-            <Vec<DataFile>>::EXTENSION => objects.read::<Vec<DataFile>>(path).await.map(drop),
-            <Vec<TombstoneBatch>>::EXTENSION => {
-                objects.read::<Vec<TombstoneBatch>>(path).await.map(drop)
+            State::EXTENSION => objects.read::<State>(path, reference).await.map(drop),
+            Change::EXTENSION => objects.read::<Change>(path, reference).await.map(drop),
+            KeyChunk::EXTENSION => objects.read::<KeyChunk>(path, reference).await.map(drop),
+            PathTable::EXTENSION => objects.read::<PathTable>(path, reference).await.map(drop),
+            <Vec<DataFile>>::EXTENSION => {
+                objects.read::<Vec<DataFile>>(path, reference).await.map(drop)
             }
-            _ => objects.read::<DeletionVectors>(path).await.map(drop),
+            <Vec<TombstoneBatch>>::EXTENSION => {
+                objects.read::<Vec<TombstoneBatch>>(path, reference).await.map(drop)
+            }
+            _ => objects.read::<DeletionVectors>(path, reference).await.map(drop),
         };
     };
     match objects.store.head(path).await?.map(|metadata| metadata.size_bytes) {

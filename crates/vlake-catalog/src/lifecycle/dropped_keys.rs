@@ -18,6 +18,7 @@ use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 use crate::keys::{self, CommitKey, Key};
 use crate::log::{Body, Log};
 use crate::objects::REQUEST_CONCURRENCY;
+use crate::references::Reference;
 use crate::state::State;
 use crate::{Snapshot, Table, paths};
 
@@ -112,7 +113,8 @@ impl Log {
         let Some(root) = self.find_checkpoint(id).await?.and_then(|it| it.root) else {
             return Ok(None);
         };
-        let State { id, identity, key_runs, recent_keys, .. } = self.objects.read(&root).await?;
+        let State { id, identity, key_runs, recent_keys, .. } =
+            self.objects.read(&root, Reference::Path).await?;
         Ok(Some(Arc::new(State { id, key_runs, recent_keys, ..State::new((*identity).clone()) })))
     }
 
