@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from conftest import BINARY
+from conftest import BINARY, run_node
 
 import vlake
 from vlake._transport import Transport
@@ -155,6 +155,29 @@ def test_key_that_is_too_long_for_the_last_batch_commits_nothing(create_table, u
             url, "ingest", table.name, tmp_path / "in", "--idempotency-key", "k" * size_bytes
         )
         assert list_ids(table) == expected_ids
+
+
+@pytest.mark.parametrize("client", ["command", "python"])
+def test_add_files_waits_for_the_rows_of_a_late_deferred_request(tmp_path, client):
+    write_row(tmp_path / "raw/0.parquet", 0)
+
+    def register_before_listing(url, request):
+        if request[1].startswith("/v1/store/files"):
+            body = '{"paths": ["raw/0.parquet"]}'
+            send_request(url, ("POST", "/v1/tables/media/files?defer=true", body))
+        return send_request(url, request)
+
+    # Without an index node, only a flush makes deferred rows visible.
+    with (
+        run_node(tmp_path, "--roles=query,ingest") as (_, url),
+        run_proxy(url, None, forward=register_before_listing) as (proxy_url, _),
+    ):
+        table = vlake.connect(url).create_table("media", 1)
+        if client == "command":
+            run_command(proxy_url, "add-files", "media", "raw").check_returncode()
+        else:
+            vlake.connect(proxy_url).open_table("media").add_files("raw")
+        assert list_ids(table) == [0]
 
 
 def recreate_table(url, name):

@@ -12,7 +12,7 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from conftest import CreateTable, run_node
+from conftest import CreateTable, run_node, wait_until
 
 import vlake
 
@@ -256,6 +256,30 @@ def test_compaction_beside_its_input_may_reorder_rows_and_unite_schemas(
     assert table.get([1, 2, 3, 4])["row"].to_pylist() == [3, 1, 0]
 
 
+def count_reads(url: str) -> float:
+    with urlopen(f"{url}/metrics") as response:
+        lines = response.read().decode().splitlines()
+    prefix = 'vlake_store_requests_total{kind="get"'
+    return sum(float(line.split()[-1]) for line in lines if line.startswith(prefix))
+
+
+def test_compaction_beside_its_input_reads_many_rows_at_a_time(tmp_path: Path) -> None:
+    row_count, paths = 25_000, ["in/a.parquet", "in/b.parquet"]
+    titles = [f"title {id}" for id in range(row_count)]
+    rows = pa.table({"id": range(row_count), "vector": [[1.0]] * row_count, "title": titles})
+    (tmp_path / "in").mkdir()
+    with run_node(tmp_path, "--roles=query,ingest", "--memory-limit=1GiB") as (_, url):
+        table = vlake.connect(url).create_table("media", 1)
+        for path in paths:
+            pq.write_table(rows, tmp_path / path)
+        table.add_files("in")
+        pq.write_table(pa.concat_tables([rows, rows]), tmp_path / "in/c.parquet")
+        read_count = count_reads(url)
+        table.add_files("in", remove=paths)
+        # About 400 reads are those of the vectors that order the rows of each id.
+        assert count_reads(url) - read_count < 1000
+
+
 def test_ids_that_repeat_across_files_do_not_identify_the_rows_of_a_compaction(
     create_table: CreateTable, store: Path
 ) -> None:
@@ -272,14 +296,7 @@ def test_ids_that_repeat_across_files_do_not_identify_the_rows_of_a_compaction(
     assert table.add_files("row-numbers", remove=paths).row_count == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a comparison is not recorded")
 def test_file_with_another_timestamp_is_compared_only_once(tmp_path: Path) -> None:
-    def count_reads() -> float:
-        with urlopen(f"{url}/metrics") as response:
-            lines = response.read().decode().splitlines()
-        prefix = 'vlake_store_requests_total{kind="get"'
-        return sum(float(line.split()[-1]) for line in lines if line.startswith(prefix))
-
     with run_node(tmp_path) as (_, url):
         table = vlake.connect(url).create_table("media", 2, metric="l2")
         paths = [write_export(tmp_path, f"in/{id}.parquet", [id]) for id in range(200)]
@@ -288,6 +305,29 @@ def test_file_with_another_timestamp_is_compared_only_once(tmp_path: Path) -> No
             os.utime(tmp_path / path, (0, 0))
         for id in (200, 201):
             write_export(tmp_path, f"in/{id}.parquet", [id])
-            read_count = count_reads()
+            read_count = count_reads(url)
             table.add_files("in")
-        assert count_reads() - read_count < len(paths)
+        assert count_reads(url) - read_count < len(paths)
+        write_export(tmp_path, paths[1], [2])
+        with pytest.raises(vlake.InvalidArgumentError, match="has changed since its registration"):
+            table.add_files("in")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="such a file is not read")
+def test_rewrite_that_keeps_the_size_and_the_timestamp_is_refused(
+    create_table: CreateTable, store: Path
+) -> None:
+    table = create_table(2, metric="l2")
+    path = store / write_export(store, "same-time/0.parquet", [1, 2])
+    status = path.stat()
+    table.add_files("same-time")
+    write_export(store, "same-time/0.parquet", [3, 4])
+
+    def restore_timestamp() -> bool:
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+        return path.stat().st_ctime_ns != status.st_ctime_ns
+
+    wait_until(restore_timestamp)
+    assert path.stat().st_size == status.st_size
+    with pytest.raises(vlake.InvalidArgumentError, match="has changed since its registration"):
+        table.add_files("same-time")

@@ -44,6 +44,7 @@ use crate::evictions::Evictions;
 use crate::hints::CacheWarmer;
 use crate::index_role::{IndexRole, IndexServices};
 pub use crate::options::{MemoryPlan, NodeOptions, create_request_budget};
+use crate::registration::VerifiedFiles;
 use crate::search::SearchCounters;
 pub use crate::tables::describe_source;
 
@@ -64,6 +65,8 @@ struct Shared {
     index_gate: IndexGate,
     query_engine: QueryEngine,
     evictions: Evictions,
+    verified_files: VerifiedFiles,
+    max_compared_size_bytes: u64,
     search_counters: SearchCounters,
     write_budget: MemoryBudget,
     backup_lock: tokio::sync::Mutex<()>,
@@ -179,6 +182,8 @@ impl Node {
             index_gate,
             query_engine,
             evictions,
+            verified_files: VerifiedFiles::default(),
+            max_compared_size_bytes: options.max_compared_size_bytes,
             search_counters: SearchCounters::register(),
             write_budget,
             backup_lock: Default::default(),

@@ -35,6 +35,9 @@ pub struct NodeOptions {
     /// Bounds the results of all large searches in flight, apart from `exact` ones.
     pub result_memory_bytes: usize,
     pub exact_result_memory_bytes: usize,
+    /// One listing reads this many bytes of registered files with another timestamp whole, and then only
+    /// their footers. In a copy of a store, all files may have another timestamp.
+    pub max_compared_size_bytes: u64,
     pub cluster: ClusterOptions,
     pub catalog: CatalogOptions,
     pub table: TableOptions,
@@ -54,6 +57,7 @@ impl NodeOptions {
             write_memory_bytes: plan.write_bytes,
             result_memory_bytes: plan.result_bytes,
             exact_result_memory_bytes: plan.exact_result_bytes,
+            max_compared_size_bytes: 1 << 30,
             cluster: ClusterOptions {
                 tombstone_limit_bytes: plan.get_tombstone_limit_bytes(),
                 ..Default::default()

@@ -3,30 +3,58 @@
 //! A path does not identify a file: a writer may reuse a name, and the files that a replacement has
 //! removed stay in their directory for the table's retention.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
+use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use vlake_api::{ListStoreFilesRequest, MAX_PATH_COUNT, Registration, StoreFile, StoreFileList};
 use vlake_catalog::{DataFile, Snapshot, canonicalize_registered_path, is_managed_path};
 use vlake_core::{Error, ErrorKind, Result};
 use vlake_storage::ObjectMetadata;
 use vlake_table::{
-    AddedFile, FileChange, is_dataset_file, is_directory, reject_metadata_file, reject_table_files,
+    AddedFile, FileChange, is_dataset_file, is_directory, measure_footer_size_bytes,
+    reject_metadata_file, reject_table_files,
 };
 
 use crate::Node;
 use crate::files::READ_CONCURRENCY;
 
 const LOOKUP_CONCURRENCY: usize = 32;
-/// One listing reads this many bytes of registered files with another timestamp whole, and then only
-/// their footers. In a copy of a store, all files have another timestamp.
-const MAX_COMPARED_SIZE_BYTES: u64 = 1 << 30;
+/// Their hashes take about 2 MiB.
+const MAX_VERIFIED_FILE_COUNT: usize = 200_000;
 /// The comparisons of one listing share this many permits. One takes a permit for each started
 /// `PERMIT_SIZE_BYTES` that it reads, but `READ_CONCURRENCY` large files always fit.
 const COMPARISON_PERMIT_COUNT: usize = 64;
 const PERMIT_SIZE_BYTES: u64 = 1 << 20;
+
+/// The objects that have passed all checksums of their record, which has another `modified_at` or none.
+#[derive(Default)]
+pub(crate) struct VerifiedFiles {
+    hasher: RandomState,
+    hashes: Mutex<HashSet<u64>>,
+}
+
+impl VerifiedFiles {
+    fn contains_file(&self, record: &DataFile, modified_at: Duration) -> bool {
+        self.hashes.lock().contains(&self.hash_file(record, modified_at))
+    }
+
+    fn insert_file(&self, record: &DataFile, modified_at: Duration) {
+        let mut hashes = self.hashes.lock();
+        if hashes.len() == MAX_VERIFIED_FILE_COUNT {
+            hashes.clear();
+        }
+        hashes.insert(self.hash_file(record, modified_at));
+    }
+
+    fn hash_file(&self, record: &DataFile, modified_at: Duration) -> u64 {
+        self.hasher.hash_one((&record.path, &record.layout, modified_at))
+    }
+}
 
 impl Node {
     /// Lists `prefix` if it is a file, and otherwise the `*.parquet` files below it that no table
@@ -164,8 +192,12 @@ impl Node {
         let permits = Semaphore::new(COMPARISON_PERMIT_COUNT);
         let compare_content = async |record: &DataFile, is_whole: bool| {
             let max_count = (COMPARISON_PERMIT_COUNT / READ_CONCURRENCY) as u64;
-            let count = if is_whole { record.size_bytes.div_ceil(PERMIT_SIZE_BYTES) } else { 1 };
-            let _permits = permits.acquire_many(count.min(max_count) as u32).await;
+            let whole_count =
+                if is_whole { record.size_bytes.div_ceil(PERMIT_SIZE_BYTES) } else { 1 };
+            let footer_count = measure_footer_size_bytes(record).div_ceil(PERMIT_SIZE_BYTES);
+            let count =
+                whole_count.min(max_count).max(footer_count.min(COMPARISON_PERMIT_COUNT as u64));
+            let _permits = permits.acquire_many(count as u32).await;
             is_unchanged(match is_whole {
                 true => reader.verify_file(record).await,
                 false => reader.verify_footer(record).await,
@@ -174,7 +206,7 @@ impl Node {
         let select_registration = async |index: usize| {
             let Some(file_id) = file_ids[index] else { return Ok(Registration::New) };
             let record = DataFile { index: None, ..head.get_file(file_id).await? };
-            let ObjectMetadata { ref path, size_bytes, modified_at } = objects[index];
+            let ObjectMetadata { ref path, size_bytes, modified_at, .. } = objects[index];
             let has_same_size = record.size_bytes == size_bytes;
             if head.get_removed_files().contains(file_id) || removed_paths.contains(path) {
                 let is_removed =
@@ -182,15 +214,26 @@ impl Node {
                 return Ok(if is_removed { Registration::Removed } else { Registration::New });
             }
             let reserve_bytes = || {
-                let add_size =
-                    |sum: u64| Some(sum + size_bytes).filter(|sum| *sum <= MAX_COMPARED_SIZE_BYTES);
+                let add_size = |sum: u64| {
+                    Some(sum + size_bytes).filter(|sum| *sum <= self.shared.max_compared_size_bytes)
+                };
                 compared_size_bytes
                     .fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_size)
                     .is_ok()
             };
+            let verified_files = &self.shared.verified_files;
+            let verify_content = async || {
+                let is_whole = reserve_bytes();
+                let is_equal = compare_content(&record, is_whole).await?;
+                if is_whole && is_equal {
+                    verified_files.insert_file(&record, modified_at);
+                }
+                Ok::<_, Error>(is_equal)
+            };
             let is_registered = has_same_size
                 && (record.modified_at == Some(modified_at)
-                    || compare_content(&record, reserve_bytes()).await?);
+                    || verified_files.contains_file(&record, modified_at)
+                    || verify_content().await?);
             Ok::<_, Error>(if is_registered {
                 Registration::Registered
             } else {

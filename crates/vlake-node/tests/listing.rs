@@ -1,9 +1,11 @@
 //! The listing of the store's Parquet files.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use vlake_api::{ListStoreFilesRequest, MAX_PATH_COUNT};
+use serde_json::json;
+use vlake_api::{ListStoreFilesRequest, MAX_PATH_COUNT, Registration, RowFormat};
 use vlake_cluster::{LocalNetwork, Role};
 use vlake_core::Environment;
 use vlake_node::{Node, NodeOptions};
@@ -54,4 +56,43 @@ async fn empty_object_is_a_directory_marker_only_if_objects_lie_below_it() {
         start_node(objects.into_iter().map(|(path, text)| (path.into(), text.into()))).await;
     assert_eq!(list_paths(&node, "export").await, [objects[1].0, objects[3].0]);
     assert_eq!(list_paths(&node, "export/a.parquet").await, [objects[1].0]);
+}
+
+/// Registers a file, and rewrites it later with the same size and the same footer.
+async fn assert_rewrite_is_detected(max_compared_size_bytes: u64) {
+    let (environment, store) = (Environment::for_test(1), Arc::new(MemoryStore::new()));
+    let transport = LocalNetwork::new().create_transport(&environment, "node:1");
+    let options = NodeOptions::new("node:1", &[Role::Ingest], 1 << 30);
+    let options = NodeOptions { max_compared_size_bytes, ..options };
+    let node = Node::start(environment, store.clone(), transport, options).await.unwrap();
+    let request = serde_json::from_value(json!({"name": "media", "dimension": 2})).unwrap();
+    node.create_table(request, None).await.unwrap();
+    for vector in [[1, 2], [2, 1]] {
+        // The first row is not in a checksum block of the footer.
+        let create_row = |id| json!({"id": id, "vector": if id == 0 { vector } else { [1, 2] }});
+        let rows = json!({"rows": Vec::from_iter((0..30_000).map(create_row))}).to_string();
+        node.append("media", RowFormat::Json, rows.into(), None).await.unwrap();
+    }
+    for (index, object) in store.list_all("media/data").await.unwrap().iter().enumerate() {
+        store.put("export/a.parquet", store.get(&object.path).await.unwrap()).await.unwrap();
+        if index == 0 {
+            node.add_files("media", vec!["export/a.parquet".into()], None).await.unwrap();
+            tokio::time::sleep(Duration::from_secs(2)).await;
+        }
+    }
+    let request =
+        ListStoreFilesRequest { prefix: "export".into(), after: None, table: Some("media".into()) };
+    let files = node.list_store_files(request).await.unwrap().files;
+    assert_eq!(files[0].registration, Some(Registration::Changed), "the rewrite is not detected");
+}
+
+#[tokio::test(start_paused = true)]
+async fn rewrite_that_keeps_the_footer_is_detected() {
+    assert_rewrite_is_detected(1 << 30).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the rewrite is not detected")]
+async fn rewrite_that_keeps_the_footer_is_detected_beyond_the_compared_size() {
+    assert_rewrite_is_detected(0).await;
 }

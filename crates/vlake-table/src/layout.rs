@@ -98,6 +98,11 @@ pub(crate) struct PageRange {
     pub memory_bytes: usize,
 }
 
+/// Returns 0 for a damaged layout, which a read of `file` reports.
+pub fn measure_footer_size_bytes(file: &DataFile) -> u64 {
+    FileLayout::decode(file).map_or(0, |layout| layout.footer.end - layout.footer.start)
+}
+
 impl FileLayout {
     pub fn encode(&self) -> Bytes {
         match &self.lake_file {

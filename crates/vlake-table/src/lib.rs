@@ -42,6 +42,7 @@ pub use lake_file::{FieldNames, LakeFile};
 pub use lake_table::{
     EnclosingTableProbe, reject_local_table_files, reject_metadata_file, reject_table_files,
 };
+pub use layout::measure_footer_size_bytes;
 pub use options::TableOptions;
 pub use positions::RowPositions;
 pub use read::{

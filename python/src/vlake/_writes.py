@@ -87,6 +87,8 @@ class TableWriter:
                 )
             if file["registration"] == "new":
                 sizes[file["path"]] = file["size_bytes"]
+        # A late request may have committed since. Its pending files count as registered.
+        responses.append(self.flush())
         batches = list(_group_files(sizes))
         if len(sizes) > 1 and any("=" in path for path in sizes):
             # The first commit fixes the type of an attribute that has none.

@@ -87,7 +87,9 @@ impl Compared {
 }
 
 const VECTOR_READ_ROW_COUNT: usize = 256;
-const MAX_COLUMN_READ_VALUE_COUNT: usize = 16 << 10;
+const FIRST_COLUMN_READ_ROW_COUNT: usize = 256;
+/// The memory of a row in a read of columns, beside twice its text.
+const COLUMN_ROW_OVERHEAD_BYTES: usize = 128;
 /// The values of one read may take one part in this many of the memory for writes.
 const MEMORY_DIVISOR: usize = 8;
 
@@ -177,19 +179,25 @@ impl Writer {
         hash_row: fn(&ColumnValues, &[Arc<str>]) -> Result<T>,
     ) -> Result<Vec<T>> {
         let row_size_bytes = file.size_bytes.div_ceil(file.row_count.max(1).into()) as usize;
-        let mut read_row_count = (budgets.results.get_capacity_bytes() / row_size_bytes)
-            .clamp(1, MAX_COLUMN_READ_VALUE_COUNT / names.len());
+        let size_bytes = budgets.results.get_capacity_bytes();
+        let mut read_row_count =
+            (size_bytes / row_size_bytes).clamp(1, FIRST_COLUMN_READ_ROW_COUNT);
+        let mut max_row_count = rows.len();
         let mut outputs = Vec::with_capacity(rows.len());
         while outputs.len() < rows.len() {
             let rows = &rows[outputs.len()..rows.len().min(outputs.len() + read_row_count)];
             let values = match self.read_canonical_values(head, file, rows, names, budgets).await {
                 // Compressed values are larger than the file suggests.
                 Err(error) if error.kind() == ErrorKind::TooLarge && rows.len() > 1 => {
-                    read_row_count = rows.len() / 2;
+                    (read_row_count, max_row_count) = (rows.len() / 2, rows.len() / 2);
                     continue;
                 }
                 values => values?,
             };
+            // Each read decodes its pages and their dictionaries again, so the next one fills the budget.
+            let text_bytes: usize = values.iter().map(|row| row.get_text().len()).sum();
+            let row_memory_bytes = 2 * text_bytes / rows.len() + COLUMN_ROW_OVERHEAD_BYTES;
+            read_row_count = (size_bytes / row_memory_bytes).clamp(1, max_row_count);
             let names = Vec::from_iter(names.iter().map(|name| Arc::<str>::from(&**name)));
             let hash_values = move || -> Result<Vec<T>> {
                 values.iter().map(|row| hash_row(row, &names)).collect()

@@ -46,6 +46,8 @@ impl Command for AddFiles {
         flush_writes(client, &self.table).await?;
         let table = client.get_table_status(&self.table).await?;
         let listing = self.list_prefixes(client).await?;
+        // A late request of that run may have committed since. Its pending files count as registered.
+        let listed_snapshot = flush_writes(client, &self.table).await?;
         let removed_paths: BTreeSet<String> =
             self.remove.iter().flat_map(|path| canonicalize_registered_path(path)).collect();
         let mut file_sizes = BTreeMap::new();
@@ -104,6 +106,7 @@ impl Command for AddFiles {
         })?;
         drop(bar);
         let BulkSummary { snapshot, row_count, .. } = summary.finish(&writer, &self.table).await?;
+        let snapshot = snapshot.max(listed_snapshot);
         if !self.remove.is_empty() {
             let later = self.list_prefixes(client).await.context("the files are replaced")?;
             file_count =
