@@ -144,3 +144,8 @@ def test_old_deletion_vectors_with_the_content_of_others_are_damaged(directory):
 @pytest.mark.parametrize("extension", ["keys", "files", "paths", "checkpoint"])
 def test_old_catalog_object_with_the_content_of_another_one_is_damaged(directory, extension):
     assert verify_with_foreign_objects(directory / "store", extension) != 0
+
+
+def test_old_key_chunk_with_the_content_of_another_one_of_its_table_is_damaged(directory):
+    source_directory = shutil.copytree(directory / "store/loaded", directory / "source")
+    assert verify_with_foreign_objects(directory / "store", "keys", source_directory) != 0
