@@ -1,4 +1,4 @@
-# A rewrite that fills in a null vector returns a deleted id (open)
+# A rewrite that filled in a null vector returned a deleted id (partly open)
 
 **Found by** an independent tester of the clients and connectors (a model).
 
@@ -7,8 +7,14 @@ those vectors, the first id is in the table, and the second one twice.
 
 **Cause.** A skipped row is not part of the table, so a delete does not concern it, and its filled copy is a new row, as after an append.
 
-**Why it is open.** A fold records the deleted positions of indexed rows only, and then retires the tombstone. From then on the table is the same whether or not
-the id was deleted. Using the tombstones that are left would make the result depend on the time of a fold, and a refusal would stop every such rewrite in a table
-with deletes. A fix needs folds to read the ids of skipped rows and to store their deletes. It was not built. Repeat those deletes and upserts after the replacement.
+**Fix.** A replacement also reads the ids of the skipped rows. A filled row is deleted if a tombstone hides its id in the removed file, and a delete during the
+call hides it too. A retired tombstone leaves no trace of a skipped row, so the state records up to which file tombstones have retired. If one may have
+concerned a filled row, the call gets 400. So it does if the id has a tombstone, and several added rows have it or the removed file is itself a copy.
 
-**Test.** `test_rewrite_that_fills_in_a_null_vector_returns_no_deleted_id` in `python/tests/test_row_matching.py` is an expected failure.
+**Cost.** A field in the state of format version 3, and a second read of the ids of such files. Once any later delete or upsert is folded, even of other ids, filled
+rows must be added in a request of their own. If the removed file is then lost or overwritten, its skipped ids are unknown, and every new row is refused.
+
+**Still open.** Tombstones that an earlier release has retired are not recorded, so such an id still returns.
+
+**Tests.** `test_rewrite_that_fills_in_a_null_vector_returns_no_deleted_id` and `test_filled_null_vector_is_added_only_if_its_id_was_not_deleted` in
+`python/tests/test_row_matching.py`.

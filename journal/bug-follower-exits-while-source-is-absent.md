@@ -1,4 +1,4 @@
-# A follower exits while its source is being created again (open)
+# A follower exited while its source was being created again
 
 **Found by** an independent tester of the clients and connectors (a model).
 
@@ -6,6 +6,11 @@
 
 **Cause.** A directory without a log gets 400, which ends a follower.
 
-**Not fixed**, and no fix was tried. The failure is reported, and the supervisor that the manual asks for starts a follower that syncs the new table.
+**Fix.** That message begins with `no source table`. A follower that has synced once logs it as a warning, and goes on. A wrong location still ends it at once.
 
-**Test.** `test_follower_waits_while_the_directory_of_its_source_is_absent` in `python/tests/test_follow.py` is an expected failure.
+**Cost.** The follower of a source that is deleted for good keeps running.
+
+**Limit.** A sync that sees a partly deleted table, or a catalog that has no such table, gets another error, which ends the follower.
+
+**Tests.** `test_follower_waits_while_the_directory_of_its_source_is_absent` and `test_command_follower_waits_only_for_a_source_that_has_existed` in
+`python/tests/test_follow.py`.

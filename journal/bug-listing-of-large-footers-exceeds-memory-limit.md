@@ -10,4 +10,4 @@
 
 **Cost.** Fewer such footers are read at a time. The bound is for each listing: concurrent ones share no budget.
 
-**Test.** None in the suite.
+**Test.** `test_listing_of_large_footers_stays_within_the_memory_limit` in `python/tests/test_removal.py`.

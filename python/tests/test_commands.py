@@ -146,6 +146,49 @@ def test_keyed_ingest_of_a_matrix_can_be_repeated(create_table, url, tmp_path):
         assert (result.returncode, list_ids(table)) == (exit_code, [0, 1]), result.stderr
 
 
+def test_keyed_upsert_of_more_matrices_overwrites_no_other_row(create_table, url, tmp_path):
+    table, paths = create_table(1), [tmp_path / "a.npy", tmp_path / "b.npy"]
+    for path in paths:
+        np.save(path, np.ones((2, 1), np.float32))
+    flags = ["--upsert", "--idempotency-key=job"]
+    run_command(url, "ingest", table.name, paths[0], *flags).check_returncode()
+    table.append([{"id": 2, "vector": [2.0]}])
+    result = run_command(url, "ingest", table.name, *paths, *flags)
+    assert (result.returncode, list_ids(table)) == (1, [0, 1, 2])
+
+
+def test_late_batch_of_an_upsert_replaces_no_row_of_a_later_one(create_table, url, tmp_path):
+    table, path, late_requests = create_table(1), tmp_path / "in/1.parquet", []
+    write_row(path, 1)
+
+    def delay_upsert(url, request):
+        if "/upsert" not in request[1]:
+            return send_request(url, request)
+        late_requests.append(request)
+        return send_request(url, ("POST", request[1], "invalid"))
+
+    with run_proxy(url, None, forward=delay_upsert) as (proxy_url, _):
+        assert run_command(proxy_url, "ingest", table.name, path, "--upsert").returncode == 1
+    run_command(url, "ingest", table.name, path, "--upsert").check_returncode()
+    expected = table.get([1])["file"]
+    status, _ = send_request(url, late_requests[0])
+    assert (table.get([1])["file"], status) == (expected, 410)
+
+
+def test_upsert_waits_for_pending_writes_after_its_fence(create_table, url, tmp_path):
+    table, path, calls = create_table(1), tmp_path / "in/1.parquet", []
+    write_row(path, 1)
+
+    def record_call(url, request):
+        calls.append(request[1].split("?")[0].split("/")[-1])
+        return send_request(url, request)
+
+    with run_proxy(url, None, forward=record_call) as (proxy_url, _):
+        run_command(proxy_url, "ingest", table.name, path, "--upsert").check_returncode()
+    expected = ["delete", "flush", "upsert"]
+    assert [call for call in calls if call in expected] == expected
+
+
 def test_key_that_is_too_long_for_the_last_batch_commits_nothing(create_table, url, tmp_path):
     table = create_table(1)
     for row_id in range(11):

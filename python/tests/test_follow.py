@@ -9,8 +9,6 @@ from conftest import wait_until
 from deltalake import write_deltalake
 from lake_support import create_rows, run_lake
 
-import vlake
-
 
 @pytest.fixture
 def lake(tmp_path):
@@ -41,7 +39,6 @@ def test_python_follower_yields_a_table_that_was_created_again(lake, monkeypatch
     assert next(versions).source.version == "0"
 
 
-@pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="the refusal is final")
 def test_follower_waits_while_the_directory_of_its_source_is_absent(lake, monkeypatch):
     directory, table = lake.warehouse / "items", lake.create_table("items")
     create_source_again(directory, [1])
@@ -57,6 +54,25 @@ def test_follower_waits_while_the_directory_of_its_source_is_absent(lake, monkey
 
     monkeypatch.setattr(table, "_sync_after", sync_before_creation)
     assert next(versions).is_changed
+
+
+def test_command_follower_waits_only_for_a_source_that_has_existed(lake, tmp_path):
+    directory, table = lake.warehouse / "items", lake.create_table("items")
+    arguments = ["--delta", directory, "--follow", "--interval-seconds", "0.02"]
+    command = lake.format_command("sync", table.name, *arguments)
+    assert subprocess.run(command, timeout=60, check=False).returncode == 1
+    write_deltalake(directory, create_rows([1]))
+    write_deltalake(tmp_path / "again", create_rows([2]))
+    pipe = subprocess.PIPE
+    with subprocess.Popen(command, stdout=pipe, stderr=pipe, text=True) as follower:
+        try:
+            follower.stdout.readline()
+            directory.rename(tmp_path / "old")
+            assert any(line.startswith("warning: no source table") for line in follower.stderr)
+            (tmp_path / "again").rename(directory)
+            assert '"removed_file_count":1' in follower.stdout.readline()
+        finally:
+            follower.kill()
 
 
 def test_command_follower_prints_a_table_that_was_created_again(lake, tmp_path):

@@ -331,3 +331,39 @@ def test_rewrite_that_keeps_the_size_and_the_timestamp_is_refused(
     assert path.stat().st_size == status.st_size
     with pytest.raises(vlake.InvalidArgumentError, match="has changed since its registration"):
         table.add_files("same-time")
+
+
+def test_listing_of_large_footers_stays_within_the_memory_limit(tmp_path: Path) -> None:
+    path = tmp_path / write_export(tmp_path, "in/0.parquet", [1])
+    rows = pq.read_table(path)
+    with pq.ParquetWriter(path, rows.schema) as writer:
+        writer.write_table(rows)
+        writer.add_key_value_metadata({"padding": "x" * (12 << 20)})
+    for index in range(1, 128):
+        os.link(path, path.with_stem(str(index)))
+    with run_node(tmp_path) as (_, url):
+        vlake.connect(url).create_table("media", 2, metric="l2").add_files("in")
+    os.utime(path, (0, 0))
+    with run_node(tmp_path, "--memory-limit", "256MiB") as (node, url):
+        assert vlake.connect(url).open_table("media").add_files("in").row_count == 0
+        peak_kib = Path(f"/proc/{node.pid}/status").read_text().split("VmHWM:")[1].split()[0]
+    assert int(peak_kib) <= 256 << 10
+
+
+@pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="a column is dropped")
+def test_compaction_beside_its_input_may_drop_a_pandas_index(
+    create_table: CreateTable, store: Path
+) -> None:
+    table, path = create_table(2), write_export(store, "indexed/a.parquet", [1, 2])
+    pd.read_parquet(store / path).to_parquet(store / path, index=True)
+    table.add_files("indexed")
+    pd.read_parquet(store / path).to_parquet(store / "indexed/b.parquet", index=False)
+    assert table.add_files("indexed", remove=path).row_count == 2
+
+
+def test_export_with_a_numeric_name_is_no_iceberg_file(
+    create_table: CreateTable, store: Path
+) -> None:
+    path = "10115-2024-02.parquet"
+    duckdb.sql(f"copy (select 1 id, [1.0::float] vector) to '{store / path}' (field_ids 'auto')")
+    assert create_table(1).add_files(path).row_count == 1

@@ -110,15 +110,75 @@ def delete_during_replacement(table, paths, deleted_id, wait_for_call):
         assert ("a.parquet" in table.get([99])["file"].to_pylist()) == is_live
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a skipped row records no delete")
-def test_rewrite_that_fills_in_a_null_vector_returns_no_deleted_id(create_table, store):
-    table, rows = create_table(2), pa.table({"id": [1, 2], "vector": [[1.0, 2.0], None]})
+@contextlib.contextmanager
+def serve_table(store, has_index_role):
+    """Without the index role, no tombstone retires."""
+    with run_node(store, "--roles", "ingest,query" + ",index" * has_index_role) as (_, url):
+        yield vlake.connect(url).create_table("media", 2)
+
+
+@pytest.fixture
+def unindexed_table(tmp_path):
+    with serve_table(tmp_path, has_index_role=False) as table:
+        yield table
+
+
+@pytest.fixture
+def table_for_steps(tmp_path, steps):
+    with serve_table(tmp_path, has_index_role="rebuild" in steps) as table:
+        yield table
+
+
+def test_rewrite_that_fills_in_a_null_vector_returns_no_deleted_id(unindexed_table, tmp_path):
+    table, store = unindexed_table, tmp_path
+    rows = pa.table({"id": [1, 2], "vector": [[1.0, 2.0], None]})
     old_path = write_file(store, f"{table.name}.parquet", rows)
     table.add_files(old_path, skip_null_vectors=True)
     table.delete([2])
     new_path = write_file(store, f"{table.name}-filled.parquet", create_rows([1, 2]))
     table.add_files(new_path, remove=old_path)
     assert table.get([2]).num_rows == 0
+
+
+@pytest.mark.parametrize(
+    ("deleted_ids", "steps", "is_refused"),
+    [
+        ([], {"compaction", "rebuild"}, False),
+        ([], {"overwrite"}, False),
+        ([1], {"compaction"}, False),
+        ([1, 69_999], set(), False),
+        ([69_999], {"compaction"}, True),
+        ([69_999], {"overwrite"}, True),
+        ([69_999], {"rebuild"}, True),
+        ([69_999], {"rebuild", "compaction"}, True),
+        ([69_999], {"rebuild", "overwrite"}, True),
+    ],
+)
+def test_filled_null_vector_is_added_only_if_its_id_was_not_deleted(
+    table_for_steps, tmp_path, deleted_ids, steps, is_refused
+):
+    table, store, skipped_ids = table_for_steps, tmp_path, [0, 66_000, 69_999]
+    # One case reads the ids in several pieces.
+    ids = [*range(1, 300), *skipped_ids] if steps else range(70_000)
+    rows = pa.table({"id": ids, "vector": [None if it in skipped_ids else [1.0, it] for it in ids]})
+    path = write_file(store, f"{table.name}.parquet", rows)
+    table.add_files(path, skip_null_vectors=True)
+    if deleted_ids:
+        table.delete(deleted_ids)
+    if "compaction" in steps:
+        old_path, path = path, write_file(store, f"{table.name}-copy.parquet", rows)
+        table.add_files(path, remove=old_path, skip_null_vectors=True)
+    if "rebuild" in steps:
+        table.request_rebuild(wait=True, timeout=60)
+    new_path = path if "overwrite" in steps else f"{table.name}-filled.parquet"
+    write_file(store, new_path, create_rows(ids))
+    refusal = pytest.raises(vlake.InvalidArgumentError, match="deleted or upserted")
+    with refusal if is_refused else contextlib.nullcontext():
+        table.add_files(new_path, remove=path)
+    if is_refused and new_path == path:
+        write_file(store, path, rows)
+    expected = [] if is_refused else [it for it in skipped_ids if it not in deleted_ids]
+    assert table.get(skipped_ids)["id"].to_pylist() == expected
 
 
 def create_table_with_two_files(url, store, dimension=2):

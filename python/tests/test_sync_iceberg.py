@@ -317,6 +317,33 @@ def test_table_that_is_renamed_back_is_followed(lake, catalog):
     assert_equal_rows(table, create_rows([1]))
 
 
+def test_current_response_undoes_a_stale_one_after_a_swap(lake, catalog):
+    table, old_source = lake.create_table("undo"), create_source(catalog, "undo", create_rows([1]))
+    table.sync(iceberg=old_source)
+    create_source(catalog, "undo_staged", create_rows([7]))
+    old_source.append(create_rows([2]))
+    old_source.refresh = lambda: None
+    catalog.drop_table("media.undo")
+    new_source = catalog.rename_table("media.undo_staged", "media.undo")
+    for source in (new_source, old_source, new_source):
+        table.sync(iceberg=source)
+    assert_equal_rows(table, create_rows([7]))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=vlake.StaleMetadataError,
+    reason="a stale replica that names a dropped table gives the same answer",
+)
+def test_table_that_was_staged_before_the_first_sync_is_followed(lake, catalog):
+    table = lake.create_table("early")
+    create_source(catalog, "early_staged", create_rows([7]))
+    table.sync(iceberg=create_source(catalog, "early", create_rows([1])))
+    catalog.drop_table("media.early")
+    table.sync(iceberg=catalog.rename_table("media.early_staged", "media.early"))
+    assert_equal_rows(table, create_rows([7]))
+
+
 def test_command_follower_waits_for_a_stale_replica(lake, catalog, tmp_path):
     table = lake.create_table("lag")
     source = create_source(catalog, "lag", create_rows([0, 1]))
@@ -427,6 +454,21 @@ def test_hint_of_a_catalog_supersedes_a_numbered_metadata_file(lake, catalog):
         path.with_name("version-hint.text").write_text(hint)
         table.sync(iceberg=path.parents[1])
         assert_equal_rows(table, create_rows(ids))
+
+
+def test_newer_numbered_metadata_file_supersedes_any_hint(lake, catalog):
+    table, source = (
+        lake.create_table("old_hint"),
+        create_source(catalog, "old_hint", create_rows([0, 1])),
+    )
+    path = Path(source.metadata_location.removeprefix("file://"))
+    source.delete("id = 1")
+    content = Path(source.metadata_location.removeprefix("file://")).read_bytes()
+    path.with_name("v2.metadata.json").write_bytes(content)
+    for hint in [path.name, str(path), "\0", "\ufeff2"]:
+        path.with_name("version-hint.text").write_text(hint, "utf-8")
+        table.sync(iceberg=path.parents[1])
+        assert_equal_rows(table, create_rows([0]))
 
 
 def edit_metadata(source, edit, suffix=".metadata.json", encode=bytes):

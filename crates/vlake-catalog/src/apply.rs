@@ -106,13 +106,15 @@ fn check_path(state: &State, path: &str, file_object_kind: Option<ObjectKind>) -
     }
 }
 
-/// Keeps a delayed append of a stopped load from repeating the ids of an upsert that has replaced it.
+/// Keeps a delayed batch of a stopped load from repeating or replacing the rows of a later upsert.
 fn apply_load_fence(state: &mut State, operation: &Operation) -> Result<()> {
     match operation {
         Operation::Delete { ids } if ids.is_empty() && !state.is_entry_before_v3 => {
             state.load_fence_snapshot = state.id;
         }
-        Operation::Append { files } | Operation::GatedWrite { files, .. } => {
+        Operation::Append { files }
+        | Operation::Upsert { files, .. }
+        | Operation::GatedWrite { files, .. } => {
             let fence = state.load_fence_snapshot;
             if let Some(seen) = files.iter().flat_map(|it| it.load_snapshot).find(|it| *it < fence)
             {
@@ -228,7 +230,7 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
             let rows = rows.iter().map(|(file_id, rows)| (*file_id, rows));
             let removed_files = state.removals.files.clone();
             state.removals.add_rows(state.id, rows.filter(|(id, _)| !removed_files.contains(*id)));
-            state.tombstones.retire(*snapshot, *file_id_end);
+            remove_tombstones(state, *snapshot, *file_id_end);
             state.last_retired_snapshot = state.id;
             retire_new_rows(state);
         }
@@ -471,12 +473,25 @@ fn retire_tombstones(state: &mut State) {
     let file_id_ends = generation.bases.iter().map(|base| base.file_id_end);
     let file_id_end = file_id_ends.chain(state.pending.get_first_deferred_file()).min();
     let (snapshot, end) = (snapshot.unwrap_or(0), file_id_end.unwrap_or(0));
-    let retired = [state.tombstones.retire(snapshot, end), state.removals.retire(snapshot, end)];
+    let retired = [remove_tombstones(state, snapshot, end), state.removals.retire(snapshot, end)];
     for (snapshot, end) in retired.into_iter().flatten() {
         state.last_retired_snapshot = state.last_retired_snapshot.max(snapshot);
         state.retired_file_id_end = state.retired_file_id_end.max(end);
     }
     retire_new_rows(state);
+}
+
+/// Returns the snapshot and the `file_id_end` of the last batch that it has removed.
+fn remove_tombstones(
+    state: &mut State,
+    snapshot: SnapshotId,
+    file_id_end: FileId,
+) -> Option<(SnapshotId, FileId)> {
+    let (snapshot, end) = state.tombstones.retire(snapshot, file_id_end)?;
+    if !state.is_entry_before_v3 {
+        state.retired_tombstone_file_id_end = state.retired_tombstone_file_id_end.max(end);
+    }
+    Some((snapshot, end))
 }
 
 fn retire_new_rows(state: &mut State) {

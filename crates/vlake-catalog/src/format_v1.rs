@@ -333,6 +333,7 @@ impl From<State> for state::State {
             tombstone_chunks: Arc::default(),
             last_delete_snapshot: state.last_delete_snapshot,
             retired_file_id_end: state.retired_file_id_end,
+            retired_tombstone_file_id_end: 0,
             last_retired_snapshot: state.id,
             deletion_vectors: state.deletion_vectors,
             generation: state.generation.map(|generation| Arc::new(generation.into())),

@@ -242,6 +242,11 @@ impl Snapshot {
         self.get_state().last_retired_snapshot
     }
 
+    /// No tombstone that has retired in format version 3 concerned a file at or above this id.
+    pub fn get_retired_tombstone_file_id_end(&self) -> FileId {
+        self.get_state().retired_tombstone_file_id_end
+    }
+
     /// The ids that the tombstones which were added after `snapshot` hide in file `file_id`.
     pub fn list_deleted_ids(&self, snapshot: SnapshotId, file_id: FileId) -> Vec<RowId> {
         self.get_state().tombstones.iterate_ids_after(snapshot, file_id).cloned().collect()

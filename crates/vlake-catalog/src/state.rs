@@ -108,6 +108,9 @@ pub(crate) struct State {
     pub last_delete_snapshot: SnapshotId,
     /// No retired tombstone hides a row of a file at or above this id.
     pub retired_file_id_end: FileId,
+    /// As `retired_file_id_end`, without removals, and only for entries of format version 3 or later.
+    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
+    pub retired_tombstone_file_id_end: FileId,
     /// No delete of a later snapshot is retired.
     pub last_retired_snapshot: SnapshotId,
     /// The deletion vector objects that no checkpoint has merged into `file_chunks`.
@@ -159,6 +162,7 @@ impl State {
             tombstone_chunks: Arc::default(),
             last_delete_snapshot: id,
             retired_file_id_end: 0,
+            retired_tombstone_file_id_end: 0,
             last_retired_snapshot: 0,
             deletion_vectors: imbl::Vector::new(),
             generation: None,

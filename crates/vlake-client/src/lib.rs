@@ -136,6 +136,28 @@ impl Client {
         if let Some(hash) = load_hash {
             request = request.header(LOAD_HASH_HEADER, format!("{hash:032x}"));
         }
+        self.upload_load_batch(request, idempotency_key, load_snapshot).await
+    }
+
+    /// As [`Self::upsert`], with the `load_snapshot` of [`Self::append_load_batch`].
+    pub async fn upsert_load_batch(
+        &self,
+        table: &str,
+        format: RowFormat,
+        body: Bytes,
+        idempotency_key: &str,
+        load_snapshot: Option<u64>,
+    ) -> Result<WriteResponse> {
+        let request = attach_rows(self.create_write(table, "upsert"), format, body);
+        self.upload_load_batch(request, idempotency_key, load_snapshot).await
+    }
+
+    async fn upload_load_batch(
+        &self,
+        mut request: RequestBuilder,
+        idempotency_key: &str,
+        load_snapshot: Option<u64>,
+    ) -> Result<WriteResponse> {
         if let Some(snapshot) = load_snapshot {
             request = request.header(LOAD_SNAPSHOT_HEADER, snapshot);
         }

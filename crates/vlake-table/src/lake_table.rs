@@ -173,7 +173,11 @@ pub(crate) fn has_iceberg_data_name(path: &str) -> bool {
         |text: &str| text.bytes().all(|it| it.is_ascii_digit()).then_some(text.len());
     let [first, second, _, ..] = Vec::from_iter(name.split('-'))[..] else { return false };
     match Vec::from_iter(first.split('_').map(count_digits))[..] {
-        [Some(5)] => matches!(count_digits(second), Some(1..)),
+        [Some(5)] => {
+            // The id of the writer's operation follows, so a name of numbers alone is another writer's.
+            let stem = name.split('.').next().unwrap_or_default();
+            matches!(count_digits(second), Some(1..)) && stem.contains(char::is_alphabetic)
+        }
         [Some(8), Some(6), Some(5), _] => true,
         _ => false,
     }

@@ -81,6 +81,14 @@ impl RowPositions {
         self.skipped.get_or_insert_default().insert(position);
     }
 
+    /// Skips `positions` instead, and returns the positions that were skipped.
+    pub(crate) fn replace_skipped_positions(
+        &mut self,
+        positions: Option<RoaringBitmap>,
+    ) -> RoaringBitmap {
+        std::mem::replace(&mut self.skipped, positions).unwrap_or_default()
+    }
+
     pub(crate) fn skip_all(position_count: u32) -> Self {
         let mut skipped = RoaringBitmap::new();
         skipped.insert_range(0..position_count);

@@ -25,6 +25,7 @@ _MAX_BATCH_RESULT_COUNT = 100_000
 _MAX_BATCH_RESULT_COUNT_WITH_COLUMNS = 4000
 _MAX_GET_ID_COUNT = 1000
 _MAX_POLL_INTERVAL_SECONDS = 1.0
+_ABSENT_SOURCE_PREFIX = "no source table: "
 
 _LOGGER = logging.getLogger("vlake")
 
@@ -304,20 +305,23 @@ class Table:
         """Call `sync` for as long as the result is iterated, and yield each new version.
 
         Raises once the table has been detached or dropped. Logs a `StaleMetadataError` as a
-        warning, and continues.
+        warning, and continues. So it does if the source is absent after a successful sync.
         """
         status = self.get_status()
         source, snapshot = status.source, status.snapshot
-        logged_warning = None
+        logged_warning, has_synced = None, False
         while True:
             try:
                 result = self._sync_after(snapshot, delta, iceberg, skip_null_vectors)
-            except StaleMetadataError as error:
+            except (StaleMetadataError, InvalidArgumentError) as error:
+                is_absent = has_synced and str(error).startswith(_ABSENT_SOURCE_PREFIX)
+                if not is_absent and not isinstance(error, StaleMetadataError):
+                    raise
                 if str(error) != logged_warning:
                     logged_warning = str(error)
                     _LOGGER.warning(logged_warning)
             else:
-                snapshot, logged_warning = result.snapshot, None
+                snapshot, logged_warning, has_synced = result.snapshot, None, True
                 if result.is_changed or result.source != source:
                     source = result.source
                     yield result

@@ -18,6 +18,7 @@ use delta_kernel::schema::{DataType, SchemaRef};
 use delta_kernel::table_features::ColumnMappingMode;
 use delta_kernel::{KernelResult, Snapshot, Version};
 use url::Url;
+use vlake_api::ABSENT_SOURCE_PREFIX;
 use vlake_catalog::SourceVersion;
 use vlake_core::{Error, Result};
 use vlake_table::PartitionValue;
@@ -161,7 +162,7 @@ impl DeltaTable {
         let log_directory = self.get_log_directory();
         if self.engine.reader.list_names(&log_directory, "0")?.next().transpose()?.is_none() {
             return Err(Error::invalid_argument(format!(
-                "delta {:?} is not a Delta table: it has no file in _delta_log",
+                "{ABSENT_SOURCE_PREFIX}delta {:?} is not a Delta table: it has no file in _delta_log",
                 self.name
             )));
         }

@@ -5,6 +5,7 @@ use std::io::Read;
 use flate2::read::MultiGzDecoder;
 use iceberg::spec::TableMetadata;
 use serde_json::Value;
+use vlake_api::ABSENT_SOURCE_PREFIX;
 use vlake_core::{Error, Result};
 
 use crate::locations::format_directory;
@@ -22,10 +23,16 @@ pub(super) fn read_metadata(
     reader: &LakeReader,
     location: &str,
 ) -> Result<(TableMetadata, String)> {
-    let location = match strip_metadata_suffix(location) {
-        Some(_) => location.to_owned(),
-        None => find_newest_metadata(reader, location)?,
-    };
+    if strip_metadata_suffix(location).is_some() {
+        return read_metadata_file(reader, location.to_owned());
+    }
+    let (location, numbered_location) = find_newest_metadata(reader, location)?;
+    let file = read_metadata_file(reader, location)?;
+    let numbered_file = numbered_location.map(|it| read_metadata_file(reader, it)).transpose()?;
+    Ok(numbered_file.filter(|it| it.0.last_updated_ms() > file.0.last_updated_ms()).unwrap_or(file))
+}
+
+fn read_metadata_file(reader: &LakeReader, location: String) -> Result<(TableMetadata, String)> {
     let subject = format!("Iceberg metadata {location:?}");
     let mut content = reader.read(&location, None)?;
     if content.starts_with(&GZIP_MAGIC) {
@@ -66,7 +73,11 @@ fn parse_version(stem: &str) -> Option<u64> {
 
 /// Without a catalog, creating `vN.metadata.json` is the commit, and the version hint may lag. With one,
 /// the newest file may be that of a failed commit, so only a hint can name the current one.
-fn find_newest_metadata(reader: &LakeReader, table_location: &str) -> Result<String> {
+/// Beside such a hint it also returns the newest `vN`, since either kind of writer may have succeeded the other.
+fn find_newest_metadata(
+    reader: &LakeReader,
+    table_location: &str,
+) -> Result<(String, Option<String>)> {
     let directory = format!("{}metadata", format_directory(table_location));
     let (mut newest, mut has_hint) = (None, false);
     for object in reader.list_names(&directory, "v")? {
@@ -88,18 +99,21 @@ fn find_newest_metadata(reader: &LakeReader, table_location: &str) -> Result<Str
     });
     // A writer of `vN.metadata.json` leaves a hint that is a version, or empty while it is being written.
     let is_of_catalog = |name: &str| {
-        strip_metadata_suffix(name).is_some_and(|it| !it.is_empty() && parse_version(it).is_none())
+        name.chars().all(|it| it.is_ascii_graphic() && it != '/')
+            && strip_metadata_suffix(name)
+                .is_some_and(|it| !it.is_empty() && parse_version(it).is_none())
     };
-    let name = match (newest, hinted_name) {
-        (_, Some(name)) if is_of_catalog(&name) => name,
-        (Some((_, name)), _) | (None, Some(name)) => name,
+    let (name, numbered_name) = match (newest, hinted_name) {
+        (newest, Some(name)) if is_of_catalog(&name) => (name, newest.map(|(_, name)| name)),
+        (Some((_, name)), _) | (None, Some(name)) => (name, None),
         (None, None) => {
             return Err(Error::invalid_argument(format!(
-                "iceberg {table_location:?} is neither a *.metadata.json file nor a directory with \
+                "{ABSENT_SOURCE_PREFIX}\
+                 iceberg {table_location:?} is neither a *.metadata.json file nor a directory with \
                  metadata/vN.metadata.json or metadata/version-hint.text. If a catalog manages the table, \
                  only it knows the current version: pass that metadata file, or the table of the catalog"
             )));
         }
     };
-    Ok(format!("{directory}/{name}"))
+    Ok((format!("{directory}/{name}"), numbered_name.map(|name| format!("{directory}/{name}"))))
 }

@@ -50,6 +50,11 @@ struct State {
     /// table that had its name or its location before that sync has no later time.
     #[serde(default)]
     predecessor_update_ms: i64,
+    /// The UUID of the previous source.
+    predecessor_id: Option<String>,
+    /// Whether this table was also the source before that one. A stale replica may then have named it.
+    #[serde(default)]
+    has_returned: bool,
 }
 
 struct LiveFile {
@@ -75,7 +80,16 @@ pub(crate) fn list_version(
     let is_same_source = synced_id == metadata.uuid().to_string();
     let file_hash = hash_metadata_file(&file_location, metadata.last_updated_ms());
     let identifier_hash = request.catalog_identifier.as_ref().map(compute_hash);
+    let (predecessor_id, has_returned) = match &synced {
+        Some(it) if is_same_source => (it.predecessor_id.clone(), it.has_returned),
+        Some(it) => {
+            (Some(synced_id.to_owned()), it.predecessor_id == Some(metadata.uuid().to_string()))
+        }
+        None => (None, false),
+    };
     let state = State {
+        predecessor_id,
+        has_returned,
         file_hash,
         identifier_hash: match synced.as_ref().filter(|_| is_same_source) {
             // Two followers that spell the name differently must not commit in turns.
@@ -110,7 +124,9 @@ pub(crate) fn list_version(
         let has_earlier_time = match is_same_source {
             true => latest_update_ms <= synced.latest_update_ms,
             false => {
-                (has_same_name || previous.location == version.location)
+                // Of two tables that take turns under one name, the times do not tell the current one.
+                let is_alternating = synced.has_returned && has_returned;
+                (has_same_name && !is_alternating || previous.location == version.location)
                     && latest_update_ms <= synced.predecessor_update_ms
             }
         };

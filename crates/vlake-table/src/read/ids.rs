@@ -3,11 +3,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use futures::stream::{self, BoxStream, StreamExt};
 use vlake_catalog::{DataFile, RowPosition};
-use vlake_core::{FileId, Result, RowId, RowIdRef};
+use vlake_core::{FileId, MemoryBudget, Result, RowId, RowIdRef};
 
-use super::Reader;
 use super::window::{ColumnWindow, FetchPlan, PageCache};
+use super::{OpenFile, Reader};
 use crate::ids::Ids;
 use crate::layout::FileLayout;
 use crate::{IdEntry, compute_id_key};
@@ -20,29 +21,14 @@ const PIECE_TEXT_SIZE_BYTES: usize = 2 << 20;
 impl Reader {
     /// Divides the rows of `file` into pieces for [`Self::read_id_entries`], always in the same way.
     pub fn split_id_rows(&self, file: &DataFile) -> Result<Vec<Range<u32>>> {
-        let (layout, mut pieces, mut start) = (&self.open_file(file)?.layout, Vec::new(), 0);
-        while start < file.row_count {
-            let mut end = start + PIECE_ROW_COUNT.min(file.row_count - start);
-            if end < file.row_count {
-                end = layout.ids.find_split_row(end).min(file.row_count);
-            }
-            let estimate_text = |end| layout.estimate_id_size_bytes(&(start..end));
-            while estimate_text(end) > estimate_text(start + 1) + PIECE_TEXT_SIZE_BYTES {
-                end -= (end - start) / 2;
-            }
-            pieces.push(std::mem::replace(&mut start, end)..end);
-        }
-        Ok(pieces)
+        Ok(split_rows(&self.open_file(file)?.layout, file.row_count))
     }
 
     /// The buffers and the result of [`Self::read_id_entries`].
     pub fn estimate_id_read_memory_bytes(file: &DataFile, rows: &Range<u32>) -> usize {
         // The read itself reports a damaged layout.
         let Ok(layout) = FileLayout::decode(file) else { return 0 };
-        layout.ids.estimate_memory_bytes(&layout.positions.locate_range(rows))
-            + (2 * layout.blocks.max_size_bytes).min(file.size_bytes) as usize
-            + layout.estimate_id_size_bytes(rows)
-            + rows.len() * (size_of::<IdEntry>() + size_of::<i64>())
+        estimate_read_memory_bytes(file, &layout, rows)
     }
 
     /// An upper bound on the text of the ids of `file`, which [`Self::estimate_loaded_size_bytes`] omits.
@@ -68,7 +54,7 @@ impl Reader {
             entries.sort_unstable();
             entries
         };
-        self.map_ids(file, rows, create_entries).await
+        self.map_ids(self.open_file(file)?, rows, create_entries).await
     }
 
     /// The id of each of `rows`. It reads all pages between them.
@@ -78,7 +64,7 @@ impl Reader {
         };
         let select =
             move |ids: Ids| rows.iter().map(|row| ids.get((row - first) as usize).into()).collect();
-        self.map_ids(file, first..last.wrapping_add(1), select).await
+        self.map_ids(self.open_file(file)?, first..last.wrapping_add(1), select).await
     }
 
     /// What `select` returns for the number and the id of each row, in order.
@@ -95,18 +81,50 @@ impl Reader {
                     numbers.enumerate().filter_map(|(index, row)| select(row, ids.get(index))),
                 )
             };
-            selected.extend(self.map_ids(file, rows, select_rows).await?);
+            selected.extend(self.map_ids(self.open_file(file)?, rows, select_rows).await?);
         }
         Ok(selected)
     }
 
+    /// Yields the ids of the rows that were skipped for a null vector, in pieces. It holds no
+    /// reservation of `budget` while the caller handles one.
+    pub(crate) fn stream_skipped_ids<'a>(
+        &'a self,
+        file: &'a DataFile,
+        budget: &'a MemoryBudget,
+    ) -> Result<BoxStream<'a, Result<Vec<RowId>>>> {
+        // In this view those rows have numbers. The id of an excluded row may be invalid.
+        let mut view = self.open_file(file)?;
+        let OpenFile { layout, row_count, .. } = Arc::get_mut(&mut view).expect("it is new");
+        let excluded = layout.lake_file.as_ref().map(|it| it.excluded_positions.clone());
+        let skipped = Arc::new(layout.positions.replace_skipped_positions(excluded));
+        *row_count += file.skipped_row_count - layout.positions.get_skipped_count();
+
+        let mut pieces = split_rows(layout, *row_count);
+        pieces.retain(|rows| skipped.range_cardinality(layout.positions.locate_range(rows)) > 0);
+        let read_piece = move |rows: Range<u32>| {
+            let (view, skipped) = (view.clone(), skipped.clone());
+            async move {
+                let _buffers =
+                    budget.reserve(estimate_read_memory_bytes(file, &view.layout, &rows)).await;
+                let ranges = Vec::from_iter(view.layout.positions.iterate_ranges(&rows));
+                let select_skipped = move |ids: Ids| {
+                    let positions = ranges.into_iter().flatten().enumerate();
+                    let positions = positions.filter(|(_, position)| skipped.contains(*position));
+                    positions.map(|(index, _)| ids.get(index).into()).collect()
+                };
+                self.map_ids(view, rows, select_skipped).await
+            }
+        };
+        Ok(stream::iter(pieces).then(read_piece).boxed())
+    }
+
     async fn map_ids<T: Send + 'static>(
         &self,
-        file: &DataFile,
+        file: Arc<OpenFile>,
         rows: Range<u32>,
         map: impl FnOnce(Ids) -> T + Send + 'static,
     ) -> Result<T> {
-        let file = self.open_file(file)?;
         file.check_rows(&rows)?;
         let (column, positions) = (&file.layout.ids, file.layout.positions.locate_range(&rows));
         let (mut plan, mut cache) = (FetchPlan::default(), PageCache::new());
@@ -118,4 +136,27 @@ impl Reader {
         };
         self.environment.get_compute().run(self.priority, decode).await
     }
+}
+
+fn split_rows(layout: &FileLayout, row_count: u32) -> Vec<Range<u32>> {
+    let (mut pieces, mut start) = (Vec::new(), 0);
+    while start < row_count {
+        let mut end = start + PIECE_ROW_COUNT.min(row_count - start);
+        if end < row_count {
+            end = layout.ids.find_split_row(end).min(row_count);
+        }
+        let estimate_text = |end| layout.estimate_id_size_bytes(&(start..end));
+        while estimate_text(end) > estimate_text(start + 1) + PIECE_TEXT_SIZE_BYTES {
+            end -= (end - start) / 2;
+        }
+        pieces.push(std::mem::replace(&mut start, end)..end);
+    }
+    pieces
+}
+
+fn estimate_read_memory_bytes(file: &DataFile, layout: &FileLayout, rows: &Range<u32>) -> usize {
+    layout.ids.estimate_memory_bytes(&layout.positions.locate_range(rows))
+        + (2 * layout.blocks.max_size_bytes).min(file.size_bytes) as usize
+        + layout.estimate_id_size_bytes(rows)
+        + rows.len() * (size_of::<IdEntry>() + size_of::<i64>())
 }

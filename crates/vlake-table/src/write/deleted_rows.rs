@@ -10,13 +10,16 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use vlake_catalog::{
     DataFile, DeletionVectors, IdFilter, IdHash, RowOrigins, RowPosition, Snapshot, hash_id,
 };
 use vlake_core::{Error, ErrorKind, FileId, Priority, Result, RowId, RowIdRef};
 
 use super::Writer;
+use super::filled_rows::{
+    SkippedRow, create_filled_row_error, find_skipped_rows, has_retired_deletes,
+};
 use super::fingerprints::{Compared, Fingerprint, combine_hashes};
 use super::hashed_rows::{Files, HashedRow, PartitionedRows, RowSelector};
 use super::replacement::{ReplacementPlan, explain_lost_file};
@@ -28,8 +31,9 @@ const COMPARED_GROUP_COUNT: usize = 4096;
 const AMBIGUOUS_HASHES_PER_ROW: usize = 3;
 const FILE_PAGE_SIZE: FileId = 1024;
 
-/// The rows of the removed files, of the added ones, and of those outside the replacement.
-type Sides<'a> = [PartitionedRows<'a>; 3];
+/// The rows of the removed files, of the added ones and of those outside the replacement, and the
+/// skipped rows of the removed files.
+type Sides<'a> = [PartitionedRows<'a>; 4];
 
 struct Comparison<'a> {
     writer: &'a Writer,
@@ -40,6 +44,10 @@ struct Comparison<'a> {
     added_files: Files,
     /// Those of `removed_files` that cannot be read.
     lost_files: BTreeMap<FileId, Arc<str>>,
+    /// The path of a removed file whose skipped rows cannot be read, and may have been deleted.
+    lost_skipped_rows_path: Option<Arc<str>>,
+    /// See [`ReplacementPlan::filled_files`].
+    filled_files: &'a mut BTreeSet<FileId>,
     /// The added ids that only `lost_files` may have.
     ambiguous_ids: IdFilter,
     /// See [`ReplacementPlan::ambiguous_hashes`].
@@ -76,6 +84,8 @@ impl Writer {
             added_files: (0..).zip(plan.files.clone()).collect(),
             removed_files: &mut plan.removed_files,
             lost_files: BTreeMap::new(),
+            lost_skipped_rows_path: None,
+            filled_files: &mut plan.filled_files,
             ambiguous_ids: IdFilter::default(),
             ambiguous_hashes: Some(Vec::new()),
             origin_files,
@@ -132,13 +142,17 @@ impl<'a> Comparison<'a> {
 
     /// Matches the next partition of `sides`.
     async fn match_rows(&mut self, sides: &mut Sides<'_>) -> Result<Vec<(Location, Match)>> {
-        let (compute, [removed, added, others]) = (self.writer.environment.get_compute(), sides);
+        let (compute, [removed, added, others, skipped]) =
+            (self.writer.environment.get_compute(), sides);
         let removed = removed.read_partition(|row| !self.lost_files.contains_key(&row.1.0)).await?;
         for (_, (file_id, row), _) in removed.iter().filter(|(_, _, is_deleted)| *is_deleted) {
             self.deleted_rows.entry(*file_id).or_default().insert(*row);
         }
         let added = added.read_partition(|_| true).await?;
         self.check_lost_rows(&removed, &added).await?;
+        let skipped =
+            skipped.read_partition(|row| find_rows(&added, row.0).next().is_some()).await?;
+        let skipped_by_location = find_skipped_rows(self.head, self.removed_files, skipped, &added);
         let added = Vec::from_iter(added.into_iter().map(|(hash, location, _)| (hash, location)));
         let shared =
             others.read_partition(|row| find_rows(&removed, row.0).next().is_some()).await?;
@@ -180,13 +194,39 @@ impl<'a> Comparison<'a> {
         for group in take(&mut matcher.undecided_groups) {
             matcher.match_in_order(&group);
         }
+        self.match_filled_rows(&mut matcher.matches, &skipped_by_location).await?;
         Ok(matcher.matches)
+    }
+
+    /// Makes each new row with the id of a skipped row a copy, so that a delete during the call hides it.
+    async fn match_filled_rows(
+        &mut self,
+        matches: &mut Vec<(Location, Match)>,
+        skipped_by_location: &FxHashMap<Location, SkippedRow>,
+    ) -> Result<()> {
+        for (location, found) in matches.iter_mut().filter(|it| it.1 == Match::New) {
+            let mut ambiguous_path = self.lost_skipped_rows_path.as_ref();
+            if let Some(SkippedRow { file_id, is_deleted }) = skipped_by_location.get(location) {
+                match is_deleted {
+                    Some(true) => *found = Match::Deleted,
+                    Some(false) => drop(self.filled_files.insert(*file_id)),
+                    None => ambiguous_path = Some(&self.removed_files[file_id].path),
+                }
+            }
+            if let Some(path) = ambiguous_path {
+                let (reader, (index, row)) = (self.writer.create_reader(self.head), *location);
+                let ids = reader.read_ids(&self.added_files[&index], vec![row]).await?;
+                return Err(create_filled_row_error(&ids[0], path));
+            }
+        }
+        matches.retain(|it| it.1 != Match::New || !skipped_by_location.contains_key(&it.0));
+        Ok(())
     }
 
     async fn read_sides(&mut self) -> Result<Sides<'a>> {
         let mut sides =
-            [(); 3].map(|()| PartitionedRows::new(self.writer, self.head, self.partition_count));
-        let [removed, added, others] = &mut sides;
+            [(); 4].map(|()| PartitionedRows::new(self.writer, self.head, self.partition_count));
+        let [removed, added, others, skipped] = &mut sides;
         let (first, last) = self.origin_files.clone().into_inner();
         let are_originals = self.removed_files.values().all(|file| file.origins.is_none());
         let is_contiguous = self.removed_files.len() == (last - first) as usize + 1;
@@ -199,6 +239,17 @@ impl<'a> Comparison<'a> {
             self.read_other_rows(others, removed_ids).await?;
         }
         others.finish_input().await?;
+        for (&file_id, file) in self.removed_files.iter().filter(|it| it.1.skipped_row_count > 0) {
+            match self.writer.read_skipped_rows(self.head, (file_id, file), skipped).await {
+                Err(error) if !error.is_damage() => return Err(error),
+                Err(_) if has_retired_deletes(self.head, file_id, file) => {
+                    self.lost_skipped_rows_path = Some(file.path.clone());
+                }
+                Err(_) => drop(self.filled_files.insert(file_id)),
+                Ok(()) => {}
+            }
+        }
+        skipped.finish_input().await?;
         Ok(sides)
     }
 
@@ -434,6 +485,6 @@ fn find_hiding_file<'a>(
 }
 
 /// `rows` are sorted.
-fn find_rows(rows: &[HashedRow], hash: IdHash) -> impl Iterator<Item = &HashedRow> {
+pub(super) fn find_rows(rows: &[HashedRow], hash: IdHash) -> impl Iterator<Item = &HashedRow> {
     rows[rows.partition_point(|row| row.0 < hash)..].iter().take_while(move |row| row.0 == hash)
 }

@@ -48,7 +48,8 @@ impl Writer {
     }
 
     pub(super) fn count_partitions<'a>(&self, files: impl Iterator<Item = &'a DataFile>) -> u64 {
-        let row_count: u64 = files.map(|file| u64::from(file.row_count)).sum();
+        let row_count: u64 =
+            files.map(|file| u64::from(file.row_count + file.skipped_row_count)).sum();
         row_count.div_ceil(self.get_max_hashed_row_count() as u64).max(1)
     }
 

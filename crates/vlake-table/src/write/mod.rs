@@ -9,6 +9,7 @@ mod cpu_queue;
 mod deleted_rows;
 mod delta_pages;
 mod file_change;
+mod filled_rows;
 mod fingerprints;
 mod gate;
 mod hashed_rows;

@@ -4,7 +4,7 @@
 //! replacement if a fold has retired one first. The writer then adds those ids itself. It reads only the
 //! rows that were deleted since its last attempt, so the size of the files cannot starve it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -17,6 +17,7 @@ use vlake_core::{Error, FileId, Result, RowId};
 
 use super::Writer;
 use super::file_change::MIN_CONCURRENT_FILE_COUNT;
+use super::filled_rows::has_retired_deletes;
 use crate::Reader;
 
 /// How often a delete that matches `ambiguous_ids` may cause another comparison of all rows.
@@ -33,6 +34,8 @@ pub(super) struct ReplacementPlan {
     /// The second half of the hash of each id in `ambiguous_ids`, sorted. It rules out that filter's false
     /// positives without a read. `None` if it exceeds the memory limit.
     pub ambiguous_hashes: Option<Vec<u64>>,
+    /// Those of `removed_files` with a skipped row whose vector the added files may fill in.
+    pub filled_files: BTreeSet<FileId>,
     repeated_comparison_count: usize,
 }
 
@@ -56,6 +59,7 @@ impl ReplacementPlan {
             replacement,
             carried_rows: DeletionVectors::new(),
             ambiguous_hashes: None,
+            filled_files: BTreeSet::new(),
             repeated_comparison_count: 0,
         }
     }
@@ -131,7 +135,11 @@ impl Writer {
             let hashes = plan.ambiguous_hashes.as_ref();
             hashes.is_none_or(|hashes| hashes.binary_search(&hash_id((*id).into())[1]).is_ok())
         };
-        if carried.ambiguous_ids.may_contain_any(carried.ids.iter().filter(may_be_ambiguous)) {
+        let may_lack_deletes =
+            |id: &FileId| has_retired_deletes(head, *id, &plan.removed_files[id]);
+        if carried.ambiguous_ids.may_contain_any(carried.ids.iter().filter(may_be_ambiguous))
+            || plan.filled_files.iter().any(may_lack_deletes)
+        {
             plan.repeated_comparison_count += 1;
             if plan.repeated_comparison_count > MAX_REPEATED_COMPARISON_COUNT {
                 return Err(Error::unavailable(

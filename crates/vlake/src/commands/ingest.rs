@@ -17,10 +17,8 @@ use vlake_client::{AttributeType, Client, ErrorCode, TableStatus};
 use vlake_table::{InputRules, RowCounts};
 
 use super::Command;
-use super::bulk::{BulkArguments, get_error_code, retry_refusals};
-use super::load_appender::{
-    LoadAppender, check_load_key, fence_loads, format_batch_key, is_key_used,
-};
+use super::bulk::{BulkArguments, get_error_code};
+use super::load_appender::{LoadAppender, check_load_key, format_batch_key, is_key_used};
 use super::load_record::{KeyState, Load, LoadInput, LoadRecord, compute_content_hash};
 use super::output::{Output, create_progress_bar};
 use crate::input::{
@@ -122,9 +120,9 @@ impl Command for Ingest {
         let bar = create_progress_bar("commit", row_count);
         let load = async {
             let writer = writer?;
-            let appender = LoadAppender::new(&writer, &table, &key, load_hash);
+            let appender = LoadAppender::new(&writer, &table, &key, load_hash, self.upsert);
             if self.upsert && row_count > 0 {
-                fence_loads(client, &self.table, &key).await?;
+                appender.fence_loads(client).await?;
             }
             if !self.upsert && self.idempotency_key.is_some() {
                 let concurrency = self.bulk.concurrency.get();
@@ -133,18 +131,10 @@ impl Command for Ingest {
             let commit_batch = async |(index, batch): (usize, Result<Batch>)| {
                 let batch = batch?;
                 let response = match self.upsert {
-                    true => {
-                        let (key, Batch { format, content, .. }) =
-                            (format_batch_key(&key, index), batch);
-                        retry_refusals(|| {
-                            writer.upsert(&self.table, format, content.clone(), Some(&key))
-                        })
-                        .await?
-                    }
                     false if index == 0 => {
                         appender.append_first_batch(&batch, || input.stream_requests()).await?
                     }
-                    false => appender.append_batch(index, &batch).await?,
+                    _ => appender.append_batch(index, &batch).await?,
                 };
                 bar.inc(response.row_count);
                 Ok(response)
@@ -231,8 +221,11 @@ impl Ingest {
         recorded_key: Option<&str>,
     ) -> Result<()> {
         if let Err(error) = self.check_default_ids(table, &input.files) {
-            // The rows may be those of this load. A key that belongs to other rows commits nothing.
-            let Some(key) = &self.idempotency_key else { return Err(error) };
+            // The rows may be those of this load. A key that belongs to other rows commits nothing, but
+            // only an append binds its key to all batches.
+            let Some(key) = self.idempotency_key.as_ref().filter(|_| !self.upsert) else {
+                return Err(error);
+            };
             ensure!(is_key_used(client, &table.name, &format_batch_key(key, 0)).await?, error);
         }
         if self.upsert {

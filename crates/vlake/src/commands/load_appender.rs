@@ -1,4 +1,4 @@
-//! Appends the batches of an `ingest`, each under the key of its index.
+//! Appends or upserts the batches of an `ingest`, each under the key of its index.
 
 use std::collections::BTreeSet;
 use std::pin::pin;
@@ -13,7 +13,7 @@ use vlake_client::{
     Client, ErrorCode, MAX_IDEMPOTENCY_KEY_SIZE_BYTES, RowFormat, TableStatus, WriteResponse,
 };
 
-use super::bulk::{get_error_code, retry_refusals};
+use super::bulk::{flush_writes, get_error_code, retry_refusals};
 use crate::input::Batch;
 
 const PROBE_CONCURRENCY: usize = 16;
@@ -28,22 +28,38 @@ pub struct LoadAppender<'a> {
     key: &'a str,
     /// Of all batches.
     load_hash: u128,
+    is_upsert: bool,
     /// The newest snapshot that the load has read.
     load_snapshot: AtomicU64,
     uses_fence: AtomicBool,
 }
 
 impl<'a> LoadAppender<'a> {
-    pub fn new(writer: &'a Client, table: &'a TableStatus, key: &'a str, load_hash: u128) -> Self {
+    pub fn new(
+        writer: &'a Client,
+        table: &'a TableStatus,
+        key: &'a str,
+        load_hash: u128,
+        is_upsert: bool,
+    ) -> Self {
         let (load_snapshot, uses_fence) = (table.snapshot.into(), true.into());
-        Self { writer, table: &table.name, key, load_hash, load_snapshot, uses_fence }
+        Self { writer, table: &table.name, key, load_hash, is_upsert, load_snapshot, uses_fence }
+    }
+
+    /// No batch that a load on any machine has sent before this becomes visible after it.
+    pub async fn fence_loads(&self, client: &Client) -> Result<()> {
+        let key = format!("{}/f", self.key);
+        let fence = retry_refusals(|| client.delete(self.table, Vec::new(), Some(&key))).await?;
+        self.load_snapshot.fetch_max(fence.snapshot, Relaxed);
+        // No upsert replaces the rows of a pending append.
+        flush_writes(client, self.table).await.map(drop)
     }
 
     pub async fn append_batch(&self, index: usize, batch: &Batch) -> Result<WriteResponse> {
         self.send_batch(index, batch, None).await
     }
 
-    /// Sends the batch again after [`fence_loads`], as a stopped load cannot.
+    /// Sends the batch again after [`Self::fence_loads`], as a stopped load cannot.
     async fn send_batch(
         &self,
         index: usize,
@@ -55,8 +71,16 @@ impl<'a> LoadAppender<'a> {
         let mut fenced_count = 0;
         loop {
             let snapshot = self.uses_fence.load(Relaxed).then(|| self.load_snapshot.load(Relaxed));
-            let append = || {
-                writer.append_load_batch(table, *format, content.clone(), &key, load_hash, snapshot)
+            let append = || async {
+                let (format, body) = (*format, content.clone());
+                match self.is_upsert {
+                    true => writer.upsert_load_batch(table, format, body, &key, snapshot).await,
+                    false => {
+                        writer
+                            .append_load_batch(table, format, body, &key, load_hash, snapshot)
+                            .await
+                    }
+                }
             };
             match retry_refusals(append).await {
                 Err(error)
@@ -137,12 +161,6 @@ impl<'a> LoadAppender<'a> {
         }
         Ok(indexes)
     }
-}
-
-/// No append that a load on any machine has sent before this commits after it.
-pub async fn fence_loads(client: &Client, table: &str, load_key: &str) -> Result<()> {
-    let key = format!("{load_key}/f");
-    retry_refusals(|| client.delete(table, Vec::new(), Some(&key))).await.map(drop)
 }
 
 pub fn format_batch_key(load_key: &str, batch_index: usize) -> String {

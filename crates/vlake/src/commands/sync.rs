@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::{ArgGroup, Args};
 use tokio::time::sleep;
-use vlake_client::{Client, ClientError, SyncRequest, SyncResponse};
+use vlake_client::{ABSENT_SOURCE_PREFIX, Client, ClientError, SyncRequest, SyncResponse};
 
 use super::Command;
 use super::bulk::show_index_progress;
@@ -72,10 +72,7 @@ impl Command for Sync {
             match sync_newest_version(client, &table, &mut request, catalog.as_mut()).await {
                 Ok(SyncResponse { stale_metadata_message: Some(message), .. }) => {
                     ensure!(self.follow, message);
-                    if printed_warning.as_ref() != Some(&message) {
-                        eprintln!("warning: {message}");
-                        printed_warning = Some(message);
-                    }
+                    print_new_warning(message, &mut printed_warning);
                 }
                 // Another follower, or an attempt whose response was lost, may have made the change.
                 Ok(response)
@@ -85,6 +82,13 @@ impl Command for Sync {
                     (printed_source, printed_warning) = (Some(response.source), None);
                 }
                 Ok(_) => printed_warning = None,
+                // The source has existed, so its owner may be creating it again.
+                Err(error)
+                    if printed_source.is_some()
+                        && error.to_string().starts_with(ABSENT_SOURCE_PREFIX) =>
+                {
+                    print_new_warning(error.to_string(), &mut printed_warning)
+                }
                 Err(error) if self.follow && is_retryable(&error) => {
                     eprintln!("warning: {error:#}")
                 }
@@ -136,6 +140,13 @@ async fn sync_newest_version(
             }
             Err(error) => return Err(error),
         }
+    }
+}
+
+fn print_new_warning(message: String, printed_warning: &mut Option<String>) {
+    if printed_warning.as_ref() != Some(&message) {
+        eprintln!("warning: {message}");
+        *printed_warning = Some(message);
     }
 }
 

@@ -179,7 +179,7 @@ pub async fn read_body<F: Future<Output = bool>>(
             },
             Err(_) if wake_time < read_deadline => Bytes::new(),
             Err(_) => {
-                return Err(Error::invalid_argument(format!(
+                return Err(Error::unavailable(format!(
                     "the body stalled for {READ_TIMEOUT:?}, or lagged that long behind \
                      {MIN_BYTES_PER_SECOND} bytes a second"
                 )));
@@ -379,4 +379,29 @@ async fn read_chunk(body: &mut Incoming) -> Result<Option<Bytes>> {
         })?;
     // A frame without data holds trailers, which end the body.
     Ok(frame.and_then(|frame| frame.into_data().ok()))
+}
+
+#[cfg(test)]
+mod tests {
+    use hyper::server::conn::http1;
+    use hyper::service::service_fn;
+    use hyper_util::rt::TokioIo;
+    use tokio::io::{AsyncWriteExt, duplex};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_body_gets_a_retryable_error() {
+        let (mut client, server) = duplex(1024);
+        client.write_all(b"POST / HTTP/1.1\r\ncontent-length: 2\r\n\r\n{").await.unwrap();
+        let budgets = &BodyBudgets::new(&MemoryPlan::new(&vlake_cluster::Role::ALL, 1 << 30));
+        let service = service_fn(|mut request: hyper::Request<Incoming>| async move {
+            let read = read_body(request.body_mut(), budgets, CallKind::Rows, || async { false });
+            read.await.map(|_| Response::new(String::new()))
+        });
+        let result = http1::Builder::new().serve_connection(TokioIo::new(server), service).await;
+        let error = result.unwrap_err();
+        let source = std::error::Error::source(&error).and_then(|it| it.downcast_ref());
+        assert_eq!(source.map(Error::kind), Some(ErrorKind::Unavailable));
+    }
 }

@@ -1,0 +1,13 @@
+# Default ids of a keyed upsert overwrote other rows
+
+**Found by** an independent tester of the fixes of the clients (a model).
+
+**Symptom.** `ingest --upsert --idempotency-key` ran again with one more `.npy` file, and replaced a row of another writer.
+
+**Cause.** [A used key waived the check of default ids](bug-keyed-npy-ingest-cannot-repeat.md), but only an append binds its key to all batches.
+
+**Fix.** An upsert gets no such waiver.
+
+**Cost.** Its repeat needs `--first-id 0`.
+
+**Test.** `test_keyed_upsert_of_more_matrices_overwrites_no_other_row` in `python/tests/test_commands.py`.
