@@ -20,6 +20,8 @@ pub struct RowOrigins {
     pub exceptions: Vec<(u32, RowPosition)>,
     /// The rows that are no copies. Their origin is their own position.
     pub new_rows: Arc<RoaringBitmap>,
+    /// Replaces the file's id in the positions of `new_rows`, after a release has given it a new one.
+    pub first_file_id: Option<FileId>,
 }
 
 impl RowOrigins {
@@ -32,9 +34,10 @@ impl DataFile {
     /// Of two rows with one id, the one with the greater origin is the later one.
     pub fn find_origin(&self, position: RowPosition) -> RowPosition {
         let row = position.row;
-        let Some(origins) = self.origins.as_ref().filter(|it| !it.new_rows.contains(row)) else {
-            return position;
-        };
+        let Some(origins) = &self.origins else { return position };
+        if origins.new_rows.contains(row) {
+            return RowPosition { file_id: origins.first_file_id.unwrap_or(position.file_id), row };
+        }
         match origins.exceptions.binary_search_by_key(&row, |(row, _)| *row) {
             Ok(index) => origins.exceptions[index].1,
             Err(_) => RowPosition { row: origins.start.row.saturating_add(row), ..origins.start },

@@ -209,7 +209,17 @@ impl Table {
             && let Some(write) = head.get_pending_writes().find_write(first_file_id)
         {
             let file_ids = if write.is_deferred { write.file_ids.clone() } else { 0..0 };
-            let files = head.get_files(file_ids).await.map_err(explain)?;
+            let mut files = head.get_files(file_ids.clone()).await.map_err(explain)?;
+            // The new rows of a replacement stay before those written after its acknowledgement.
+            for (file_id, file) in file_ids.zip(&mut files) {
+                if let Some(origins) = file
+                    .origins
+                    .as_mut()
+                    .filter(|_| !is_ordered_by_visibility(write, head.get_state()))
+                {
+                    std::sync::Arc::make_mut(origins).first_file_id = Some(file_id);
+                }
+            }
             let change = Change::Operation(Operation::ReleaseWrite { first_file_id, files });
             match self.submit_with_schedule(&head, change, None, deadline, schedule).await {
                 Ok(_) => metrics::counter!("vlake_released_rows_total").increment(write.row_count),

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use vlake_catalog::{BacklogLimits, CatalogOptions, Operation, Receipt, RowOrigins, Snapshot};
+use vlake_catalog::{
+    BacklogLimits, CatalogOptions, Operation, Receipt, RowOrigins, RowPosition, Snapshot,
+};
 use vlake_cluster::Role;
 use vlake_core::{ErrorKind, RowIdRef};
 
@@ -216,4 +218,28 @@ async fn write_of_a_node_without_peers_leaves_the_write_of_an_open_call_pending(
         .unwrap();
     let row_count = other.get_head().await.get_pending_writes().get_row_count();
     assert_eq!(row_count, 3, "the write of an open call is released");
+}
+
+#[tokio::test(start_paused = true)]
+async fn release_keeps_the_new_rows_of_a_deferred_replacement_before_later_rows() {
+    let fixture = Fixture::new().await;
+    let node = fixture.start_node().await;
+    let mut file = node.get_index().stage_file(&node.get_head().await, &[1, 2, 3]).await.unwrap();
+    let new_rows = Arc::new((0..3).collect());
+    file.origins = Some(Arc::new(RowOrigins { new_rows, ..RowOrigins::default() }));
+    let replacement = Operation::ReplaceFiles {
+        files: vec![file],
+        is_registration: false,
+        replacement: Arc::default(),
+        limits: Some(BacklogLimits { max_delta_row_count: 0, is_acknowledged: true, ..LIMITS }),
+    };
+    node.commit(replacement).await.unwrap();
+    node.append(&[1]).await;
+    node.table.release_write(&node.get_head().await, 0, vlake_core::Deadline::NONE).await.unwrap();
+    node.force_checkpoint(&fixture.options).await;
+
+    let files = fixture.start_node().await.get_head().await.get_files(0..3).await.unwrap();
+    let [appended, released] =
+        [1, 2].map(|id| files[id as usize].find_origin(RowPosition::at_file(id)));
+    assert!(released < appended, "{released:?} is after {appended:?}");
 }
