@@ -18,16 +18,22 @@ unless a documented procedure can leave the same objects:
 
 The listings read only the first 1,000 names of each directory. In a larger one, they now also read the names after the head's number, and those with more digits.
 
-**Cost.** One more request before a node's first commit to a table. A plain copy of a live table whose markers are newer than its log takes writes only after they are
+An independent tester of this fix (a model) found that a node relied on the listings from its first read of the log. It missed the objects that arrived later,
+and had no listings if the log then ended with a drop. The listings now precede the first commit.
+
+**Cost.** Four listings and a read, about two requests in sequence, before a node's first commit to a table, unless a peer has announced a commit of its own. A plain copy of a live table whose markers are newer than its log takes writes only after they are
 deleted, as the manual of 0.1.0 asked. So does a table that has lost its last entries. One that has lost all its files and its index takes only their removal.
 
-**Open.** No rule on the objects can refuse these two, because each has exactly the bytes of a table that must take commits:
+**Open.** No rule on the objects can refuse these three, because each has exactly the bytes of a table that must take commits:
 
 - A copy that pauses for over 60 s with all objects of its head, and no later marker. The procedure of 0.1.0 for a live table gives that: it copies everything,
   and deletes the later entries and the markers.
 - A copy that writes the log first, while its head has no data file that vlake wrote. That is the table as it was at that entry, at most without its index.
+- A copy by path that has the head's data files and none of its index, while no missing entry adds a data file. That is a table that has lost its index, and must
+  commit a rebuild. That it has no marker proves nothing, because GC writes one for the head.
 
 A record outside the table's directory could tell that this store did not create the table. But a finished copy lacks it too, and must work without a further step.
 
 **Tests.** `log_that_is_still_being_copied_takes_no_commit` and the tests `copy_*` beside it.
-`copy_without_markers_that_pauses_for_over_a_minute_takes_no_commit` is expected to fail.
+`copy_without_markers_that_pauses_for_over_a_minute_takes_no_commit`, `copy_of_registered_files_that_writes_the_log_first_takes_no_commit` and
+`copy_in_path_order_whose_missing_entries_add_no_file_takes_no_commit` are expected to fail.

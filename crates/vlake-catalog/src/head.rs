@@ -373,12 +373,6 @@ impl HeadCache {
                     self.advance_loaded(loaded).await?;
                 }
             }
-            Some(start) if head.id == 0 => {
-                let replay = self.log.replay_until(start.clone(), id);
-                let (state, ()) =
-                    future::try_join(replay, self.log.detect_partial_copy(&start, id)).await?;
-                self.install(id, Some(state), None);
-            }
             Some(start) => self.install(id, Some(self.log.replay_until(start, id).await?), None),
             None => self.install(id, None, None),
         }

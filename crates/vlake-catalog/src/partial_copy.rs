@@ -43,43 +43,31 @@ struct OrphanRecord {
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct CopyProgress {
-    /// In the latest listings, no object of the table named a later entry. `MAX` if they were cut short.
-    last_id: SnapshotId,
     /// The entry whose put was last refused, and the time of its first refusal.
     refused_put: Option<(SnapshotId, Instant)>,
-    /// Whether a put has passed the check.
+    /// Whether a put of this node or of a peer has passed the check.
     is_complete: bool,
 }
 
 /// The last entries that the names in a table's directory prove to have existed, or 0.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct NamedEntries {
     marker_id: SnapshotId,
     object_id: SnapshotId,
 }
 
-impl NamedEntries {
-    fn get_last_id(self) -> SnapshotId {
-        self.marker_id.max(self.object_id)
-    }
-}
-
 /// What a listing reads of a directory.
 #[derive(Clone, Copy, PartialEq)]
 enum Pages {
-    /// A directory with more pages may name any entry.
-    First,
-    /// Also those that begin with the names of the entries after the head.
+    /// The first page, and those that begin with the names of the entries after the head.
     AfterHead,
     All,
 }
 
 impl Log {
-    /// Finds the last entry that an object of the table of `state` names, if that is after `head_id`.
-    pub async fn detect_partial_copy(&self, state: &State, head_id: SnapshotId) -> Result<()> {
-        let named = self.find_named_entries(state.get_namespace(), head_id, Pages::First).await?;
-        self.copy_progress.lock().last_id = named.get_last_id();
-        Ok(())
+    /// The peer has run the check, so a node that takes over from it commits without that delay.
+    pub fn record_peer_commit(&self) {
+        self.copy_progress.lock().is_complete = true;
     }
 
     /// Fails if the entry after `head` may still arrive, as a part of a copy. `next` is the state after
@@ -94,23 +82,11 @@ impl Log {
             let id = head.id + 1;
             let refused_put = progress.refused_put.filter(|(refused_id, _)| *refused_id == id);
             let refused_at = refused_put.map_or_else(Instant::now, |(_, at)| at);
-            let mut named = NamedEntries::default();
-            if id <= progress.last_id || progress.refused_put.is_some() {
-                // The caller is behind the log, so the store rejects its put.
-                if self.contains(id).await? {
-                    return Ok(());
-                }
-                let listing =
-                    self.find_named_entries(head.get_namespace(), head.id, Pages::AfterHead);
-                named = Box::pin(listing).await?;
-            }
-            let evidence = self.find_copy_evidence(head, next, named, refused_at);
+            let evidence = self.find_copy_evidence(head, next, refused_at);
             if let Some(evidence) = Box::pin(evidence).await? {
-                // Another node may have committed during the listings.
+                // If the caller is behind the log, the store rejects its put.
                 let is_behind = self.contains(id).await?;
-                let refused_put = (!is_behind).then_some((id, refused_at));
-                *self.copy_progress.lock() =
-                    CopyProgress { last_id: named.get_last_id(), refused_put, is_complete: false };
+                self.copy_progress.lock().refused_put = (!is_behind).then_some((id, refused_at));
                 if is_behind {
                     return Ok(());
                 }
@@ -129,10 +105,15 @@ impl Log {
         &self,
         head: &State,
         next: Option<&State>,
-        NamedEntries { marker_id, object_id }: NamedEntries,
         refused_at: Instant,
     ) -> Result<Option<String>> {
         let head_id = head.id;
+        let (data_paths, object_paths) = sample_required_paths(head);
+        let (NamedEntries { marker_id, object_id }, has_data_file) = future::try_join(
+            self.find_named_entries(head.get_namespace(), head_id, Pages::AfterHead),
+            self.contains_any_object(&data_paths),
+        )
+        .await?;
         if marker_id > head_id {
             return Ok(Some(format!(
                 "it had entry {marker_id}, but its log ends with entry {head_id}. To go on without the \
@@ -140,8 +121,6 @@ impl Log {
                 paths::format_marker_directory(&self.table)
             )));
         }
-        let (data_paths, object_paths) = sample_required_paths(head);
-        let has_data_file = self.contains_any_object(&data_paths).await?;
         if object_id <= head_id || self.has_orphan_record(head_id, object_id).await? {
             let is_refused = has_data_file == Some(false)
                 && next.is_some_and(|next| !is_file_removal(head, next))
@@ -211,8 +190,7 @@ impl Log {
                 .find_last_named_entry(&marker_directory, &[""], head_id, pages, find_marker)
                 .await?;
             let path = paths::format_marker_path(&self.table, id);
-            let is_evidence = id == SnapshotId::MAX && pages == Pages::First
-                || id > head_id && self.is_own_marker(&path).await?;
+            let is_evidence = id > head_id && self.is_own_marker(&path).await?;
             Ok(if is_evidence { id } else { 0 })
         };
         let (data_id, object_id, marker_id) = future::try_join3(
@@ -245,9 +223,6 @@ impl Log {
         let (count, last_id) = list_after(None).await?;
         if count < max_count {
             return Ok(last_id);
-        }
-        if pages == Pages::First {
-            return Ok(SnapshotId::MAX);
         }
         // In a name, the number is followed by "-", "/" or nothing, and "/" sorts before every digit.
         let offsets =

@@ -100,6 +100,10 @@ pub(crate) fn register_services(cluster: &Cluster, catalog: &Catalog) {
         async move {
             let table = table?;
             table.inner.peers.iter().for_each(|peers| peers.record_writer(address.clone(), writer));
+            // A peer also announces the entries to which it has lost, which may come from a copy.
+            if update.entries.iter().any(|entry| entry.writer == writer) {
+                table.inner.log.record_peer_commit();
+            }
             table.apply_update(update).await
         }
     });

@@ -519,11 +519,13 @@ async fn retry_acknowledged_from_an_unsynced_entry_survives_a_power_failure() {
     let (head, operation, key) =
         (other.get_head().await, other.stage_append(&[7]).await, create_key("key", 1));
     let store = fixture.store.clone();
+    let crash = std::sync::OnceLock::new();
     crashed.store.set_fault_hook(move |request| {
         if is_log_put(&request) {
             let _ = store.put_if_absent_unsynced(request.path, request.content.unwrap().clone());
+            crash.set(()).ok();
         }
-        Some(Fault::Fail)
+        crash.get().map(|()| Fault::Fail)
     });
     assert!(crashed.table.commit_with_key(&head, operation.clone(), Some(&key)).await.is_err());
     assert_eq!(fixture.list_paths("/log/").await.len(), 2);
