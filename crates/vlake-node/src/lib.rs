@@ -69,6 +69,7 @@ struct Shared {
     max_compared_size_bytes: u64,
     search_counters: SearchCounters,
     write_budget: MemoryBudget,
+    verify_budget: MemoryBudget,
     backup_lock: tokio::sync::Mutex<()>,
     result_budget: MemoryBudget,
     exact_result_budget: MemoryBudget,
@@ -185,6 +186,9 @@ impl Node {
             verified_files: VerifiedFiles::default(),
             max_compared_size_bytes: options.max_compared_size_bytes,
             search_counters: SearchCounters::register(),
+            verify_budget: MemoryBudget::new(
+                write_budget.get_capacity_bytes() / verify::MEMORY_DIVISOR,
+            ),
             write_budget,
             backup_lock: Default::default(),
             result_budget,

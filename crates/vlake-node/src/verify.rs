@@ -13,9 +13,9 @@ use vlake_table::Reader;
 use crate::{Node, Shared, explain_expiry};
 
 const FILE_CONCURRENCY: usize = 16;
-/// The files of one call take at most this fraction of the memory for writes, unless the repair of a
+/// The files of all calls take at most this fraction of the memory for writes, unless the repair of a
 /// file index needs more.
-const MEMORY_DIVISOR: usize = 2;
+pub(crate) const MEMORY_DIVISOR: usize = 2;
 /// The largest read of [`Reader::verify_file`].
 const MAX_READ_SIZE_BYTES: u64 = 8 << 20;
 /// A part ends with the object that reaches one of these limits.
@@ -69,7 +69,7 @@ struct Verification<'a> {
     response: VerifyResponse,
     /// Reported already, and not read again.
     damaged_paths: BTreeSet<Arc<str>>,
-    /// The call's share of the memory for writes.
+    /// The share of the memory for writes that all calls use.
     memory: MemoryBudget,
 }
 
@@ -85,8 +85,7 @@ impl Node {
         let cursor = request.cursor.as_deref().map(Cursor::parse).transpose()?;
         let table = self.shared.catalog.open_log(table).await?;
         let (response, damaged_paths) = Default::default();
-        let memory =
-            MemoryBudget::new(self.shared.write_budget.get_capacity_bytes() / MEMORY_DIVISOR);
+        let memory = self.shared.verify_budget.clone();
         let verification = Verification { node: self, table, response, damaged_paths, memory };
         verification.run(cursor).await.map_err(|error| explain_expiry(error, None))
     }

@@ -4,6 +4,7 @@ mod admission;
 mod backup;
 mod backup_damage;
 mod log_damage;
+mod memory;
 mod purge;
 mod repair;
 mod standby;
