@@ -3,16 +3,22 @@
 use std::io;
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use tokio::time::{Instant, sleep};
 use vlake_core::{Environment, Error, Result};
 
 use crate::directory::DirectoryStore;
+use crate::limiter::TransientFailure;
 use crate::s3::S3Store;
 use crate::{PutOutcome, S3Options, Store};
 
 const RACING_WRITER_COUNT: u8 = 4;
+/// A MinIO server that has restarted throttles all writes for about 15 s.
+const THROTTLING_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Opens `location`: an `s3://bucket/prefix` URL, or a directory, which is created if absent.
 pub fn open_store(location: &str, s3_options: &S3Options) -> Result<Arc<dyn Store>> {
@@ -92,7 +98,23 @@ impl<'a> Location<'a> {
 
 /// Fails with `InvalidArgument` if the store lets a put-if-absent replace an object, as some
 /// S3-compatible servers do without an error. Such a store would lose commits.
+/// The check is repeated for up to a minute while the store throttles it.
 pub async fn check_put_if_absent(store: &dyn Store, environment: &Environment) -> Result<()> {
+    let is_throttling =
+        |error: &Error| error.get_source::<TransientFailure>().is_some_and(|it| it.is_throttling);
+    let started_at = Instant::now();
+    loop {
+        match run_racing_puts(store, environment).await {
+            Err(error) if is_throttling(&error) && started_at.elapsed() < THROTTLING_TIMEOUT => {
+                tracing::warn!(%error, "repeating the check of the store");
+                sleep(RETRY_INTERVAL).await;
+            }
+            result => return result,
+        }
+    }
+}
+
+async fn run_racing_puts(store: &dyn Store, environment: &Environment) -> Result<()> {
     let path = format!("_checks/{:032x}", environment.generate_id());
     let put = |writer: u8| store.put_if_absent(&path, Bytes::from(vec![writer]));
     let outcomes = try_join_all((0..RACING_WRITER_COUNT).map(put)).await?;

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use vlake_core::{Environment, ErrorKind, Resource};
 use vlake_storage::{
     Fault, InstrumentedStore, Latency, LatencyProfile, LimitedStore, MemoryStore, PutOutcome,
-    Request, RequestKind, Store, StoreClass,
+    Request, RequestKind, Store, StoreClass, check_put_if_absent,
 };
 
 const MIB: usize = 1 << 20;
@@ -346,4 +346,16 @@ async fn check_recovery_from_tenfold_latency(class: StoreClass, recovery_time: D
     // The minimum limit allows about 70 reads.
     let read_count = read_continuously(store, 10 * SECOND).await;
     assert!(read_count > 1000, "the limit is still low: {read_count} reads");
+}
+
+#[tokio::test(start_paused = true)]
+async fn check_of_the_store_waits_for_up_to_a_minute_of_throttling() {
+    for (duration, expected) in [(20 * SECOND, Ok(())), (90 * SECOND, Err(ErrorKind::Unavailable))]
+    {
+        let (fixture, started_at) = (Fixture::new().await, Instant::now());
+        fixture.set_hook(move |_| (started_at.elapsed() < duration).then_some(Fault::Throttle));
+        let store = fixture.start_node().with_class(StoreClass::Write);
+        let result = check_put_if_absent(&*store, &Environment::for_test(0)).await;
+        assert_eq!(result.map_err(|error| error.kind()), expected);
+    }
 }
