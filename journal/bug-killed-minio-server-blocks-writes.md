@@ -8,4 +8,4 @@ to two minutes. Nothing is lost.
 **No fix.** The next commit must write that key. A probe [needs a read](bug-minio-without-read-quorum-returns-deleted-row.md), because a listing, which takes no lock,
 can come from one stale drive.
 
-**Test.** None. It needs a MinIO of several servers, and so a network namespace of its own.
+**Test.** `table_takes_commits_after_a_server_is_killed_during_a_probe`, on a mock of MinIO, is expected to fail.

@@ -4,8 +4,10 @@
 
 **Cause.** On MinIO, a read of a whole object or of its metadata [continues](key-locks.md) for up to 30 s after its caller has given up. Nothing bounded their number.
 
-**Fix.** At most 256 such reads of a store are in flight. A further one waits, and can be cancelled until it is sent.
+**Fix.** At most 1,024 such reads of a store have a caller or are under 1 s old. A further one waits, and can be cancelled until it is sent.
+Of the others, 256 continue and the rest are cancelled. The first fix had one bound for both. An independent tester of it (a model) found that abandoned reads
+then blocked all searches for 20 s after a stall had ended.
 
-**Cost.** That bound also holds on a healthy MinIO. It does not apply to the range reads of searches.
+**Cost.** A cancelled read can leave a lock, which blocks the writes of its key for a minute. The first bound also holds on a healthy MinIO. It does not apply to the range reads of searches.
 
 **Test.** `abandoned_reads_of_a_paused_minio_are_bounded`.

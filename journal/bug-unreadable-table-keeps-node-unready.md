@@ -1,10 +1,14 @@
-# A table with a read error keeps a starting query node unready (open)
+# A table with a read error kept a starting query node unready
 
-**Found by** an independent tester of histories (a model). While one log entry gives an I/O error, `/readyz` fails and the list of tables gets 503. The other tables
-answer their calls.
+**Found by** an independent tester of histories (a model). While one log entry gave an I/O error, `/readyz` failed without end. The other tables
+answered their calls.
 
-**Cause.** A query node is ready once it has opened all tables. It skips a damaged one, but takes every other error for a passing fault of the store.
+**Cause.** A query node was ready once it had opened all tables. It skipped a damaged one, but took every other error for a passing fault of the store.
+An error for a first entry also ended the listing of the tables, for the indexer too.
 
-**No fix was tried.** A node that skipped such a table after some time would take over its shards cold, also when only that node's requests fail.
+**Fix.** The listing for background work goes on after errors for up to 8 names. A node stops waiting for a table 45 s after the first failure, and opens it later.
 
-**Test.** `query_node_gets_ready_beside_a_table_with_a_read_error`, which is expected to fail.
+**Cost.** A node can take over such a table's shards cold, also if its head only takes that long to load. The list of tables still gets 503, because the unreadable entry
+may be a drop. Purges still wait for a node that cannot open all tables.
+
+**Tests.** `query_node_gets_ready_beside_a_table_with_a_read_error` and `read_error_of_one_log_hides_no_table_from_background_work`.

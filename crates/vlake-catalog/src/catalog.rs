@@ -27,6 +27,9 @@ use crate::{
 /// has an empty object of its name in this directory.
 const NAME_DIRECTORY: &str = "_tables";
 
+/// More errors in one listing of the tables count as a failure of the store, and not of those tables.
+const MAX_FAILED_NAME_COUNT: usize = 8;
+
 /// The tables of one store. Cheap to clone.
 #[derive(Clone)]
 pub struct Catalog {
@@ -222,7 +225,7 @@ impl Catalog {
         }
         let store = &self.inner.objects.store;
         // The first entry may be lost.
-        Ok(store.head(&paths::format_entry_path(name, 1)).await?.is_some()
+        Ok(store.confirm_presence(&paths::format_entry_path(name, 1)).await?
             || store.head(&paths::format_entry_path(name, 2)).await?.is_some())
     }
 
@@ -233,7 +236,7 @@ impl Catalog {
 
     /// The sorted names of the tables that exist.
     pub async fn list_tables(&self) -> Result<Vec<String>> {
-        self.open_all_logs().await?;
+        self.open_all_logs(&mut Vec::new()).await?;
         self.list_open_tables(|table| async move {
             match table.refresh_head().await {
                 Err(error) if error.kind() == ErrorKind::Unavailable => Err(error),
@@ -247,7 +250,7 @@ impl Catalog {
     /// As [`Self::list_tables`], for background work. It seldom reads the store, so it can be late
     /// about a change that was not announced. It includes the tables whose log is slow or unavailable.
     pub async fn list_known_tables(&self) -> Result<Vec<String>> {
-        self.poll_logs().await?;
+        let mut names = self.poll_logs().await?;
         let poll_if_absent = |table: Table| async move {
             if table.get_cached_head().is_ok() {
                 return Ok(true);
@@ -255,7 +258,10 @@ impl Catalog {
             let result = timeout(table.get_options().request_timeout, table.poll_head()).await;
             Ok(!matches!(result, Ok(Ok(()))) || table.get_cached_head().is_ok())
         };
-        self.list_open_tables(poll_if_absent).await
+        names.extend(self.list_open_tables(poll_if_absent).await?);
+        names.sort_unstable();
+        names.dedup();
+        Ok(names)
     }
 
     /// The sorted names of the open tables that satisfy `is_listed`.
@@ -300,7 +306,8 @@ impl Catalog {
         Ok(objects.iter().filter_map(|it| Some(it.path.split_once('/')?.1.to_owned())).collect())
     }
 
-    async fn open_all_logs(&self) -> Result<()> {
+    /// After an error for one name, adds it to `failed_names`, opens the others and then fails.
+    async fn open_all_logs(&self, failed_names: &mut Vec<String>) -> Result<()> {
         let directories = self.inner.objects.store.list_directories("");
         let (mut names, recorded_names) =
             future::try_join(directories, self.list_recorded_names()).await?;
@@ -310,17 +317,39 @@ impl Catalog {
         let open = |name: String| async move {
             match self.open_log(&name).await {
                 Ok(_) if !recorded_names.contains(&name) => self.record_name(&name).await,
-                Err(error) if error.kind() != ErrorKind::TableNotFound => return Err(error),
+                Err(error) if error.kind() != ErrorKind::TableNotFound => {
+                    return Some((name, error));
+                }
                 _ => {}
             }
-            Ok(())
+            None
         };
-        stream::iter(names).map(open).buffered(REQUEST_CONCURRENCY).boxed().try_collect().await
+        let mut failures = stream::iter(names)
+            .map(open)
+            .buffered(REQUEST_CONCURRENCY)
+            .filter_map(future::ready)
+            .boxed();
+        let mut result = Ok(());
+        while let Some((name, error)) = failures.next().await {
+            if failed_names.len() == MAX_FAILED_NAME_COUNT {
+                failed_names.clear();
+                return Err(error);
+            }
+            failed_names.push(name);
+            result = Err(error);
+        }
+        result
     }
 
-    async fn poll_logs(&self) -> Result<()> {
+    /// Returns the names for which it could not tell whether they have a log.
+    async fn poll_logs(&self) -> Result<Vec<String>> {
         let CatalogInner { objects, cluster, poll_schedule, .. } = &*self.inner;
-        poll_schedule.run_if_due(cluster.as_ref(), &objects.options, self.open_all_logs()).await
+        let mut failed_names = Vec::new();
+        let poll = self.open_all_logs(&mut failed_names);
+        match poll_schedule.run_if_due(cluster.as_ref(), &objects.options, poll).await {
+            Err(error) if failed_names.is_empty() => Err(error),
+            _ => Ok(failed_names),
+        }
     }
 
     /// Canonicalizes the paths of files to register in place. Rejects a path that leaves the store

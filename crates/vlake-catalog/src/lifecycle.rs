@@ -122,8 +122,10 @@ impl Table {
         last: SnapshotId,
     ) -> Result<Option<SnapshotId>> {
         self.write_missing_pointers(last).await?;
+        let path = paths::format_key_pointer_path(self.get_name(), key.key);
+        let content = self.inner.log.objects.store.get_or_confirm_absence(&path).await?;
         // In a backup, a pointer can name an entry that was left out, or has been replaced since.
-        let Some(id) = self.read_pointer(key).await?.filter(|id| *id <= last) else {
+        let Some(id) = decode_pointer(&path, content)?.filter(|id| *id <= last) else {
             return Ok(None);
         };
         match self.inner.log.read(id).await?.body {
@@ -142,7 +144,7 @@ impl Table {
         while id > 0 {
             let (key, previous_id, _) = self.read_lifecycle_entry(id).await?;
             let path = paths::format_key_pointer_path(self.get_name(), key.key);
-            let pointer = match self.read_pointer(&key).await {
+            let pointer = match self.read_pointer_at(path.clone()).await {
                 Err(error) if error.is_damage() => None,
                 pointer => pointer?,
             };
@@ -164,14 +166,10 @@ impl Table {
         Ok(())
     }
 
-    async fn read_pointer(&self, key: &CommitKey) -> Result<Option<SnapshotId>> {
-        self.read_pointer_at(paths::format_key_pointer_path(self.get_name(), key.key)).await
-    }
-
+    /// A miss is not confirmed, so it does not prove that a key is unused.
     async fn read_pointer_at(&self, path: String) -> Result<Option<SnapshotId>> {
         let content = self.inner.log.objects.store.get_if_present(&path).await?;
-        let decode = |content: bytes::Bytes| POINTER_FORMAT.decode(&content);
-        content.map(decode).transpose().map_err(|error| error.with_context(&path))
+        decode_pointer(&path, content)
     }
 
     /// The entry's key, the id of the previous entry of the chain, and the table that it dropped.
@@ -191,6 +189,11 @@ impl Table {
             _ => Err(Error::corrupt(format!("log entry {id} neither creates nor drops a table"))),
         }
     }
+}
+
+fn decode_pointer(path: &str, content: Option<bytes::Bytes>) -> Result<Option<SnapshotId>> {
+    let id = content.map(|content| POINTER_FORMAT.decode(&content));
+    id.transpose().map_err(|error| error.with_context(path))
 }
 
 impl Snapshot {

@@ -115,17 +115,11 @@ impl Log {
         self.decode_content(id, &path, content).await
     }
 
-    /// As [`Self::read_if_present`], for a caller that takes a miss for the end of the log. MinIO reports
-    /// an object absent while too few of its drives are online, which `Store::get` notices.
+    /// As [`Self::read_if_present`], for a caller that takes a miss for the end of the log or for a loss.
     pub async fn probe_entry(&self, id: SnapshotId) -> Result<Option<Entry>> {
-        if !self.objects.store.has_blocking_reads() {
-            return self.read_if_present(id).await;
-        }
         let path = self.get_path(id);
-        match self.run_request(&path, self.objects.store.get(&path)).await {
-            Err(error) if error.kind() == ErrorKind::ObjectNotFound => Ok(None),
-            content => self.decode_content(id, &path, Some(content?)).await,
-        }
+        let content = self.run_request(&path, self.objects.store.get_or_confirm_absence(&path));
+        self.decode_content(id, &path, content.await?).await
     }
 
     async fn decode_content(
@@ -147,7 +141,7 @@ impl Log {
 
     /// Reads an entry that is known to exist.
     pub async fn read(&self, id: SnapshotId) -> Result<Entry> {
-        self.read_if_present(id).await?.ok_or_else(|| self.create_missing_entry_error(id))
+        self.probe_entry(id).await?.ok_or_else(|| self.create_missing_entry_error(id))
     }
 
     pub async fn contains(&self, id: SnapshotId) -> Result<bool> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::future::{self, MaybeDone};
 use tokio::time::timeout;
-use vlake_core::{Error, ErrorKind, Result, SnapshotId};
+use vlake_core::{Error, Result, SnapshotId};
 use vlake_storage::ObjectMetadata;
 
 use crate::log::{Entry, Log};
@@ -32,7 +32,7 @@ impl Log {
 
     async fn check_nonce(&self, id: SnapshotId, nonce: u64) -> Result<()> {
         let is_known = |entry: Entry| nonce == 0 || entry.nonce == nonce;
-        if id == 0 || self.read_if_present(id).await?.is_some_and(is_known) {
+        if id == 0 || self.probe_entry(id).await?.is_some_and(is_known) {
             return Ok(());
         }
         Err(Error::corrupt(format!(
@@ -88,9 +88,8 @@ impl Log {
             return Ok(is_present);
         }
         let (path, duration) = (self.get_path(id), self.objects.options.operation_timeout);
-        match timeout(duration, self.objects.store.get(&path)).await {
-            Ok(Err(error)) if error.kind() == ErrorKind::ObjectNotFound => Ok(false),
-            Ok(content) => content.map(|_| true),
+        match timeout(duration, self.objects.store.get_or_confirm_absence(&path)).await {
+            Ok(content) => Ok(content?.is_some()),
             Err(_) => Err(Error::unavailable(format!("cannot read {path} within {duration:?}"))),
         }
     }

@@ -12,7 +12,7 @@ use vlake_catalog::{Catalog, Snapshot};
 use vlake_cluster::{
     Address, Cluster, ClusterOptions, EvictionOwner, EvictionRecord, Role, list_live_nodes,
 };
-use vlake_core::{Result, SnapshotId};
+use vlake_core::{ErrorKind, Result, SnapshotId};
 use vlake_query::QueryEngine;
 use vlake_storage::Store;
 
@@ -107,10 +107,12 @@ impl Evictions {
         purges: &Purges,
     ) -> Result<bool> {
         for name in self.catalog.list_known_tables().await? {
-            if !heads.contains_key(&name)
-                && let Ok(table) = self.catalog.open_log(&name).await
-            {
-                heads.insert(name, table.watch_head());
+            if heads.contains_key(&name) {
+                continue;
+            }
+            match self.catalog.open_log(&name).await {
+                Err(error) if error.kind() == ErrorKind::TableNotFound => {}
+                table => drop(heads.insert(name, table?.watch_head())),
             }
         }
         let (mut table_uuids, mut is_complete) = (Vec::new(), true);

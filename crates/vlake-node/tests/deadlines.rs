@@ -53,9 +53,7 @@ async fn write_with_a_slow_body_ends_within_one_deadline() {
     timeout(MAX_RESPONSE_TIME, write).await.expect("the write has timed out").unwrap();
 }
 
-/// An open bug: see journal/bug-unreadable-table-keeps-node-unready.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the node is not ready")]
 async fn query_node_gets_ready_beside_a_table_with_a_read_error() {
     let (_, store) = start_node().await;
     store.set_fault_hook(|request| request.path.ends_with("/log/0/000/1").then_some(Fault::Fail));

@@ -49,6 +49,7 @@ pub enum PutOutcome {
 #[async_trait]
 pub trait Store: Send + Sync + 'static {
     /// Reads a whole object. A miss is as cheap as the store allows, so this serves as a probe.
+    /// MinIO can also miss an object whose drives are offline, here and in [`Store::head`].
     async fn get_if_present(&self, path: &str) -> Result<Option<Bytes>>;
 
     /// Reads exactly `range`. Fails with `ObjectNotFound`, or with `Corrupt` if the object ends
@@ -120,9 +121,27 @@ pub trait Store: Send + Sync + 'static {
     /// Reads a whole object that is expected to exist. Fails with `ObjectNotFound` if it is absent.
     ///
     /// A killed writer can leave an object on MinIO that rejects a put-if-absent and that reads miss.
-    /// This call repairs it.
+    /// This call repairs it. It fails with `Unavailable` if too few drives of the object are online.
     async fn get(&self, path: &str) -> Result<Bytes> {
         self.get_if_present(path).await?.ok_or_else(|| create_not_found_error(path))
+    }
+
+    /// As [`Store::get_if_present`], for a caller that acts on a miss. On MinIO, it has the checks and the
+    /// repair of [`Store::get`].
+    async fn get_or_confirm_absence(&self, path: &str) -> Result<Option<Bytes>> {
+        if !self.has_blocking_reads() {
+            return self.get_if_present(path).await;
+        }
+        match self.get(path).await {
+            Err(error) if error.kind() == ErrorKind::ObjectNotFound => Ok(None),
+            content => content.map(Some),
+        }
+    }
+
+    /// Whether the object exists. A miss is checked as in [`Store::get_or_confirm_absence`].
+    async fn confirm_presence(&self, path: &str) -> Result<bool> {
+        Ok(self.head(path).await?.is_some()
+            || self.has_blocking_reads() && self.get_or_confirm_absence(path).await?.is_some())
     }
 
     /// Lists all objects below `prefix`.

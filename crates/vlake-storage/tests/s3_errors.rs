@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use axum::http::{Method, StatusCode, Uri};
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 use vlake_core::{Environment, ErrorKind};
 use vlake_storage::{
@@ -176,10 +177,14 @@ async fn listing_skips_invalid_keys_and_markers_and_starts_at_its_offset() {
 
 #[tokio::test]
 async fn abandoned_reads_of_a_paused_minio_are_bounded() {
+    // A request without a response fails by itself after 30 s.
+    const TIMEOUT: Duration = Duration::from_secs(15);
     let (sender, mut requests) = mpsc::unbounded_channel();
     let handler = async move |method: Method| {
         if method == Method::GET {
-            sender.send(()).ok();
+            // The receiver completes when the client closes the connection.
+            let (_connection, receiver) = oneshot::channel::<()>();
+            sender.send(receiver).ok();
             std::future::pending::<()>().await;
         }
         (StatusCode::NOT_FOUND, [("server", "MinIO")])
@@ -195,11 +200,13 @@ async fn abandoned_reads_of_a_paused_minio_are_bounded() {
         _ = store.put_if_absent("entry", Bytes::new()) => panic!("the server is paused"),
         _ = requests.recv() => {}
     }
+    let mut receivers = Vec::new();
     for _ in 0..300 {
         tokio::select! {
-            _ = timeout(Duration::from_secs(1), store.get_if_present("entry")) => return,
-            _ = requests.recv() => {}
+            _ = timeout(TIMEOUT, store.get_if_present("entry")) => panic!("abandoned reads block a new one"),
+            receiver = requests.recv() => receivers.extend(receiver),
         }
     }
-    panic!("300 abandoned reads are in flight");
+    let cancellations = FuturesUnordered::from_iter(receivers).take(300 - 256).count();
+    timeout(TIMEOUT, cancellations).await.expect("over 256 abandoned reads are in flight");
 }

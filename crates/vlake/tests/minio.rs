@@ -95,6 +95,26 @@ impl Server {
         }
         path
     }
+
+    /// As in a rolling restart of three servers with two drives each: one has missed `paths`, and the
+    /// next one stops.
+    async fn make_unreadable(&self, paths: &[String]) {
+        for (path, number) in paths.iter().flat_map(|path| [(path, 1), (path, 2)]) {
+            std::fs::remove_dir_all(self.get_drive(number).join("lake").join(path)).unwrap();
+        }
+        for drive in [3, 4].map(|number| self.get_drive(number)) {
+            std::fs::rename(&drive, drive.with_extension("offline")).unwrap();
+        }
+        // The quorum of a listing falls once MinIO has noticed that the drives are offline.
+        let store = self.open_store();
+        let wait_until_listed = async {
+            while !store.list_all("").await.unwrap_or_default().iter().any(|it| it.path == paths[0])
+            {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), wait_until_listed).await.unwrap();
+    }
 }
 
 impl Drop for Server {
@@ -124,6 +144,28 @@ async fn minio_entry_on_half_of_the_drives_is_repaired_by_the_next_writers() {
 
     assert!(tables.iter().all(|table| table.get_cached_head().unwrap().get_id() == 1));
     let deletes = tables.iter().zip(2..).map(|(table, id)| delete_row(table, id));
+    let mut snapshots = futures::future::try_join_all(deletes).await.unwrap();
+    snapshots.sort();
+    assert_eq!(snapshots, [3, 4, 5]);
+    assert_eq!(server.open_store().get(&path).await.unwrap(), content);
+    let table = server.start_catalog().await.open_table("media").await.unwrap();
+    assert_eq!(table.verify().await.unwrap().problems, [""; 0]);
+}
+
+#[tokio::test]
+#[ignore = "needs the minio that .ci/run installs"]
+async fn minio_entry_on_half_of_the_drives_is_repaired_by_writers_that_start() {
+    let server = Server::start(&["drive{1...4}"]);
+    assert_eq!(delete_row(&server.create_table().await, 1).await.unwrap(), 2);
+    let path = server.remove_last_entry(&[]).await;
+    let content = server.open_store().get(&path).await.unwrap();
+    server.remove_last_entry(&[1, 3]).await;
+
+    let catalogs = futures::future::join_all((0..3).map(|_| server.start_catalog())).await;
+    let open_and_delete = async |(catalog, id): (&Catalog, i64)| {
+        delete_row(&catalog.open_table("media").await?, id).await
+    };
+    let deletes = catalogs.iter().zip(2..).map(open_and_delete);
     let mut snapshots = futures::future::try_join_all(deletes).await.unwrap();
     snapshots.sort();
     assert_eq!(snapshots, [3, 4, 5]);
@@ -184,19 +226,8 @@ async fn minio_entry_whose_drives_are_offline_is_neither_absent_nor_replaced() {
     delete_row(&writer, 1).await.unwrap();
     let store = server.open_store();
     let content = store.get(&server.remove_last_entry(&[]).await).await.unwrap();
-    // As in a rolling restart of three servers: one has missed the entry, and the next one stops.
-    let path = server.remove_last_entry(&[1, 2]).await;
-    let drives = [3, 4].map(|number| server.get_drive(number));
-    for drive in &drives {
-        std::fs::rename(drive, drive.with_extension("offline")).unwrap();
-    }
-    // The quorum of a listing falls once MinIO has noticed that the drives are offline.
-    let wait_until_listed = async {
-        while store.list_all("media/log").await.unwrap_or_default().len() < 2 {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-    };
-    tokio::time::timeout(Duration::from_secs(60), wait_until_listed).await.unwrap();
+    let path = server.remove_last_entry(&[]).await;
+    server.make_unreadable(std::slice::from_ref(&path)).await;
     let errors = futures::join!(
         async { starting.open_table("media").await.err() },
         async { behind.get_fresh_head().await.err() },
@@ -206,11 +237,64 @@ async fn minio_entry_whose_drives_are_offline_is_neither_absent_nor_replaced() {
         let kind = error.expect("the call takes the entry for absent").kind();
         assert!(matches!(kind, ErrorKind::Corrupt | ErrorKind::Unavailable), "{kind:?}");
     }
-    for drive in &drives {
+    for drive in [3, 4].map(|number| server.get_drive(number)) {
         std::fs::rename(drive.with_extension("offline"), drive).unwrap();
     }
     server.restart(&["drive{1...6}"]).await;
     assert_eq!(store.get(&path).await.unwrap(), content);
+}
+
+#[tokio::test]
+#[ignore = "needs the minio that .ci/run installs"]
+async fn minio_objects_whose_drives_are_offline_count_neither_as_absent_nor_as_lost() {
+    let server = Server::start(&["drive{1...6}"]);
+    let (catalog, store) = (server.start_catalog().await, server.open_store());
+    let create_table =
+        async |name| catalog.create_table(name, TableSettings::new(8), None).await.unwrap();
+    let key = IdempotencyKey { key: "key".into(), content_hash: 1 };
+    let commit_keyed_delete = async |catalog: &Catalog| {
+        let table = catalog.open_table("written").await?;
+        let operation = Operation::Delete { ids: [RowId::Int64(1)].into() };
+        table.commit_with_key(&table.get_cached_head()?, operation, Some(&key)).await
+    };
+    create_table("dropped").await;
+    catalog.drop_table("dropped", Some(&key)).await.unwrap();
+    create_table("dropped").await;
+    let mut paths = Vec::from_iter(
+        store.list_all("dropped/log/keys").await.unwrap().into_iter().map(|it| it.path),
+    );
+    // The first repeat writes the pointer of the last creation.
+    catalog.drop_table("dropped", Some(&key)).await.unwrap();
+    let table = create_table("written").await;
+    commit_keyed_delete(&catalog).await.unwrap();
+    delete_row(&table, 2).await.unwrap();
+    catalog.drop_table("written", None).await.unwrap();
+    create_table("written").await;
+    create_table("created").await;
+    store.put("file", "content".into()).await.unwrap();
+    paths.extend(["written/log/0/000/2", "created/log/0/000/1", "file"].map(String::from));
+
+    let other = server.start_catalog().await;
+    server.make_unreadable(&paths).await;
+    let errors = futures::join!(
+        async { other.drop_table("dropped", Some(&key)).await.err() },
+        async { commit_keyed_delete(&other).await.err() },
+        async { other.open_table("created").await.err() },
+        async { server.open_store().get_range("file", 0..1).await.err() },
+    );
+    let kinds = <[_; 4]>::from(errors).map(|error| error.map(|error| error.kind()));
+    assert_eq!(kinds, [Some(ErrorKind::Unavailable); 4]);
+}
+
+#[tokio::test]
+#[ignore = "needs the minio that .ci/run installs"]
+async fn minio_head_entry_on_half_of_the_drives_is_repaired_by_a_node_that_has_read_it() {
+    let server = Server::start(&["drive{1...4}"]);
+    let writer = server.create_table().await;
+    delete_row(&writer, 1).await.unwrap();
+    server.remove_last_entry(&[1, 3]).await;
+    assert_eq!(delete_row(&writer, 2).await.unwrap(), 3);
+    assert_eq!(writer.verify().await.unwrap().problems, [""; 0]);
 }
 
 #[tokio::test]

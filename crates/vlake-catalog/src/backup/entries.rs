@@ -21,7 +21,7 @@ pub(super) async fn find_last_entry(log: &Log) -> Result<SnapshotId> {
 /// `None` if the entry is missing or damaged.
 async fn read_intact_entry(log: &Log, id: SnapshotId) -> Result<Option<Bytes>> {
     let read = async {
-        let content = log.objects.store.get_if_present(&log.get_path(id)).await?;
+        let content = log.objects.store.get_or_confirm_absence(&log.get_path(id)).await?;
         let Some(content) = log.resolve_placeholder(content).await? else { return Ok(None) };
         decode_entry(id, &content).map(|_| Some(content))
     };

@@ -204,11 +204,12 @@ impl Log {
         let store = &self.objects.store;
         self.write_backup_record(placeholder.record).await?;
         let paths = (0..placeholder.bundle_count).map(|it| self.get_bundle_path(&placeholder, it));
-        let find_bundle = |path: String| async move { Ok(store.head(&path).await?.map(|_| path)) };
+        let find_bundle =
+            |path: String| async move { Ok(store.confirm_presence(&path).await?.then_some(path)) };
         let found = stream::iter(Vec::from_iter(paths)).map(find_bundle);
         let found: Result<Vec<_>> = found.buffered(REQUEST_CONCURRENCY).boxed().try_collect().await;
         for path in found?.into_iter().flatten() {
-            let Some(content) = store.get_if_present(&path).await? else { continue };
+            let Some(content) = store.get_or_confirm_absence(&path).await? else { continue };
             let bundle: Bundle =
                 BUNDLE_FORMAT.decode(&content).map_err(|error| error.with_context(&path))?;
             let writes = stream::iter(bundle).map(|(id, entry)| self.create_entry_copy(id, entry));

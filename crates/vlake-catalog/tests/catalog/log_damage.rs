@@ -344,6 +344,42 @@ async fn copy_that_writes_the_log_first_takes_no_commit() {
     check_paused_copy(&original, &copy, LONG_PAUSE).await;
 }
 
+/// An open bug: see journal/bug-table-copy-into-running-store-is-damaged.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the node commits to a partial copy")]
+async fn copy_of_registered_files_that_writes_the_log_first_takes_no_commit() {
+    let (original, writer) = create_log(1).await;
+    for id in 2..=10 {
+        let file = writer.get_index().write_file(format!("input/{id}").into(), &[id]).await;
+        writer.commit(Operation::RegisterFiles { files: vec![file.unwrap()] }).await.unwrap();
+    }
+    let copy = start_copy(&original, &[], 4).await;
+    check_paused_copy(&original, &copy, Duration::ZERO).await;
+}
+
+/// An open bug: see journal/bug-table-copy-into-running-store-is-damaged.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the node commits to a partial copy")]
+async fn copy_in_path_order_whose_missing_entries_add_no_file_takes_no_commit() {
+    let (original, writer) = create_log(1).await;
+    writer.append(&[1, 2]).await;
+    writer.rebuild().await;
+    let last_id = writer.delete(&[2]).await.snapshot;
+    let copy = start_copy(&original, &["/data/"], last_id - 1).await;
+    check_paused_copy(&original, &copy, Duration::ZERO).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_whose_markers_arrive_after_the_first_read_of_its_log_takes_no_commit() {
+    let (original, _writer) = create_log(6).await;
+    sleep(Duration::from_secs(1)).await;
+    let copy = start_copy(&original, &[], 1).await;
+    let node = copy.start_node().await;
+    copy_objects(&original, &copy, original.list_paths("/markers/").await).await;
+    copy_objects(&original, &copy, (2..=4).map(format_entry_path)).await;
+    assert_commits_refused(&node, LONG_PAUSE).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn copy_of_a_table_with_an_orphan_record_takes_no_commit() {
     let (original, _) = create_original().await;
@@ -401,4 +437,20 @@ async fn node_does_not_answer_before_an_entry_that_a_peer_has_announced() {
     assert_eq!(get_error_kind(reader.table.get_fresh_head().await), Some(ErrorKind::Corrupt));
     fixture.store.put(&path, content).await.unwrap();
     assert_eq!(reader.get_head().await.get_id(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_error_of_one_log_hides_no_table_from_background_work() {
+    let fixture = Fixture::new().await;
+    let node = fixture.start_node().await;
+    for name in ["broken", "other"] {
+        fixture
+            .create_catalog()
+            .create_table(name, create_settings(RETENTION), None)
+            .await
+            .unwrap();
+    }
+    node.store.set_fault_hook(|it| it.path.starts_with("broken/").then_some(Fault::Fail));
+    assert_eq!(node.catalog.list_known_tables().await.unwrap(), ["broken", TABLE, "other"]);
+    assert_eq!(get_error_kind(node.catalog.list_tables().await), Some(ErrorKind::Unavailable));
 }

@@ -19,11 +19,12 @@ mod table;
 pub(crate) mod uncovered_files;
 mod weak_map;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use rustc_hash::FxHashMap;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use vlake_catalog::Catalog;
 use vlake_core::{ErrorKind, FileId, Result};
 use vlake_storage::{DiskCache, Store};
@@ -46,6 +47,8 @@ use crate::admission::Resources;
 use crate::fan_out::Peers;
 
 pub(crate) struct Cache {
+    /// When warming first met a table that did not open.
+    first_open_failure_at: OnceLock<Instant>,
     pub resources: Arc<Resources>,
     pub peers: Arc<Peers>,
     pub loader: Arc<Loader>,
@@ -69,6 +72,7 @@ impl Cache {
         let options = &resources.options;
         let cache = Arc::new(Self {
             loader: Arc::new(Loader::new(store, disk_cache, options)),
+            first_open_failure_at: OnceLock::new(),
             tables: ArcSwap::default(),
             models: WeakMap::default(),
             shards: WeakMap::default(),
@@ -127,8 +131,20 @@ impl Cache {
         if !self.peers.is_query_node {
             return;
         }
-        while let Err(error) = self.open_all_tables().await {
-            tracing::warn!(%error, "could not list the tables to warm");
+        /// After this, a table that does not open is left to the periodic discovery.
+        const OPEN_TIMEOUT: Duration = Duration::from_secs(45);
+        loop {
+            match self.open_all_tables().await {
+                Ok(true) => break,
+                Ok(false) => {
+                    if self.first_open_failure_at.get_or_init(Instant::now).elapsed()
+                        >= OPEN_TIMEOUT
+                    {
+                        break;
+                    }
+                }
+                Err(error) => tracing::warn!(%error, "could not list the tables to warm"),
+            }
             sleep(self.resources.options.retry_interval).await;
         }
         self.planner.wait_until_loaded(need).await;
@@ -146,18 +162,17 @@ impl Cache {
         }
     }
 
-    async fn open_all_tables(self: &Arc<Self>) -> Result<()> {
-        let mut result = Ok(());
+    /// Returns false if a table is unavailable. Fails if the listing does.
+    async fn open_all_tables(self: &Arc<Self>) -> Result<bool> {
+        let mut is_complete = true;
         for name in self.catalog.list_known_tables().await? {
             // One table that is damaged or was dropped meanwhile must not keep the others cold.
             if let Err(error) = self.follow_table(&name).await {
                 tracing::warn!(table = name, %error, "could not open a table");
-                if error.kind() == ErrorKind::Unavailable {
-                    result = Err(error);
-                }
+                is_complete &= error.kind() != ErrorKind::Unavailable;
             }
         }
-        self.planner.record_table_listing(result.is_ok());
-        result
+        self.planner.record_table_listing(is_complete);
+        Ok(is_complete)
     }
 }

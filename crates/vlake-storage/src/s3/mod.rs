@@ -25,7 +25,8 @@ use object_store::aws::AmazonS3;
 use object_store::list::PaginatedListOptions;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::sleep;
 use vlake_core::{Error, Result};
 
 use self::credentials::BackgroundCredentials;
@@ -35,13 +36,17 @@ use self::listing::{Page, read_page};
 use self::multipart::S3Multipart;
 pub use self::options::S3Options;
 use self::pools::PoolCheck;
+use self::repair::create_unreadable_error;
 use crate::progress::Progress;
 use crate::store::{create_not_found_error, create_range_error, format_directory, validate_prefix};
 use crate::{Listing, Multipart, ObjectMetadata, PutOutcome, Store, StoreClass, validate_path};
 
 /// S3 requires at least 5 MiB.
 const MIN_PART_SIZE_BYTES: usize = 8 << 20;
-/// Of the reads that outlive their callers. Each holds a connection while the server is paused.
+/// Of the reads of whole objects and of metadata on MinIO. Each holds a connection while the server is paused.
+const MAX_READ_COUNT: usize = 1024;
+/// Such a read is detached once its caller has given up and it has run for this long.
+const DETACH_DELAY: Duration = Duration::from_secs(1);
 const MAX_DETACHED_READ_COUNT: usize = 256;
 const RANGE_NOT_SATISFIABLE: u16 = 416;
 
@@ -53,6 +58,7 @@ pub struct S3Store {
     key_locks: KeyLockDetection,
     pool_check: Arc<PoolCheck>,
     read_permits: Arc<Semaphore>,
+    detached_read_permits: Arc<Semaphore>,
     /// Such a bucket lists its keys in any order, and cannot start after one.
     is_directory_bucket: bool,
 }
@@ -82,7 +88,8 @@ impl S3Store {
             key_prefix: key_prefix.into(),
             key_locks: KeyLockDetection::default(),
             pool_check: Arc::default(),
-            read_permits: Arc::new(Semaphore::new(MAX_DETACHED_READ_COUNT)),
+            read_permits: Arc::new(Semaphore::new(MAX_READ_COUNT)),
+            detached_read_permits: Arc::new(Semaphore::new(MAX_DETACHED_READ_COUNT)),
             is_directory_bucket,
         })
     }
@@ -112,7 +119,29 @@ impl S3Store {
         })
     }
 
-    /// As [`Self::run_to_completion`], after a wait that can be cancelled.
+    async fn get_range_if_present(
+        &self,
+        path: &str,
+        range: &Range<u64>,
+        detection: &KeyLockDetection,
+    ) -> Result<Option<Bytes>> {
+        let (key, mut options) =
+            (self.get_key(path)?, GetOptions::new().with_range(Some(range.clone())));
+        options.extensions.insert(detection.clone());
+        let get = async { self.client.get_opts(&key, options).await?.bytes().await };
+        match get.await {
+            Ok(content) if content.len() as u64 != range.end - range.start => {
+                Err(create_range_error(path, range))
+            }
+            Err(error) if get_status(&error) == Some(RANGE_NOT_SATISFIABLE) => {
+                Err(create_range_error(path, range))
+            }
+            result => ignore_absence(path, result),
+        }
+    }
+
+    /// As [`Self::run_to_completion`], after a wait that can be cancelled. A detached read delays no
+    /// other read, and is cancelled if there are too many.
     async fn run_read<T: Send + 'static>(
         &self,
         read: impl Future<Output = T> + Send + 'static,
@@ -121,11 +150,19 @@ impl S3Store {
             return read.await;
         }
         let permit = self.read_permits.clone().acquire_owned().await;
-        self.run_to_completion(async move {
-            let _permit = permit;
-            read.await
-        })
-        .await
+        let (_caller, cancellation) = oneshot::channel::<()>();
+        let detached_permits = self.detached_read_permits.clone();
+        let output = self.run_to_completion(async move {
+            let mut read = Box::pin(read);
+            tokio::select! {
+                biased;
+                output = &mut read => return Some(output),
+                _ = future::join(cancellation, sleep(DETACH_DELAY)) => drop(permit),
+            }
+            let _permit = detached_permits.try_acquire().ok()?;
+            Some(read.await)
+        });
+        output.await.expect("a read is cancelled only after its caller has given up")
     }
 
     /// MinIO can keep the lock of a cancelled request for a minute, which blocks every write to that
@@ -157,15 +194,17 @@ impl Store for S3Store {
             let is_valid = range.start == range.end && range.end <= object.size_bytes;
             return is_valid.then(Bytes::new).ok_or_else(|| create_range_error(path, &range));
         }
-        match self.client.get_range(&self.get_key(path)?, range.clone()).await {
-            Ok(content) if content.len() as u64 != range.end - range.start => {
-                Err(create_range_error(path, &range))
-            }
-            Err(error) if get_status(&error) == Some(RANGE_NOT_SATISFIABLE) => {
-                Err(create_range_error(path, &range))
-            }
-            result => ignore_absence(path, result)?.ok_or_else(|| create_not_found_error(path)),
+        // The response tells the server, because a source gets no put that would detect it.
+        let detection = KeyLockDetection::default();
+        if let Some(content) = self.get_range_if_present(path, &range, &detection).await? {
+            return Ok(content);
         }
+        // MinIO also misses an object whose drives are offline.
+        if !detection.has_key_locks() || self.find_listed_etag(path).await?.is_none() {
+            return Err(create_not_found_error(path));
+        }
+        let content = self.get_range_if_present(path, &range, &detection).await?;
+        content.ok_or_else(|| create_unreadable_error(path))
     }
 
     /// Reads the first byte, because the response to a HEAD request has no error code.

@@ -17,9 +17,16 @@ use super::key_locks::Condition;
 use super::listing::read_page;
 use crate::Store;
 
+/// This is not damage, because callers go on without a damaged object, and this one can come back.
+pub(super) fn create_unreadable_error(path: &str) -> Error {
+    Error::unavailable(format!(
+        "the store lists {path:?}, but cannot read it. Some of its drives may be offline"
+    ))
+}
+
 impl S3Store {
     /// Returns the content of `path`, which a read has missed, or `None` if no such object exists.
-    /// Fails with `Corrupt` if it is listed, but too few of its drives are online to read it.
+    /// Fails with `Unavailable` if it is listed, but too few of its drives are online to read it.
     pub(super) async fn repair_partial_object(&self, path: &str) -> Result<Option<Bytes>> {
         let Some(etag) = self.find_listed_etag(path).await? else { return Ok(None) };
         // The miss must follow the listing, to be one of the version with that ETag.
@@ -29,9 +36,7 @@ impl S3Store {
         let Some(content) = self.read_through_copy(path, &etag).await? else {
             return match self.find_listed_etag(path).await? {
                 None => Ok(None),
-                Some(_) => Err(Error::corrupt(format!(
-                    "the store lists {path:?}, but cannot read it. Some of its drives may be offline"
-                ))),
+                Some(_) => Err(create_unreadable_error(path)),
             };
         };
         tracing::warn!(path, "repairing an object that only half of the drives hold");

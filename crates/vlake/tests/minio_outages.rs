@@ -1,0 +1,168 @@
+//! Open bugs that need a MinIO of several servers, on a mock of what such a deployment was seen to do.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use axum::body::Bytes;
+use axum::extract::{Query, State};
+use axum::http::{HeaderMap, Method, StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
+use tokio::net::TcpListener;
+use tokio::sync::{Mutex, oneshot};
+use vlake_catalog::{Catalog, CatalogOptions, Operation, TableSettings};
+use vlake_core::{Environment, RowId};
+use vlake_storage::{PutOutcome, S3Options, Store, check_put_if_absent, open_store};
+
+type Parameters = BTreeMap<String, String>;
+
+#[derive(Default)]
+struct MockMinio {
+    objects: BTreeMap<String, Bytes>,
+    /// The only part of each upload, by its id. `None` once the upload is aborted.
+    uploads: Vec<Option<Bytes>>,
+    /// Too few drives of this object are online, so the condition of a write takes it for absent.
+    unreadable_key: Option<String>,
+    /// The server is killed before it releases the locks of its reads.
+    leaks_read_locks: bool,
+    locked_keys: BTreeSet<String>,
+    /// Delays the next completion of an upload, and gets the sender that ends the delay.
+    completion_delay: Option<oneshot::Sender<oneshot::Sender<()>>>,
+}
+
+fn create_error(status: StatusCode, code: &str) -> Response {
+    (status, format!("<Error><Code>{code}</Code></Error>")).into_response()
+}
+
+impl MockMinio {
+    fn list_objects(&self, parameters: &Parameters) -> Response {
+        let prefix = parameters.get("prefix").map_or("", String::as_str);
+        let format_item = |(key, content): (&String, &Bytes)| {
+            let directory = key.strip_prefix(prefix)?.split_once('/');
+            Some(match directory.filter(|_| parameters.contains_key("delimiter")) {
+                Some((name, _)) => {
+                    format!("<CommonPrefixes><Prefix>{prefix}{name}/</Prefix></CommonPrefixes>")
+                }
+                None => format!(
+                    "<Contents><Key>{key}</Key><Size>{}</Size><ETag>1</ETag>\
+                     <LastModified>2027-01-01T00:00:00Z</LastModified></Contents>",
+                    content.len()
+                ),
+            })
+        };
+        let items =
+            String::from_iter(BTreeSet::from_iter(self.objects.iter().filter_map(format_item)));
+        format!("<ListBucketResult><IsTruncated>false</IsTruncated>{items}</ListBucketResult>")
+            .into_response()
+    }
+
+    /// The only range that these tests read is the first byte.
+    fn read_object(&mut self, key: &str, has_range: bool) -> Response {
+        if self.leaks_read_locks {
+            self.locked_keys.insert(key.into());
+        }
+        match self.objects.get(key) {
+            None => create_error(StatusCode::NOT_FOUND, "NoSuchKey"),
+            Some(content) if !has_range => content.clone().into_response(),
+            Some(content) if content.is_empty() => {
+                StatusCode::RANGE_NOT_SATISFIABLE.into_response()
+            }
+            Some(content) => {
+                let headers = [("content-range", format!("bytes 0-0/{}", content.len()))];
+                (StatusCode::PARTIAL_CONTENT, headers, content.slice(..1)).into_response()
+            }
+        }
+    }
+
+    fn complete_upload(&mut self, key: &str, upload_id: usize) -> Response {
+        let Some(content) = self.uploads[upload_id].clone() else {
+            return create_error(StatusCode::NOT_FOUND, "NoSuchUpload");
+        };
+        if self.locked_keys.contains(key) {
+            return create_error(StatusCode::SERVICE_UNAVAILABLE, "RequestTimeout");
+        }
+        if self.objects.contains_key(key) && self.unreadable_key.as_deref() != Some(key) {
+            return create_error(StatusCode::PRECONDITION_FAILED, "PreconditionFailed");
+        }
+        self.objects.insert(key.into(), content);
+        "<Result><ETag>1</ETag></Result>".into_response()
+    }
+}
+
+async fn handle_request(
+    State(server): State<Arc<Mutex<MockMinio>>>,
+    Query(parameters): Query<Parameters>,
+    (method, uri, headers): (Method, Uri, HeaderMap),
+    body: Bytes,
+) -> impl IntoResponse {
+    let key = uri.path().trim_start_matches("/lake/");
+    let upload_id = parameters.get("uploadId").map(|id| id.parse::<usize>().unwrap());
+    let is_completion = method == Method::POST && upload_id.is_some();
+    let delay = server.lock().await.completion_delay.take_if(|_| is_completion);
+    if let Some(delay) = delay {
+        let (sender, receiver) = oneshot::channel();
+        delay.send(sender).unwrap();
+        receiver.await.ok();
+    }
+    let mut server = server.lock().await;
+    let mut response = StatusCode::OK.into_response();
+    match (method, upload_id) {
+        (Method::POST, Some(id)) => response = server.complete_upload(key, id),
+        (Method::POST, None) => {
+            let id = server.uploads.len();
+            server.uploads.push(None);
+            response = format!("<Result><UploadId>{id}</UploadId></Result>").into_response();
+        }
+        (method, Some(id)) => server.uploads[id] = (method == Method::PUT).then_some(body),
+        (Method::PUT, None) => drop(server.objects.insert(key.into(), body)),
+        (Method::DELETE, None) => drop(server.objects.remove(key)),
+        _ if parameters.contains_key("list-type") => response = server.list_objects(&parameters),
+        _ => response = server.read_object(key, headers.contains_key("range")),
+    }
+    let modified_at = "Fri, 01 Jan 2027 00:00:00 GMT";
+    ([("server", "MinIO"), ("etag", "1"), ("last-modified", modified_at)], response)
+}
+
+async fn start_server() -> (Arc<Mutex<MockMinio>>, Arc<dyn Store>) {
+    let (server, environment) = (Arc::default(), Environment::for_system(1));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    let router = axum::Router::new().fallback(handle_request).with_state(Arc::clone(&server));
+    environment.spawn(async { axum::serve(listener, router).await.unwrap() });
+    let options = S3Options::for_endpoint(&endpoint, "key", "secret");
+    let store = open_store("s3://lake", &options).unwrap();
+    check_put_if_absent(&*store, &environment).await.unwrap();
+    (server, store)
+}
+
+/// See journal/bug-killed-minio-server-blocks-writes.md.
+#[tokio::test]
+#[should_panic(expected = "a leaked read lock blocks the commit")]
+async fn table_takes_commits_after_a_server_is_killed_during_a_probe() {
+    let (server, store) = start_server().await;
+    let catalog = Catalog::new(Environment::for_system(1), store, None, CatalogOptions::default());
+    let table = catalog.create_table("media", TableSettings::new(8), None).await.unwrap();
+    let operation = Operation::Delete { ids: [RowId::Int64(1)].into() };
+    table.commit(&table.get_fresh_head().await.unwrap(), operation.clone()).await.unwrap();
+    server.lock().await.leaks_read_locks = true;
+    let head = table.get_fresh_head().await.unwrap();
+    server.lock().await.leaks_read_locks = false;
+    table.commit(&head, operation).await.expect("a leaked read lock blocks the commit");
+}
+
+/// See journal/bug-rolling-restart-of-minio-loses-acknowledged-writes.md.
+#[tokio::test]
+#[should_panic(expected = "the late request has replaced the entry")]
+async fn put_that_is_delayed_over_two_outages_replaces_no_entry() {
+    let ((server, store), (sender, receiver)) = (start_server().await, oneshot::channel());
+    server.lock().await.completion_delay = Some(sender);
+    let put_during_delay = async {
+        let _delay = receiver.await.unwrap();
+        let outcome = store.put_if_absent("entry", "acknowledged".into()).await.unwrap();
+        assert_eq!(outcome, PutOutcome::Created);
+        server.lock().await.unreadable_key = Some("entry".into());
+    };
+    drop(tokio::join!(store.put_if_absent("entry", "late".into()), put_during_delay));
+    server.lock().await.unreadable_key = None;
+    let content = store.get("entry").await.unwrap();
+    assert_eq!(content, "acknowledged", "the late request has replaced the entry");
+}
