@@ -9,4 +9,5 @@ That hit 7 of 71 compactions, and none on 081f52b. Values of 12 MB get 413 on a 
 
 **Why it is open.** Each looser comparison dropped the rows of unrelated files without an error, which is worse. Name the new files instead of the directory.
 
-**Test.** `test_compaction_beside_its_input_may_drop_a_pandas_index` in `python/tests/test_removal.py` is an expected failure.
+**Test.** `test_compaction_beside_its_input_may_drop_a_pandas_index` in `python/tests/test_removal.py` is an expected failure. So is
+`directory_replacement_may_change_a_vector_beside_its_input` in `crates/vlake/tests/end_to_end/loads.rs`.
