@@ -12,5 +12,6 @@
 
 **Limits.** Beyond that, each match still causes a comparison, and the fifth ends the call with 503. That is open:
 `rewritten_file_is_replaced_during_deletes_of_other_ids_within_any_memory` in `vlake-table` is an expected failure.
+With any memory, [continuous large deletes](bug-replacement-retries-without-bound.md) can end the call with 503 too.
 
 **Test.** `test_rewritten_file_is_replaced_during_upserts_of_other_ids`.

@@ -22,6 +22,8 @@ use crate::Reader;
 
 /// How often a delete that matches `ambiguous_ids` may cause another comparison of all rows.
 const MAX_REPEATED_COMPARISON_COUNT: usize = 4;
+/// How often such a delete may cause another commit. Each one carries more ids, and so takes longer.
+const MAX_AMBIGUOUS_CONFLICT_COUNT: usize = 64;
 
 pub(super) struct ReplacementPlan {
     pub files: Vec<DataFile>,
@@ -37,6 +39,7 @@ pub(super) struct ReplacementPlan {
     /// Those of `removed_files` with a skipped row whose vector the added files may fill in.
     pub filled_files: BTreeSet<FileId>,
     repeated_comparison_count: usize,
+    ambiguous_conflict_count: usize,
 }
 
 impl ReplacementPlan {
@@ -61,6 +64,7 @@ impl ReplacementPlan {
             ambiguous_hashes: None,
             filled_files: BTreeSet::new(),
             repeated_comparison_count: 0,
+            ambiguous_conflict_count: 0,
         }
     }
 
@@ -105,18 +109,24 @@ impl Writer {
         head: &Snapshot,
         plan: &mut ReplacementPlan,
     ) -> Result<bool> {
+        let has_ambiguous_delete =
+            plan.replacement.carried_deletes.as_ref().is_some_and(|carried| {
+                plan.removed_files.keys().next().is_some_and(|file_id| {
+                    let ids = head.list_deleted_ids(carried.checked_snapshot, *file_id);
+                    carried.ambiguous_ids.may_contain_any(ids.iter())
+                })
+            });
         let is_outdated = |carried: &mut CarriedDeletes| {
-            let has_ambiguous_delete = |file_id: &FileId| {
-                let ids = head.list_deleted_ids(carried.checked_snapshot, *file_id);
-                carried.ambiguous_ids.may_contain_any(ids.iter())
-            };
-            (carried.checked_snapshot < head.get_last_retired_snapshot()
-                || plan.removed_files.keys().next().is_some_and(has_ambiguous_delete))
+            (carried.checked_snapshot < head.get_last_retired_snapshot() || has_ambiguous_delete)
                 && plan.removed_files.keys().all(|file_id| head.is_file_visible(*file_id))
         };
         let Some(mut carried) = plan.replacement.carried_deletes.take_if(is_outdated) else {
             return Ok(false);
         };
+        plan.ambiguous_conflict_count += usize::from(has_ambiguous_delete);
+        if plan.ambiguous_conflict_count > MAX_AMBIGUOUS_CONFLICT_COUNT {
+            return Err(create_contention_error());
+        }
         let mut reads = Vec::new();
         let deletion_vectors = read_deletion_vectors(head, &plan.removed_files).await?;
         for (&file_id, rows) in &deletion_vectors {
@@ -142,10 +152,7 @@ impl Writer {
         {
             plan.repeated_comparison_count += 1;
             if plan.repeated_comparison_count > MAX_REPEATED_COMPARISON_COUNT {
-                return Err(Error::unavailable(
-                    "a file of remove is lost, and deletes or upserts that may concern its rows keep \
-                     committing during the call: pause them, and repeat the call",
-                ));
+                return Err(create_contention_error());
             }
             // The comparison fails unless the match was a false positive.
             plan.replacement.deleted_added_rows.clear();
@@ -183,6 +190,13 @@ impl Writer {
     pub(super) fn create_reader(&self, head: &Snapshot) -> Reader {
         Reader::new(self.environment.clone(), self.store.clone(), head.get_settings())
     }
+}
+
+fn create_contention_error() -> Error {
+    Error::unavailable(
+        "a file of remove is lost, and deletes or upserts that may concern its rows keep \
+         committing during the call: pause them, and repeat the call",
+    )
 }
 
 /// For a read of the deleted rows of a removed file.
