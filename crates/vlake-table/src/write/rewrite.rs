@@ -32,6 +32,8 @@ const COPY_MEMORY_FACTOR: usize = 6;
 /// A call takes at most this fraction of the memory for writes, unless the pages of one file need more. Half
 /// of that is for the copies.
 const MEMORY_DIVISOR: usize = 2;
+/// The decompressed pages of a file leave this fraction of the memory for writes to other requests.
+const SPARE_MEMORY_DIVISOR: usize = 4;
 const CONCURRENT_FILE_COUNT: usize = 8;
 
 /// A file, with all of its rows that a snapshot has deleted.
@@ -108,9 +110,13 @@ impl Writer {
         // Only the open file tells the size of its pages. If they need more memory, it is opened again,
         // because a task that waits while it holds a reservation can deadlock.
         let (mut memory_bytes, mut known_plan) = (compute_memory_bytes(0), None);
+        let max_reserved_bytes =
+            memory_bytes.max(capacity_bytes - capacity_bytes / SPARE_MEMORY_DIVISOR);
         let (splitter, stored_file, _reservations) = loop {
-            let reservations =
-                (share.reserve(memory_bytes).await, self.memory_budget.reserve(memory_bytes).await);
+            let reservations = (
+                share.reserve(memory_bytes).await,
+                self.memory_budget.reserve(memory_bytes.min(max_reserved_bytes)).await,
+            );
             let stored_file = StoredFile::open(open_file.clone(), start..record.size_bytes).await?;
             let (rules, reader) = (rules.clone(), stored_file.clone());
             let open = move || {

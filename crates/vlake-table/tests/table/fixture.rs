@@ -25,6 +25,7 @@ pub struct Fixture {
     pub table: Table,
     pub writer: Writer,
     pub reader: Reader,
+    pub write_budget: MemoryBudget,
 }
 
 impl Fixture {
@@ -54,11 +55,11 @@ impl Fixture {
             environment,
             limited_store.with_class(StoreClass::Write),
             catalog.clone(),
-            budget,
+            budget.clone(),
             None,
             options,
         );
-        Self { store, catalog, table, writer, reader }
+        Self { store, catalog, table, writer, reader, write_budget: budget }
     }
 
     pub async fn write(&self, write: Write) -> Result<vlake_catalog::Receipt> {

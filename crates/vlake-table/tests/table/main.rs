@@ -10,5 +10,6 @@ mod fixture;
 mod formats;
 mod ground_truth;
 mod lake_files;
+mod memory;
 mod search;
 mod writes;
