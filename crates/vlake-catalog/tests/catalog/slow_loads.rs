@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::time::{Instant, sleep, timeout};
-use vlake_catalog::{Catalog, CatalogOptions, Operation, TableSettings};
+use vlake_catalog::{Catalog, CatalogOptions, Operation, Table, TableSettings};
 use vlake_core::{Environment, ErrorKind, SnapshotId};
 use vlake_storage::{Fault, InstrumentedStore, RequestKind};
 
@@ -103,6 +103,17 @@ async fn create_fixture_with_many_tombstones() -> (Fixture, SnapshotId) {
     (fixture, small_id)
 }
 
+async fn retire_tombstones(writer: &Node, options: &CatalogOptions) {
+    let (head, rows) = (writer.get_head().await, Default::default());
+    let retirement = Operation::ResolveTombstones {
+        snapshot: head.get_id(),
+        file_id_end: head.get_next_file_id(),
+        rows,
+    };
+    writer.table.commit(&head, retirement).await.unwrap();
+    writer.force_checkpoint(options).await;
+}
+
 async fn check_replays_overlap(fixture: Fixture) {
     const READ_LATENCY: Duration = Duration::from_millis(100);
     let (writer, mut ids) = (fixture.start_node().await, Vec::new());
@@ -128,14 +139,7 @@ async fn replays_that_are_larger_than_all_earlier_ones_load_their_tombstones_one
     for id in 0..8 {
         ids.push(writer.delete(&[id]).await.snapshot);
     }
-    let (head, rows) = (writer.get_head().await, Default::default());
-    let retirement = Operation::ResolveTombstones {
-        snapshot: head.get_id(),
-        file_id_end: head.get_next_file_id(),
-        rows,
-    };
-    writer.table.commit(&head, retirement).await.unwrap();
-    writer.force_checkpoint(&fixture.options).await;
+    retire_tombstones(&writer, &fixture.options).await;
     let (catalog, store) = create_cold_catalog(&fixture);
     let table = catalog.open_table(TABLE).await.unwrap();
     assert!(table.get_fresh_head().await.unwrap().get_tombstone_count() < 1000);
@@ -149,4 +153,38 @@ async fn replays_that_are_larger_than_all_earlier_ones_load_their_tombstones_one
         end_times.is_sorted_by(|earlier, later| *later - *earlier >= READ_LATENCY),
         "{end_times:?}"
     );
+}
+
+/// An open bug: see journal/bug-replays-of-many-tables-exceed-memory-limit.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the cached snapshots exceed cache_size_bytes")]
+async fn tables_share_the_memory_for_earlier_snapshots_with_many_tombstones() {
+    const READ_LATENCY: Duration = Duration::from_millis(100);
+    let options = CatalogOptions { cache_size_bytes: 1 << 20, ..Default::default() };
+    let fixture = Fixture::with_options(0, options, RETENTION).await;
+    let (node, (catalog, store)) = (fixture.start_node().await, create_cold_catalog(&fixture));
+    let mut snapshots = Vec::new();
+    for (name, tombstone_count) in [("small", 10), ("a", 30_000), ("b", 30_000), ("c", 30_000)] {
+        node.catalog.create_table(name, create_settings(RETENTION), None).await.unwrap();
+        let writer = Node { table: node.catalog.open_table(name).await.unwrap(), ..node.clone() };
+        writer.append(&[0]).await;
+        let id = writer.delete(&Vec::from_iter(1..=tombstone_count)).await.snapshot;
+        retire_tombstones(&writer, &fixture.options).await;
+        snapshots.push((catalog.open_table(name).await.unwrap(), id));
+    }
+    store.set_fault_hook(|_| Some(Fault::Hold(sleep(READ_LATENCY).boxed())));
+    let measure_load = async |(table, id): &(Table, SnapshotId)| {
+        let started_at = Instant::now();
+        table.get_snapshot(*id).await.unwrap();
+        started_at.elapsed()
+    };
+    for snapshot in &snapshots {
+        measure_load(snapshot).await;
+    }
+    let durations = futures::future::join_all(snapshots.iter().map(measure_load)).await;
+    let is_cached = Vec::from_iter(durations.iter().map(Duration::is_zero));
+    let cached_large_count = is_cached[1..].iter().filter(|is_cached| **is_cached).count();
+    assert!(cached_large_count <= 1, "the cached snapshots exceed cache_size_bytes: {is_cached:?}");
+    assert_eq!(is_cached, [true, false, false, true]);
+    assert!(durations[1].abs_diff(durations[2]) >= READ_LATENCY, "the replays overlap");
 }

@@ -257,6 +257,12 @@ fn dot_query_opens_clusters_for_as_long_as_their_cells_can_hold_a_rare_concept()
 }
 
 #[test]
+fn dot_query_with_a_large_weight_on_a_rare_concept_finds_its_rows_in_many_clusters() {
+    let rows = generate_workload_rows(200_000 + QUERY_COUNT, 64);
+    check_rare_concepts_in_many_clusters(&mut create_rng(), Metric::Dot, rows, [0.8, 3.0]);
+}
+
+#[test]
 fn dot_query_in_a_rare_direction_finds_rows_that_are_otherwise_usual() {
     check_rare_dimensions(Metric::Dot, 12, [1.3, 6.0], true);
 }

@@ -1,11 +1,17 @@
 //! Filters, attribute columns and changes of the attributes.
 
+use std::time::Duration;
+
+use futures::{FutureExt, future};
 use serde_json::{Value, json};
+use tokio::time::sleep;
 use vlake_api::{
     AttributeType, BatchSearchRequest, RowFormat, SearchRequest, TableStatus, UpdateTableRequest,
 };
 use vlake_cluster::Role;
 use vlake_core::{ErrorKind, Result};
+use vlake_node::NodeOptions;
+use vlake_storage::Fault;
 
 use crate::harness::{K, TABLE, TestCluster, list_ids};
 
@@ -89,6 +95,59 @@ async fn added_attribute_is_filtered_in_the_data_files_until_a_rebuild_has_store
         let results = node.node.search_batch(TABLE, batch).await.unwrap().results;
         assert_eq!(results.iter().map(|it| list_ids(it)).collect::<Vec<_>>(), [[4000], [4000]]);
         cluster.wait_until_covered().await;
+    }
+}
+
+/// An open bug: see journal/bug-pending-filter-blocks-other-searches.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the unfiltered search was refused")]
+async fn filters_on_a_pending_attribute_leave_permits_for_other_searches() {
+    let (mut cluster, indexer) = TestCluster::create_indexed().await;
+    indexer.node.stop().await;
+    set_attributes(&cluster, &["title"]).await.unwrap();
+    let configure = |options: &mut NodeOptions| options.query.max_concurrent_query_count = 8;
+    let node = cluster.start_node("query", Role::Query, configure).await;
+    node.store.set_fault_hook(|request| {
+        let delay = || Fault::Hold(sleep(Duration::from_secs(2)).boxed());
+        request.path.ends_with(".parquet").then(delay)
+    });
+    let search_after_delay = async |index: u32, request| {
+        sleep(index * Duration::from_millis(100)).await;
+        node.node.search(TABLE, request).await.err().map(|error| error.kind())
+    };
+    let filtered = create_request(&cluster, "title = 'row 7'", K);
+    let filtered = SearchRequest { columns: Vec::new(), ..filtered };
+    let (filtered_errors, unfiltered_error) = tokio::join!(
+        future::join_all((0..8).map(|index| search_after_delay(index, filtered.clone()))),
+        search_after_delay(8, SearchRequest { filter: None, ..filtered.clone() }),
+    );
+    assert_ne!(unfiltered_error, Some(ErrorKind::Overloaded), "the unfiltered search was refused");
+    assert_eq!(unfiltered_error, None);
+    assert_eq!(filtered_errors[0], None);
+}
+
+/// An open bug: see journal/bug-long-attribute-columns-read-data-files.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a search with k 100 read from the store")]
+async fn attribute_columns_of_rows_with_long_values_need_no_data_file() {
+    let mut cluster = TestCluster::create_empty(3600).await;
+    set_attributes(&cluster, &["year", "text"]).await.unwrap();
+    for id in 0..100 {
+        append_row(&cluster, id, json!({"year": id, "text": format!("{id:>16000}")}))
+            .await
+            .unwrap();
+    }
+    let _indexer = cluster.start_node("indexer", Role::Index, |_| {}).await;
+    cluster.writer.node.request_rebuild(TABLE, None).await.unwrap();
+    cluster.wait_until_covered().await;
+    let configure = |options: &mut NodeOptions| options.write_memory_bytes = 4 << 20;
+    let node = cluster.start_node("query", Role::Query, configure).await;
+    for k in [1, 100] {
+        let request = SearchRequest::new(&cluster.queries[0][..], k);
+        let request = SearchRequest { columns: vec!["year".into()], ..request };
+        node.node.search(TABLE, request.clone()).await.unwrap();
+        let stats = node.node.search(TABLE, request).await.unwrap().stats;
+        assert_eq!(stats.storage_read_count, 0, "a search with k {k} read from the store");
     }
 }
 

@@ -1,5 +1,6 @@
 //! Reading the attribute values of data files.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow_array::builder::{ListBuilder, StringBuilder};
@@ -11,7 +12,8 @@ use vlake_catalog::TableSettings;
 use vlake_core::{ErrorKind, MemoryBudget, RowIdRef};
 use vlake_filter::{Attribute, AttributeBatch, AttributeType, Value};
 use vlake_table::{
-    InputRules, Reader, RowFormat, SurveyBudget, Write, WriteOptions, validate_rows,
+    FileSearch, InputRules, Reader, RowFormat, Selection, SurveyBudget, Write, WriteOptions,
+    validate_rows,
 };
 
 use crate::fixture::*;
@@ -214,4 +216,29 @@ fn copy_keeps_values_and_names_that_new_input_must_not_have() {
             assert_eq!(result.is_ok(), is_copy, "{:?}", result.err());
         }
     }
+}
+
+/// An open bug: see journal/bug-exact-searches-with-attributes-exceed-memory-limit.md.
+#[tokio::test]
+#[should_panic(expected = "each search has its own copy of the attributes")]
+async fn searches_of_one_pass_share_the_attributes_of_a_row() {
+    let fixture = Fixture::new(TableSettings::new(3)).await;
+    let content = encode_parquet(&create_rows(), WriterProperties::builder());
+    let write = Write::Append { format: RowFormat::Parquet, content };
+    let options = WriteOptions { skips_null_vectors: true, ..Default::default() };
+    fixture.writer.write(&fixture.table, write, options).await.unwrap();
+    let attributes = create_attributes(&[("tags", AttributeType::StringList)]);
+    let reader = fixture.reader.clone().with_attributes(&attributes);
+    let searches = [0, 1].map(|first_row| FileSearch {
+        queries: Arc::new(vec![vec![1.0; 3]]),
+        k: 5,
+        is_hidden: Arc::new(move |_, row| row < first_row),
+        selection: Selection::new(None, true),
+    });
+    let file = fixture.get_last_file().await;
+    let neighbors = reader.search_file(0, &file, searches.into()).await.unwrap().concat();
+    let values = Vec::from_iter(neighbors.iter().map(|it| it.attributes.as_ref().unwrap()));
+    let addresses = BTreeSet::from_iter(values.iter().map(|value| value.as_ptr()));
+    assert_eq!((values.len(), BTreeSet::from_iter(&values).len()), (10, 6));
+    assert_eq!(addresses.len(), 6, "each search has its own copy of the attributes");
 }

@@ -123,14 +123,23 @@ fn searches_whose_long_ids_do_not_fit_are_refused_within_the_limit() {
     }
 }
 
-#[test]
-fn batches_that_return_attributes_of_rows_with_long_values_stay_within_the_limit() {
+fn start_writer_with_attributes() -> Server {
     let writer = Server::start(&["--roles", "ingest"]);
     let settings = json!({"name": "t", "dimension": 4, "attributes": ["year", "text"]});
     writer.post("/v1/tables", settings).expect_status(201);
-    let create_row = |(id, vector)| json!({"id": id, "vector": vector, "year": 2020, "text": format_long_id(id).repeat(4)});
-    let rows = Vec::from_iter(generate_vectors(0, 100, 4).into_iter().enumerate().map(create_row));
-    writer.post("/v1/tables/t/append", json!({"rows": rows})).expect_status(200);
+    writer
+}
+
+fn append_rows_with_text(writer: &Server, row_count: usize, text_size_bytes: usize) {
+    let create_row = |(id, vector)| json!({"id": id, "vector": vector, "year": 2020, "text": format!("{id:>text_size_bytes$}")});
+    let rows = generate_vectors(0, row_count, 4).into_iter().enumerate().map(create_row);
+    writer.post("/v1/tables/t/append", json!({"rows": Vec::from_iter(rows)})).expect_status(200);
+}
+
+#[test]
+fn batches_that_return_attributes_of_rows_with_long_values_stay_within_the_limit() {
+    let writer = start_writer_with_attributes();
+    append_rows_with_text(&writer, 100, 64_000);
     let server = start_reader(&writer);
     for is_exact in [false, true] {
         let send_batch = |count: usize, k: usize, column: &str| {
@@ -149,6 +158,21 @@ fn batches_that_return_attributes_of_rows_with_long_values_stay_within_the_limit
     }
 }
 
+/// An open bug: see journal/bug-long-values-of-few-files-exceed-memory-limit.md.
+#[test]
+#[should_panic(expected = "the peak is")]
+fn batch_that_returns_long_attributes_of_one_file_among_many_stays_within_the_limit() {
+    let writer = start_writer_with_attributes();
+    for file_index in 0..16 {
+        let (row_count, text_size_bytes) = if file_index == 1 { (100, 64_000) } else { (1, 1) };
+        append_rows_with_text(&writer, row_count, text_size_bytes);
+    }
+    let server = start_reader(&writer);
+    let body = json!({"vectors": vec![[1, 2, 3, 4]; 40], "k": 100, "columns": ["year"]});
+    server.post("/v1/tables/t/search-batch", body);
+    check_resident_set(&server, LIMIT_MIB);
+}
+
 #[test]
 fn filter_that_compares_a_long_literal_with_many_elements_stays_within_the_limit() {
     let writer = Server::start(&["--roles", "ingest"]);
@@ -158,6 +182,25 @@ fn filter_that_compares_a_long_literal_with_many_elements_stays_within_the_limit
     let filter = format!("'{}' NOT IN (id{})", "x".repeat(60_000), ",ID,id".repeat(900));
     assert_eq!(server.search_ids(json!({"vector": [1, 2, 3, 4], "filter": filter})).len(), 1);
     check_resident_set(&server, LIMIT_MIB);
+}
+
+/// An open bug: see journal/bug-sampled-filters-exceed-memory-limit.md.
+#[test]
+#[should_panic(expected = "the peak is")]
+fn filters_that_compare_a_long_literal_with_many_attributes_stay_within_the_limit() {
+    let server = Server::start(&["--memory-limit", "256MiB", "--threads", "2"]);
+    let names = Vec::from_iter((0..64).map(|index| format!("text{index}")));
+    let settings = json!({"name": "t", "dimension": 4, "attributes": names});
+    server.post("/v1/tables", settings).expect_status(201);
+    let mut row = json!({"id": 0, "vector": [1, 2, 3, 4]});
+    names.iter().for_each(|name| row[name] = json!("a"));
+    server.post("/v1/tables/t/append", json!({"rows": [row]})).expect_status(200);
+    let filter = format!("'{}' NOT IN ({})", "x".repeat(255_000), names.join(","));
+    // Each sampled search retains 16 MB, so the limit is exceeded long before the loop ends.
+    for _ in 0..1000 {
+        server.post("/v1/tables/t/search", json!({"vector": [1, 2, 3, 4], "filter": filter}));
+        check_resident_set(&server, 256);
+    }
 }
 
 #[test]
