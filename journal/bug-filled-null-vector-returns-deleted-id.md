@@ -14,7 +14,11 @@ concerned a filled row, the call gets 400. So it does if the id has a tombstone,
 **Cost.** A field in the state of format version 3, and a second read of the ids of such files. Once any later delete or upsert is folded, even of other ids, filled
 rows must be added in a request of their own. If the removed file is then lost or overwritten, its skipped ids are unknown, and every new row is refused.
 
-**Still open.** Tombstones that an earlier release has retired are not recorded, so such an id still returns.
+**Still open.** The id still returns if [an earlier release retired its tombstone](bug-filled-null-vector-returns-id-deleted-before-upgrade.md), or if [a
+compacted file is filled in place](bug-compacted-file-filled-in-place-returns-deleted-id.md).
+
+**Open regression.** The fix refuses [rewrites in place that fill nothing](bug-in-place-rewrite-with-null-vector-is-refused.md), and filled rows after
+[unrelated](bug-filled-null-vector-is-refused-after-unrelated-delete.md) or [earlier](bug-filled-null-vector-is-refused-after-compaction.md) deletes.
 
 **Tests.** `test_rewrite_that_fills_in_a_null_vector_returns_no_deleted_id` and `test_filled_null_vector_is_added_only_if_its_id_was_not_deleted` in
 `python/tests/test_row_matching.py`.

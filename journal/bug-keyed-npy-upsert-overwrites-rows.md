@@ -10,4 +10,6 @@
 
 **Cost.** Its repeat needs `--first-id 0`.
 
+**Open regression.** [The identical command is refused](bug-keyed-npy-upsert-cannot-repeat.md).
+
 **Test.** `test_keyed_upsert_of_more_matrices_overwrites_no_other_row` in `python/tests/test_commands.py`.

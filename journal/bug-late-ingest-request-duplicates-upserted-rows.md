@@ -15,6 +15,7 @@ uploads its batches in flight again. The header `Vlake-Load-Snapshot`, and a fie
 
 **Still open.** A node cannot tell a slow request from that of a stopped load, so frequent fences would starve a load. After three refusals of one batch it goes on
 without the snapshot, and only the revocation protects an upsert from it. The same holds for the loads of earlier releases.
+[A resumed keyed upsert sets no new fence](bug-resumed-upsert-sets-no-fence.md).
 
 **Tests.** `test_late_request_duplicates_no_row_of_an_upsert`, `test_running_ingest_completes_beside_upserts` and
 `test_late_request_duplicates_no_row_of_an_upsert_on_another_machine` in `python/tests/test_commands.py`. One case of the last is an expected failure.

@@ -1,4 +1,4 @@
-# A late request of a killed `ingest --upsert` overwrote a later load
+# A late request of a killed `ingest --upsert` overwrote a later load (partly open)
 
 **Found by** an independent tester of the fixes of the clients (a model).
 
@@ -9,5 +9,7 @@
 **Fix.** The batches of an upsert carry a snapshot too, and the catalog checks it. That entry's open cases apply to them as well.
 
 **Cost.** A running upsert uploads its batch again when another one begins.
+
+**Still open.** [A resumed keyed upsert sets no new fence](bug-resumed-upsert-sets-no-fence.md).
 
 **Test.** `test_late_batch_of_an_upsert_replaces_no_row_of_a_later_one` in `python/tests/test_commands.py`.

@@ -1,4 +1,4 @@
-# A pause of MinIO made a node exceed its memory limit
+# A pause of MinIO made a node exceed its memory limit (partly open)
 
 **Found by** an independent tester of histories (a model). With searches of 40 tables, a node of 256 MiB reached 300 MiB and 7,800 descriptors.
 
@@ -9,5 +9,7 @@ Of the others, 256 continue and the rest are cancelled. The first fix had one bo
 then blocked all searches for 20 s after a stall had ended.
 
 **Cost.** A cancelled read can leave a lock, which blocks the writes of its key for a minute. The first bound also holds on a healthy MinIO. It does not apply to the range reads of searches.
+
+**Still open.** [Searches can still fail after a stall has ended](bug-searches-fail-after-minio-stall.md).
 
 **Test.** `abandoned_reads_of_a_paused_minio_are_bounded`.

@@ -10,4 +10,6 @@
 
 **Cost.** One more request, and that wait, also for the rebuild of a deferred load.
 
+**Open regression.** [The wait for a deferred load is needless](bug-upsert-waits-for-deferred-load.md).
+
 **Test.** `test_upsert_waits_for_pending_writes_after_its_fence` in `python/tests/test_commands.py` checks the order of the requests.

@@ -15,6 +15,7 @@ So does [an older table that is renamed to the source's name](bug-iceberg-table-
 
 **Still open.** The old table gets a commit that no sync sees, after the last commit of the staged table that replaces it. A replica that then names the old
 table is followed. A rename back with a commit gives the same answer and the same files, and must be followed. A catalog states no time of a rename.
+A stale response is also followed [after a swap back](bug-stale-response-after-swap-back-returns-dropped-table.md).
 
 **Tests.** `test_stale_replica_of_a_catalog_brings_no_dropped_table_back`, `test_stale_replica_brings_no_dropped_table_of_another_location_back` and
 `test_stale_replica_does_not_undo_the_rename_of_a_staged_table` in `python/tests/test_sync_iceberg.py`. One case of the last is an expected failure.

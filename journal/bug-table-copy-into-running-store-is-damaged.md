@@ -34,6 +34,8 @@ deleted, as the manual of 0.1.0 asked. So does a table that has lost its last en
 
 A record outside the table's directory could tell that this store did not create the table. But a finished copy lacks it too, and must work without a further step.
 
+**Open regression.** [Slow listings fail that first commit](bug-slow-listings-fail-first-write.md).
+
 **Tests.** `log_that_is_still_being_copied_takes_no_commit` and the tests `copy_*` beside it.
 `copy_without_markers_that_pauses_for_over_a_minute_takes_no_commit`, `copy_of_registered_files_that_writes_the_log_first_takes_no_commit` and
 `copy_in_path_order_whose_missing_entries_add_no_file_takes_no_commit` are expected to fail.

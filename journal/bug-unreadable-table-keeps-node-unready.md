@@ -1,4 +1,4 @@
-# A table with a read error kept a starting query node unready
+# A table with a read error kept a starting query node unready (partly open)
 
 **Found by** an independent tester of histories (a model). While one log entry gave an I/O error, `/readyz` failed without end. The other tables
 answered their calls.
@@ -10,5 +10,7 @@ An error for a first entry also ended the listing of the tables, for the indexer
 
 **Cost.** A node can take over such a table's shards cold, also if its head only takes that long to load. The list of tables still gets 503, because the unreadable entry
 may be a drop. Purges still wait for a node that cannot open all tables.
+
+**Still open.** [Nine such tables still keep a node unready](bug-nine-unreadable-tables-keep-node-unready.md).
 
 **Tests.** `query_node_gets_ready_beside_a_table_with_a_read_error` and `read_error_of_one_log_hides_no_table_from_background_work`.

@@ -1,6 +1,7 @@
 """Loads of the command line through a proxy that fails some of their batches."""
 
 import http.client
+import json
 import re
 import subprocess
 import threading
@@ -187,6 +188,56 @@ def test_upsert_waits_for_pending_writes_after_its_fence(create_table, url, tmp_
         run_command(proxy_url, "ingest", table.name, path, "--upsert").check_returncode()
     expected = ["delete", "flush", "upsert"]
     assert [call for call in calls if call in expected] == expected
+
+
+@pytest.mark.xfail(
+    strict=True, raises=subprocess.TimeoutExpired, reason="the fence flushes deferred writes"
+)
+def test_upsert_does_not_wait_for_a_deferred_append(tmp_path):
+    path = tmp_path / "in/1.parquet"
+    write_row(path, -1)
+    with run_node(tmp_path / "store", "--roles", "ingest,query") as (_, url):
+        table = vlake.connect(url).create_table("media", 1)
+        body = json.dumps({"rows": [{"id": it, "vector": [1.0]} for it in range(1000)]})
+        headers = {"Content-Type": "application/json"}
+        status, _ = send_request(url, ("POST", "/v1/tables/media/append?defer=true", body, headers))
+        assert status < 300
+        # Without an index node, a flush takes 30 s.
+        command = [BINARY, "ingest", table.name, path, "--upsert", "--url", url]
+        subprocess.run(command, timeout=3, check=True)
+        assert table.get([-1]).num_rows == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a used key sets no new fence")
+def test_late_batch_replaces_no_row_of_a_resumed_upsert(create_table, url, tmp_path):
+    table, path, late_requests = create_table(1), tmp_path / "in/1.parquet", []
+    write_row(path, 1)
+    arguments, key_flag = ["ingest", table.name, path, "--upsert"], "--idempotency-key=job"
+
+    def delay_upsert(url, request):
+        if "/upsert" not in request[1]:
+            return send_request(url, request)
+        late_requests.append(request)
+        return 502, b""
+
+    with run_proxy(url, None, forward=delay_upsert) as (proxy_url, _):
+        run_command(proxy_url, *arguments, key_flag)
+        late_requests.clear()
+        run_command(proxy_url, *arguments)
+    run_command(url, *arguments, key_flag).check_returncode()
+    expected = table.get([1])["file"].to_pylist()
+    status, _ = send_request(url, late_requests[0])
+    assert (status, table.get([1])["file"].to_pylist()) == (410, expected)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="default ids need an empty table")
+def test_keyed_upsert_of_a_matrix_can_be_repeated(create_table, url, tmp_path):
+    table, path = create_table(1), tmp_path / "a.npy"
+    np.save(path, np.ones((2, 1), np.float32))
+    arguments = ["ingest", table.name, path, "--upsert", "--idempotency-key=job"]
+    run_command(url, *arguments).check_returncode()
+    result = run_command(url, *arguments)
+    assert (result.returncode, list_ids(table)) == (0, [0, 1]), result.stderr
 
 
 def test_key_that_is_too_long_for_the_last_batch_commits_nothing(create_table, url, tmp_path):

@@ -2,9 +2,11 @@
 
 import contextlib
 import math
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from decimal import Decimal
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
@@ -179,6 +181,92 @@ def test_filled_null_vector_is_added_only_if_its_id_was_not_deleted(
         write_file(store, path, rows)
     expected = [] if is_refused else [it for it in skipped_ids if it not in deleted_ids]
     assert table.get(skipped_ids)["id"].to_pylist() == expected
+
+
+ROWS_WITH_NULL_VECTOR = pa.table({"id": [1, 2], "vector": [[1.0, 2.0], None]})
+
+
+def fold_unrelated_delete(table):
+    table.append(create_rows(range(100, 400)))
+    table.delete([100])
+    table.request_rebuild(wait=True, timeout=60)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=vlake.InvalidArgumentError,
+    reason="every row of an overwritten file counts as filled",
+)
+@pytest.mark.parametrize("new_ids", [[], [3]], ids=["recompression", "new_row"])
+def test_file_with_a_null_vector_can_be_rewritten_in_place(create_table, store, new_ids):
+    table = create_table(2)
+    path = write_file(store, f"{table.name}.parquet", ROWS_WITH_NULL_VECTOR)
+    table.add_files(path, skip_null_vectors=True)
+    fold_unrelated_delete(table)
+    rows = ROWS_WITH_NULL_VECTOR.to_pylist() + create_rows(new_ids).to_pylist()
+    pq.write_table(pa.Table.from_pylist(rows), store / path, compression="zstd")
+    table.add_files(path, remove=path, skip_null_vectors=True)
+    assert table.get([1, 2, 3], columns=["vector"])["id"].to_pylist() == [1, *new_ids]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="tombstones that precede a lost copy are ignored"
+)
+def test_filling_a_compacted_file_in_place_returns_no_deleted_id(unindexed_table, tmp_path):
+    table = unindexed_table
+    old_path, path = (write_file(tmp_path, f"{it}.parquet", ROWS_WITH_NULL_VECTOR) for it in "ab")
+    table.add_files(old_path, skip_null_vectors=True)
+    table.delete([2])
+    table.add_files(path, remove=old_path, skip_null_vectors=True)
+    write_file(tmp_path, path, create_rows([1, 2]))
+    try:
+        table.add_files(path, remove=path)
+    except vlake.InvalidArgumentError:
+        # A refusal is correct too, and the lookup then needs the registered content.
+        write_file(tmp_path, path, ROWS_WITH_NULL_VECTOR)
+    assert table.get([2]).num_rows == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=vlake.InvalidArgumentError, reason="retired tombstones record no ids"
+)
+def test_null_vector_can_be_filled_after_a_folded_delete_of_another_id(create_table, store):
+    table = create_table(2)
+    path = write_file(store, f"{table.name}.parquet", ROWS_WITH_NULL_VECTOR)
+    table.add_files(path, skip_null_vectors=True)
+    fold_unrelated_delete(table)
+    filled_path = write_file(store, f"{table.name}-filled.parquet", create_rows([1, 2]))
+    table.add_files(filled_path, remove=path)
+    assert table.get([1, 2])["id"].to_pylist() == [1, 2]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=vlake.InvalidArgumentError,
+    reason="every retired tombstone counts as later than a copy's rows",
+)
+def test_compacted_null_vector_can_be_filled_after_an_earlier_delete(create_table, store):
+    table = create_table(2)
+    fold_unrelated_delete(table)
+    paths = [write_file(store, f"{table.name}-{it}.parquet", ROWS_WITH_NULL_VECTOR) for it in "ab"]
+    table.add_files(paths[0], skip_null_vectors=True)
+    table.add_files(paths[1], remove=paths[0], skip_null_vectors=True)
+    filled_path = write_file(store, f"{table.name}-filled.parquet", create_rows([1, 2]))
+    table.add_files(filled_path, remove=paths[1])
+    assert table.get([1, 2])["id"].to_pylist() == [1, 2]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="081f52b did not record retired tombstones"
+)
+def test_filled_null_vector_returns_no_id_that_an_earlier_release_deleted(tmp_path):
+    fixture = Path(__file__).parent / "fixtures/skipped-row"
+    store = shutil.copytree(fixture, tmp_path / "store", copy_function=shutil.copyfile)
+    with run_node(store) as (_, url):
+        table = vlake.connect(url).open_table("media")
+        with contextlib.suppress(vlake.InvalidArgumentError):
+            table.add_files(write_file(store, "b.parquet", create_rows([1, 2])), remove="a.parquet")
+        assert table.get([1, 2])["id"].to_pylist() == [1]
 
 
 def create_table_with_two_files(url, store, dimension=2):

@@ -7,7 +7,7 @@ import json
 import subprocess
 import threading
 import uuid
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from types import SimpleNamespace
@@ -344,6 +344,26 @@ def test_table_that_was_staged_before_the_first_sync_is_followed(lake, catalog):
     assert_equal_rows(table, create_rows([7]))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`has_returned` is never cleared")
+def test_stale_response_after_a_swap_back_returns_no_dropped_table(lake, catalog):
+    table = lake.create_table("back")
+    table.sync(iceberg=create_source(catalog, "back", create_rows([1])))
+    create_source(catalog, "back_green", create_rows([7]))
+    blue_source = catalog.rename_table("media.back", "media.back_blue")
+    green_source = catalog.rename_table("media.back_green", "media.back")
+    table.sync(iceberg=green_source)
+    green_source.refresh = lambda: None
+    blue_source.append(create_rows([2]))
+    catalog.drop_table("media.back")
+    blue_source = catalog.rename_table("media.back_blue", "media.back")
+    table.sync(iceberg=blue_source)
+    blue_source.append(create_rows([3]))
+    table.sync(iceberg=blue_source)
+    with suppress(vlake.StaleMetadataError):
+        table.sync(iceberg=green_source)
+    assert [row["id"] for row in search_rows(table, [])] == [1, 2, 3]
+
+
 def test_command_follower_waits_for_a_stale_replica(lake, catalog, tmp_path):
     table = lake.create_table("lag")
     source = create_source(catalog, "lag", create_rows([0, 1]))
@@ -469,6 +489,37 @@ def test_newer_numbered_metadata_file_supersedes_any_hint(lake, catalog):
         path.with_name("version-hint.text").write_text(hint, "utf-8")
         table.sync(iceberg=path.parents[1])
         assert_equal_rows(table, create_rows([0]))
+
+
+def create_metadata_versions(catalog, name):
+    """Return the paths of the metadata files with the ids 0 and 1, and after the delete of 1."""
+    source = create_source(catalog, name, create_rows([0, 1]))
+    old_location = source.metadata_location
+    source.delete("id = 1")
+    return [Path(it.removeprefix("file://")) for it in (old_location, source.metadata_location)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hint with a path is ignored")
+def test_hint_with_an_absolute_path_supersedes_an_older_numbered_file(lake, catalog):
+    table = lake.create_table("path_hint")
+    old_path, path = create_metadata_versions(catalog, table.name)
+    path.with_name("v1.metadata.json").write_bytes(old_path.read_bytes())
+    path.with_name("version-hint.text").write_text(str(path))
+    table.sync(iceberg=path.parents[1])
+    assert_equal_rows(table, create_rows([0]))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=vlake.InvalidArgumentError, reason="the hinted file must exist"
+)
+def test_newer_numbered_file_supersedes_the_hint_of_a_removed_file(lake, catalog):
+    table = lake.create_table("expired_hint")
+    old_path, path = create_metadata_versions(catalog, table.name)
+    path.with_name("v2.metadata.json").write_bytes(path.read_bytes())
+    path.with_name("version-hint.text").write_text(old_path.name)
+    old_path.unlink()
+    table.sync(iceberg=path.parents[1])
+    assert_equal_rows(table, create_rows([0]))
 
 
 def edit_metadata(source, edit, suffix=".metadata.json", encode=bytes):
