@@ -14,3 +14,6 @@ also waited for a put that lost to the competitor's entry.
 **Cost.** During a partition, the committer's own writes wait up to 900 ms for that pause on a slow store.
 
 **Test.** `node_that_is_cut_off_from_a_busy_committer_commits_in_time_on_a_distant_store`.
+
+**Seen again once (open, no test).** At `a025df3`, 2 of about 420 appends failed or took over 3 s in one of four runs of the tester's script, which shared its cores with other jobs.
+Four runs at `97a11bf` passed. The cause is not established; a commit on MinIO takes more requests since then.
