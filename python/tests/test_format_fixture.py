@@ -1,6 +1,7 @@
-"""Every release must open the tables and the backup that commit 081f52b wrote, in format version 2.
+"""Every release must open the tables and the backup of format versions 2 and 3.
 
-`write_format_fixture.py` wrote them. The fixture of version 1 is in the crate vlake-node.
+`write_format_fixture.py` wrote them, with the commits 081f52b and f488cb4. The fixture of version 1
+is in the crate vlake-node.
 """
 
 import json
@@ -18,15 +19,21 @@ from write_format_fixture import COLUMNS, DIMENSION
 
 import vlake
 
-FIXTURE = Path(__file__).parent / "fixtures/format-2"
-EXPECTED = json.loads((FIXTURE / "expected.json").read_text())
+FIXTURES = Path(__file__).parent / "fixtures"
 ALL_IDS = range(400)
+ONLY_FORMAT_2 = pytest.mark.parametrize("directory", ["format-2"], indirect=True)
+
+
+@pytest.fixture(params=["format-2", "format-3"])
+def directory(request, tmp_path):
+    # The copies get the current time, so no snapshot has expired.
+    source = FIXTURES / request.param
+    return shutil.copytree(source, tmp_path / "copy", copy_function=shutil.copyfile)
 
 
 @pytest.fixture
-def directory(tmp_path):
-    # The copies get the current time, so no snapshot has expired.
-    return shutil.copytree(FIXTURE, tmp_path / "copy", copy_function=shutil.copyfile)
+def expected(directory):
+    return json.loads((directory / "expected.json").read_text())
 
 
 @contextmanager
@@ -38,8 +45,8 @@ def open_table(store, name, *arguments):
         subprocess.run([BINARY, "verify", name, "--url", url], check=True)
 
 
-def get_newest_rows(name):
-    return [*EXPECTED[name]["snapshots"].values()][-1]
+def get_newest_rows(expected_table):
+    return [*expected_table["snapshots"].values()][-1]
 
 
 def check_rows(table, expected, snapshot=None):
@@ -58,35 +65,35 @@ def check_rows(table, expected, snapshot=None):
             assert select_values(rows, ["id", "year"]) == select_values(selected, ["id", "year"])
 
 
-def check_snapshots(table):
-    for snapshot, rows in EXPECTED[table.name]["snapshots"].items():
+def check_snapshots(table, expected):
+    for snapshot, rows in expected[table.name]["snapshots"].items():
         check_rows(table, rows, int(snapshot))
 
 
-@pytest.mark.parametrize("name", EXPECTED)
-def test_every_recorded_snapshot_has_its_rows_before_and_after_a_rebuild(directory, name):
+@pytest.mark.parametrize("name", ["loaded", "purged", "follower"])
+def test_every_recorded_snapshot_has_its_rows_before_and_after_a_rebuild(directory, expected, name):
     with open_table(directory / "store", name, "--roles", "query") as table:
         assert table.get_status().generation is not None
-        check_snapshots(table)
+        check_snapshots(table, expected)
     with open_table(directory / "store", name, "--small-thresholds") as table:
         table.request_rebuild(wait=True, timeout=120)
-        check_snapshots(table)
-        check_rows(table, get_newest_rows(name) + EXPECTED[name].get("pending_rows", []))
+        check_snapshots(table, expected)
+        check_rows(table, get_newest_rows(expected[name]) + expected[name].get("pending_rows", []))
 
 
-def test_pending_write_becomes_visible_and_a_key_keeps_its_receipt(directory):
-    expected = EXPECTED["loaded"]
+def test_pending_write_becomes_visible_and_a_key_keeps_its_receipt(directory, expected):
+    loaded = expected["loaded"]
     with open_table(directory / "store", "loaded", "--roles", "query,ingest") as table:
         assert table.get_status().pending_row_count == 10
-        receipt = table.append(expected["keyed_write"]["rows"], idempotency_key="last")
-        assert receipt.snapshot == expected["keyed_write"]["snapshot"]
+        receipt = table.append(loaded["keyed_write"]["rows"], idempotency_key="last")
+        assert receipt.snapshot == loaded["keyed_write"]["snapshot"]
         table.flush()
-        check_rows(table, get_newest_rows("loaded") + expected["pending_rows"])
+        check_rows(table, get_newest_rows(loaded) + loaded["pending_rows"])
 
 
-def test_unfinished_purge_ends(directory):
+def test_unfinished_purge_ends(directory, expected):
     def is_note_stored():
-        note = EXPECTED["purged"]["erased_note"]
+        note = expected["purged"]["erased_note"]
         paths = (directory / "store/purged/data").rglob("*.parquet")
         return any(note in pq.read_table(path)["note"].to_pylist() for path in paths)
 
@@ -96,11 +103,11 @@ def test_unfinished_purge_ends(directory):
         table.set_retention(0)
         wait_until(lambda: fetch_json(f"{url}/v1/tables/purged/purge")["phase"] == "done")
         assert not is_note_stored()
-        check_rows(table, get_newest_rows("purged"))
+        check_rows(table, get_newest_rows(expected["purged"]))
 
 
-def test_follower_goes_on_following_its_source(directory):
-    source, rows = directory / "store/warehouse", get_newest_rows("follower")
+def test_follower_goes_on_following_its_source(directory, expected):
+    source, rows = directory / "store/warehouse", get_newest_rows(expected["follower"])
     new_row = rows[0] | {"id": 99, "year": 2021}
     with open_table(directory / "store", "follower") as table:
         with pytest.raises(vlake.InvalidArgumentError, match="follows"):
@@ -111,15 +118,15 @@ def test_follower_goes_on_following_its_source(directory):
         check_rows(table, [*rows[1:], new_row])
 
 
-def test_backup_restores_and_is_continued(directory):
+def test_backup_restores_and_is_continued(directory, expected):
     restored = shutil.copytree(directory / "backup", directory / "restored")
     with open_table(restored, "loaded", "--roles", "query") as table:
-        assert table.get_status().snapshot == EXPECTED["loaded"]["backup_snapshot"]
-        check_rows(table, EXPECTED["loaded"]["backup_rows"])
+        assert table.get_status().snapshot == expected["loaded"]["backup_snapshot"]
+        check_rows(table, expected["loaded"]["backup_rows"])
     with open_table(directory / "store", "loaded", "--roles", "query,ingest") as table:
         table.backup(directory / "backup")
     with open_table(directory / "backup", "loaded", "--roles", "query") as table:
-        check_snapshots(table)
+        check_snapshots(table, expected)
 
 
 def verify_with_foreign_objects(store, extension, source_directory=None):
@@ -132,20 +139,24 @@ def verify_with_foreign_objects(store, extension, source_directory=None):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reference fits both objects")
+@ONLY_FORMAT_2
 def test_old_tombstone_chunk_with_other_ids_of_the_same_snapshots_is_damaged(directory):
     assert verify_with_foreign_objects(directory / "store", "tombstones") != 0
 
 
+@ONLY_FORMAT_2
 def test_old_deletion_vectors_with_the_content_of_others_are_damaged(directory):
     source_directory = Path(__file__).parents[2] / "crates/vlake-node/tests/fixtures/format-1"
     assert verify_with_foreign_objects(directory / "store", "deletions", source_directory) != 0
 
 
 @pytest.mark.parametrize("extension", ["keys", "files", "paths", "checkpoint"])
+@ONLY_FORMAT_2
 def test_old_catalog_object_with_the_content_of_another_one_is_damaged(directory, extension):
     assert verify_with_foreign_objects(directory / "store", extension) != 0
 
 
+@ONLY_FORMAT_2
 def test_old_key_chunk_with_the_content_of_another_one_of_its_table_is_damaged(directory):
     source_directory = shutil.copytree(directory / "store/loaded", directory / "source")
     assert verify_with_foreign_objects(directory / "store", "keys", source_directory) != 0
