@@ -1,4 +1,4 @@
-# An Iceberg table with tens of thousands of snapshots gets 413 (open)
+# An Iceberg table with tens of thousands of snapshots got 413
 
 **Found by** an independent tester of the clients and connectors (a model).
 
@@ -6,6 +6,9 @@
 
 **Cause.** The library parses all snapshots, for which a sync reserves eight times the size of the file.
 
-**Not fixed**, and no fix was tried. Expire snapshots, or give the node more memory.
+**Fix.** The library gets only the current snapshot and the synced one, and neither the snapshot log, the references nor the statistics. The file's text
+is held only until they are extracted.
 
-**Test.** `test_metadata_file_may_have_any_number_of_snapshots` in `python/tests/test_sync_iceberg.py` is an expected failure.
+**Cost.** A damaged entry of those parts no longer fails a sync. The text must still fit into half of the memory for writes.
+
+**Test.** `test_metadata_file_may_have_any_number_of_snapshots` in `python/tests/test_sync_iceberg.py`.

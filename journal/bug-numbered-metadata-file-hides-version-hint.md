@@ -1,4 +1,4 @@
-# An old `v1.metadata.json` hid the version hint of an Iceberg table (partly open)
+# An old `v1.metadata.json` hid the version hint of an Iceberg table
 
 **Found by** an independent tester of the clients and connectors (a model).
 
@@ -9,7 +9,5 @@
 **Fix.** A hint that names a file of another form decides. A numeric one may lag, so the highest `vN` still supersedes it.
 
 **Cost.** Two more requests to the store for each sync of a directory that has a hint.
-
-**Still open.** An old `vN` still hides [a hint with a path](bug-version-hint-with-path-is-ignored.md).
 
 **Test.** `test_hint_of_a_catalog_supersedes_a_numbered_metadata_file` in `python/tests/test_sync_iceberg.py`.

@@ -1,4 +1,4 @@
-# An old version hint hid a newer `vN.metadata.json` (partly open)
+# An old version hint hid a newer `vN.metadata.json`
 
 **Found by** an independent tester of the fixes of the clients (a model).
 
@@ -6,12 +6,8 @@
 
 **Cause.** [Every hint that was no number decided](bug-numbered-metadata-file-hides-version-hint.md).
 
-**Fix.** Of the hinted file and the highest `vN`, the one with the later time decides. Beside a `vN`, a hint that is no file name is ignored.
+**Fix.** Of the hinted file and the highest `vN`, the one with the later time decides. Beside a `vN`, a hint that names no metadata file is ignored.
 
 **Cost.** A sync of such a directory reads both files.
-
-**Still open.** [A hint that names a removed file fails the sync](bug-version-hint-of-removed-file-fails-sync.md).
-
-**Open regression.** [A current hint with a path is ignored too](bug-version-hint-with-path-is-ignored.md).
 
 **Test.** `test_newer_numbered_metadata_file_supersedes_any_hint` in `python/tests/test_sync_iceberg.py`.

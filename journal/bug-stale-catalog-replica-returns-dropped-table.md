@@ -6,16 +6,25 @@
 
 **Cause.** The [check for older files](bug-stale-catalog-replica-returns-deleted-row.md) applied only to equal table UUIDs.
 
-**Fix.** It also applies to equal locations, and to equal names in the catalog, which both clients send as `catalog_identifier`. Such a table is stale
-unless it has a commit after the first synced version of its successor, and after every version synced before that. So a staged table that is renamed to the
-source's name is followed, even if the source had the later commit.
+**Failed attempts.** Three fixes ordered the tables of one name by their commit times. A rename writes no file, so those times say nothing about it. They
+[refused staged tables](bug-staged-iceberg-table-is-refused.md), followed an old table whose last commit no sync had seen, and needed
+[an exception](bug-stale-response-after-swap-back-returns-dropped-table.md) to recover from that.
 
-**Cost.** One field in the API. If the new table's writer has a clock that is behind that time, the sync needs a later commit, or the metadata file by name.
-So does [an older table that is renamed to the source's name](bug-iceberg-table-renamed-back-is-refused.md), or that has its name in another catalog.
+**Fix.** The syncs give the order. One that replaces a table records its UUID, its name (`catalog_identifier`) and the node's time. Every file that a replica
+can have from before the replacement is older than that time, and is refused. So is an earlier table in the synced table's directory. Any other is followed.
 
-**Still open.** The old table gets a commit that no sync sees, after the last commit of the staged table that replaces it. A replica that then names the old
-table is followed. A rename back with a commit gives the same answer and the same files, and must be followed. A catalog states no time of a rename.
-A stale response is also followed [after a swap back](bug-stale-response-after-swap-back-returns-dropped-table.md).
+**Cost.** A fingerprint lists up to 16 replaced tables. The check compares a node's clock with a writer's. A table that is
+[renamed back](bug-iceberg-table-renamed-back-is-refused.md) needs a commit after the sync that replaced it.
 
-**Tests.** `test_stale_replica_of_a_catalog_brings_no_dropped_table_back`, `test_stale_replica_brings_no_dropped_table_of_another_location_back` and
-`test_stale_replica_does_not_undo_the_rename_of_a_staged_table` in `python/tests/test_sync_iceberg.py`. One case of the last is an expected failure.
+**Still open, and no rule can fix it.** Table O is written, then table N in another directory, and the first sync finds N under the name. The next response names O.
+
+1. O had the name before N, and the response is stale.
+2. O was staged, and has been renamed over N.
+
+The responses and all files are equal, so a sync treats both alike. The second needs no fault and is promised, so O is followed, as in 081f52b. In the first
+case each later response for N is then reported as older, until N gets a commit or its file is synced by name. The same holds for a table that had the name only
+between two syncs.
+
+**Tests.** `no_sequence_of_commits_renames_and_syncs_undoes_a_synced_rename` in `vlake-sync` checks every response after every sequence of seven events on three tables.
+`python/tests/test_sync_iceberg.py` has `test_stale_replica_of_a_catalog_brings_no_dropped_table_back`, `test_stale_replica_does_not_undo_the_rename_of_a_staged_table`
+and `test_stale_replica_brings_no_dropped_table_of_another_location_back`. The last one's case of a table that was never synced is an expected failure.

@@ -1,4 +1,4 @@
-# A stale response brings a dropped Iceberg table back after a swap back (open)
+# A stale response brought a dropped Iceberg table back after a swap back
 
 **Found by** an independent tester of the fixes of the clients (a model).
 
@@ -7,8 +7,10 @@ searches return the rows of B.
 
 **Regression** of [the fix for stuck followers](bug-stale-response-keeps-follower-on-dropped-table.md). 081f52b has the bug too.
 
-**Cause.** `has_returned` is never cleared, so `is_alternating` in `crates/vlake-sync/src/iceberg/mod.rs` keeps accepting B.
+**Cause.** Once a table had returned to a name, the flag `has_returned` turned the check off for both tables, and was never cleared.
 
-**No fix was tried.** A sync of a later version of the same source could clear it.
+**Fix.** The flag is gone. B is [a replaced table](bug-stale-catalog-replica-returns-dropped-table.md) like any other.
 
-**Test.** `test_stale_response_after_a_swap_back_returns_no_dropped_table` in `python/tests/test_sync_iceberg.py` is an expected failure.
+**Cost.** None.
+
+**Test.** `test_stale_response_after_a_swap_back_returns_no_dropped_table` in `python/tests/test_sync_iceberg.py`.

@@ -1,4 +1,4 @@
-# A version hint that names a removed file fails the sync (open)
+# A version hint that names a removed file failed the sync
 
 **Found by** an independent tester of the fixes of the clients (a model).
 
@@ -6,8 +6,12 @@
 
 **Regression** since 081f52b, which [read no hint beside a `vN`](bug-numbered-metadata-file-hides-version-hint.md).
 
-**Cause.** `read_metadata` has no fallback for a hinted file that is absent.
+**Cause.** The hinted file was always read, to compare its time with that of the highest `vN`.
 
-**No fix was tried.**
+**Fix.** It is not needed if the log of `vN` lists it, or if the hint itself was written before `vN`. Otherwise the missing file may be the newer one, and
+the sync still fails, since `vN` could bring deleted rows back.
 
-**Test.** `test_newer_numbered_file_supersedes_the_hint_of_a_removed_file` in `python/tests/test_sync_iceberg.py` is an expected failure.
+**Cost.** None.
+
+**Tests.** `test_newer_numbered_file_supersedes_the_hint_of_a_removed_file` and `test_older_numbered_file_does_not_replace_a_hinted_file_that_is_missing` in
+`python/tests/test_sync_iceberg.py`.

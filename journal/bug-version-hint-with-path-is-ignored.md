@@ -1,4 +1,4 @@
-# A version hint with an absolute path is ignored beside an older `vN.metadata.json` (open)
+# A version hint with an absolute path was ignored beside an older `vN.metadata.json`
 
 **Found by** an independent tester of the fixes of the clients (a model).
 
@@ -7,8 +7,10 @@ built that layout itself.
 
 **Regression** of [the fix for old hints](bug-old-version-hint-hides-numbered-metadata-file.md), before which no such row was synced. 081f52b has the bug too.
 
-**Cause.** Beside a `vN`, `is_of_catalog` accepts only a hint that is a file name.
+**Cause.** Beside a `vN`, only a hint without a `/` was accepted.
 
-**No fix was tried.**
+**Fix.** The last segment of a hint names a file in the table's `metadata` directory.
 
-**Test.** `test_hint_with_an_absolute_path_supersedes_an_older_numbered_file` in `python/tests/test_sync_iceberg.py` is an expected failure.
+**Cost.** None.
+
+**Test.** `test_hint_with_an_absolute_path_supersedes_an_older_numbered_file` in `python/tests/test_sync_iceberg.py`.

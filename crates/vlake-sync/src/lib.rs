@@ -132,6 +132,8 @@ impl Synchronizer {
     ) -> Result<SyncResponse> {
         let mut failure: Option<FailedAttempt> = None;
         let mut preferred_base = Base::Proven;
+        // A fingerprint can have this time, and the attempts compare their fingerprints.
+        let started_at_ms = self.node.get_environment().get_unix_time().as_millis() as i64;
         for _ in 0..MAX_ATTEMPT_COUNT {
             let head = self.open_settled_head(table).await?;
             check_attachment(&head, seen_snapshot)?;
@@ -152,7 +154,8 @@ impl Synchronizer {
                 _ => preferred_base,
             };
             let is_upgrade = base == Base::Proven && head.get_source().is_some_and(is_of_format_2);
-            let listing = list_version(&reader, request, head.get_source(), base).await;
+            let listing =
+                list_version(&reader, request, head.get_source(), base, started_at_ms).await;
             let (version, error) = match listing {
                 Ok(outcome @ (ListingOutcome::Unchanged | ListingOutcome::Stale)) => {
                     let version = head.get_source().expect("both outcomes need a synced version");
@@ -263,7 +266,7 @@ fn format_stale_metadata_message(table: &str, location: &str) -> String {
     format!(
         "Iceberg metadata file {location:?} is older than the one that table {table:?} has synced, so \
          nothing changed. Either a stale replica of the catalog has answered, or the source was \
-         restored from that file or replaced by another table, and has had no commit since. To \
+         restored from that file or an earlier one was renamed back, and has had no commit since. To \
          apply that, sync the metadata file by name: vlake sync {table} --iceberg {location:?}"
     )
 }
@@ -273,6 +276,7 @@ async fn list_version(
     request: &SyncRequest,
     previous: Option<&SourceVersion>,
     base: Base,
+    started_at_ms: i64,
 ) -> Result<ListingOutcome> {
     let (reader, request, previous) = (reader.clone(), request.clone(), previous.cloned());
     let list = move || match (&request.delta, &request.iceberg) {
@@ -280,9 +284,14 @@ async fn list_version(
             let listing = delta::list_version(&reader, location, previous.as_ref(), base)?;
             Ok(listing.map(Box::new).map_or(ListingOutcome::Unchanged, ListingOutcome::Changed))
         }
-        (None, Some(location)) => {
-            iceberg::list_version(&reader, location, previous.as_ref(), &request, base)
-        }
+        (None, Some(location)) => iceberg::list_version(
+            &reader,
+            location,
+            previous.as_ref(),
+            &request,
+            base,
+            started_at_ms,
+        ),
         _ => Err(Error::invalid_argument("a sync needs either delta or iceberg")),
     };
     let result = tokio::task::spawn_blocking(list).await.map_err(|error| {

@@ -1,10 +1,13 @@
 //! Finds and parses a table's metadata file.
 
+use std::collections::BTreeMap;
 use std::io::Read;
 
 use flate2::read::MultiGzDecoder;
 use iceberg::spec::TableMetadata;
+use serde::Deserialize;
 use serde_json::Value;
+use serde_json::value::RawValue;
 use vlake_api::ABSENT_SOURCE_PREFIX;
 use vlake_core::{Error, Result};
 
@@ -16,50 +19,145 @@ const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 const EXPANSION_FACTOR: usize = 8;
 const DECOMPRESSION_STEP_BYTES: u64 = 64 << 10;
 const METADATA_SUFFIXES: [&str; 3] = [".gz.metadata.json", ".metadata.json.gz", ".metadata.json"];
+/// These fields grow with the number of snapshots, and a sync reads none of them.
+const UNUSED_FIELDS: [&str; 4] = ["snapshot-log", "refs", "statistics", "partition-statistics"];
+
+/// The content of a metadata file, and its location.
+type MetadataFile = (TableMetadata, String);
+
+/// What `version-hint.text` says.
+struct VersionHint {
+    /// In the table's metadata directory.
+    file_name: String,
+    written_at_ms: i64,
+}
 
 /// `location` is a metadata file, or the directory of a table that commits without a catalog.
-/// Also returns the file's location.
+/// Of the snapshots, the result has only the current one and `base_snapshot_id`.
+///
+/// Without a catalog, creating `vN.metadata.json` is the commit, and the version hint may lag. With one,
+/// the newest file may be that of a failed commit, so only a hint can name the current one. Either kind of
+/// writer may have succeeded the other, so the later of the hinted file and the highest `vN` is current.
 pub(super) fn read_metadata(
     reader: &LakeReader,
     location: &str,
-) -> Result<(TableMetadata, String)> {
+    base_snapshot_id: Option<i64>,
+) -> Result<MetadataFile> {
     if strip_metadata_suffix(location).is_some() {
-        return read_metadata_file(reader, location.to_owned());
+        return read_metadata_file(reader, location.to_owned(), base_snapshot_id);
     }
-    let (location, numbered_location) = find_newest_metadata(reader, location)?;
-    let file = read_metadata_file(reader, location)?;
-    let numbered_file = numbered_location.map(|it| read_metadata_file(reader, it)).transpose()?;
-    Ok(numbered_file.filter(|it| it.0.last_updated_ms() > file.0.last_updated_ms()).unwrap_or(file))
+    let directory = format!("{}metadata", format_directory(location));
+    let read_file =
+        |name: &str| read_metadata_file(reader, format!("{directory}/{name}"), base_snapshot_id);
+    match list_candidates(reader, &directory)? {
+        (Some(name), Some(hint)) if is_of_catalog(&hint.file_name) => {
+            let numbered_file = read_file(&name)?;
+            let numbered_at_ms = numbered_file.0.last_updated_ms();
+            if has_ancestor(&numbered_file.0, &hint.file_name) {
+                return Ok(numbered_file);
+            }
+            match read_file(&hint.file_name) {
+                Ok((hinted, _))
+                    if hinted.last_updated_ms() < numbered_at_ms
+                        && !has_ancestor(&hinted, &name) =>
+                {
+                    Ok(numbered_file)
+                }
+                // A removed file was written before its hint.
+                Err(error) if error.is_damage() && hint.written_at_ms < numbered_at_ms => {
+                    Ok(numbered_file)
+                }
+                hinted_file => hinted_file,
+            }
+        }
+        (Some(name), _) => read_file(&name),
+        (None, Some(hint)) => read_file(&hint.file_name),
+        (None, None) => Err(Error::invalid_argument(format!(
+            "{ABSENT_SOURCE_PREFIX}\
+             iceberg {location:?} is neither a *.metadata.json file nor a directory with \
+             metadata/vN.metadata.json or metadata/version-hint.text. If a catalog manages the table, \
+             only it knows the current version: pass that metadata file, or the table of the catalog"
+        ))),
+    }
 }
 
-fn read_metadata_file(reader: &LakeReader, location: String) -> Result<(TableMetadata, String)> {
+fn read_metadata_file(
+    reader: &LakeReader,
+    location: String,
+    base_snapshot_id: Option<i64>,
+) -> Result<MetadataFile> {
     let subject = format!("Iceberg metadata {location:?}");
-    let mut content = reader.read(&location, None)?;
+    let (mut content, mut reservation) = (reader.read(&location, None)?, None);
     if content.starts_with(&GZIP_MAGIC) {
         let (mut decoder, mut text) = (MultiGzDecoder::new(&*content), Vec::new());
-        while let size_bytes @ 1.. = (decoder.by_ref().take(DECOMPRESSION_STEP_BYTES))
+        while (decoder.by_ref().take(DECOMPRESSION_STEP_BYTES))
             .read_to_end(&mut text)
             .map_err(|error| reader.convert_error(&subject, error))?
+            > 0
         {
-            reader.keep_memory(size_bytes * EXPANSION_FACTOR)?;
+            // One reservation of the whole size tells a file that is too large from a busy node.
+            drop(reservation);
+            reservation = Some(reader.reserve_memory(text.len())?);
         }
         content = text.into();
-    } else {
-        reader.keep_memory(content.len() * EXPANSION_FACTOR)?;
     }
-    let metadata = serde_json::from_slice(&content).or_else(|_| parse_without_summaries(&content));
-    Ok((metadata.map_err(|error| reader.convert_error(&subject, error))?, location))
+    let convert_error = |error| reader.convert_error(&subject, error);
+    let fields = UsedFields::extract(&content, base_snapshot_id).map_err(convert_error)?;
+    reader.keep_memory(fields.count_bytes() * EXPANSION_FACTOR)?;
+    Ok((fields.parse_metadata().map_err(convert_error)?, location))
 }
 
-/// Some writers omit the `operation` that the library requires in a snapshot's summary. A sync reads no
-/// summary.
-fn parse_without_summaries(content: &[u8]) -> serde_json::Result<TableMetadata> {
-    let mut metadata: Value = serde_json::from_slice(content)?;
-    let snapshots = metadata.get_mut("snapshots").and_then(Value::as_array_mut);
-    for snapshot in snapshots.into_iter().flatten().filter_map(Value::as_object_mut) {
-        snapshot.insert("summary".into(), serde_json::json!({"operation": "overwrite"}));
+/// The parts of a metadata file that a sync needs, as JSON text.
+struct UsedFields<'a> {
+    snapshots: Vec<&'a RawValue>,
+    other_fields: BTreeMap<String, &'a RawValue>,
+}
+
+impl<'a> UsedFields<'a> {
+    fn extract(content: &'a [u8], base_snapshot_id: Option<i64>) -> serde_json::Result<Self> {
+        #[derive(Deserialize)]
+        struct SnapshotKey {
+            #[serde(rename = "snapshot-id")]
+            id: i64,
+        }
+        let mut fields: BTreeMap<String, &RawValue> = serde_json::from_slice(content)?;
+        let get_text = |name: &str| fields.get(name).copied().map_or("null", RawValue::get);
+        let used_ids = [serde_json::from_str(get_text("current-snapshot-id"))?, base_snapshot_id];
+        let all_snapshots: Option<Vec<&RawValue>> = serde_json::from_str(get_text("snapshots"))?;
+        let mut snapshots = Vec::new();
+        for snapshot in all_snapshots.into_iter().flatten() {
+            if used_ids.contains(&Some(serde_json::from_str::<SnapshotKey>(snapshot.get())?.id)) {
+                snapshots.push(snapshot);
+            }
+        }
+        fields.retain(|name, _| name != "snapshots" && !UNUSED_FIELDS.contains(&name.as_str()));
+        Ok(Self { snapshots, other_fields: fields })
     }
-    serde_json::from_value(metadata)
+
+    fn count_bytes(&self) -> usize {
+        self.snapshots.iter().chain(self.other_fields.values()).map(|it| it.get().len()).sum()
+    }
+
+    fn parse_metadata(&self) -> serde_json::Result<TableMetadata> {
+        let mut snapshots = serde_json::to_value(&self.snapshots)?;
+        // Some writers omit the `operation` that the library requires. A sync reads no summary.
+        for snapshot in
+            snapshots.as_array_mut().into_iter().flatten().filter_map(Value::as_object_mut)
+        {
+            snapshot.insert("summary".into(), serde_json::json!({"operation": "overwrite"}));
+        }
+        let mut metadata = serde_json::to_value(&self.other_fields)?;
+        metadata["snapshots"] = snapshots;
+        serde_json::from_value(metadata)
+    }
+}
+
+fn get_file_name(location: &str) -> &str {
+    location.rsplit('/').next().unwrap_or_default()
+}
+
+fn has_ancestor(metadata: &TableMetadata, file_name: &str) -> bool {
+    metadata.metadata_log().iter().any(|it| get_file_name(&it.metadata_file) == file_name)
 }
 
 fn strip_metadata_suffix(name: &str) -> Option<&str> {
@@ -71,49 +169,40 @@ fn parse_version(stem: &str) -> Option<u64> {
     stem.strip_prefix('v').unwrap_or(stem).parse().ok()
 }
 
-/// Without a catalog, creating `vN.metadata.json` is the commit, and the version hint may lag. With one,
-/// the newest file may be that of a failed commit, so only a hint can name the current one.
-/// Beside such a hint it also returns the newest `vN`, since either kind of writer may have succeeded the other.
-fn find_newest_metadata(
+/// A writer of `vN.metadata.json` leaves a hint that is a version, or empty while it is being written.
+fn is_of_catalog(hinted_name: &str) -> bool {
+    hinted_name.chars().all(|it| it.is_ascii_graphic())
+        && strip_metadata_suffix(hinted_name)
+            .is_some_and(|it| !it.is_empty() && parse_version(it).is_none())
+}
+
+/// Returns the name of the highest `vN.metadata.json` in `directory`, and its version hint.
+fn list_candidates(
     reader: &LakeReader,
-    table_location: &str,
-) -> Result<(String, Option<String>)> {
-    let directory = format!("{}metadata", format_directory(table_location));
-    let (mut newest, mut has_hint) = (None, false);
-    for object in reader.list_names(&directory, "v")? {
-        let name = object?.path;
-        has_hint |= name == "version-hint.text";
-        if let Some(number) = strip_metadata_suffix(&name).and_then(parse_version) {
-            newest = newest.max(Some((number, name)));
+    directory: &str,
+) -> Result<(Option<String>, Option<VersionHint>)> {
+    let (mut newest, mut hint_time) = (None, None);
+    for object in reader.list_names(directory, "v")? {
+        let object = object?;
+        if object.path == "version-hint.text" {
+            hint_time = Some(object.modified_at);
+        } else if let Some(number) = strip_metadata_suffix(&object.path).and_then(parse_version) {
+            newest = newest.max(Some((number, object.path)));
         }
     }
-    let hint = match has_hint.then(|| reader.read(&format!("{directory}/version-hint.text"), None))
-    {
+    let newest_name = newest.map(|(_, name)| name);
+    let Some(hint_time) = hint_time else { return Ok((newest_name, None)) };
+    let content = match reader.read(&format!("{directory}/version-hint.text"), None) {
         // Hadoop deletes the hint before it writes the next one.
-        Some(Err(error)) if newest.is_some() && error.is_damage() => None,
-        hint => hint.transpose()?,
+        Err(error) if error.is_damage() => return Ok((newest_name, None)),
+        content => content?,
     };
-    let hinted_name = hint.map(|hint| {
-        let hint = String::from_utf8_lossy(&hint).trim().to_owned();
-        if strip_metadata_suffix(&hint).is_some() { hint } else { hint + ".metadata.json" }
-    });
-    // A writer of `vN.metadata.json` leaves a hint that is a version, or empty while it is being written.
-    let is_of_catalog = |name: &str| {
-        name.chars().all(|it| it.is_ascii_graphic() && it != '/')
-            && strip_metadata_suffix(name)
-                .is_some_and(|it| !it.is_empty() && parse_version(it).is_none())
+    let text = String::from_utf8_lossy(&content);
+    let name = get_file_name(text.trim_start_matches('\u{feff}').trim());
+    let suffix = if strip_metadata_suffix(name).is_some() { "" } else { ".metadata.json" };
+    let hint = VersionHint {
+        file_name: format!("{name}{suffix}"),
+        written_at_ms: hint_time.as_millis() as i64,
     };
-    let (name, numbered_name) = match (newest, hinted_name) {
-        (newest, Some(name)) if is_of_catalog(&name) => (name, newest.map(|(_, name)| name)),
-        (Some((_, name)), _) | (None, Some(name)) => (name, None),
-        (None, None) => {
-            return Err(Error::invalid_argument(format!(
-                "{ABSENT_SOURCE_PREFIX}\
-                 iceberg {table_location:?} is neither a *.metadata.json file nor a directory with \
-                 metadata/vN.metadata.json or metadata/version-hint.text. If a catalog manages the table, \
-                 only it knows the current version: pass that metadata file, or the table of the catalog"
-            )));
-        }
-    };
-    Ok((format!("{directory}/{name}"), numbered_name.map(|name| format!("{directory}/{name}"))))
+    Ok((newest_name, Some(hint)))
 }

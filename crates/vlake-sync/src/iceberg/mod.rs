@@ -6,6 +6,7 @@
 mod columns;
 mod deletes;
 mod escaped_names;
+mod history;
 mod manifests;
 mod metadata;
 
@@ -20,6 +21,7 @@ use vlake_table::PartitionValue;
 
 pub(crate) use self::columns::ColumnNames;
 use self::deletes::apply_deletes;
+use self::history::{History, Observation};
 use self::manifests::{
     Entry, Manifest, convert_partition_value, read_manifest_list, reject_encryption,
 };
@@ -33,28 +35,24 @@ const NO_SNAPSHOT: &str = "none";
 const NAME_MAPPING_PROPERTY: &str = "schema.name-mapping.default";
 
 /// What a fingerprint has beside the table's id.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct State {
-    /// Of the metadata file. Every new file is recorded, since it supersedes a late answer even if it has
-    /// the table's snapshot.
-    file_hash: u64,
-    /// The latest time in that file and in its log. Writers have different clocks.
-    latest_update_ms: i64,
+    #[serde(flatten)]
+    history: History,
     /// Of the schema and the name mapping.
     schema_hash: u64,
     /// Of what decides the paths under which the table has the snapshot's files.
     paths_hash: u64,
-    /// Of the table's name in its catalog, if a sync has stated it.
-    identifier_hash: Option<u64>,
-    /// The `latest_update_ms` of the table's first sync, or of the previous source if that is later. Another
-    /// table that had its name or its location before that sync has no later time.
-    #[serde(default)]
-    predecessor_update_ms: i64,
-    /// The UUID of the previous source.
-    predecessor_id: Option<String>,
-    /// Whether this table was also the source before that one. A stale replica may then have named it.
-    #[serde(default)]
-    has_returned: bool,
+}
+
+/// Returns `None` for a Delta source, and for a fingerprint of format version 2.
+fn parse_state(version: &SourceVersion) -> Option<State> {
+    let fields: serde_json::Value = serde_json::from_str(split_fingerprint(version).1).ok()?;
+    let mut state = State::deserialize(&fields).ok()?;
+    if let Some(id) = fields["predecessor_id"].as_str() {
+        state.history.add_predecessor(compute_hash(&id));
+    }
+    Some(state)
 }
 
 struct LiveFile {
@@ -69,40 +67,31 @@ pub(crate) fn list_version(
     previous: Option<&SourceVersion>,
     request: &SyncRequest,
     base: Base,
+    observed_at_ms: i64,
 ) -> Result<ListingOutcome> {
-    let (metadata, file_location) = metadata::read_metadata(reader, location)?;
+    let synced_snapshot_id = previous.and_then(|it| it.version.parse().ok());
+    let (metadata, file_location) = metadata::read_metadata(reader, location, synced_snapshot_id)?;
     let table = IcebergTable { reader, metadata: &metadata };
     let (schema, snapshot) = (metadata.current_schema().as_struct(), metadata.current_snapshot());
-    let log_times = metadata.metadata_log().iter().map(|entry| entry.timestamp_ms);
-    let latest_update_ms = log_times.fold(metadata.last_updated_ms(), i64::max);
-    let (synced_id, synced_text) = previous.map(split_fingerprint).unwrap_or_default();
-    let synced = serde_json::from_str::<State>(synced_text).ok();
-    let is_same_source = synced_id == metadata.uuid().to_string();
-    let file_hash = hash_metadata_file(&file_location, metadata.last_updated_ms());
-    let identifier_hash = request.catalog_identifier.as_ref().map(compute_hash);
-    let (predecessor_id, has_returned) = match &synced {
-        Some(it) if is_same_source => (it.predecessor_id.clone(), it.has_returned),
-        Some(it) => {
-            (Some(synced_id.to_owned()), it.predecessor_id == Some(metadata.uuid().to_string()))
-        }
-        None => (None, false),
+    let (log, table_path) = (metadata.metadata_log(), reader.resolve_path(metadata.location())?);
+    let observation = Observation {
+        table_hash: compute_hash(&metadata.uuid().to_string()),
+        file_hash: hash_metadata_file(&file_location, metadata.last_updated_ms()),
+        ancestor_hashes: (log.iter())
+            .map(|it| hash_metadata_file(&it.metadata_file, it.timestamp_ms))
+            .collect(),
+        latest_update_ms: (log.iter().map(|it| it.timestamp_ms))
+            .fold(metadata.last_updated_ms(), i64::max),
+        identifier_hash: request.catalog_identifier.as_ref().map(compute_hash),
+        has_synced_location: previous.is_some_and(|it| it.location == table_path),
+        observed_at_ms,
     };
+    let synced = previous.and_then(parse_state);
+    let synced_hash = previous.map(|it| compute_hash(&split_fingerprint(it).0));
+    let is_same_source = synced_hash == Some(observation.table_hash);
+    let synced_history = synced.as_ref().map(|it| &it.history);
     let state = State {
-        predecessor_id,
-        has_returned,
-        file_hash,
-        identifier_hash: match synced.as_ref().filter(|_| is_same_source) {
-            // Two followers that spell the name differently must not commit in turns.
-            Some(it) if it.file_hash == file_hash => it.identifier_hash.or(identifier_hash),
-            Some(it) => identifier_hash.or(it.identifier_hash),
-            None => identifier_hash,
-        },
-        latest_update_ms,
-        predecessor_update_ms: match &synced {
-            Some(it) if is_same_source => it.predecessor_update_ms,
-            Some(it) => it.latest_update_ms.max(it.predecessor_update_ms).max(latest_update_ms),
-            None => latest_update_ms,
-        },
+        history: History::record_sync(synced_history, synced_hash, &observation),
         schema_hash: compute_hash(&(
             serde_json::json!(schema).to_string(),
             metadata.properties().get(NAME_MAPPING_PROPERTY),
@@ -110,42 +99,27 @@ pub(crate) fn list_version(
         paths_hash: table.hash_paths(snapshot.map(|snapshot| &**snapshot)),
     };
     let version = SourceVersion {
-        location: reader.resolve_path(metadata.location())?,
+        location: table_path,
         version: metadata.current_snapshot_id().map_or(NO_SNAPSHOT.to_owned(), |id| id.to_string()),
         fingerprint: format_fingerprint(metadata.uuid(), serde_json::json!(state)),
     };
+    let synced_snapshot = synced_snapshot_id.and_then(|id| metadata.snapshot_by_id(id));
     let (mut base_snapshot, mut has_checked_table_files) = (None, false);
-    if let Some(previous) = previous
-        && let Some(synced) = synced
-    {
-        let mut log = metadata.metadata_log().iter();
-        // A table that is dropped and created again has another UUID, and the same location or name.
-        let has_same_name = identifier_hash.is_some() && identifier_hash == synced.identifier_hash;
-        let has_earlier_time = match is_same_source {
-            true => latest_update_ms <= synced.latest_update_ms,
-            false => {
-                // Of two tables that take turns under one name, the times do not tell the current one.
-                let is_alternating = synced.has_returned && has_returned;
-                (has_same_name && !is_alternating || previous.location == version.location)
-                    && latest_update_ms <= synced.predecessor_update_ms
-            }
-        };
-        let is_older = has_earlier_time
-            && file_hash != synced.file_hash
-            && !log.any(|it| {
-                hash_metadata_file(&it.metadata_file, it.timestamp_ms) == synced.file_hash
-            });
-        if *previous == version {
+    if let (Some(previous), Some(synced), Some(synced_hash)) = (previous, synced, synced_hash) {
+        if is_same_source
+            && observation.has_synced_location
+            && previous.version == version.version
+            && synced == state
+        {
             return Ok(ListingOutcome::Unchanged);
         }
-        if request.ignore_older && is_older {
+        if request.ignore_older && synced.history.is_stale(synced_hash, &observation) {
             return Ok(ListingOutcome::Stale);
         }
         has_checked_table_files = is_same_source && synced.schema_hash == state.schema_hash;
-        base_snapshot =
-            (previous.version.parse().ok()).and_then(|id| metadata.snapshot_by_id(id)).filter(
-                |it| has_checked_table_files && table.hash_paths(Some(it)) == synced.paths_hash,
-            );
+        base_snapshot = synced_snapshot.filter(|it| {
+            has_checked_table_files && table.hash_paths(Some(it)) == synced.paths_hash
+        });
     } else if let Some(previous) = previous.filter(|_| request.ignore_older)
         && is_same_source
         // A fingerprint of format version 2 has no timestamp.
@@ -158,9 +132,7 @@ pub(crate) fn list_version(
             && is_same_source
             && find_format_2_schema_id(previous) == Some(metadata.current_schema_id().into())
             && !columns::has_escaped_names(metadata.current_schema());
-        base_snapshot = (previous.version.parse().ok())
-            .and_then(|id| metadata.snapshot_by_id(id))
-            .filter(|_| has_checked_table_files);
+        base_snapshot = synced_snapshot.filter(|_| has_checked_table_files);
     }
     let column_names = Some(ColumnNames::new(&metadata, has_checked_table_files)?);
 
