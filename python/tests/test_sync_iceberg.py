@@ -560,7 +560,6 @@ def edit_metadata(source, edit, suffix=".metadata.json", encode=bytes):
     return path
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a struct has its file's fields")
 def test_field_that_was_added_to_a_struct_is_null_in_older_files(lake, catalog):
     table = lake.create_table("wider_struct")
     source = create_source(catalog, "wider_struct", create_rows([1], meta=lambda _: {"a": 1}))

@@ -68,9 +68,9 @@ pub(crate) fn format_fingerprint(source_id: impl Display, state: impl Display) -
     format!("{source_id}/{state}")
 }
 
-/// The source's id, and the state of its format.
+/// The source's id, and the state of its format. A [`vlake_table::DeclaredSchema`] may follow them.
 pub(crate) fn split_fingerprint(version: &SourceVersion) -> (&str, &str) {
-    version.fingerprint.rsplit_once('/').unwrap_or_default()
+    version.fingerprint.lines().next().and_then(|line| line.rsplit_once('/')).unwrap_or_default()
 }
 
 /// Such hashes are stored, so the types of a `value` must not change.

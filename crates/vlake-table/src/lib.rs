@@ -52,6 +52,7 @@ pub use read::{
 pub use scan::{
     DistanceFunction, ExactResult, ExactSearch, LoadedFile, Residency, Selection, merge_neighbors,
 };
+pub use schema::{DeclaredSchema, DeclaredType};
 pub use vlake_catalog::{PartitionValue, SourceChange};
 pub use vlake_core::RowFormat;
 pub use write::{

@@ -6,6 +6,7 @@
 
 mod actions;
 mod engine;
+mod types;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -220,10 +221,10 @@ impl DeltaTable {
         let version = SourceVersion {
             location: self.name.clone(),
             version: snapshot.version().to_string(),
-            fingerprint: format_fingerprint(
+            fingerprint: types::convert_schema(&schema).extend_fingerprint(format_fingerprint(
                 configuration.metadata().id(),
                 commit.unwrap_or_default(),
-            ),
+            )),
         };
         let declared_columns = schema.fields().map(|field| field.name().clone()).collect();
         Ok(Listing {

@@ -9,6 +9,7 @@ mod escaped_names;
 mod history;
 mod manifests;
 mod metadata;
+mod types;
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -17,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use vlake_api::SyncRequest;
 use vlake_catalog::SourceVersion;
 use vlake_core::{Error, Result};
-use vlake_table::PartitionValue;
+use vlake_table::{DeclaredSchema, PartitionValue};
 
 pub(crate) use self::columns::ColumnNames;
 use self::deletes::apply_deletes;
@@ -98,10 +99,12 @@ pub(crate) fn list_version(
         )),
         paths_hash: table.hash_paths(snapshot.map(|snapshot| &**snapshot)),
     };
+    let declared_schema = types::convert_schema(schema);
     let version = SourceVersion {
         location: table_path,
         version: metadata.current_snapshot_id().map_or(NO_SNAPSHOT.to_owned(), |id| id.to_string()),
-        fingerprint: format_fingerprint(metadata.uuid(), serde_json::json!(state)),
+        fingerprint: declared_schema
+            .extend_fingerprint(format_fingerprint(metadata.uuid(), serde_json::json!(state))),
     };
     let synced_snapshot = synced_snapshot_id.and_then(|id| metadata.snapshot_by_id(id));
     let (mut base_snapshot, mut has_checked_table_files) = (None, false);
@@ -110,6 +113,7 @@ pub(crate) fn list_version(
             && observation.has_synced_location
             && previous.version == version.version
             && synced == state
+            && DeclaredSchema::from_version(previous) == declared_schema
         {
             return Ok(ListingOutcome::Unchanged);
         }

@@ -61,7 +61,7 @@ fn describe_node(node: &Node, descriptor: &SchemaDescriptor) -> Option<Value> {
     let leaf_type = match &node.shape {
         Shape::Leaf(leaf_type) => *leaf_type,
         Shape::List(element) => return Some(json!({"list": describe(element)?})),
-        Shape::Struct(fields) => {
+        Shape::Struct(fields) | Shape::ProjectedStruct { fields, .. } => {
             let fields = fields.iter().map(|(name, field)| Some(json!([name, describe(field)?])));
             return Some(json!({"struct": fields.collect::<Option<Vec<_>>>()?}));
         }

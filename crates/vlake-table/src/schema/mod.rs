@@ -3,6 +3,7 @@
 //! The `parquet` crate's conversion to Arrow fails for a whole file on one unknown type, and
 //! changes some values: it wraps INT96 timestamps and drops the months of an interval.
 
+mod declared;
 mod hints;
 mod leaf;
 mod temporal;
@@ -18,6 +19,7 @@ use parquet::schema::types::{SchemaDescriptor, Type};
 use vlake_core::Result;
 
 use crate::page::{MaxLevels, PhysicalFormat};
+pub use declared::{DeclaredSchema, DeclaredType};
 use hints::Hints;
 pub(crate) use hints::{PANDAS_KEY, RangeIndex, visit_arrow_schema};
 pub(crate) use leaf::{
@@ -58,6 +60,11 @@ pub(crate) struct Node {
 pub(crate) enum Shape {
     Leaf(LeafType),
     Struct(Vec<(String, Node)>),
+    /// A struct with the fields of a [`DeclaredType`]. One that the file lacks has no leaf, and is null.
+    ProjectedStruct {
+        fields: Vec<(String, Node)>,
+        dropped_fields: Vec<Node>,
+    },
     List(Box<Node>),
     Map(Box<[Node; 2]>),
     /// The metadata, and the value.
@@ -140,7 +147,7 @@ impl fmt::Display for Node {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.shape {
             Shape::Leaf(leaf_type) => formatter.write_str(leaf_type.get_name()),
-            Shape::Struct(fields) => {
+            Shape::Struct(fields) | Shape::ProjectedStruct { fields, .. } => {
                 let names: Vec<&str> = fields.iter().map(|(name, _)| &**name).collect();
                 write!(formatter, "a struct of ({})", names.join(", "))
             }
@@ -236,7 +243,7 @@ fn rename_fields(
                 Shape::Struct(fields) => rename_fields(fields, &path, names),
                 Shape::List(element) => nodes.push(element),
                 Shape::Map(entry) => nodes.extend(entry.iter_mut()),
-                Shape::Leaf(_) | Shape::Variant(..) => {}
+                Shape::Leaf(_) | Shape::Variant(..) | Shape::ProjectedStruct { .. } => {}
             }
         }
     }

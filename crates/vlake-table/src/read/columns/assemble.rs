@@ -88,14 +88,10 @@ impl<'a> Assembler<'a> {
                 }
                 output.extend(b"}")
             }
-            Shape::Struct(fields) => {
-                for (index, (name, field)) in fields.iter().enumerate() {
-                    output.extend(if index == 0 { b"{" } else { b"," })?;
-                    output.extend(encode_json_string(name).as_bytes())?;
-                    output.extend(b":")?;
-                    self.write_value(field, output)?;
-                }
-                output.extend(b"}")
+            Shape::Struct(fields) => self.write_fields(fields, output),
+            Shape::ProjectedStruct { fields, dropped_fields } => {
+                dropped_fields.iter().for_each(|field| _ = self.take_entries(field));
+                self.write_fields(fields, output)
             }
             Shape::Variant(metadata, value) => {
                 let metadata = self.take_entries(metadata);
@@ -110,6 +106,21 @@ impl<'a> Assembler<'a> {
                 this.write_value(&entry[1], output)
             }),
         }
+    }
+
+    fn write_fields(
+        &mut self,
+        fields: &[(String, Node)],
+        output: &mut ChargedVec<u8>,
+    ) -> Result<()> {
+        output.extend(b"{")?;
+        for (index, (name, field)) in fields.iter().enumerate() {
+            output.extend(if index == 0 { b"" } else { b"," })?;
+            output.extend(encode_json_string(name).as_bytes())?;
+            output.extend(b":")?;
+            self.write_value(field, output)?;
+        }
+        output.extend(b"}")
     }
 
     fn write_elements(

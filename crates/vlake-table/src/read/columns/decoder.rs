@@ -70,7 +70,11 @@ impl FileDecoder {
                 for index in node.leaves.clone() {
                     leaves.add_leaf(&file.layout, &metadata, index, schema.leaves[index])?;
                 }
-                Origin::Stored(node.clone())
+                let mut node = node.clone();
+                if let Some(declared_type) = read.declared_schema.columns.get(&column.name) {
+                    declared_type.project_node(&mut node, read.declared_schema.ignores_case);
+                }
+                Origin::Stored(node)
             } else if let Some(index) = schema.find_range_index(&column.name) {
                 Origin::Index(index.clone())
             } else {

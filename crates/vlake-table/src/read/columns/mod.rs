@@ -24,7 +24,7 @@ use super::OpenFile;
 use super::points::{MEMORY_LIMIT_BYTES, restore_order, sort_rows};
 use crate::attributes::AttributeWriter;
 use crate::errors::{catch_decoder_panic, format_column_names};
-use crate::schema::encode_json_string;
+use crate::schema::{DeclaredSchema, encode_json_string};
 use decoder::FileDecoder;
 pub(crate) use leaves::LeafDecoder;
 pub use memory::ColumnBudgets;
@@ -37,6 +37,8 @@ pub(super) const MAX_GAP_BYTES: u64 = 32 << 10;
 #[derive(Clone)]
 pub struct ColumnRead {
     columns: Arc<[RequestedColumn]>,
+    /// Is empty for a comparison of files, which reads their own fields.
+    declared_schema: Arc<DeclaredSchema>,
     account: Arc<Account>,
     max_buffer_bytes: usize,
 }
@@ -83,7 +85,9 @@ impl ColumnRead {
                 format_column_names(table_columns.iterate_names())
             )));
         }
-        Ok(Self::from_names(snapshot, names, budgets, max_buffer_bytes))
+        let declared_schema =
+            Arc::new(snapshot.get_source().map(DeclaredSchema::from_version).unwrap_or_default());
+        Ok(Self { declared_schema, ..Self::from_names(snapshot, names, budgets, max_buffer_bytes) })
     }
 
     /// Also takes the columns of files that `snapshot` does not have yet.
@@ -102,7 +106,12 @@ impl ColumnRead {
             writer: (snapshot.find_attribute(name))
                 .map(|attribute| AttributeWriter::new(attribute, table_columns.get_column(name))),
         });
-        Self { columns: columns.collect(), account: Account::new(budgets), max_buffer_bytes }
+        Self {
+            columns: columns.collect(),
+            declared_schema: Arc::default(),
+            account: Account::new(budgets),
+            max_buffer_bytes,
+        }
     }
 
     /// Makes the text of a value independent of the width of its type, for comparisons. Attributes are
@@ -130,11 +139,21 @@ impl ColumnRead {
     pub fn describe_types(&self, snapshot: &Snapshot) -> ColumnValues {
         let describe = |requested: &RequestedColumn| {
             let column = snapshot.get_columns().get_column(&requested.name);
-            let description = match (&requested.writer, column.map(|column| &column.arrow_type)) {
-                (Some(writer), _) => writer.describe_type(column)?,
-                (None, Some(ArrowType::Described(text))) => text.to_string(),
-                _ => return None,
+            let stored_text = match column.map(|column| &column.arrow_type) {
+                Some(ArrowType::Described(text)) => Some(text),
+                _ => None,
             };
+            let description =
+                match (&requested.writer, self.declared_schema.columns.get(&requested.name)) {
+                    (Some(writer), _) => writer.describe_type(column)?,
+                    (None, Some(declared_type)) => {
+                        let stored_type =
+                            stored_text.and_then(|text| serde_json::from_str(text).ok());
+                        serde_json::json!(declared_type.merge_leaves(stored_type.as_ref())?)
+                            .to_string()
+                    }
+                    (None, None) => stored_text?.to_string(),
+                };
             Some(format!("{}:{description}", encode_json_string(&requested.name)))
         };
         let members: Vec<String> = self.columns.iter().filter_map(describe).collect();
