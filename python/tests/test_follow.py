@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from conftest import wait_until
-from deltalake import write_deltalake
+from deltalake import DeltaTable, write_deltalake
 from lake_support import create_rows, run_lake
 
 
@@ -54,6 +54,39 @@ def test_follower_waits_while_the_directory_of_its_source_is_absent(lake, monkey
 
     monkeypatch.setattr(table, "_sync_after", sync_before_creation)
     assert next(versions).is_changed
+
+
+@pytest.mark.parametrize(
+    "patterns",
+    [
+        ["_delta_log/*0.json", "_delta_log/*checkpoint*"],
+        ["_delta_log/*1.json", "_delta_log/*checkpoint*"],
+        ["_delta_log/*0.json", "_delta_log/*.parquet"],
+        ["*.parquet"],
+    ],
+)
+def test_follower_waits_while_its_source_is_partly_deleted(lake, monkeypatch, caplog, patterns):
+    directory, table = lake.warehouse / "items", lake.create_table("items")
+    create_source_again(directory, [0])
+    versions, sync_after = table.follow(delta=directory, interval_seconds=0), table._sync_after
+    next(versions)
+    for row_id in [1, 2]:
+        write_deltalake(directory, create_rows([row_id]), mode="append")
+    DeltaTable(directory).create_checkpoint()
+    for pattern in patterns:
+        for path in directory.glob(pattern):
+            path.unlink()
+
+    def sync_before_creation(*arguments):
+        monkeypatch.undo()
+        try:
+            return sync_after(*arguments)
+        finally:
+            create_source_again(directory, [7])
+
+    monkeypatch.setattr(table, "_sync_after", sync_before_creation)
+    assert next(versions).removed_file_count == 1
+    assert "no source table" in caplog.text
 
 
 def test_command_follower_waits_only_for_a_source_that_has_existed(lake, tmp_path):

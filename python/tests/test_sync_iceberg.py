@@ -37,6 +37,7 @@ from lake_writers import (
     add_iceberg_equality_deletes,
     add_iceberg_position_deletes,
 )
+from pyiceberg.exceptions import NoSuchTableError
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.table.update import RemoveSchemasUpdate
 from pyiceberg.transforms import BucketTransform
@@ -91,7 +92,10 @@ def serve_rest_catalog(catalog, outage_statuses=()):
             if remaining_calls[self.headers["Authorization"]] == 0:
                 return self.send_json(500, {})
             name = urlsplit(self.path).path.removeprefix("/api/v1/main/namespaces/media/tables/")
-            location = catalog.load_table(f"media.{name}").metadata_location
+            try:
+                location = catalog.load_table(f"media.{name}").metadata_location
+            except NoSuchTableError:
+                return self.send_json(404, {"error": {"message": "no such table"}})
             return self.send_json(200, {"metadata-location": location})
 
         def send_json(self, status, body):
@@ -478,6 +482,37 @@ def test_follower_waits_for_a_catalog_that_is_unreachable_at_its_start(lake, cat
                 assert follower.poll() is None
             finally:
                 follower.terminate()
+
+
+def test_command_follower_waits_while_the_catalog_lacks_its_table(lake, catalog):
+    table = lake.create_table("gap")
+    create_source(catalog, "gap_staged", create_rows([7]))
+    with serve_rest_catalog(catalog) as url:
+        arguments = ["--iceberg", f"{url}/tables/gap", "--catalog-credential", "vlake:secret"]
+        arguments += ["--follow", "--interval-seconds", "0.02"]
+        command, pipe = lake.format_command("sync", table.name, *arguments), subprocess.PIPE
+        assert subprocess.run(command, timeout=60, check=False).returncode == 1
+        create_source(catalog, "gap", create_rows([1]))
+        with subprocess.Popen(command, stdout=pipe, stderr=pipe, text=True) as follower:
+            try:
+                follower.stdout.readline()
+                catalog.drop_table("media.gap")
+                assert any(line.startswith("warning: no source table") for line in follower.stderr)
+                catalog.rename_table("media.gap_staged", "media.gap")
+                follower.stdout.readline()
+            finally:
+                follower.kill()
+    assert_equal_rows(table, create_rows([7]))
+
+
+def test_python_follower_waits_while_the_catalog_lacks_its_table(lake, catalog):
+    table = lake.create_table("python_gap")
+    source = create_source(catalog, "python_gap", create_rows([1]))
+    versions = table.follow(iceberg=source, interval_seconds=0)
+    next(versions)
+    source.append(create_rows([2]))
+    source.refresh = Mock(side_effect=[NoSuchTableError("media.python_gap"), None])
+    assert next(versions).added_file_count == 1
 
 
 def test_hint_of_a_catalog_supersedes_a_numbered_metadata_file(lake, catalog):

@@ -12,7 +12,10 @@ OLD_FIELDS = {"tags": ([1, 2], pa.list_(pa.int64())), "a/b": (5, pa.int64())}
 ADDED_FIELDS = {
     "day": (datetime.date(2027, 1, 2), pa.date32()),
     "price": (decimal.Decimal("1.50"), pa.decimal128(9, 2)),
-    "moment": (datetime.datetime(2027, 1, 2, tzinfo=datetime.timezone.utc), pa.timestamp("us", "UTC")),
+    "moment": (
+        datetime.datetime(2027, 1, 2, tzinfo=datetime.timezone.utc),
+        pa.timestamp("us", "UTC"),
+    ),
     "inner": ({"digest": b"\xff"}, pa.struct({"digest": pa.binary()})),
 }
 COLUMNS = ["meta", "items", "by_name"]
@@ -65,7 +68,10 @@ def test_delta_file_may_spell_a_field_in_another_case(lake):
 
 def test_iceberg_files_get_the_fields_of_the_synced_schema(lake, tmp_path):
     table = lake.create_table("iceberg")
-    old_rows, new_rows = create_nested_rows(0, OLD_FIELDS), create_nested_rows(4, OLD_FIELDS | ADDED_FIELDS)
+    old_rows, new_rows = (
+        create_nested_rows(0, OLD_FIELDS),
+        create_nested_rows(4, OLD_FIELDS | ADDED_FIELDS),
+    )
     with open_catalog(tmp_path, lake.warehouse.as_uri()) as catalog:
         source = catalog.create_table("media.nested", old_rows.schema)
 

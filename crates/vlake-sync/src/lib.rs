@@ -28,10 +28,12 @@ use vlake_table::{FileChange, SourceChange, WriteOptions};
 
 use crate::listing::{Base, Listing, ListingOutcome};
 pub use crate::locations::StoreLocation;
-use crate::reader::{LakeReader, convert_damage};
+use crate::reader::{LakeReader, convert_damage, create_incomplete_source_error};
 
 /// How often a sync starts again because the table or the source has changed under it.
 const MAX_ATTEMPT_COUNT: usize = 10;
+/// The end of the message with which a registration refuses a missing data file.
+const MISSING_FILE_SUFFIX: &str = "does not exist in the store";
 
 /// Held while a table is being synced. Has the latest sync, if that failed.
 type Turn = tokio::sync::Mutex<Option<FailedSync>>;
@@ -219,7 +221,16 @@ impl Synchronizer {
         let options =
             WriteOptions { skips_null_vectors: request.skip_null_vectors, ..Default::default() };
         let write = self.node.change_files(head.get_table_name(), change, options);
-        Ok(SyncResponse { snapshot: write.await?.snapshot, ..response })
+        match write.await {
+            Ok(receipt) => Ok(SyncResponse { snapshot: receipt.snapshot, ..response }),
+            Err(error)
+                if error.kind() == ErrorKind::InvalidArgument
+                    && error.to_string().ends_with(MISSING_FILE_SUFFIX) =>
+            {
+                Err(create_incomplete_source_error(&error))
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// A version that waits for its index must become visible before the next is planned.

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
+use vlake_api::ABSENT_SOURCE_PREFIX;
 use vlake_catalog::canonicalize_registered_path;
 use vlake_core::{Error, ErrorKind, MemoryBudget, Reservation, Resource, Result};
 use vlake_storage::{ObjectMetadata, Store};
@@ -202,7 +203,16 @@ impl LakeReader {
 
 /// A file that the source lacks is no loss of the table's data.
 pub(crate) fn convert_damage(error: Error) -> Error {
-    if error.is_damage() { Error::invalid_argument(error.to_string()) } else { error }
+    match error.kind() {
+        ErrorKind::ObjectNotFound => create_incomplete_source_error(&error),
+        ErrorKind::Corrupt => Error::invalid_argument(error.to_string()),
+        _ => error,
+    }
+}
+
+/// A follower waits after this error, because the source's owner may be deleting it to create it again.
+pub(crate) fn create_incomplete_source_error(cause: &Error) -> Error {
+    Error::invalid_argument(format!("{ABSENT_SOURCE_PREFIX}a file is missing: {cause}"))
 }
 
 struct ReservedBytes {

@@ -7,6 +7,8 @@ from typing import Any, Protocol
 from vlake._errors import InvalidArgumentError
 from vlake._transport import Transport, encode_json
 
+_ABSENT_SOURCE_PREFIX = "no source table: "
+
 
 class CatalogTable(Protocol):
     """A table of any catalog of PyIceberg."""
@@ -87,6 +89,14 @@ def sync_table(
     # A second sync that comes in between has asked the catalog after this call began.
     request["seen_snapshot"] = response["snapshot"]
     return send_current_version(iceberg)
+
+
+def is_source_absent(error: Exception) -> bool:
+    """Whether a sync has failed because the source, or one of its files, does not exist."""
+    if isinstance(error, InvalidArgumentError):
+        return str(error).startswith(_ABSENT_SOURCE_PREFIX)
+    # This package does not depend on PyIceberg, which defines that class.
+    return type(error).__name__ == "NoSuchTableError"
 
 
 def _format_location(location: str | os.PathLike[str] | None) -> str | None:

@@ -16,7 +16,14 @@ import pyarrow as pa
 from vlake._arrow import Rows, convert_rows, is_scalar
 from vlake._errors import InvalidArgumentError, StaleMetadataError, TooLargeError, VlakeError
 from vlake._results import convert_results
-from vlake._sync import DeltaLocation, IcebergLocation, SourceStatus, SyncResult, sync_table
+from vlake._sync import (
+    DeltaLocation,
+    IcebergLocation,
+    SourceStatus,
+    SyncResult,
+    is_source_absent,
+    sync_table,
+)
 from vlake._transport import Transport, encode_json
 from vlake._writes import TableWriter
 
@@ -25,7 +32,6 @@ _MAX_BATCH_RESULT_COUNT = 100_000
 _MAX_BATCH_RESULT_COUNT_WITH_COLUMNS = 4000
 _MAX_GET_ID_COUNT = 1000
 _MAX_POLL_INTERVAL_SECONDS = 1.0
-_ABSENT_SOURCE_PREFIX = "no source table: "
 
 _LOGGER = logging.getLogger("vlake")
 
@@ -313,8 +319,8 @@ class Table:
         while True:
             try:
                 result = self._sync_after(snapshot, delta, iceberg, skip_null_vectors)
-            except (StaleMetadataError, InvalidArgumentError) as error:
-                is_absent = has_synced and str(error).startswith(_ABSENT_SOURCE_PREFIX)
+            except Exception as error:
+                is_absent = has_synced and is_source_absent(error)
                 if not is_absent and not isinstance(error, StaleMetadataError):
                     raise
                 if str(error) != logged_warning:

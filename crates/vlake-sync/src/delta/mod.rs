@@ -17,11 +17,11 @@ use delta_kernel::expressions::Scalar;
 use delta_kernel::scan::StatsOptions;
 use delta_kernel::schema::{DataType, SchemaRef};
 use delta_kernel::table_features::ColumnMappingMode;
-use delta_kernel::{KernelResult, Snapshot, Version};
+use delta_kernel::{DeltaErrorCondition, KernelError, KernelResult, Snapshot, Version};
 use url::Url;
 use vlake_api::ABSENT_SOURCE_PREFIX;
 use vlake_catalog::SourceVersion;
-use vlake_core::{Error, Result};
+use vlake_core::{Error, ErrorKind, Result};
 use vlake_table::PartitionValue;
 
 use self::actions::{ActionColumns, COMMIT_COLUMNS, SCAN_COLUMNS, extract_actions};
@@ -30,7 +30,7 @@ use crate::listing::{
     Base, Listing, SourceFile, compute_hash, format_fingerprint, split_fingerprint,
 };
 use crate::locations::format_directory;
-use crate::reader::LakeReader;
+use crate::reader::{LakeReader, create_incomplete_source_error};
 
 /// A commit's `commitInfo` is at its start or at its end, and a commit can be larger than memory.
 const COMMIT_SAMPLE_SIZE_BYTES: u64 = 64 << 10;
@@ -167,7 +167,12 @@ impl DeltaTable {
                 self.name
             )));
         }
-        let snapshot = self.check(Snapshot::builder_for(&self.root).build(&self.engine))?;
+        let snapshot = Snapshot::builder_for(&self.root).build(&self.engine);
+        let is_incomplete = snapshot.as_ref().is_err_and(is_log_incomplete);
+        let snapshot = self.check(snapshot).map_err(|error| match error.kind() {
+            ErrorKind::InvalidArgument if is_incomplete => create_incomplete_source_error(&error),
+            _ => error,
+        })?;
         let scan = snapshot.clone().scan_builder().with_stats(StatsOptions::none());
         let scan = self.check(scan.without_row_transforms().build())?;
         let batches = self.check(scan.scan_metadata(&self.engine))?;
@@ -274,6 +279,33 @@ impl DeltaTable {
             self.engine.reader.convert_error(&format!("Delta table {:?}", self.name), error)
         })
     }
+}
+
+fn is_log_incomplete(error: &delta_kernel::Error) -> bool {
+    let error = match error {
+        delta_kernel::Error::Delta(error) => {
+            return matches!(
+                error.condition(),
+                DeltaErrorCondition::DeltaLogFileNotFound
+                    | DeltaErrorCondition::DeltaPathDoesNotExist
+                    | DeltaErrorCondition::DeltaTruncatedTransactionLog
+                    | DeltaErrorCondition::DeltaVersionsNotContiguous
+            );
+        }
+        delta_kernel::Error::Kernel(KernelError::Backtraced { source, .. }) => &**source,
+        delta_kernel::Error::Kernel(error) => error,
+        _ => return false,
+    };
+    matches!(
+        error,
+        KernelError::EmptyLog
+            | KernelError::FileNotFound(_)
+            | KernelError::InvalidCheckpoint(_)
+            | KernelError::MissingMetadata
+            | KernelError::MissingMetadataAndProtocol
+            | KernelError::MissingProtocol
+            | KernelError::MissingVersion(_)
+    )
 }
 
 /// The protocol reads an empty string as null, whatever the column's type.

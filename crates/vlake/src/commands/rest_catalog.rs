@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use reqwest::{RequestBuilder, StatusCode, Url};
 use serde_json::Value;
-use vlake_client::ClientError;
+use vlake_client::{ABSENT_SOURCE_PREFIX, ClientError};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -83,7 +83,10 @@ impl CatalogTable {
             self.arguments.catalog_token = Some(token.context("cannot use --catalog-credential")?);
             response = self.fetch_table().await;
         }
-        let table = response.with_context(|| format!("cannot load {}", self.display_url))?;
+        let is_absent = matches!(response, Err(ClientError::Api { status: 404, .. }));
+        let prefix = if is_absent { ABSENT_SOURCE_PREFIX } else { "" };
+        let table =
+            response.with_context(|| format!("{prefix}cannot load {}", self.display_url))?;
         let location = table["metadata-location"].as_str();
         let describe_absence = || format!("{} has no metadata-location", self.display_url);
         Ok(location.with_context(describe_absence)?.to_owned())
