@@ -42,8 +42,8 @@ def create_nested_rows(first_id, fields):
 
 
 def assert_equal_columns(table, expected, **options):
-    actual = table.get(expected["id"].to_pylist(), columns=COLUMNS, **options).sort_by("id")
-    assert actual.select(COLUMNS).to_pylist() == expected.sort_by("id").select(COLUMNS).to_pylist()
+    actual = table.get(expected["id"].to_pylist(), columns=COLUMNS, **options)
+    assert actual.select(COLUMNS).to_pylist() == expected.select(COLUMNS).to_pylist()
 
 
 def test_delta_files_get_the_fields_that_a_later_commit_adds(lake):
