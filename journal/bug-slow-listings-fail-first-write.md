@@ -1,4 +1,4 @@
-# The first write after a start gets 503 if listings are slow (open)
+# The first write after a start gets 503 if listings are slow
 
 **Found by** an independent tester of the catalog's fixes (a model).
 
@@ -8,6 +8,9 @@
 
 **Cause.** `find_named_entries` runs two listings in sequence within the deadline of the write.
 
-**No fix was tried.**
+**Fix.** The bucket of the next entry is listed beside the list of the buckets, and a later one only if it exists. The later pages of a large directory
+no longer wait more than 300 ms for its first page.
 
-**Test.** `test_first_append_after_a_start_succeeds_with_slow_listings` in `python/tests/test_minio.py` is an expected failure.
+**Limit.** One round of listings still precedes the commit, so it must fit into the write's deadline.
+
+**Tests.** `first_commit_of_a_node_waits_for_one_round_of_slow_listings` and `test_first_append_after_a_start_succeeds_with_slow_listings`.

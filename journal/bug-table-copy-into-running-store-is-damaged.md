@@ -21,7 +21,7 @@ The listings read only the first 1,000 names of each directory. In a larger one,
 An independent tester of this fix (a model) found that a node relied on the listings from its first read of the log. It missed the objects that arrived later,
 and had no listings if the log then ended with a drop. The listings now precede the first commit.
 
-**Cost.** Four listings and a read, about two requests in sequence, before a node's first commit to a table, unless a peer has announced a commit of its own. A plain copy of a live table whose markers are newer than its log takes writes only after they are
+**Cost.** Four listings and a read in parallel before a node's first commit to a table, unless a peer has announced a commit of its own. A plain copy of a live table whose markers are newer than its log takes writes only after they are
 deleted, as the manual of 0.1.0 asked. So does a table that has lost its last entries. One that has lost all its files and its index takes only their removal.
 
 **Open.** No rule on the objects can refuse these three, because each has exactly the bytes of a table that must take commits:
@@ -34,7 +34,7 @@ deleted, as the manual of 0.1.0 asked. So does a table that has lost its last en
 
 A record outside the table's directory could tell that this store did not create the table. But a finished copy lacks it too, and must work without a further step.
 
-**Open regression.** [Slow listings fail that first commit](bug-slow-listings-fail-first-write.md).
+**Regression, fixed.** [Slow listings failed that first commit](bug-slow-listings-fail-first-write.md).
 
 **Tests.** `log_that_is_still_being_copied_takes_no_commit` and the tests `copy_*` beside it.
 `copy_without_markers_that_pauses_for_over_a_minute_takes_no_commit`, `copy_of_registered_files_that_writes_the_log_first_takes_no_commit` and

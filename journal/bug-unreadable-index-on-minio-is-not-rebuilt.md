@@ -1,4 +1,4 @@
-# An index object that half of MinIO's drives have lost is not rebuilt (open)
+# An index object that half of MinIO's drives have lost is not rebuilt
 
 **Found by** an independent tester of the catalog's fixes (a model).
 
@@ -9,6 +9,9 @@ the problems.
 
 **Cause.** `S3Store::get_range` gives `Unavailable` for a listed but unreadable object, and `report_index_error` acts only on damage.
 
-**No fix was tried.** An index is derived, so a persistent error could request a rebuild.
+**Fix.** That error is now recognizable. Each reader that requests the rebuild of a damaged base run, delta or id run also does so for an unreadable one,
+and `verify` lists it. Data files and catalog objects still do not count as lost.
 
-**No test.** The case needs access to MinIO's drives, which the Python suite lacks.
+**Cost.** An object whose drives are only offline can cause a needless rebuild, as it did before the regression.
+
+**Test.** `unreadable_index_objects_are_rebuilt_after_a_read_or_verify`. On MinIO, the tester's script recovered in 7 s.

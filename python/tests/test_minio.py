@@ -66,9 +66,6 @@ def delay_listings(prefix, delay_seconds):
 
 
 @pytest.mark.skipif(S3_ENDPOINT is None, reason="needs .ci/with-minio")
-@pytest.mark.xfail(
-    strict=True, raises=vlake.UnavailableError, reason="two listings precede the first commit"
-)
 def test_first_append_after_a_start_succeeds_with_slow_listings(monkeypatch):
     for variable, value in S3_VARIABLES.items():
         monkeypatch.setenv(variable, value)

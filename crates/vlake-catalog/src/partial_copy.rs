@@ -11,9 +11,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, future};
+use futures::{FutureExt, StreamExt, TryStreamExt, future};
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use vlake_core::envelope::Format;
 use vlake_core::{Error, Result, SnapshotId};
 use vlake_storage::ObjectMetadata;
@@ -21,13 +21,15 @@ use vlake_storage::ObjectMetadata;
 use crate::age::parse_marker;
 use crate::log::Log;
 use crate::objects::REQUEST_CONCURRENCY;
-use crate::paths::{self, Namespace, Scope};
+use crate::paths::{self, BUCKET_SNAPSHOT_COUNT, Namespace, Scope};
 use crate::state::State;
 
 /// A finished copy of a table that was being written can have objects that name entries after its head.
 /// So they stop being evidence once the log has not grown for this long.
 const COPY_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_LISTED_FILE_COUNT: usize = 1000;
+/// After this wait for the first page of a listing, the later pages are read beside it.
+const FIRST_PAGE_TIMEOUT: Duration = Duration::from_millis(300);
 
 const ORPHAN_RECORD_FORMAT: Format = Format { name: "orphan record", magic: *b"VLOR", version: 1 };
 
@@ -177,9 +179,16 @@ impl Log {
         let find_scope =
             |it: &ObjectMetadata| namespace.parse_scope(&it.path).map(Scope::get_snapshot);
         let find_in_data_files = async {
-            let buckets = self.list_numbered_directories(namespace.get_data_directory()).await?;
-            let Some(bucket) = buckets.first() else { return Ok(0) };
-            self.find_last_named_entry(bucket, &[""], head_id, pages, find_scope).await
+            // No earlier bucket names a later entry, so a complete table takes one round of listings.
+            let next_bucket = namespace.get_bucket_directory((head_id + 1) / BUCKET_SNAPSHOT_COUNT);
+            let (buckets, id) = future::try_join(
+                self.list_numbered_directories(namespace.get_data_directory()),
+                self.find_last_named_entry(&next_bucket, &[""], head_id, pages, find_scope),
+            )
+            .await?;
+            let is_later = |it: &&String| (it.len(), *it) > (next_bucket.len(), &next_bucket);
+            let Some(bucket) = buckets.first().filter(is_later) else { return Ok(id) };
+            Ok(self.find_last_named_entry(bucket, &[""], head_id, pages, find_scope).await?.max(id))
         };
         let (object_directory, marker_directory) =
             (namespace.get_object_directory(), paths::format_marker_directory(&self.table));
@@ -220,8 +229,11 @@ impl Log {
             let listing = self.objects.store.list_after(directory, after.as_deref());
             listing.take(max_count).try_fold((0, 0), &add_object)
         };
-        let (count, last_id) = list_after(None).await?;
-        if count < max_count {
+        let first_page = list_after(None).shared();
+        if let Ok(result) = timeout(FIRST_PAGE_TIMEOUT, first_page.clone()).await
+            && let (count, last_id) = result?
+            && count < max_count
+        {
             return Ok(last_id);
         }
         // In a name, the number is followed by "-", "/" or nothing, and "/" sorts before every digit.
@@ -233,10 +245,9 @@ impl Log {
                 offsets.iter().map(|it| list_after(Some(format!("{directory}/{group}{it}")))),
             );
         }
-        Ok(future::try_join_all(listings)
-            .await?
-            .iter()
-            .fold(last_id, |last, (_, id)| last.max(*id)))
+        let ((_, last_id), later_pages) =
+            future::try_join(first_page, future::try_join_all(listings)).await?;
+        Ok(later_pages.iter().fold(last_id, |last, (_, id)| last.max(*id)))
     }
 
     fn get_orphan_record_path(&self) -> String {

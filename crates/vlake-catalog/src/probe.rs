@@ -24,6 +24,10 @@ const MAX_CONCURRENT_PROBES: usize = 16;
 /// Callers get an error after this many probes in a row have failed.
 const MAX_FAILURE_COUNT: usize = 4;
 
+/// While no probe succeeds, the delay of a repeat doubles, up to this limit. Otherwise the repeats of
+/// many tables overload a store that returns from a stall.
+const MAX_HEDGE_BACKOFF: Duration = Duration::from_millis(500);
+
 /// A store that is faster than this changes no interval or timeout.
 const MIN_USUAL_MICROSECONDS: u64 = 10_000;
 
@@ -147,13 +151,15 @@ impl Table {
     async fn drive_probes(self, mut probes: FuturesUnordered<Probe>) {
         let (prober, options) = (&self.inner.prober, self.get_options());
         let mut last_start = Instant::now();
+        let mut last_success = last_start;
         let mut failure_count = 0;
         loop {
             let completed = prober.completion.borrow().number;
             // On a store that is slow or throttling, probes are spaced further apart.
             let usual_duration = prober.get_usual_duration();
             let probe_interval = options.probe_interval.max(usual_duration / 4);
-            let hedge_delay = options.probe_hedge_delay.max(usual_duration);
+            let backoff = last_start.saturating_duration_since(last_success).min(MAX_HEDGE_BACKOFF);
+            let hedge_delay = options.probe_hedge_delay.max(usual_duration).max(backoff);
             let next_start = {
                 let mut progress = prober.progress.lock();
                 let is_requested = progress.requested > completed;
@@ -181,6 +187,9 @@ impl Table {
                 biased;
                 Some((number, result)) = probes.next() => {
                     failure_count = if result.is_ok() { 0 } else { failure_count + 1 };
+                    if result.is_ok() {
+                        last_success = Instant::now();
+                    }
                     if number > completed && (result.is_ok() || failure_count >= MAX_FAILURE_COUNT) {
                         prober.completion.send_replace(Completion { number, result });
                     }

@@ -12,7 +12,7 @@ use vlake_catalog::{Catalog, ObjectRef, Operation, Snapshot, Table};
 use vlake_cluster::{Address, Cluster, Role, View};
 use vlake_core::{Environment, Error, ErrorKind, Result};
 use vlake_index::Model;
-use vlake_storage::Store;
+use vlake_storage::{Store, is_damaged_or_unreadable};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::models::ModelCache;
@@ -179,7 +179,7 @@ impl Context {
     /// corrupt although the current generation still has them all, requests a rebuild.
     pub async fn check_damage<T>(&self, result: Result<T>, paths: &[Arc<str>]) -> Result<T> {
         let error = match result {
-            Err(error) if error.is_damage() => error,
+            Err(error) if is_damaged_or_unreadable(&error) => error,
             result => return result,
         };
         let head = self.table.get_fresh_head().await?;

@@ -7,7 +7,7 @@ use futures::stream::{self, StreamExt};
 use vlake_catalog::{Snapshot, Table};
 use vlake_core::{Environment, Error, FileId, Priority, Result};
 use vlake_index::Model;
-use vlake_storage::Store;
+use vlake_storage::{Store, is_damaged_or_unreadable};
 use vlake_table::GroundTruth;
 
 use crate::rebuild::request_repair;
@@ -86,7 +86,7 @@ pub async fn verify_runs(
     for (path, outcome) in outcomes {
         let Err(error) = outcome else { continue };
         let error = table.explain_read_error(snapshot, error).await;
-        if !error.is_damage() {
+        if !is_damaged_or_unreadable(&error) {
             return Err(error);
         }
         problems.push((path.clone(), error));

@@ -8,6 +8,7 @@ use vlake_api::{MAX_PROBLEM_COUNT, VerifyRequest, VerifyResponse};
 use vlake_catalog::{DataFile, Operation, Snapshot, Table, VerifyScope};
 use vlake_core::{Error, ErrorKind, FileId, MemoryBudget, Result};
 use vlake_indexer::{RunCursor, verify_id_run, verify_runs};
+use vlake_storage::is_damaged_or_unreadable;
 use vlake_table::Reader;
 
 use crate::{Node, Shared, explain_expiry};
@@ -168,7 +169,7 @@ impl Verification<'_> {
             size_bytes += run.object.size_bytes;
             let Err(error) = verify_id_run(&*self.node.shared.store, run).await else { continue };
             match self.table.explain_read_error(head, error).await {
-                error if error.is_damage() => {
+                error if is_damaged_or_unreadable(&error) => {
                     let path = run.object.path.clone();
                     self.report_damage(path.clone(), &error);
                     if self.table.is_standby_copy(head).await? {

@@ -19,6 +19,8 @@ pub enum Fault {
     /// The request fails without effect, like status 503. Unlike the other failures, which stand for
     /// the last of several attempts, a [`LimitedStore`](crate::LimitedStore) repeats it.
     Throttle,
+    /// The request fails like a read of an object that too few of MinIO's drives hold.
+    FailAsUnreadable,
     /// The request takes effect, and then fails.
     FailAfterApply,
     /// A put or delete fails now, and takes effect after this delay.

@@ -15,7 +15,7 @@ use vlake_core::{Environment, Error, ErrorKind, Result};
 use crate::limiter::TransientFailure;
 use crate::progress::Progress;
 use crate::request::{Outcome, RequestMeter};
-use crate::store::{LIST_PAGE_SIZE, create_not_found_error};
+use crate::store::{LIST_PAGE_SIZE, create_not_found_error, create_unreadable_error};
 use crate::{
     Fault, LatencyProfile, Listing, Multipart, ObjectMetadata, Part, PutOutcome, Request,
     RequestKind, RequestTotals, Store, StoreClass,
@@ -126,6 +126,7 @@ impl InstrumentedStore {
         let result = match fault {
             None => operation.await,
             Some(Fault::FailAfterApply) => operation.await.and_then(|_| Err(create_error())),
+            Some(Fault::FailAsUnreadable) => Err(create_unreadable_error(request.path)),
             Some(Fault::Throttle) => {
                 let failure = TransientFailure { is_throttling: true, cause: "SlowDown".into() };
                 Err(create_error().with_source(failure))

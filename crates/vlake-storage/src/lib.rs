@@ -27,7 +27,10 @@ pub use open::{check_put_if_absent, find_relative_path, open_store, resolve_loca
 pub use request::{Request, RequestKind, RequestTotals};
 pub use s3::S3Options;
 pub use sources::{add_sources, split_source_path};
-pub use store::{Listing, Multipart, ObjectMetadata, Part, PutOutcome, Store, validate_path};
+pub use store::{
+    Listing, Multipart, ObjectMetadata, Part, PutOutcome, Store, is_damaged_or_unreadable,
+    validate_path,
+};
 pub use upload::Upload;
 
 /// Runs file I/O off the runtime's threads. The job completes even if the future is dropped.

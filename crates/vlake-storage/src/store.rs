@@ -1,5 +1,6 @@
 //! The contract between vlake and an object store.
 
+use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -206,4 +207,28 @@ pub(crate) fn create_not_found_error(path: &str) -> Error {
 
 pub(crate) fn create_range_error(path: &str, range: &Range<u64>) -> Error {
     Error::corrupt(format!("object {path:?} does not contain the byte range {range:?}"))
+}
+
+/// The source of the error for an object that is listed, but that too few online drives hold.
+#[derive(Debug)]
+struct UnreadableObject;
+
+impl fmt::Display for UnreadableObject {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("some of its drives are offline or have lost it")
+    }
+}
+
+impl std::error::Error for UnreadableObject {}
+
+/// This is not damage, because callers go on without a damaged object, and this one can come back.
+pub(crate) fn create_unreadable_error(path: &str) -> Error {
+    Error::unavailable(format!("the store lists {path:?}, but cannot read it"))
+        .with_source(UnreadableObject)
+}
+
+/// Whether an object may never be readable again. That is a reason to rebuild a derived object, but
+/// only [`Error::is_damage`] is one to give up its content.
+pub fn is_damaged_or_unreadable(error: &Error) -> bool {
+    error.is_damage() || error.get_source::<UnreadableObject>().is_some()
 }

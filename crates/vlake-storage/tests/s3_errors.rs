@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
@@ -179,6 +180,9 @@ async fn listing_skips_invalid_keys_and_markers_and_starts_at_its_offset() {
 async fn abandoned_reads_of_a_paused_minio_are_bounded() {
     // A request without a response fails by itself after 30 s.
     const TIMEOUT: Duration = Duration::from_secs(15);
+    // This process holds both ends of 1,280 connections.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
     let (sender, mut requests) = mpsc::unbounded_channel();
     let handler = async move |method: Method| {
         if method == Method::GET {
@@ -209,4 +213,17 @@ async fn abandoned_reads_of_a_paused_minio_are_bounded() {
     }
     let cancellations = FuturesUnordered::from_iter(receivers).take(300 - 256).count();
     timeout(TIMEOUT, cancellations).await.expect("over 256 abandoned reads are in flight");
+
+    let mut reads = FuturesUnordered::new();
+    for read_count in 1..=1025 {
+        reads.push(store.get_if_present("entry"));
+        let is_expected = read_count <= 1024;
+        let duration = if is_expected { TIMEOUT } else { Duration::from_millis(300) };
+        tokio::select! {
+            result = reads.next() => panic!("the server is paused: {result:?}"),
+            request = timeout(duration, requests.recv()) => {
+                assert_eq!(request.is_ok(), is_expected, "whether read {read_count} is sent");
+            }
+        }
+    }
 }

@@ -85,6 +85,28 @@ async fn node_that_cannot_reach_the_store_refuses_instead_of_serving_its_cached_
 }
 
 #[tokio::test(start_paused = true)]
+async fn probes_back_off_during_a_stall_of_the_store_and_succeed_soon_after_it() {
+    let node = Fixture::new().await.start_node().await;
+    let probe_count = Arc::new(AtomicUsize::new(0));
+    let counter = probe_count.clone();
+    node.store.set_fault_hook(move |request| {
+        let is_probe = is_log_read(&request) && request.path.ends_with("/2");
+        counter.fetch_add(is_probe.into(), Ordering::Relaxed);
+        Some(Fault::PauseBefore(pending().boxed()))
+    });
+    let started_at = Instant::now();
+    while started_at.elapsed() < Duration::from_secs(20) {
+        assert_eq!(get_error_kind(node.table.get_fresh_head().await), Some(ErrorKind::Unavailable));
+    }
+    let probe_count = probe_count.load(Ordering::Relaxed);
+    assert!(probe_count <= 60, "{probe_count} probes in {:?}", started_at.elapsed());
+    node.store.clear_fault_hook();
+    let started_at = Instant::now();
+    node.get_head().await;
+    assert!(started_at.elapsed() < Duration::from_millis(600));
+}
+
+#[tokio::test(start_paused = true)]
 async fn announcements_move_the_head_without_a_read_and_a_poll_covers_lost_ones() {
     let fixture = Fixture::new().await;
     let writer = fixture.start_member(&[Role::Ingest]).await;

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use vlake_catalog::{CatalogOptions, Operation};
 use vlake_cluster::Role;
 use vlake_core::ErrorKind;
-use vlake_storage::{Fault, LatencyProfile, Store};
+use vlake_storage::{Fault, LatencyProfile, RequestKind, Store};
 
 use crate::harness::*;
 
@@ -406,6 +406,32 @@ async fn copy_with_thousands_of_files_before_its_head_takes_no_commit() {
         writer.append(&[2]).await;
         let copy = start_copy(&original, &["/data/"], head_id).await;
         check_paused_copy(&original, &copy, Duration::ZERO).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_whose_later_files_are_in_another_bucket_takes_no_commit() {
+    let (original, writer) = create_log(1030).await;
+    writer.append(&[2]).await;
+    let copy = start_copy(&original, &["/data/"], 4).await;
+    assert_commits_refused(&copy.start_node().await, Duration::ZERO).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_commit_of_a_node_waits_for_one_round_of_slow_listings() {
+    for file_count in [1, 1100] {
+        let (fixture, writer) = create_log(1).await;
+        for _ in 0..file_count {
+            writer.stage_append(&[1]).await;
+        }
+        let node = fixture.start_node().await;
+        node.store.set_fault_hook(|request| {
+            let pause = Fault::PauseBefore(Box::pin(sleep(Duration::from_millis(1600))));
+            (request.kind == RequestKind::List).then_some(pause)
+        });
+        let started_at = Instant::now();
+        assert_eq!(commit_delete(&node).await, None);
+        assert!(started_at.elapsed() < Duration::from_secs(2), "{:?}", started_at.elapsed());
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::future;
 use vlake_catalog::{DeletionVectors, IdRun, Operation, Snapshot};
 use vlake_core::{Error, FileId, Result};
-use vlake_storage::Store;
+use vlake_storage::{Store, is_damaged_or_unreadable};
 use vlake_table::{IdBranch, IdChild, IdEntry, IdLeaf};
 
 use super::RunWriter;
@@ -46,7 +46,7 @@ pub(super) async fn merge_runs(context: &Context, head: Snapshot) -> Result<bool
     loop {
         let reads = future::join_all(cursors.iter_mut().map(Cursor::fill_entries)).await;
         for (outcome, run) in reads.into_iter().zip(inputs) {
-            if outcome.as_ref().is_err_and(Error::is_damage) {
+            if outcome.as_ref().is_err_and(is_damaged_or_unreadable) {
                 // This conflicts if the run is gone only because another merge has replaced it.
                 context.commit(Operation::TruncateIdRuns { path: run.object.path.clone() }).await?;
             }

@@ -15,6 +15,7 @@ use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 use vlake_catalog::{Operation, Snapshot, Table};
 use vlake_core::{Error, Priority, Result, SnapshotId};
+use vlake_storage::is_damaged_or_unreadable;
 use vlake_table::Reader;
 
 use super::Cache;
@@ -318,7 +319,9 @@ impl TableState {
         index: &Arc<IndexView>,
         error: &Error,
     ) {
-        if !error.is_damage() || self.is_repair_in_progress.swap(true, Ordering::AcqRel) {
+        if !is_damaged_or_unreadable(error)
+            || self.is_repair_in_progress.swap(true, Ordering::AcqRel)
+        {
             return;
         }
         let (table, index, error) = (self.clone(), index.clone(), error.clone());
@@ -336,7 +339,7 @@ impl TableState {
         let is_current =
             head.get_generation().is_some_and(|current| current.model == index.generation.model);
         let is_rebuilding = head.is_rebuild_requested() || head.get_build().is_some();
-        if error.is_damage()
+        if is_damaged_or_unreadable(&error)
             && is_current
             && !is_rebuilding
             && !self.handle.should_defer_commits(&head).await?

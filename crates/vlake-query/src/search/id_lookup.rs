@@ -9,6 +9,7 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use vlake_api::MAX_GET_ROW_COUNT;
 use vlake_catalog::{DataFile, IdRun, Operation, RowPosition, Snapshot};
 use vlake_core::{Error, ErrorKind, FileId, IdType, Result, RowId, RowIdRef};
+use vlake_storage::is_damaged_or_unreadable;
 use vlake_table::{IdBranch, IdEntry, IdLeaf, Reader, compute_id_key, select_keys};
 
 use super::data_files::{read_rows, reserve_read};
@@ -198,12 +199,12 @@ impl<'a> Lookup<'a> {
     /// If the run is damaged, reads its data files, and has the indexer write it again.
     async fn search_run(&self, run: &IdRun) -> Result<()> {
         let error = match self.search_tree(run).await {
-            Err(error) if error.is_damage() => error,
+            Err(error) if is_damaged_or_unreadable(&error) => error,
             result => return result,
         };
         let (table, snapshot) = (self.table.handle.clone(), self.view.snapshot.clone());
         let error = table.explain_read_error(&snapshot, error).await;
-        if !error.is_damage() {
+        if !is_damaged_or_unreadable(&error) {
             return Err(error);
         }
         tracing::error!(table = table.get_name(), %error, "rebuilding a damaged id index");

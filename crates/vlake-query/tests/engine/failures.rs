@@ -5,11 +5,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use vlake_api::{SearchRequest, SearchResult};
+use vlake_api::{GetRequest, SearchRequest, SearchResult};
 use vlake_cluster::{Partition, Role};
-use vlake_core::ErrorKind;
+use vlake_core::{ErrorKind, RowId};
 use vlake_node::NodeOptions;
-use vlake_storage::{Fault, Store};
+use vlake_storage::{Fault, RequestKind, Store};
 
 use crate::harness::{K, TABLE, TestCluster, TestNode, measure_index_bytes};
 
@@ -285,6 +285,51 @@ async fn damaged_index_gives_an_error_and_is_rebuilt() {
             .wait_for_head(|head| head.get_generation().unwrap().number > generation.number)
             .await;
         assert_eq!(node.node.search(TABLE, request).await.unwrap().results.len(), 100 * K);
+    }
+}
+
+fn make_unreadable(node: &TestNode, path: Arc<str>) {
+    node.store.set_fault_hook(move |it| {
+        (it.kind == RequestKind::Get && it.path == &*path).then_some(Fault::FailAsUnreadable)
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn unreadable_index_objects_are_rebuilt_after_a_read_or_verify() {
+    for uses_verify in [false, true] {
+        let (cluster, _indexer) = TestCluster::create_indexed().await;
+        let node = &cluster.writer;
+        let assert_reported = async |path: &str| {
+            let problems = node.node.verify_table(TABLE).await.unwrap().problems;
+            assert!(matches!(&problems[..], [problem] if problem.contains(path)), "{problems:?}");
+        };
+        let head = cluster.wait_for_head(|head| !head.get_id_runs().is_empty()).await;
+        let path = &head.get_id_runs()[0].object.path;
+        make_unreadable(node, path.clone());
+        if uses_verify {
+            assert_reported(path).await;
+        } else {
+            let request = GetRequest::new(vec![RowId::Int64(1)]);
+            assert_eq!(node.node.get_rows(TABLE, request).await.unwrap().rows.len(), 1);
+        }
+        cluster
+            .wait_for_head(|it| it.get_id_runs().first().is_some_and(|it| it.object.path != *path))
+            .await;
+
+        let generation = head.get_generation().unwrap();
+        let path = &generation.bases[0].object.path;
+        make_unreadable(node, path.clone());
+        if uses_verify {
+            assert_reported(path).await;
+        } else {
+            let request = SearchRequest::new(cluster.queries[0].clone(), 100 * K);
+            let error = node.node.search(TABLE, request).await.unwrap_err();
+            assert_eq!(error.kind(), ErrorKind::Unavailable, "{error}");
+        }
+        cluster
+            .wait_for_head(|head| head.get_generation().unwrap().number > generation.number)
+            .await;
+        assert_eq!(node.search(&cluster.queries[0]).await.results.len(), K);
     }
 }
 

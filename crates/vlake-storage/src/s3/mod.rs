@@ -36,9 +36,11 @@ use self::listing::{Page, read_page};
 use self::multipart::S3Multipart;
 pub use self::options::S3Options;
 use self::pools::PoolCheck;
-use self::repair::create_unreadable_error;
 use crate::progress::Progress;
-use crate::store::{create_not_found_error, create_range_error, format_directory, validate_prefix};
+use crate::store::{
+    create_not_found_error, create_range_error, create_unreadable_error, format_directory,
+    validate_prefix,
+};
 use crate::{Listing, Multipart, ObjectMetadata, PutOutcome, Store, StoreClass, validate_path};
 
 /// S3 requires at least 5 MiB.

@@ -16,13 +16,7 @@ use super::errors::{convert_error, ignore_absence};
 use super::key_locks::Condition;
 use super::listing::read_page;
 use crate::Store;
-
-/// This is not damage, because callers go on without a damaged object, and this one can come back.
-pub(super) fn create_unreadable_error(path: &str) -> Error {
-    Error::unavailable(format!(
-        "the store lists {path:?}, but cannot read it. Some of its drives may be offline"
-    ))
-}
+use crate::store::create_unreadable_error;
 
 impl S3Store {
     /// Returns the content of `path`, which a read has missed, or `None` if no such object exists.
