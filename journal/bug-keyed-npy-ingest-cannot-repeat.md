@@ -1,4 +1,4 @@
-# A keyed `ingest` of a `.npy` file could not be repeated (partly open)
+# A keyed `ingest` of a `.npy` file could not be repeated
 
 **Found by** an independent tester of the clients and connectors (a model).
 
@@ -9,7 +9,5 @@
 **Fix.** It is skipped for such a key. If that belongs to other rows, the first batch gets 409.
 
 **Cost.** One more request for such a rerun.
-
-**Still open.** [The repeat is refused with `--upsert`](bug-keyed-npy-upsert-cannot-repeat.md).
 
 **Test.** `test_keyed_ingest_of_a_matrix_can_be_repeated` in `python/tests/test_commands.py`.

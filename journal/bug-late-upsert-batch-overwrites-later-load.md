@@ -10,6 +10,4 @@
 
 **Cost.** A running upsert uploads its batch again when another one begins.
 
-**Still open.** [A resumed keyed upsert sets no new fence](bug-resumed-upsert-sets-no-fence.md).
-
 **Test.** `test_late_batch_of_an_upsert_replaces_no_row_of_a_later_one` in `python/tests/test_commands.py`.

@@ -8,8 +8,6 @@
 
 **Fix.** The upsert waits for the pending writes after its fence.
 
-**Cost.** One more request, and that wait, also for the rebuild of a deferred load.
-
-**Open regression.** [The wait for a deferred load is needless](bug-upsert-waits-for-deferred-load.md).
+**Cost.** One more request, and that wait. At first it [also waited for a deferred load](bug-upsert-waits-for-deferred-load.md).
 
 **Test.** `test_upsert_waits_for_pending_writes_after_its_fence` in `python/tests/test_commands.py` checks the order of the requests.

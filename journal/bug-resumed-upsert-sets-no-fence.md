@@ -1,4 +1,4 @@
-# A resumed keyed `ingest --upsert` sets no new fence (open)
+# A resumed keyed `ingest --upsert` sets no new fence
 
 **Found by** an independent tester of the fixes of the clients (a model).
 
@@ -7,8 +7,10 @@ acknowledged row.
 
 **No regression.** 081f52b has it too, and [the fix for late upsert batches](bug-late-upsert-batch-overwrites-later-load.md) missed it.
 
-**Cause.** The fence is a delete under the key `KEY/f`, whose repeat returns the first receipt.
+**Cause.** The fence was a delete under the key `KEY/f`, whose repeat returns the first receipt.
 
-**No fix was tried.** Each run could use a new key for its fence.
+**Fix.** Each run has a random key for its fence.
 
-**Test.** `test_late_batch_replaces_no_row_of_a_resumed_upsert` in `python/tests/test_commands.py` is an expected failure.
+**Cost.** The repeat of a finished keyed upsert makes one empty commit.
+
+**Test.** `test_late_batch_replaces_no_row_of_a_resumed_upsert` in `python/tests/test_commands.py`.

@@ -1,4 +1,4 @@
-# `ingest --upsert` waits for the rebuild of another load (open)
+# `ingest --upsert` waits for the rebuild of another load
 
 **Found by** an independent tester of the fixes of the clients (a model).
 
@@ -6,8 +6,10 @@
 
 **Regression** of [the fix for pending batches](bug-pending-ingest-batch-duplicates-upserted-rows.md). 081f52b took 0.06 s in the first case.
 
-**Cause.** `fence_loads` also flushes deferred writes, whose rows a later upsert hides anyway.
+**Cause.** `fence_loads` also flushed deferred writes, whose rows a later upsert hides anyway.
 
-**No fix was tried.** It could wait only for the pending writes that are not deferred.
+**Fix.** Its flush has `skip_deferred=true`, and so waits only for the writes that take effect when they become visible.
 
-**Test.** `test_upsert_does_not_wait_for_a_deferred_append` in `python/tests/test_commands.py` is an expected failure.
+**Cost.** One query parameter. A node of an earlier release refuses it, and the command then waits as before.
+
+**Test.** `test_upsert_does_not_wait_for_a_deferred_append` in `python/tests/test_commands.py`.

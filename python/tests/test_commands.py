@@ -147,12 +147,16 @@ def test_keyed_ingest_of_a_matrix_can_be_repeated(create_table, url, tmp_path):
         assert (result.returncode, list_ids(table)) == (exit_code, [0, 1]), result.stderr
 
 
-def test_keyed_upsert_of_more_matrices_overwrites_no_other_row(create_table, url, tmp_path):
+@pytest.mark.parametrize("omitted_header", [None, "vlake-load-hash"])
+def test_keyed_upsert_of_more_matrices_overwrites_no_other_row(
+    create_table, url, tmp_path, omitted_header
+):
     table, paths = create_table(1), [tmp_path / "a.npy", tmp_path / "b.npy"]
     for path in paths:
         np.save(path, np.ones((2, 1), np.float32))
     flags = ["--upsert", "--idempotency-key=job"]
-    run_command(url, "ingest", table.name, paths[0], *flags).check_returncode()
+    with run_proxy(url, None, omitted_header=omitted_header) as (proxy_url, _):
+        run_command(proxy_url, "ingest", table.name, paths[0], *flags).check_returncode()
     table.append([{"id": 2, "vector": [2.0]}])
     result = run_command(url, "ingest", table.name, *paths, *flags)
     assert (result.returncode, list_ids(table)) == (1, [0, 1, 2])
@@ -190,12 +194,9 @@ def test_upsert_waits_for_pending_writes_after_its_fence(create_table, url, tmp_
     assert [call for call in calls if call in expected] == expected
 
 
-@pytest.mark.xfail(
-    strict=True, raises=subprocess.TimeoutExpired, reason="the fence flushes deferred writes"
-)
 def test_upsert_does_not_wait_for_a_deferred_append(tmp_path):
     path = tmp_path / "in/1.parquet"
-    write_row(path, -1)
+    write_row(path, 7)
     with run_node(tmp_path / "store", "--roles", "ingest,query") as (_, url):
         table = vlake.connect(url).create_table("media", 1)
         body = json.dumps({"rows": [{"id": it, "vector": [1.0]} for it in range(1000)]})
@@ -205,10 +206,9 @@ def test_upsert_does_not_wait_for_a_deferred_append(tmp_path):
         # Without an index node, a flush takes 30 s.
         command = [BINARY, "ingest", table.name, path, "--upsert", "--url", url]
         subprocess.run(command, timeout=3, check=True)
-        assert table.get([-1]).num_rows == 1
+        assert (table.get([7]).num_rows, table.get_status().pending_row_count) == (1, 1000)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a used key sets no new fence")
 def test_late_batch_replaces_no_row_of_a_resumed_upsert(create_table, url, tmp_path):
     table, path, late_requests = create_table(1), tmp_path / "in/1.parquet", []
     write_row(path, 1)
@@ -230,7 +230,6 @@ def test_late_batch_replaces_no_row_of_a_resumed_upsert(create_table, url, tmp_p
     assert (status, table.get([1])["file"].to_pylist()) == (410, expected)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="default ids need an empty table")
 def test_keyed_upsert_of_a_matrix_can_be_repeated(create_table, url, tmp_path):
     table, path = create_table(1), tmp_path / "a.npy"
     np.save(path, np.ones((2, 1), np.float32))
@@ -359,14 +358,7 @@ def fence_appends(table, fence_count):
     return forward_request
 
 
-UNFENCED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a load that starves goes on without the fence"
-)
-
-
-@pytest.mark.parametrize(
-    ("late_index", "fence_count"), [(0, 0), (1, 0), (1, 2), pytest.param(1, 3, marks=UNFENCED)]
-)
+@pytest.mark.parametrize(("late_index", "fence_count"), [(0, 0), (1, 0), (1, 2), (1, 3)])
 def test_late_request_duplicates_no_row_of_an_upsert_on_another_machine(
     create_table, url, tmp_path, monkeypatch, late_index, fence_count
 ):
@@ -379,6 +371,26 @@ def test_late_request_duplicates_no_row_of_an_upsert_on_another_machine(
     run_command(url, "ingest", table.name, directory, "--upsert").check_returncode()
     status, _ = send_request(url, late_request)
     assert (list_ids(table), status) == ([0, 1], 410)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a starved batch has no fence")
+def test_late_request_of_a_starved_batch_duplicates_no_row_of_an_upsert(
+    create_table, url, tmp_path, monkeypatch
+):
+    table, path, requests = create_table(1), tmp_path / "in/1.parquet", []
+    write_row(path, 1)
+    forward_fenced = fence_appends(table, 3)
+
+    def delay_fourth_append(url, request):
+        requests.extend([request] * ("/append" in request[1]))
+        return (502, b"") if len(requests) > 3 else forward_fenced(url, request)
+
+    with run_proxy(url, None, forward=delay_fourth_append) as (proxy_url, _):
+        run_command(proxy_url, "ingest", table.name, path)
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other_machine"))
+    run_command(url, "ingest", table.name, path, "--upsert").check_returncode()
+    status, _ = send_request(url, requests[3])
+    assert (list_ids(table), status) == ([1], 410)
 
 
 @pytest.mark.parametrize("fence_count", [1, 1000])

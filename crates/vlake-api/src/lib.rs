@@ -38,7 +38,8 @@ pub use vector::{Vector, VectorEncoding};
 pub use vlake_core::{IdType, Metric, RowFormat, RowId, SnapshotId};
 pub use vlake_filter::AttributeType;
 pub use write::{
-    AddFilesRequest, DeleteRequest, DeleteResponse, FlushResponse, WriteParameters, WriteResponse,
+    AddFilesRequest, DeleteRequest, DeleteResponse, FlushParameters, FlushResponse,
+    WriteParameters, WriteResponse,
 };
 
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";

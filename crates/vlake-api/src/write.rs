@@ -37,9 +37,19 @@ pub struct AddFilesRequest {
     pub remove: Vec<String>,
 }
 
+/// The query string of a flush.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct FlushParameters {
+    /// Does not wait for the writes with `defer`, whose rows a later delete or upsert hides anyway.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub skip_deferred: bool,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct FlushResponse {
-    /// A snapshot that has the rows of all writes that returned before the call.
+    /// A snapshot that has the rows of all writes that returned before the call, except skipped ones.
     pub snapshot: u64,
 }
 

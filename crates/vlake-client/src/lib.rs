@@ -132,32 +132,34 @@ impl Client {
         load_hash: Option<u128>,
         load_snapshot: Option<u64>,
     ) -> Result<WriteResponse> {
-        let mut request = attach_rows(self.create_write(table, "append"), format, body);
-        if let Some(hash) = load_hash {
-            request = request.header(LOAD_HASH_HEADER, format!("{hash:032x}"));
-        }
-        self.upload_load_batch(request, idempotency_key, load_snapshot).await
+        let request = attach_rows(self.create_write(table, "append"), format, body);
+        self.upload_load_batch(request, idempotency_key, load_hash, load_snapshot).await
     }
 
-    /// As [`Self::upsert`], with the `load_snapshot` of [`Self::append_load_batch`].
+    /// As [`Self::upsert`], with the `load_hash` and the `load_snapshot` of [`Self::append_load_batch`].
     pub async fn upsert_load_batch(
         &self,
         table: &str,
         format: RowFormat,
         body: Bytes,
         idempotency_key: &str,
+        load_hash: Option<u128>,
         load_snapshot: Option<u64>,
     ) -> Result<WriteResponse> {
         let request = attach_rows(self.create_write(table, "upsert"), format, body);
-        self.upload_load_batch(request, idempotency_key, load_snapshot).await
+        self.upload_load_batch(request, idempotency_key, load_hash, load_snapshot).await
     }
 
     async fn upload_load_batch(
         &self,
         mut request: RequestBuilder,
         idempotency_key: &str,
+        load_hash: Option<u128>,
         load_snapshot: Option<u64>,
     ) -> Result<WriteResponse> {
+        if let Some(hash) = load_hash {
+            request = request.header(LOAD_HASH_HEADER, format!("{hash:032x}"));
+        }
         if let Some(snapshot) = load_snapshot {
             request = request.header(LOAD_SNAPSHOT_HEADER, snapshot);
         }
@@ -199,7 +201,16 @@ impl Client {
 
     /// Waits until the rows that are pending now are visible.
     pub async fn flush_writes(&self, table: &str) -> Result<FlushResponse> {
-        self.connection.fetch_json(self.create_post(table, "flush")).await
+        self.flush_selected_writes(table, FlushParameters::default()).await
+    }
+
+    /// As [`Self::flush_writes`], for the writes that `parameters` select.
+    pub async fn flush_selected_writes(
+        &self,
+        table: &str,
+        parameters: FlushParameters,
+    ) -> Result<FlushResponse> {
+        self.connection.fetch_json(self.create_post(table, "flush").query(&parameters)).await
     }
 
     pub async fn delete(

@@ -161,14 +161,22 @@ impl IndexGate {
 
     /// Returns a snapshot in which all writes that are pending in `seen` are visible.
     pub async fn flush_writes(&self, table: &Table, seen: &Snapshot) -> Result<SnapshotId> {
+        self.flush_selected_writes(table, seen, |_| true).await
+    }
+
+    /// As [`Self::flush_writes`], for the writes that satisfy `is_selected`.
+    pub async fn flush_selected_writes(
+        &self,
+        table: &Table,
+        seen: &Snapshot,
+        is_selected: impl Fn(&PendingWrite) -> bool,
+    ) -> Result<SnapshotId> {
+        let is_awaited =
+            |it: &PendingWrite| it.file_ids.start < seen.get_next_file_id() && is_selected(it);
         let list_writes = |head: &Snapshot| -> Vec<PendingWrite> {
-            let writes = head.get_pending_writes().iter();
-            writes.take_while(|it| it.file_ids.start < seen.get_next_file_id()).cloned().collect()
+            head.get_pending_writes().iter().filter(|it| is_awaited(it)).cloned().collect()
         };
-        let is_flushed = |head: &Snapshot| {
-            let first_write = head.get_pending_writes().iter().next();
-            first_write.is_none_or(|write| write.file_ids.start >= seen.get_next_file_id())
-        };
+        let is_flushed = |head: &Snapshot| !head.get_pending_writes().iter().any(is_awaited);
         tokio::select! {
             biased;
             head = wait_for_head(table, seen, is_flushed) => return Ok(head?.get_id()),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{FutureExt, future};
 use tokio::time::timeout;
-use vlake_api::{DeleteResponse, FlushResponse, RowFormat, WriteResponse};
+use vlake_api::{DeleteResponse, FlushParameters, FlushResponse, RowFormat, WriteResponse};
 use vlake_core::{Error, ErrorKind, Result, RowId};
 use vlake_indexer::DeferringGate;
 use vlake_table::{FileChange, Write, WriteGate, WriteOptions};
@@ -148,8 +148,21 @@ impl Node {
 
     /// Waits until the rows that are pending now are visible.
     pub async fn flush_writes(&self, table: &str) -> Result<FlushResponse> {
+        self.flush_selected_writes(table, FlushParameters::default()).await
+    }
+
+    /// As [`Self::flush_writes`], for the writes that `parameters` select.
+    pub async fn flush_selected_writes(
+        &self,
+        table: &str,
+        parameters: FlushParameters,
+    ) -> Result<FlushResponse> {
         let (table, head) = self.open_snapshot(table, None).await?;
-        Ok(FlushResponse { snapshot: self.shared.index_gate.flush_writes(&table, &head).await? })
+        // A large write without `defer` awaits a rebuild too, but takes effect only with that.
+        let flush = self.shared.index_gate.flush_selected_writes(&table, &head, |write| {
+            !(parameters.skip_deferred && write.is_deferred && write.is_acknowledged)
+        });
+        Ok(FlushResponse { snapshot: flush.await? })
     }
 }
 

@@ -107,8 +107,8 @@ impl Command for Ingest {
         let (key, mut record) = self.select_key(client, &table, &input, &load_input).await?;
         let load_hash = load_input.compute_hash();
         // The default of --first-id applies only while the table is empty.
-        let id_flag =
-            if self.find_file_without_ids(&input.files).is_some() { " --first-id 0" } else { "" };
+        let has_default_ids = self.find_file_without_ids(&input.files).is_some();
+        let id_flag = if has_default_ids { " --first-id 0" } else { "" };
         let resume_flags = format!("--idempotency-key {key}{id_flag}");
         if input_summary.size_bytes > input.batch_size_bytes
             || input_summary.batch_hashes.len() > self.bulk.concurrency.get()
@@ -130,10 +130,10 @@ impl Command for Ingest {
             }
             let commit_batch = async |(index, batch): (usize, Result<Batch>)| {
                 let batch = batch?;
-                let response = match self.upsert {
-                    false if index == 0 => {
-                        appender.append_first_batch(&batch, || input.stream_requests()).await?
-                    }
+                let response = match index {
+                    // Only a key that is bound to all batches shows that the default ids are this load's.
+                    0 if self.upsert && has_default_ids => appender.bind_key(&batch).await?,
+                    0 => appender.append_first_batch(&batch, || input.stream_requests()).await?,
                     _ => appender.append_batch(index, &batch).await?,
                 };
                 bar.inc(response.row_count);
@@ -221,11 +221,8 @@ impl Ingest {
         recorded_key: Option<&str>,
     ) -> Result<()> {
         if let Err(error) = self.check_default_ids(table, &input.files) {
-            // The rows may be those of this load. A key that belongs to other rows commits nothing, but
-            // only an append binds its key to all batches.
-            let Some(key) = self.idempotency_key.as_ref().filter(|_| !self.upsert) else {
-                return Err(error);
-            };
+            // The rows may be those of this load. A key that belongs to other rows commits nothing.
+            let Some(key) = &self.idempotency_key else { return Err(error) };
             ensure!(is_key_used(client, &table.name, &format_batch_key(key, 0)).await?, error);
         }
         if self.upsert {

@@ -2,24 +2,25 @@
 
 use std::collections::BTreeSet;
 use std::pin::pin;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use vlake_client::{
-    Client, ErrorCode, MAX_IDEMPOTENCY_KEY_SIZE_BYTES, RowFormat, TableStatus, WriteResponse,
+    Client, ErrorCode, FlushParameters, MAX_IDEMPOTENCY_KEY_SIZE_BYTES, RowFormat, TableStatus,
+    WriteResponse,
 };
 
-use super::bulk::{flush_writes, get_error_code, retry_refusals};
+use super::bulk::{flush_selected_writes, flush_writes, get_error_code, retry_refusals};
 use crate::input::Batch;
 
 const PROBE_CONCURRENCY: usize = 16;
 /// The batches that a stopped load lacks before its last commit are fewer than its `--concurrency`.
 const MAX_MISSING_BATCH_COUNT: usize = 256;
-/// A load whose batch is fenced this often goes on without the fence, which could otherwise starve it.
+/// A batch that is fenced this often is sent without the fence, which could otherwise starve it.
 const MAX_FENCED_ATTEMPT_COUNT: usize = 3;
 
 pub struct LoadAppender<'a> {
@@ -31,7 +32,6 @@ pub struct LoadAppender<'a> {
     is_upsert: bool,
     /// The newest snapshot that the load has read.
     load_snapshot: AtomicU64,
-    uses_fence: AtomicBool,
 }
 
 impl<'a> LoadAppender<'a> {
@@ -42,17 +42,24 @@ impl<'a> LoadAppender<'a> {
         load_hash: u128,
         is_upsert: bool,
     ) -> Self {
-        let (load_snapshot, uses_fence) = (table.snapshot.into(), true.into());
-        Self { writer, table: &table.name, key, load_hash, is_upsert, load_snapshot, uses_fence }
+        let load_snapshot = table.snapshot.into();
+        Self { writer, table: &table.name, key, load_hash, is_upsert, load_snapshot }
     }
 
     /// No batch that a load on any machine has sent before this becomes visible after it.
     pub async fn fence_loads(&self, client: &Client) -> Result<()> {
-        let key = format!("{}/f", self.key);
-        let fence = retry_refusals(|| client.delete(self.table, Vec::new(), Some(&key))).await?;
+        // The repeat of a key would set no fence, so each run has its own.
+        let fence = retry_refusals(|| client.delete(self.table, Vec::new(), None)).await?;
         self.load_snapshot.fetch_max(fence.snapshot, Relaxed);
-        // No upsert replaces the rows of a pending append.
-        flush_writes(client, self.table).await.map(drop)
+        // An upsert replaces the rows of a pending append only if that was deferred.
+        let parameters = FlushParameters { skip_deferred: true };
+        match flush_selected_writes(client, self.table, parameters).await {
+            // The node of an earlier release refuses `skip_deferred`.
+            Err(error) if get_error_code(&error) == Some(ErrorCode::InvalidArgument) => {
+                flush_writes(client, self.table).await.map(drop)
+            }
+            result => result.map(drop),
+        }
     }
 
     pub async fn append_batch(&self, index: usize, batch: &Batch) -> Result<WriteResponse> {
@@ -70,11 +77,16 @@ impl<'a> LoadAppender<'a> {
         let (key, Batch { format, content, .. }) = (format_batch_key(self.key, index), batch);
         let mut fenced_count = 0;
         loop {
-            let snapshot = self.uses_fence.load(Relaxed).then(|| self.load_snapshot.load(Relaxed));
+            let snapshot =
+                (fenced_count < MAX_FENCED_ATTEMPT_COUNT).then(|| self.load_snapshot.load(Relaxed));
             let append = || async {
                 let (format, body) = (*format, content.clone());
                 match self.is_upsert {
-                    true => writer.upsert_load_batch(table, format, body, &key, snapshot).await,
+                    true => {
+                        writer
+                            .upsert_load_batch(table, format, body, &key, load_hash, snapshot)
+                            .await
+                    }
                     false => {
                         writer
                             .append_load_batch(table, format, body, &key, load_hash, snapshot)
@@ -89,7 +101,6 @@ impl<'a> LoadAppender<'a> {
                 result => return result,
             }
             fenced_count += 1;
-            self.uses_fence.fetch_and(fenced_count < MAX_FENCED_ATTEMPT_COUNT, Relaxed);
             let status = retry_refusals(|| writer.get_table_status(table)).await?;
             self.load_snapshot.fetch_max(status.snapshot, Relaxed);
         }
@@ -97,16 +108,21 @@ impl<'a> LoadAppender<'a> {
 
     /// Binds the load's key to all its batches. No other batch is sent before this returns, so a run with
     /// other batches commits none of them.
+    pub async fn bind_key(&self, first_batch: &Batch) -> Result<WriteResponse> {
+        self.send_batch(0, first_batch, Some(self.load_hash)).await
+    }
+
+    /// As [`Self::bind_key`], but also resumes the load of an earlier release.
     pub async fn append_first_batch<Batches: Stream<Item = Result<Batch>>>(
         &self,
         batch: &Batch,
         stream_batches: impl FnOnce() -> Batches,
     ) -> Result<WriteResponse> {
-        match self.send_batch(0, batch, Some(self.load_hash)).await {
+        match self.bind_key(batch).await {
             Err(error) if get_error_code(&error) == Some(ErrorCode::IdempotencyKeyReused) => {}
             result => return result,
         }
-        // A release before format version 3 has bound each key to its batch alone.
+        // An earlier release has bound each key to its batch alone.
         let response = self.append_batch(0, batch).await?;
         self.check_committed_batches(stream_batches()).await.map(|()| response)
     }

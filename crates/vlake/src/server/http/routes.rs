@@ -105,7 +105,7 @@ async fn check_and_label_route(path: MatchedPath, request: Request, next: Next) 
     let call = route.rsplit('/').next().unwrap_or_default();
     let takes_query = !route.starts_with("/v1/")
         || (call, request.method()) == ("purge", &Method::POST)
-        || ["files", "snapshots", "sample", "append", "upsert", "verify"].contains(&call);
+        || ["files", "snapshots", "sample", "append", "upsert", "flush", "verify"].contains(&call);
     let mut response = if !query.is_empty() && !takes_query {
         let message =
             format!("{} {route} takes no query string, but has {query:?}", request.method());
@@ -248,15 +248,16 @@ async fn add_files(
 
 /// Waits until the rows that are pending now are visible.
 #[utoipa::path(
-    post, path = "/v1/tables/{table}/flush", params(TablePath),
+    post, path = "/v1/tables/{table}/flush", params(TablePath, FlushParameters),
     responses((status = 200, description = "OK", body = FlushResponse), Errors),
 )]
 async fn flush_writes(
     services: Context,
     TableName(table): TableName,
+    Parameters(parameters): Parameters<FlushParameters>,
     _: EmptyBody,
 ) -> ApiResult<Json<FlushResponse>> {
-    Ok(Json(services.node.flush_writes(&table).await?))
+    Ok(Json(services.node.flush_selected_writes(&table, parameters).await?))
 }
 
 /// Lists a snapshot's data files and their deleted rows.
