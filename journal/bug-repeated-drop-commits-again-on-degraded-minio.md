@@ -13,8 +13,8 @@ A listed but unreadable object gives 503. A range read repairs nothing, so no re
 
 **Cost.** On MinIO, one listing for each such miss. A name without a table takes two more requests. An object that stays listed and unreadable counts as lost only after it is deleted.
 
-**Limits.** A lookup of metadata still trusts a miss. So `verify` and a backup can report such an object as missing, and its registration gets 400. The records of backups
-and evictions are read without the listing.
+**Limits.** A lookup of metadata still trusts a miss. So `verify` can report such an object as missing, and its registration gets 400.
+[Backups confirm their misses](bug-backup-trusts-miss-on-degraded-minio.md).
 
 **Open regression.** [An unreadable index object is not rebuilt](bug-unreadable-index-on-minio-is-not-rebuilt.md).
 

@@ -7,9 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tempfile::TempDir;
-use vlake_catalog::{Catalog, CatalogOptions, IdempotencyKey, Operation, Table, TableSettings};
-use vlake_core::{Environment, ErrorKind, Result, RowId, SnapshotId};
-use vlake_storage::{LimitedStore, S3Options, Store, check_put_if_absent, open_store};
+use vlake_catalog::{
+    BackupDestination, Catalog, CatalogOptions, ContentCheck, DataFile, IdempotencyKey, Operation,
+    Table, TableSettings,
+};
+use vlake_core::{Environment, ErrorKind, MemoryBudget, Result, RowId, SnapshotId};
+use vlake_storage::{LimitedStore, MemoryStore, S3Options, Store, check_put_if_absent, open_store};
 
 struct Server {
     process: Child,
@@ -284,6 +287,75 @@ async fn minio_objects_whose_drives_are_offline_count_neither_as_absent_nor_as_l
     );
     let kinds = <[_; 4]>::from(errors).map(|error| error.map(|error| error.kind()));
     assert_eq!(kinds, [Some(ErrorKind::Unavailable); 4]);
+}
+
+/// An open bug: see journal/bug-object-on-one-minio-drive-survives-purge.md.
+#[tokio::test]
+#[ignore = "needs the minio that .ci/run installs"]
+#[should_panic(expected = "a drive still has the object")]
+async fn minio_object_on_one_drive_is_deleted() {
+    let server = Server::start(&["drive{1...4}"]);
+    let store = server.open_store();
+    store.put("data/upload", "rows".into()).await.unwrap();
+    let get_path = |number| server.get_drive(number).join("lake/data/upload");
+    (2..=4).for_each(|number| std::fs::remove_dir_all(get_path(number)).unwrap());
+    // As GC does.
+    for object in store.list_all("data").await.unwrap() {
+        store.delete(&object.path).await.unwrap();
+    }
+    assert!(!get_path(1).exists(), "a drive still has the object");
+}
+
+/// For files that are not Parquet.
+struct UncheckedContent;
+
+impl ContentCheck for UncheckedContent {
+    fn check_part(&mut self, _: &[u8], _: bool) -> Result<()> {
+        Ok(())
+    }
+}
+
+async fn back_up_table(table: &Table, store: Arc<dyn Store>) -> Result<()> {
+    let destination = BackupDestination { store, check_path: Box::new(|_| Ok(())) };
+    let memory = MemoryBudget::new(1 << 20);
+    table.back_up(destination, |_| Ok(Box::new(UncheckedContent)), memory).await.map(drop)
+}
+
+async fn create_table_with_file(store: Arc<dyn Store>, name: &str, path: &str) -> Table {
+    store.put(path, "rows".into()).await.unwrap();
+    let catalog = Catalog::new(Environment::for_system(1), store, None, CatalogOptions::default());
+    let table = catalog.create_table(name, TableSettings::new(8), None).await.unwrap();
+    let file = DataFile { path: path.into(), size_bytes: 4, row_count: 1, ..DataFile::default() };
+    let operation = Operation::RegisterFiles { files: vec![file] };
+    table.commit(&table.get_cached_head().unwrap(), operation).await.unwrap();
+    table
+}
+
+#[tokio::test]
+#[ignore = "needs the minio that .ci/run installs"]
+async fn minio_objects_whose_drives_are_offline_do_not_count_as_absent_in_a_backup() {
+    let server = Server::start(&["drive{1...6}"]);
+    let (store, create_memory_store) = (server.open_store(), || Arc::new(MemoryStore::new()));
+    check_put_if_absent(&*store, &Environment::for_system(1)).await.unwrap();
+    // Only its record tells that this backup has lost its delete.
+    let copied = create_table_with_file(create_memory_store(), "media", "copied").await;
+    delete_row(&copied, 1).await.unwrap();
+    back_up_table(&copied, store.clone()).await.unwrap();
+    store.delete("media/log/0/000/3").await.unwrap();
+    let colliding = create_table_with_file(create_memory_store(), "colliding", "foreign").await;
+    store.put("foreign", "another file".into()).await.unwrap();
+    let degraded = create_table_with_file(store.clone(), "degraded", "intact").await;
+
+    let catalog = server.start_catalog().await;
+    let paths = ["media/data/backup-record", "foreign", "intact"];
+    server.make_unreadable(&paths.map(String::from)).await;
+    let errors = futures::join!(
+        async { catalog.open_table("media").await.err() },
+        async { back_up_table(&colliding, store.clone()).await.err() },
+        async { back_up_table(&degraded, create_memory_store()).await.err() },
+    );
+    let kinds = <[_; 3]>::from(errors).map(|error| error.map(|error| error.kind()));
+    assert_eq!(kinds, [Some(ErrorKind::Unavailable); 3]);
 }
 
 #[tokio::test]

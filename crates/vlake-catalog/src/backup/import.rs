@@ -131,8 +131,9 @@ impl Log {
     /// `None` unless the table is a copy. A damaged record must not make a whole copy unreadable.
     pub async fn read_backup_record(&self) -> Result<Option<BackupRecord>> {
         let path = self.get_record_path();
-        let content = self.run_request(&path, self.objects.store.get_if_present(&path)).await?;
-        let record = match content.map(|content| RECORD_FORMAT.decode(&content)).transpose() {
+        let content = self.run_request(&path, self.objects.store.get_or_confirm_absence(&path));
+        let record = match content.await?.map(|content| RECORD_FORMAT.decode(&content)).transpose()
+        {
             Err(error) if error.is_damage() => {
                 tracing::warn!(path, %error, "ignoring the backup record");
                 None
@@ -170,20 +171,20 @@ impl Log {
             return Ok(None);
         };
         let path = self.get_path(record.placeholder_id);
-        let content = self.run_request(&path, self.objects.store.get_if_present(&path)).await?;
-        self.resolve_placeholder(content).await?;
+        let content = self.run_request(&path, self.objects.store.get_or_confirm_absence(&path));
+        self.resolve_placeholder(content.await?).await?;
         Ok(Some(record.snapshot))
     }
 
     /// Fails unless the log has entry `id`, with which a backup has ended.
     pub async fn check_backup_end(&self, id: SnapshotId) -> Result<()> {
-        if self.contains(id).await? {
+        let path = self.get_path(id);
+        if self.run_request(&path, self.objects.store.confirm_presence(&path)).await? {
             return Ok(());
         }
         Err(Error::corrupt(format!(
-            "log entry {} of this backup is missing. Complete the copy of the table, or repeat the \
+            "log entry {path} of this backup is missing. Complete the copy of the table, or repeat the \
              backup. To accept the loss of its last commits, delete {}",
-            self.get_path(id),
             self.get_record_path()
         )))
     }

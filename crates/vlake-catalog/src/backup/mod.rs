@@ -224,7 +224,7 @@ impl Round<'_> {
     async fn copy_object(&self, object: &RetainedObject) -> Result<()> {
         let (source, destination) = (&*self.source.objects, &*self.destination.objects);
         let create_check = self.backup.create_check;
-        let is_intact = match object.check(destination, create_check).await {
+        let is_intact = match self.check_copy(object).await {
             Err(error) if !error.is_damage() => return Err(error),
             Err(error) if error.kind() == ErrorKind::Corrupt => {
                 self.prepare_replacement(object, error).await.map(|()| false)?
@@ -240,7 +240,13 @@ impl Round<'_> {
                     return Ok(None);
                 }
             }
-            object.copy(source, destination, create_check).await.map(Some)
+            let result = object.copy(source, destination, create_check).await;
+            if is_unconfirmed_miss(&*source.store, &result) {
+                // A range read confirms its miss, and writes nothing to the table.
+                source.store.get_range(object.get_path(), 0..1).await?;
+                return object.copy(source, destination, create_check).await.map(Some);
+            }
+            result.map(Some)
         };
         let size_bytes = match copy.await {
             Err(error) if error.is_damage() && is_intact => None,
@@ -255,4 +261,10 @@ impl Round<'_> {
             result => result.map(drop),
         }
     }
+}
+
+/// A check begins with a lookup of metadata, for which MinIO also misses an object whose drives are offline.
+fn is_unconfirmed_miss<T>(store: &dyn Store, result: &Result<T>) -> bool {
+    store.has_blocking_reads()
+        && result.as_ref().is_err_and(|error| error.kind() == ErrorKind::ObjectNotFound)
 }

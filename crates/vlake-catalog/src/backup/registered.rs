@@ -6,8 +6,8 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, future};
 use vlake_core::{Error, ErrorKind, FileId, Result};
 
-use super::Round;
 use super::content::{RetainedObject, copy_unchecked, stream_retained_objects};
+use super::{Round, is_unconfirmed_miss};
 use crate::objects::REQUEST_CONCURRENCY;
 use crate::{DataFile, FileSet, Table, is_managed_path};
 
@@ -46,6 +46,20 @@ impl RetainedObject {
 }
 
 impl Round<'_> {
+    /// As [`RetainedObject::check`] in the destination. A false miss of a registered file would let the
+    /// backup overwrite another file, and that of a managed object only repeats its copy.
+    pub(super) async fn check_copy(&self, object: &RetainedObject) -> Result<u64> {
+        let (objects, create_check) = (&*self.destination.objects, self.backup.create_check);
+        let result = object.check(objects, create_check).await;
+        if object.get_registered_file().is_some()
+            && is_unconfirmed_miss(&*objects.store, &result)
+            && objects.store.confirm_presence(object.get_path()).await?
+        {
+            return object.check(objects, create_check).await;
+        }
+        result
+    }
+
     /// Refuses the destination if it has another file at the path of a new file of the head.
     pub(super) async fn check_registered_files(&self) -> Result<()> {
         let check = |it: RetainedObject| async move {
@@ -57,7 +71,7 @@ impl Round<'_> {
                 return Ok(());
             }
             let _reservation = self.backup.reserve_memory(&it).await;
-            match it.check(&self.destination.objects, self.backup.create_check).await {
+            match self.check_copy(&it).await {
                 Err(error) if error.kind() == ErrorKind::Corrupt => Err(create_path_error(file)),
                 Err(error) if error.kind() != ErrorKind::ObjectNotFound => Err(error),
                 _ => Ok(()),
