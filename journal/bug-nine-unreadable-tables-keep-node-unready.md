@@ -1,4 +1,4 @@
-# Nine unreadable tables keep a node unready, and stop its indexing (open)
+# Nine unreadable tables keep a node unready, and stop its indexing
 
 **Found by** an independent tester of the catalog's fixes (a model).
 
@@ -6,8 +6,10 @@
 
 **No regression** of [the fix for one unreadable table](bug-unreadable-table-keeps-node-unready.md), which is incomplete.
 
-**Cause.** Above `MAX_FAILED_NAME_COUNT` errors, `list_known_tables` fails, and `wait_until_warm` has no timeout for that.
+**Cause.** Above `MAX_FAILED_NAME_COUNT` errors, `list_known_tables` failed, and `wait_until_warm` has no timeout for that.
 
-**No fix was tried.**
+**Fix.** The limit is gone. A failure of the whole store already fails the listing of its directories.
 
-**Test.** `test_table_is_indexed_beside_nine_unreadable_tables` in `python/tests/test_unreadable_tables.py` is an expected failure.
+**Cost.** If that listing works and all reads fail, a node tries every table in each round, and stops waiting for them after 45 s.
+
+**Test.** `test_table_is_indexed_beside_nine_unreadable_tables` in `python/tests/test_unreadable_tables.py`.

@@ -1,12 +1,17 @@
 """Healthy tables in a store whose other tables give read errors."""
 
-import pytest
-from conftest import run_node
+from conftest import fetch_json, run_node, wait_until
 
 import vlake
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a listing tolerates only 8 errors")
+def make_log_unreadable(table_directory):
+    """Reads of a link to itself fail with ELOOP, also for root."""
+    entry_path = table_directory / "log/0/000/1"
+    entry_path.unlink()
+    entry_path.symlink_to(entry_path.name)
+
+
 def test_table_is_indexed_beside_nine_unreadable_tables(tmp_path):
     names = [f"unreadable{index}" for index in range(9)]
     with run_node(tmp_path, "--roles", "ingest") as (_, url), vlake.connect(url) as connection:
@@ -15,10 +20,27 @@ def test_table_is_indexed_beside_nine_unreadable_tables(tmp_path):
         for name in names:
             connection.create_table(name, 2)
     for name in names:
-        # Reads of a link to itself fail with ELOOP, also for root.
-        entry_path = tmp_path / name / "log/0/000/1"
-        entry_path.unlink()
-        entry_path.symlink_to(entry_path.name)
-    # A node with the query role would not get ready.
+        make_log_unreadable(tmp_path / name)
+    # A node with the query role would get ready 45 s late.
     with run_node(tmp_path, "--roles", "ingest,index") as (_, url):
         vlake.connect(url).open_table("healthy").request_rebuild(wait=True, timeout=5)
+
+
+def test_standalone_node_confirms_a_purge_beside_an_unreadable_table(tmp_path):
+    with run_node(tmp_path, "--small-thresholds") as (_, url), vlake.connect(url) as connection:
+        table = connection.create_table("healthy", 1)
+        table.append([{"id": it, "vector": [1.0]} for it in range(2)])
+        table.delete([0])
+        table.set_retention(0)
+        table.purge()
+
+        def is_purge_done():
+            return fetch_json(f"{url}/v1/tables/healthy/purge")["phase"] == "done"
+
+        # A standalone node that runs already would take a minute to notice the purge.
+        wait_until(is_purge_done)
+        connection.create_table("unreadable", 1)
+        make_log_unreadable(tmp_path / "unreadable")
+        with run_node(tmp_path, "--small-thresholds", "--standalone", "--roles", "ingest"):
+            wait_until(lambda: any(tmp_path.glob("_cluster/standalone/*")))
+            wait_until(is_purge_done)

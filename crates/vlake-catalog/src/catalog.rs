@@ -27,9 +27,6 @@ use crate::{
 /// has an empty object of its name in this directory.
 const NAME_DIRECTORY: &str = "_tables";
 
-/// More errors in one listing of the tables count as a failure of the store, and not of those tables.
-const MAX_FAILED_NAME_COUNT: usize = 8;
-
 /// The tables of one store. Cheap to clone.
 #[derive(Clone)]
 pub struct Catalog {
@@ -331,10 +328,6 @@ impl Catalog {
             .boxed();
         let mut result = Ok(());
         while let Some((name, error)) = failures.next().await {
-            if failed_names.len() == MAX_FAILED_NAME_COUNT {
-                failed_names.clear();
-                return Err(error);
-            }
             failed_names.push(name);
             result = Err(error);
         }

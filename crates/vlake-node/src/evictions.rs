@@ -106,16 +106,22 @@ impl Evictions {
         heads: &mut BTreeMap<String, watch::Receiver<Option<Snapshot>>>,
         purges: &Purges,
     ) -> Result<bool> {
+        let mut is_complete = true;
         for name in self.catalog.list_known_tables().await? {
             if heads.contains_key(&name) {
                 continue;
             }
             match self.catalog.open_log(&name).await {
                 Err(error) if error.kind() == ErrorKind::TableNotFound => {}
-                table => drop(heads.insert(name, table?.watch_head())),
+                // The record omits this table, so only its own purges wait.
+                Err(error) => {
+                    tracing::debug!(table = name, %error, "cannot open a table for evictions");
+                    is_complete = false;
+                }
+                Ok(table) => drop(heads.insert(name, table.watch_head())),
             }
         }
-        let (mut table_uuids, mut is_complete) = (Vec::new(), true);
+        let mut table_uuids = Vec::new();
         for receiver in heads.values() {
             let Some(head) = receiver.borrow().clone() else { continue };
             let Some(purge) = head.get_collected_purge() else { continue };
