@@ -173,3 +173,24 @@ def test_response_that_is_cut_at_any_byte_is_no_success(create_table):
             size_bytes += 1
         assert table.delete([1]).snapshot == 7
         node.shutdown()
+
+
+def test_call_is_repeated_after_a_timeout_that_exceeds_retry_timeout(create_table):
+    status = json.dumps(dataclasses.asdict(create_table(2).get_status())).encode()
+    paths = []
+
+    class PausedNode(BaseHTTPRequestHandler):
+        def do_GET(self):
+            paths.append(self.path)
+            if len(paths) == 1:
+                # This returns when the client closes the connection.
+                self.rfile.read()
+            else:
+                self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n" + status)
+
+    with HTTPServer(("127.0.0.1", 0), PausedNode) as node:
+        threading.Thread(target=node.serve_forever, daemon=True).start()
+        url = f"http://127.0.0.1:{node.server_port}"
+        vlake.connect(url, timeout=2, retry_timeout=1.5).open_table("paused")
+        assert len(paths) > 1
+        node.shutdown()

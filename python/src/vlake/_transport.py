@@ -5,6 +5,7 @@ import functools
 import http.client
 import itertools
 import json
+import math
 import os
 import random
 import ssl
@@ -131,7 +132,7 @@ class Transport:
             # On a socket that the parent process uses too, each could read the other's response.
             self._open_nodes()
         headers |= self._headers
-        deadline = time.monotonic() + self._retry_timeout
+        deadline = math.inf
         backoff_seconds = _MIN_BACKOFF_SECONDS
         is_upload = path.partition("?")[0].endswith(("/append", "/upsert"))
 
@@ -160,6 +161,8 @@ class Transport:
                         if status not in _RETRYABLE_STATUSES:
                             raise failure
                 node.avoided_until = time.monotonic() + _AVOIDANCE_SECONDS
+            # `retry_timeout` begins when all nodes have failed once.
+            deadline = min(deadline, time.monotonic() + self._retry_timeout)
             if time.monotonic() + backoff_seconds > deadline:
                 raise UnavailableError(
                     f"no node answered within {self._retry_timeout} s: {node.url}: {failure}"
