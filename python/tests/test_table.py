@@ -1,5 +1,6 @@
 """The calls on a table, with each kind of input."""
 
+from datetime import datetime, timedelta
 from decimal import Decimal
 from typing import Any
 
@@ -146,3 +147,11 @@ def test_bad_input_names_its_cause_and_commits_nothing(create_table: CreateTable
     with pytest.raises(vlake.TooLargeError, match="split it"):
         table.append({"id": [1], "vector": VECTORS[:1], "image": [bytes(257 << 20)]})
     assert table.get_status().file_count == 0
+
+
+def test_polars_columns_keep_their_logical_types(create_table):
+    values = {"time": [datetime(2024, 5, 1)], "duration": [timedelta(1)], "label": ["a"]}
+    frame = pl.DataFrame({"id": [1], "vector": [[1.0, 0.0]]} | values)
+    table = create_table(2)
+    table.append(frame.cast({"label": pl.Categorical}))
+    assert table.get([1], columns=[*values]).select([*values]).to_pydict() == values

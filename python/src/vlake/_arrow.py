@@ -99,7 +99,8 @@ def _convert_column(values: Any, is_vector: bool) -> Any:
     column: Any = values
     if polars is not None and isinstance(values, polars.Series):
         if values.dtype != polars.Object:
-            return pa.chunked_array(column)
+            # Before Polars 1.33, a Series exports its physical type, such as int64 for a time.
+            return pa.RecordBatchReader.from_stream(column.to_frame()).read_all().column(0)
         # Polars exports the address of an object.
         column = column.to_list()
     elif pandas is not None and isinstance(

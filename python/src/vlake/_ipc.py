@@ -125,9 +125,12 @@ def _normalize_array(array: Any, list_paths: set[_FieldPath], path: _FieldPath =
         dictionary = _normalize_array(array.dictionary, list_paths, path)
         return _normalize_array(dictionary.take(array.indices), list_paths, path)
     if data_type in (pa.string_view(), pa.binary_view()):
-        array = array.cast(
-            pa.large_string() if data_type == pa.string_view() else pa.large_binary()
-        )
+        inline_type: Any = pa.large_string() if data_type == pa.string_view() else pa.large_binary()
+        try:
+            array = array.cast(inline_type)
+        except pa.ArrowNotImplementedError:
+            # PyArrow casts views since version 18.
+            array = pa.array(array.to_pylist(), inline_type)
     is_null = np.asarray(array.is_null()) if array.null_count else None
     if pa.types.is_struct(data_type) and data_type.num_fields > 0:
         # `flatten` makes the fields of a null struct null.
@@ -159,7 +162,9 @@ def _normalize_lists(
         )
         lists = _normalize_lists(entries, is_null, list_paths, path)
         keys, items = lists.values.flatten()
-        return pa.MapArray.from_arrays(lists.offsets, keys, items, mask=mask)
+        # A null offset marks a null map. PyArrow 16 has no parameter `mask` here.
+        offsets: Any = pa.array(np.asarray(lists.offsets), mask=np.append(array.is_null(), False))
+        return pa.MapArray.from_arrays(offsets, keys, items)
     # `flatten` leaves out the elements of null lists.
     values = _normalize_array(array.flatten(), list_paths, (*path, 0))
     if len(values) < len(array.values):
