@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 use vlake_cluster::Role;
 use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
-use vlake_core::{Deadline, Error, Result, SnapshotId};
+use vlake_core::{Error, Result, SnapshotId};
 use vlake_storage::{ObjectMetadata, Store, StoreClass};
 
 use crate::lease::Leases;
@@ -32,6 +33,11 @@ const RETENTION_PER_MARKER_DELAY: u32 = 400;
 /// A full store's refusals are retried for longer than a call's deadline. This leaves the call half of its time.
 const AGE_READ_TIMEOUT: Duration = Duration::from_millis(1400);
 
+/// Has the heartbeats of members and of standalone nodes.
+const HEARTBEAT_DIRECTORY: &str = "_cluster";
+/// A node writes its heartbeat every 5 s, and counts as dead after this time.
+const MAX_HEARTBEAT_AGE: Duration = Duration::from_secs(20);
+
 pub(crate) struct Ages {
     now: Duration,
     head: SnapshotId,
@@ -39,11 +45,48 @@ pub(crate) struct Ages {
     pub leases: Leases,
 }
 
-#[derive(Clone, Copy)]
-pub(crate) struct ExpiryReading {
-    read_at: Instant,
+#[derive(Clone, Copy, Default)]
+struct ExpiryReading {
     retention: Duration,
+    /// All earlier snapshots are past `retention`.
     oldest_snapshot: SnapshotId,
+    read_at: Option<Instant>,
+    failed_at: Option<Instant>,
+}
+
+impl ExpiryReading {
+    fn is_recent(&self, time: Option<Instant>) -> bool {
+        let max_age = (self.retention / RETENTION_PER_MARKER_DELAY).max(MIN_MARKER_DELAY);
+        time.is_some_and(|time| time.elapsed() < max_age)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct ExpiryCache {
+    refresh_lock: Mutex<()>,
+    reading: parking_lot::Mutex<ExpiryReading>,
+}
+
+impl ExpiryCache {
+    fn get_reading(&self, head: &Snapshot) -> ExpiryReading {
+        self.update_reading(head, |_| {})
+    }
+
+    /// Applies `update` to the reading for the retention of `head`, and returns the result.
+    fn update_reading(
+        &self,
+        head: &Snapshot,
+        update: impl FnOnce(&mut ExpiryReading),
+    ) -> ExpiryReading {
+        let retention = Duration::from_secs(head.get_settings().retention_seconds);
+        let mut reading = self.reading.lock();
+        if reading.retention != retention {
+            *reading = ExpiryReading { retention, ..Default::default() };
+        }
+        update(&mut reading);
+        let oldest_snapshot = reading.oldest_snapshot.max(head.get_oldest_snapshot());
+        ExpiryReading { oldest_snapshot, ..*reading }
+    }
 }
 
 fn create_marker_content() -> Bytes {
@@ -88,37 +131,69 @@ impl Log {
 }
 
 impl Table {
-    /// The oldest snapshot within the retention, for a cluster in which no index node expires snapshots.
+    /// The oldest snapshot within the retention, as far as a read of `id` needs it, for a cluster in which no
+    /// index node expires snapshots.
     pub(crate) async fn find_oldest_unexpired_snapshot(
         &self,
         head: &Snapshot,
+        id: SnapshotId,
     ) -> Result<SnapshotId> {
-        let floor = head.get_oldest_snapshot();
         let view = self.inner.peers.as_ref().map(|peers| peers.cluster.get_view());
         if view.is_none_or(|view| view.select_leader(Role::Index, 0).is_some()) {
+            return Ok(head.get_oldest_snapshot());
+        }
+        let last_reading = self.inner.expiry_cache.get_reading(head);
+        let ExpiryReading { retention, oldest_snapshot, read_at, failed_at } = last_reading;
+        if id < oldest_snapshot || last_reading.is_recent(read_at) {
+            return Ok(oldest_snapshot);
+        }
+        // Only a write tells the store's time, and a full store accepts none.
+        let has_failed = last_reading.is_recent(failed_at);
+        let is_retained_after_timeout = async {
+            sleep(if has_failed { Duration::ZERO } else { AGE_READ_TIMEOUT }).await;
+            self.is_retained_by_heartbeats(id, retention).await
+        };
+        let error = tokio::select! {
+            biased;
+            result = self.refresh_expiry(head) => match result {
+                Err(error) if self.is_retained_by_heartbeats(id, retention).await => error,
+                result => return result,
+            },
+            true = is_retained_after_timeout => Error::unavailable("reading the store's time timed out"),
+        };
+        if !has_failed {
+            tracing::warn!(table = self.get_name(), %error, "cannot read the age of snapshots");
+            self.inner.expiry_cache.update_reading(head, |it| it.failed_at = Some(Instant::now()));
+        }
+        Ok(oldest_snapshot)
+    }
+
+    /// Whether the nodes' heartbeats show, without a write, that snapshot `id` is within `retention`. On a store
+    /// that accepts no writes their time stands still, so no further snapshot expires, as in a GC round.
+    async fn is_retained_by_heartbeats(&self, id: SnapshotId, retention: Duration) -> bool {
+        let log = &self.inner.log;
+        let listing = log.objects.store.list_all(HEARTBEAT_DIRECTORY);
+        let result = future::try_join(log.get_write_time(id + 1), listing).await;
+        result.is_ok_and(|(superseded_at, objects)| {
+            let expires_at = superseded_at.saturating_add(retention);
+            objects.iter().all(|it| it.modified_at.saturating_add(MAX_HEARTBEAT_AGE) < expires_at)
+        })
+    }
+
+    /// Finds the oldest snapshot within the retention by the store's time. Concurrent callers share a result.
+    async fn refresh_expiry(&self, head: &Snapshot) -> Result<SnapshotId> {
+        let cache = &self.inner.expiry_cache;
+        let _guard = cache.refresh_lock.lock().await;
+        let last_reading = cache.get_reading(head);
+        let ExpiryReading { retention, oldest_snapshot: floor, read_at, .. } = last_reading;
+        if last_reading.is_recent(read_at) {
             return Ok(floor);
         }
-        let retention = Duration::from_secs(head.get_settings().retention_seconds);
-        let max_age = (retention / RETENTION_PER_MARKER_DELAY).max(MIN_MARKER_DELAY);
-        let mut last_reading = self.inner.expiry_reading.lock().await;
-        let is_valid =
-            |it: &ExpiryReading| it.retention == retention && it.read_at.elapsed() < max_age;
-        if let Some(reading) = last_reading.filter(is_valid) {
-            return Ok(reading.oldest_snapshot);
-        }
-        let deadline = Deadline::expire_after(AGE_READ_TIMEOUT);
-        let ages =
-            deadline.run_operation("reading the store's time", self.read_ages(head.get_id()));
-        let oldest_snapshot = match ages.await {
-            Ok(ages) => self.find_snapshot_older_than(&ages, retention, floor).await?,
-            // Only a write tells the store's time. Without it, no further snapshot expires, as in a GC round.
-            Err(error) => {
-                tracing::warn!(table = self.get_name(), %error, "cannot read the age of snapshots");
-                let previous = last_reading.filter(|it| it.retention == retention);
-                previous.map_or(floor, |it| it.oldest_snapshot.max(floor))
-            }
-        };
-        *last_reading = Some(ExpiryReading { read_at: Instant::now(), retention, oldest_snapshot });
+        let ages = self.read_ages(head.get_id()).await?;
+        let oldest_snapshot = self.find_snapshot_older_than(&ages, retention, floor).await?;
+        cache.update_reading(head, |reading| {
+            (reading.oldest_snapshot, reading.read_at) = (oldest_snapshot, Some(Instant::now()));
+        });
         Ok(oldest_snapshot)
     }
 

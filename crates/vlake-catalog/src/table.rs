@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use vlake_cluster::Cluster;
 use vlake_core::{Environment, Error, ErrorKind, Result, SnapshotId};
 
-use crate::age::ExpiryReading;
+use crate::age::ExpiryCache;
 use crate::committer::Committer;
 use crate::entry_locks::EntryLocks;
 use crate::gc::Collector;
@@ -50,7 +50,7 @@ pub(crate) struct TableInner {
     pub committer: Committer,
     pub collector: tokio::sync::Mutex<Collector>,
     pub dropped_keys: tokio::sync::Mutex<DroppedKeys>,
-    pub expiry_reading: tokio::sync::Mutex<Option<ExpiryReading>>,
+    pub expiry_cache: ExpiryCache,
     /// The least recently used is first.
     old_snapshots: Mutex<VecDeque<Snapshot>>,
     replay_queue: ReplayQueue,
@@ -87,7 +87,7 @@ impl Table {
             committer: Committer::new(),
             collector: Collector::default().into(),
             dropped_keys: DroppedKeys::default().into(),
-            expiry_reading: None.into(),
+            expiry_cache: ExpiryCache::default(),
             old_snapshots: Mutex::default(),
             replay_queue,
             old_snapshot_read_at: Instant::now().into(),
@@ -155,7 +155,7 @@ impl Table {
         if id >= head.get_id() {
             return Ok(());
         }
-        check_unexpired(id, Box::pin(self.find_oldest_unexpired_snapshot(&head)).await?)
+        check_unexpired(id, Box::pin(self.find_oldest_unexpired_snapshot(&head, id)).await?)
     }
 
     /// Fails with `SnapshotNotFound` or `SnapshotExpired`. Probes only if `id` is above the cached

@@ -123,28 +123,34 @@ async fn check_earlier_snapshot_with_put_fault(create_fault: fn() -> Fault) {
     assert_eq!(node.node.search(TABLE, request).await.unwrap().results.len(), 1);
 }
 
-/// An open bug: see journal/bug-expired-snapshot-is-answered-on-slow-store.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the snapshot has not expired with a put latency of 1500 ms")]
 async fn snapshot_expires_without_an_index_node_on_a_store_with_slow_writes() {
-    for latency_ms in [1000, 1500] {
+    for (latency_ms, expected) in [
+        (1000, ErrorKind::SnapshotExpired),
+        (1500, ErrorKind::SnapshotExpired),
+        (2500, ErrorKind::SnapshotExpired),
+        (60_000, ErrorKind::Unavailable),
+    ] {
         let node = TestNode::start(&WRITER_ROLES).await;
         node.append_rows(0..1).await;
-        let snapshot = Some(node.get_status().await.snapshot);
+        let expired = node.get_status().await.snapshot;
         node.append_rows(1..2).await;
         sleep(2 * RETENTION).await;
+        let retained = node.get_status().await.snapshot;
+        node.append_rows(2..3).await;
+        sleep(Duration::from_secs(1)).await;
         node.store.0.set_fault_hook(move |request| {
             let create_fault = || Fault::Hold(Box::pin(sleep(Duration::from_millis(latency_ms))));
             matches!(request.kind, RequestKind::Put | RequestKind::PutIfAbsent).then(create_fault)
         });
-        let request = SearchRequest { snapshot, ..SearchRequest::new(create_vector(1), 10) };
-        // The first search starts a read of the store's time, which can complete before the second.
-        node.node.search(TABLE, request.clone()).await.ok();
-        sleep(Duration::from_secs(3)).await;
-        assert_eq!(
-            node.node.search(TABLE, request).await.err().map(|error| error.kind()),
-            Some(ErrorKind::SnapshotExpired),
-            "the snapshot has not expired with a put latency of {latency_ms} ms"
-        );
+        let search_snapshot = async |id| {
+            let request =
+                SearchRequest { snapshot: Some(id), ..SearchRequest::new(create_vector(1), 10) };
+            node.node.search(TABLE, request).await.err().map(|error| error.kind())
+        };
+        for _ in 0..2 {
+            let errors = tokio::join!(search_snapshot(expired), search_snapshot(retained));
+            assert_eq!(errors, (Some(expected), None), "with a put latency of {latency_ms} ms");
+        }
     }
 }
