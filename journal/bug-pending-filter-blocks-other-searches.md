@@ -1,7 +1,8 @@
-# Filters on a pending attribute get other searches refused (open)
+# Filters on a pending attribute got other searches refused
 
 - **Found by** an independent tester of searches (a model). [The fix that answers such filters](bug-filter-refused-until-rebuild.md) caused it.
-- **Symptom.** With 3,000 files and 150 such searches a second on a node of 512 MiB, 77% of the unfiltered searches got 429, also those of another table. With an indexed attribute, none did.
-- **Cause.** From the code: `admit_and_search_all_files` limits vector components, not searches or files. These searches have no deadline, and take all permits of `admit_query`.
-- **No fix was tried.**
-- **Test.** `filters_on_a_pending_attribute_leave_permits_for_other_searches` in `vlake-query`, an expected failure.
+- **Symptom.** With 150 such searches a second on 3,000 small files, 77% of the node's other searches got 429, also those of another table.
+- **Cause.** Their admission counted only vector components. Searches that waited for many small files took all of the node's permits.
+- **Fix.** They get at most half of the permits.
+- **Cost.** They get 429 at half the concurrency. `exact` searches have no such share.
+- **Test.** `filters_on_a_pending_attribute_leave_permits_for_other_searches` in `vlake-query`.

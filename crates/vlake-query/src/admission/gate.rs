@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use tokio::sync::{Semaphore, SemaphorePermit};
 use vlake_core::{Environment, Error, Resource, Result, SearchActivity, StartQueue};
 
 use super::cpu_queue::CpuQueue;
@@ -15,6 +16,8 @@ pub(crate) struct Admission {
     peer_queue: StartQueue,
     running_count: AtomicUsize,
     max_running_count: usize,
+    /// See [`Self::admit_full_scan`].
+    full_scan_permits: Semaphore,
     pub activity: Arc<SearchActivity>,
 }
 
@@ -38,6 +41,9 @@ impl Admission {
             peer_limit: PeerLimit::new(options.max_queue_delay / 2),
             running_count: AtomicUsize::new(0),
             max_running_count: options.max_concurrent_query_count,
+            full_scan_permits: Semaphore::new(
+                options.max_concurrent_query_count.div_ceil(2).min(Semaphore::MAX_PERMITS),
+            ),
             activity: environment.get_search_activity().clone(),
         }
     }
@@ -57,6 +63,19 @@ impl Admission {
         self.running_count.fetch_add(1, Ordering::Relaxed);
         self.activity.record_arrival();
         Ok(Permit(self))
+    }
+
+    /// Admits a running search whose filter needs all data files. Those take at most half of `max_running_count`,
+    /// however slowly the store serves them.
+    pub fn admit_full_scan(&self) -> Result<SemaphorePermit<'_>> {
+        self.full_scan_permits.try_acquire().map_err(|_| {
+            let message = format!(
+                "filter must read all data files until the next rebuild, and such searches already \
+                 take half of the {} that fit this node's memory",
+                self.max_running_count
+            );
+            Error::overloaded(Resource::Store, message)
+        })
     }
 
     /// Waits until a search may start. Only one that `may_shed` fails.

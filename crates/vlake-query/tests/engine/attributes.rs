@@ -98,9 +98,7 @@ async fn added_attribute_is_filtered_in_the_data_files_until_a_rebuild_has_store
     }
 }
 
-/// An open bug: see journal/bug-pending-filter-blocks-other-searches.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the unfiltered search was refused")]
 async fn filters_on_a_pending_attribute_leave_permits_for_other_searches() {
     let (mut cluster, indexer) = TestCluster::create_indexed().await;
     indexer.node.stop().await;
@@ -123,7 +121,7 @@ async fn filters_on_a_pending_attribute_leave_permits_for_other_searches() {
     );
     assert_ne!(unfiltered_error, Some(ErrorKind::Overloaded), "the unfiltered search was refused");
     assert_eq!(unfiltered_error, None);
-    assert_eq!(filtered_errors[0], None);
+    assert_eq!(filtered_errors, [[None; 4], [Some(ErrorKind::Overloaded); 4]].concat());
 }
 
 /// An open bug: see journal/bug-long-attribute-columns-read-data-files.md.
