@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt, future};
+use rustc_hash::FxHashMap;
 use vlake_api::ColumnValues;
 use vlake_catalog::{Column, DataFile, ObjectRef, TableSettings};
 use vlake_core::{Environment, Error, FileId, Metric, Neighbor, Priority, Result, RowIdRef};
@@ -266,6 +267,8 @@ impl Reader {
                 (None, Some(batch))
             };
             let mut results = Vec::with_capacity(query_count);
+            // By row. The pass has reserved the memory of one copy, whatever `query_count` is.
+            let mut encoded_attributes = FxHashMap::default();
             for FileSearch { queries, k, is_hidden, selection } in &searches {
                 let Some(is_match) = selection.create_matcher(&attributes, rows.start, rows.len())
                 else {
@@ -278,8 +281,13 @@ impl Reader {
                     block.iter().for_each(|block| search.scan_block(file_id, block, &is_excluded));
                     batch.iter().for_each(|batch| search.scan_batch(file_id, batch, &is_excluded));
                     let mut neighbors = search.finish().neighbors;
-                    for neighbor in &mut neighbors {
-                        selection.attach_attributes(neighbor, &attributes, rows.start);
+                    for neighbor in neighbors.iter_mut().filter(|_| selection.returns_attributes())
+                    {
+                        let encoded = encoded_attributes.entry(neighbor.row).or_insert_with(|| {
+                            selection.attach_attributes(neighbor, &attributes, rows.start);
+                            neighbor.attributes.take()
+                        });
+                        neighbor.attributes.clone_from(encoded);
                     }
                     results.push(neighbors);
                 }

@@ -218,9 +218,7 @@ fn copy_keeps_values_and_names_that_new_input_must_not_have() {
     }
 }
 
-/// An open bug: see journal/bug-exact-searches-with-attributes-exceed-memory-limit.md.
 #[tokio::test]
-#[should_panic(expected = "each search has its own copy of the attributes")]
 async fn searches_of_one_pass_share_the_attributes_of_a_row() {
     let fixture = Fixture::new(TableSettings::new(3)).await;
     let content = encode_parquet(&create_rows(), WriterProperties::builder());
