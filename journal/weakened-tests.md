@@ -46,7 +46,7 @@ An independent review (a model) read the history from 0.1.0 to format 2, and lis
 | E1 | CI passed without MinIO | It fails. |
 | E2 | The history check in CI accepted any number of 429s | They must be fewer than a quarter of the answers. It still has no latency limit, which would depend on the machine. |
 | E3 | It could judge no recall | A class must have 100 queries. |
-| E4 | The simulator's recall passed with no result | Each run ends with 31 searches that measure it. The searches before the index has settled are judged separately, so those do not dilute them. A scripted run is judged by itself, and so is each phase of a random run that has 100 results. |
+| E4 | The simulator's recall passed with no result | Each run ends with 31 searches that measure it. The searches before the index has settled are judged separately, so those do not dilute them. A scripted run is judged by itself, and so is each random run, and each of its phases, that has 100 results. |
 | E5 | Leaks of `.files`, `.paths`, `.keys` and `.deletions` | Checked. There was none. |
 | E6 | Machines of one size | 40 seeds and `--mixed-sizes` give them 1, 4 or 16 times the memory. The 40 seeds with the small scan budget all have equal machines again, and 13 of them also run with larger index machines. Scripted runs still request their own rebuilds. |
 | E7 | No time limit for `flush` | In the simulator a healthy node may not fail it, and it takes under 3 s without pending rows. The history check has only its client's timeout. |

@@ -7,7 +7,7 @@ use vlake_sim::{Config, CrashMode, CrashPoint, run_crash_scenario, run_random_sc
 
 use crate::support::{RECALL_PHASES, assert_recall, count_recall_results};
 
-/// A phase of one run is judged by itself if it has this many results.
+/// A run, and each of its phases, is judged by itself if it has this many results.
 const MIN_RECALL_RESULT_COUNT: u64 = 100;
 
 /// Each must be above zero, or the runs have stopped reaching what they are meant to test.
@@ -52,9 +52,9 @@ fn check_random_runs(configs: impl Iterator<Item = Config>, required_counters: &
     for (seed, report) in reports {
         assert!(report.violations.is_empty(), "seed {seed}: {:#?}", report.violations);
         // The mean of all runs would hide one table with a low recall.
-        for phase in RECALL_PHASES {
-            if count_recall_results(&report.counters, phase) >= MIN_RECALL_RESULT_COUNT {
-                assert_recall(&report.counters, phase);
+        for phases in RECALL_PHASES.chunks(1).chain([&RECALL_PHASES[..]]) {
+            if count_recall_results(&report.counters, phases) >= MIN_RECALL_RESULT_COUNT {
+                assert_recall(&report.counters, phases);
             }
         }
         for (name, count) in report.counters {
@@ -64,7 +64,7 @@ fn check_random_runs(configs: impl Iterator<Item = Config>, required_counters: &
     for name in required_counters {
         assert!(totals.get(*name) > Some(&0), "no run reached {name}");
     }
-    RECALL_PHASES.into_iter().for_each(|phase| assert_recall(&totals, phase));
+    RECALL_PHASES.into_iter().for_each(|phase| assert_recall(&totals, &[phase]));
 }
 
 #[test]

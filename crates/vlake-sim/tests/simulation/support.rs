@@ -49,25 +49,29 @@ pub fn run_scenario_with_seeds(
             simulation.require_progress().await
         });
         assert!(report.violations.is_empty(), "seed {seed}: {:#?}", report.violations);
-        assert_recall(&report.counters, "settled");
-        if count_recall_results(&report.counters, "faults") > 0 {
-            assert_recall(&report.counters, "faults");
+        assert_recall(&report.counters, &["settled"]);
+        if count_recall_results(&report.counters, &["faults"]) > 0 {
+            assert_recall(&report.counters, &["faults"]);
         }
     }
 }
 
-/// The results that have measured recall in `phase`, one of [`RECALL_PHASES`].
-pub fn count_recall_results(counters: &BTreeMap<String, u64>, phase: &str) -> u64 {
-    counters.get(&format!("recall_results/{phase}")).copied().unwrap_or(0)
+/// The results that have measured recall in `phases`, which are among [`RECALL_PHASES`].
+pub fn count_recall_results(counters: &BTreeMap<String, u64>, phases: &[&str]) -> u64 {
+    sum_phase_counters(counters, "recall_results", phases)
 }
 
-pub fn assert_recall(counters: &BTreeMap<String, u64>, phase: &str) {
-    let result_count = count_recall_results(counters, phase);
-    assert!(result_count > 0, "no search measured recall in phase {phase}");
-    let hit_count = counters[&format!("recall_hits/{phase}")];
+fn sum_phase_counters(counters: &BTreeMap<String, u64>, name: &str, phases: &[&str]) -> u64 {
+    phases.iter().filter_map(|phase| counters.get(&format!("{name}/{phase}"))).sum()
+}
+
+pub fn assert_recall(counters: &BTreeMap<String, u64>, phases: &[&str]) {
+    let result_count = count_recall_results(counters, phases);
+    assert!(result_count > 0, "no search measured recall in phases {phases:?}");
+    let hit_count = sum_phase_counters(counters, "recall_hits", phases);
     assert!(
         100 * hit_count >= 95 * result_count,
-        "recall in phase {phase} is {hit_count} of {result_count}"
+        "recall in phases {phases:?} is {hit_count} of {result_count}"
     );
 }
 
