@@ -12,6 +12,7 @@ The reads of data files count against the share too. The first fix gave each cal
 **Cost.** Of such an index, only the size and the checksum are checked, and not its row count. A small node checks fewer files at once.
 
 **Limit.** A repair holds one whole index twice, up to 160 MiB. That can exceed the limit of a node that is smaller than the one that took the append.
+`repair_of_a_large_file_index_stays_within_the_limit` is an expected failure. Encoding block by block would not help, because one block can hold all long ids.
 
 **Open regression.** [A call with a stalled source blocks the others](bug-stalled-verify-blocks-other-verifies.md).
 

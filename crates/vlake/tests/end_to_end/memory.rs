@@ -298,13 +298,14 @@ fn replay_of_large_deletes_stays_within_the_limit() {
     assert!(read_peak_kib(&reader) < LIMIT_MIB << 10, "the replay exceeds the limit");
 }
 
-#[test]
-fn verify_of_large_file_indexes_stays_within_the_limit() {
+/// Appends a file with ids of 16 kB for each of `row_counts`. Returns the writer, and a node of [`LIMIT_MIB`].
+fn start_nodes_with_large_file_indexes(
+    row_counts: impl IntoIterator<Item = usize>,
+) -> (Server, Server) {
     let writer = Server::start(&["--roles", "ingest"]);
     let settings = json!({"name": "t", "dimension": 4, "id_type": "string"});
     writer.post("/v1/tables", settings).expect_status(201);
-    // The first file index exceeds the small node's memory for writes.
-    for row_count in [3500].into_iter().chain([500; 16]) {
+    for row_count in row_counts {
         let vectors = create_rows(0, &generate_vectors(0, row_count, 4)).column(1).clone();
         let ids = (0..row_count).map(|row| format!("{row:>16000}"));
         let ids = Arc::new(StringArray::from_iter_values(ids));
@@ -314,6 +315,26 @@ fn verify_of_large_file_indexes_stays_within_the_limit() {
     let limit = format!("{LIMIT_MIB}MiB");
     let server =
         writer.start_peer(&["--memory-limit", &limit, "--roles", "ingest", "--standalone"]);
+    (writer, server)
+}
+
+/// An open bug: see journal/bug-verify-exceeds-memory-limit.md.
+#[test]
+#[should_panic(expected = "the peak is")]
+fn repair_of_a_large_file_index_stays_within_the_limit() {
+    let (_writer, server) = start_nodes_with_large_file_indexes([3500]);
+    std::fs::remove_dir_all(server.get_directory().join("store/t/objects/1/staged")).unwrap();
+    let problems =
+        server.post("/v1/tables/t/verify", json!({})).expect_status(200)["problems"].take();
+    assert!(problems[0].as_str().unwrap().contains(".file-index"));
+    check_resident_set(&server, LIMIT_MIB);
+}
+
+#[test]
+fn verify_of_large_file_indexes_stays_within_the_limit() {
+    // The first file index exceeds the small node's memory for writes.
+    let (_writer, server) =
+        start_nodes_with_large_file_indexes([3500].into_iter().chain([500; 16]));
     let list_problems =
         || server.post("/v1/tables/t/verify", json!({})).expect_status(200)["problems"].take();
     assert_eq!(list_problems(), json!([]));
