@@ -150,6 +150,20 @@ impl Predicate {
         ids
     }
 
+    /// The total length of its strings. A literal that is compared with several attributes is in each condition.
+    pub fn measure_string_bytes(&self) -> usize {
+        match self {
+            Self::And(operands) | Self::Or(operands) => {
+                operands.iter().map(Self::measure_string_bytes).sum()
+            }
+            Self::Condition { test: Test::Strings(set), .. } => (set.iterate_ranges())
+                .map(|(start, end)| start.len() + end.map_or(0, |end| end.len()))
+                .sum(),
+            Self::Condition { test: Test::Contains(text) | Test::Lacks(text), .. } => text.len(),
+            Self::Condition { .. } | Self::Comparison(_) => 0,
+        }
+    }
+
     /// The matching rows. A column has `row_count` rows, and a missing one is null.
     pub fn evaluate<'a>(
         &self,

@@ -283,8 +283,13 @@ async fn search_vectors(
         })
     });
     let (mut tasks, mut outcomes) = (tasks.buffered(task_count), Vec::<Outcome>::new());
-    while let Some(outcome) = tasks.try_next().await? {
+    while let Some(mut outcome) = tasks.try_next().await? {
         id_memory.add_results(&outcome.results).await?;
+        let attributes = outcome.rows.iter().filter_map(|(_, attributes)| attributes.as_ref());
+        if !id_memory.try_add_attributes(attributes.map(Bytes::len)) {
+            // `add_columns` then reads the data files.
+            outcome.rows.iter_mut().for_each(|(_, attributes)| *attributes = None);
+        }
         outcomes.push(outcome);
     }
     let column_context =

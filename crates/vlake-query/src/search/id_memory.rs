@@ -22,6 +22,8 @@ use crate::cache::View;
 const COPY_COUNT: usize = 3;
 /// The caller's estimate of a result allows for an id of this size.
 const SHORT_ID_SIZE_BYTES: usize = 256;
+/// And for attributes of this size.
+const SHORT_ATTRIBUTES_SIZE_BYTES: usize = 1 << 10;
 /// Up to this much text draws on no budget. The limit on the number of searches bounds it.
 const UNRESERVED_TEXT_BYTES: usize = 512 << 10;
 const SAMPLED_FILE_COUNT: FileId = 8;
@@ -33,6 +35,10 @@ pub(super) struct IdMemory {
     /// Of the results so far, without the first [`SHORT_ID_SIZE_BYTES`] of each id.
     text_bytes: usize,
     reserved_bytes: usize,
+    /// Of the results so far, without the first [`SHORT_ATTRIBUTES_SIZE_BYTES`] of each row.
+    attribute_bytes: usize,
+    /// How much of `attribute_bytes` the reservations allow for.
+    reserved_attribute_bytes: usize,
     reservations: Vec<Reservation>,
 }
 
@@ -51,8 +57,14 @@ impl IdMemory {
         let snapshot = &view.snapshot;
         let result_count = search_count * snapshot.get_row_count().min(criteria.k as u64) as usize;
         let budget = context.resources.options.column_budgets.overflow.clone();
-        let mut memory =
-            Self { budget, text_bytes: 0, reserved_bytes: 0, reservations: Vec::new() };
+        let mut memory = Self {
+            budget,
+            text_bytes: 0,
+            reserved_bytes: 0,
+            attribute_bytes: 0,
+            reserved_attribute_bytes: 0,
+            reservations: Vec::new(),
+        };
         if snapshot.get_settings().id_type == IdType::String && Self::is_needed(result_count) {
             let estimate = view
                 .id_size_bytes
@@ -84,13 +96,26 @@ impl IdMemory {
 
     /// Leaves half of the budget free, because each holder still needs memory for its columns.
     fn try_reserve_attributes(&mut self, value_bytes: usize) -> bool {
-        if value_bytes <= UNRESERVED_TEXT_BYTES {
+        if value_bytes <= UNRESERVED_TEXT_BYTES.max(self.reserved_attribute_bytes) {
             return true;
         }
         let free_half = self.budget.try_reserve(self.budget.get_capacity_bytes() / 2);
-        let reservation =
-            free_half.as_ref().and_then(|_| self.budget.try_reserve(COPY_COUNT * value_bytes));
-        reservation.map(|reservation| self.reservations.push(reservation)).is_some()
+        let missing_bytes = COPY_COUNT * (value_bytes - self.reserved_attribute_bytes);
+        let Some(reservation) =
+            free_half.as_ref().and_then(|_| self.budget.try_reserve(missing_bytes))
+        else {
+            return false;
+        };
+        self.reservations.push(reservation);
+        self.reserved_attribute_bytes = value_bytes;
+        true
+    }
+
+    /// Whether the request may keep further results' attributes, of `row_sizes_bytes`. They can exceed the estimate.
+    pub fn try_add_attributes(&mut self, row_sizes_bytes: impl Iterator<Item = usize>) -> bool {
+        let long_sizes = row_sizes_bytes.map(|it| it.saturating_sub(SHORT_ATTRIBUTES_SIZE_BYTES));
+        self.attribute_bytes += long_sizes.sum::<usize>();
+        self.try_reserve_attributes(self.attribute_bytes)
     }
 
     pub async fn add_results(&mut self, results: &[SearchResult]) -> Result<()> {

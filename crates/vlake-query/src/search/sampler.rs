@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use vlake_filter::MAX_FILTER_SIZE_BYTES;
 use vlake_table::TestQuery;
 
 use super::criteria::Criteria;
@@ -42,10 +43,15 @@ impl Sampler {
             let index = (u64::from(hash) * vectors.len() as u64) >> u32::BITS;
             let mut query = TestQuery::new(vectors[index as usize].as_ref().into(), false);
             query.is_search_by_id = is_search_by_id;
-            // A search with an invalid filter is measured without it.
+            // A search is measured without a filter that is invalid, or that would evict the other samples.
             if let Ok(goal) = table.handle.get_cached_head().and_then(|head| criteria.bind(&head)) {
-                (query.selection, query.filter_size_bytes) =
-                    (goal.selection, criteria.filter_size_bytes);
+                // Each literal of the text is the start and the end of a range.
+                let string_bytes =
+                    goal.selection.get_filter().map_or(0, |it| it.measure_string_bytes());
+                let size_bytes = criteria.filter_size_bytes.max(string_bytes / 2);
+                if size_bytes <= MAX_FILTER_SIZE_BYTES {
+                    (query.selection, query.filter_size_bytes) = (goal.selection, size_bytes);
+                }
             }
             sender.send((table.clone(), query)).ok();
         }

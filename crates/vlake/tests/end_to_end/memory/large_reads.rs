@@ -158,9 +158,7 @@ fn batches_that_return_attributes_of_rows_with_long_values_stay_within_the_limit
     }
 }
 
-/// An open bug: see journal/bug-long-values-of-few-files-exceed-memory-limit.md.
 #[test]
-#[should_panic(expected = "the peak is")]
 fn batch_that_returns_long_attributes_of_one_file_among_many_stays_within_the_limit() {
     let writer = start_writer_with_attributes();
     for file_index in 0..16 {
@@ -169,8 +167,9 @@ fn batch_that_returns_long_attributes_of_one_file_among_many_stays_within_the_li
     }
     let server = start_reader(&writer);
     let body = json!({"vectors": vec![[1, 2, 3, 4]; 40], "k": 100, "columns": ["year"]});
-    server.post("/v1/tables/t/search-batch", body);
+    let reply = server.post("/v1/tables/t/search-batch", body);
     check_resident_set(&server, LIMIT_MIB);
+    assert_eq!(reply.expect_status(200)["results"][39][99]["columns"]["year"], 2020);
 }
 
 #[test]
@@ -184,9 +183,7 @@ fn filter_that_compares_a_long_literal_with_many_elements_stays_within_the_limit
     check_resident_set(&server, LIMIT_MIB);
 }
 
-/// An open bug: see journal/bug-sampled-filters-exceed-memory-limit.md.
 #[test]
-#[should_panic(expected = "the peak is")]
 fn filters_that_compare_a_long_literal_with_many_attributes_stay_within_the_limit() {
     let server = Server::start(&["--memory-limit", "256MiB", "--threads", "2"]);
     let names = Vec::from_iter((0..64).map(|index| format!("text{index}")));
@@ -196,8 +193,8 @@ fn filters_that_compare_a_long_literal_with_many_attributes_stay_within_the_limi
     names.iter().for_each(|name| row[name] = json!("a"));
     server.post("/v1/tables/t/append", json!({"rows": [row]})).expect_status(200);
     let filter = format!("'{}' NOT IN ({})", "x".repeat(255_000), names.join(","));
-    // Each sampled search retains 16 MB, so the limit is exceeded long before the loop ends.
-    for _ in 0..1000 {
+    // Each bound filter takes 32 MB.
+    for _ in 0..24 {
         server.post("/v1/tables/t/search", json!({"vector": [1, 2, 3, 4], "filter": filter}));
         check_resident_set(&server, 256);
     }
