@@ -1,7 +1,9 @@
-# Earlier snapshots of several tables exceed the memory limit (open)
+# Earlier snapshots of several tables exceeded the memory limit
 
 - **Found by** an independent tester of searches (a model). 081f52b has it too.
-- **Symptom.** 12 tables had a million retired tombstones each. One search of an earlier snapshot of each, one after another, took a node of 256 MiB to 487 MiB. Six tables took 274 MiB, and one 112 MiB.
-- **Cause.** From the code: each table's `old_snapshots` and `ReplayQueue` get the whole `cache_size_bytes`, and its last snapshot stays until `HISTORY_RELEASE_DELAY`.
-- **No fix was tried.**
-- **Test.** `tables_share_the_memory_for_earlier_snapshots_with_many_tombstones` in `vlake-catalog`, an expected failure. It checks which snapshots stay cached, not the resident set.
+- **Symptom.** One search of an earlier snapshot with a million tombstones, on each of 12 tables, took a node of 256 MiB to 487 MiB.
+- **Cause.** Each table's replays and replayed snapshots had the whole budget.
+- **Fix.** Large replays of all tables share one budget. The tables that exceed their share of the snapshots' memory share another, and a new replay evicts the oldest of them.
+- **Cost.** Searches that alternate between such snapshots replay them again, wait for each other, and can get 503.
+- **Test.** `tables_share_the_memory_for_earlier_snapshots_with_many_tombstones` in `vlake-catalog`.
+- **Open.** The query engine still keeps one such snapshot of each table for up to 3 s, and the case peaks at 337 MiB.

@@ -56,6 +56,7 @@ mod replacement;
 mod replay_queue;
 mod restore;
 mod snapshot;
+mod snapshot_caches;
 mod state;
 mod submit;
 mod table;

@@ -19,7 +19,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::CatalogOptions;
 use crate::age::StoreClock;
 use crate::references::Reference;
-use crate::replay_queue::charge_replay;
+use crate::replay_queue::{ReplayLimits, charge_replay};
+use crate::snapshot_caches::LargeSnapshotCaches;
 use crate::state::State;
 
 /// The number of store requests that one catalog task has in flight.
@@ -89,6 +90,8 @@ pub(crate) struct Objects {
     pub writer: u32,
     /// The number of open tables.
     pub table_count: AtomicUsize,
+    pub replay_limits: ReplayLimits,
+    pub large_snapshot_caches: LargeSnapshotCaches,
     cache: Cache<Arc<str>, CachedObject, SizeWeighter, FxBuildHasher>,
 }
 
@@ -104,8 +107,19 @@ impl Objects {
         let lifecycle = DefaultLifecycle::default();
         let cache = Cache::with_options(cache_options, SizeWeighter, FxBuildHasher, lifecycle);
         let writer = environment.generate_u64() as u32;
-        let (clock, table_count) = Default::default();
-        Self { environment, store, options, clock, writer, table_count, cache }
+        let replay_limits = ReplayLimits::new(options.cache_size_bytes);
+        let (clock, table_count, large_snapshot_caches) = Default::default();
+        Self {
+            environment,
+            store,
+            options,
+            clock,
+            writer,
+            table_count,
+            replay_limits,
+            large_snapshot_caches,
+            cache,
+        }
     }
 
     /// Runs `job` on a compute thread if `is_large`, and otherwise saves the handoff.
@@ -189,8 +203,11 @@ impl Objects {
 
     /// The number of snapshots before its head that each open table may keep in memory.
     pub fn compute_snapshot_share(&self) -> usize {
-        let table_count = self.table_count.load(Ordering::Relaxed).max(1);
-        self.options.cache_size_bytes / SNAPSHOT_SIZE_BYTES / table_count
+        self.compute_table_share_bytes() / SNAPSHOT_SIZE_BYTES
+    }
+
+    pub fn compute_table_share_bytes(&self) -> usize {
+        self.options.cache_size_bytes / self.table_count.load(Ordering::Relaxed).max(1)
     }
 
     pub fn get_cache_size_bytes(&self) -> u64 {

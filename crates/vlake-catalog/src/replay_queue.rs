@@ -34,10 +34,26 @@ pub(crate) async fn charge_replay(size_bytes: usize) {
     }
 }
 
-pub(crate) struct ReplayQueue {
-    budget: MemoryBudget,
+/// What the replays of all tables share. Small replays need none of it, and so never wait for another table.
+#[derive(Clone)]
+pub(crate) struct ReplayLimits {
+    large_replay_budget: MemoryBudget,
     /// See [`charge_replay`].
     overrun_lock: Arc<AsyncMutex<()>>,
+}
+
+impl ReplayLimits {
+    pub fn new(capacity_bytes: usize) -> Self {
+        Self {
+            large_replay_budget: MemoryBudget::new(capacity_bytes),
+            overrun_lock: Arc::default(),
+        }
+    }
+}
+
+pub(crate) struct ReplayQueue {
+    budget: MemoryBudget,
+    shared_limits: ReplayLimits,
     /// Is held while a replay waits for the budget, and throughout the first one.
     admission_lock: AsyncMutex<()>,
     /// The largest tombstones that a replay has returned.
@@ -46,10 +62,10 @@ pub(crate) struct ReplayQueue {
 }
 
 impl ReplayQueue {
-    pub fn new(capacity_bytes: usize) -> Self {
-        let (overrun_lock, admission_lock, max_size_bytes, snapshot_locks) = Default::default();
-        let budget = MemoryBudget::new(capacity_bytes);
-        Self { budget, overrun_lock, admission_lock, max_size_bytes, snapshot_locks }
+    pub fn new(shared_limits: ReplayLimits) -> Self {
+        let (admission_lock, max_size_bytes, snapshot_locks) = Default::default();
+        let budget = MemoryBudget::new(shared_limits.large_replay_budget.get_capacity_bytes());
+        Self { budget, shared_limits, admission_lock, max_size_bytes, snapshot_locks }
     }
 
     /// Makes the callers for one snapshot wait for the first, whose result they then find in the cache.
@@ -76,11 +92,15 @@ impl ReplayQueue {
         let min_size_bytes = self.budget.get_capacity_bytes() / MAX_CONCURRENT_REPLAY_COUNT;
         let size_bytes = max_size_bytes.unwrap_or(0).max(head_size_bytes).max(min_size_bytes);
         let _reservation = self.budget.reserve(size_bytes).await;
+        let _shared_reservation = match size_bytes > min_size_bytes {
+            true => Some(self.shared_limits.large_replay_budget.reserve(size_bytes).await),
+            false => None,
+        };
         let _guard = max_size_bytes.is_none().then_some(guard);
         let usage = Arc::new(ReplayUsage {
             reserved_bytes: size_bytes,
             loaded_bytes: AtomicUsize::new(0),
-            overrun_lock: self.overrun_lock.clone(),
+            overrun_lock: self.shared_limits.overrun_lock.clone(),
             overrun_guard: OnceCell::new(),
         });
         let result = REPLAY_USAGE.scope(usage, replay).await;

@@ -1,6 +1,5 @@
 //! The handle of one table name, and its reads.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -25,7 +24,7 @@ use crate::peers::Peers;
 use crate::polling::PollSchedule;
 use crate::probe::Prober;
 use crate::replay_queue::ReplayQueue;
-use crate::tombstones::Tombstones;
+use crate::snapshot_caches::{SnapshotCache, exceeds_size};
 use crate::{CatalogOptions, Snapshot};
 
 /// The most replayed snapshots that stay in memory for pinned queries.
@@ -51,8 +50,7 @@ pub(crate) struct TableInner {
     pub collector: tokio::sync::Mutex<Collector>,
     pub dropped_keys: tokio::sync::Mutex<DroppedKeys>,
     pub expiry_cache: ExpiryCache,
-    /// The least recently used is first.
-    old_snapshots: Mutex<VecDeque<Snapshot>>,
+    old_snapshots: Arc<SnapshotCache>,
     replay_queue: ReplayQueue,
     old_snapshot_read_at: Mutex<Instant>,
     pub is_polling: AtomicBool,
@@ -77,7 +75,7 @@ impl Table {
             copy_progress: Arc::default(),
             checked_entry: Arc::default(),
         };
-        let replay_queue = ReplayQueue::new(log.objects.options.cache_size_bytes);
+        let replay_queue = ReplayQueue::new(log.objects.replay_limits.clone());
         let inner = TableInner {
             peers: cluster.map(|cluster| Peers::new(cluster, name)),
             head: HeadCache::new(log.clone()),
@@ -88,7 +86,7 @@ impl Table {
             collector: Collector::default().into(),
             dropped_keys: DroppedKeys::default().into(),
             expiry_cache: ExpiryCache::default(),
-            old_snapshots: Mutex::default(),
+            old_snapshots: Arc::default(),
             replay_queue,
             old_snapshot_read_at: Instant::now().into(),
             is_polling: false.into(),
@@ -132,10 +130,9 @@ impl Table {
         let objects = &self.inner.log.objects;
         let kept_count = objects.compute_snapshot_share();
         self.inner.head.release_snapshots(kept_count, HISTORY_RELEASE_DELAY);
-        let table_count = objects.table_count.load(Ordering::Relaxed).max(1);
         let mut old_snapshots = self.inner.old_snapshots.lock();
         let exceeds_share = kept_count < objects.options.recent_snapshot_count
-            || exceeds_size(&old_snapshots, objects.options.cache_size_bytes / table_count);
+            || exceeds_size(&old_snapshots, objects.compute_table_share_bytes());
         if exceeds_share && self.inner.old_snapshot_read_at.lock().elapsed() > HISTORY_RELEASE_DELAY
         {
             let evicted = std::mem::take(&mut *old_snapshots);
@@ -223,8 +220,13 @@ impl Table {
         {
             evicted.extend(snapshots.pop_front());
         }
+        let exceeds_share = exceeds_size(&snapshots, log.objects.compute_table_share_bytes());
         // Freeing a snapshot can take long, so it happens outside the lock.
         drop((snapshots, evicted));
+        if exceeds_share {
+            let Objects { large_snapshot_caches, options, .. } = &*log.objects;
+            large_snapshot_caches.add_cache(old_snapshots, options.cache_size_bytes);
+        }
         Ok(snapshot)
     }
 
@@ -267,13 +269,6 @@ impl Table {
         };
         Ok(SnapshotSummary { snapshot: id, written_at, operations })
     }
-}
-
-/// Whether the tombstones of `snapshots` exceed `max_size_bytes`. The first sum is a cheap upper bound.
-fn exceeds_size(snapshots: &VecDeque<Snapshot>, max_size_bytes: usize) -> bool {
-    let sets = || snapshots.iter().map(|snapshot| &snapshot.get_state().tombstones);
-    sets().map(Tombstones::get_size_bytes).sum::<usize>() > max_size_bytes
-        && Tombstones::measure_distinct_bytes(sets()) > max_size_bytes
 }
 
 fn check_retained(head: &Snapshot, id: SnapshotId) -> Result<()> {

@@ -155,9 +155,7 @@ async fn replays_that_are_larger_than_all_earlier_ones_load_their_tombstones_one
     );
 }
 
-/// An open bug: see journal/bug-replays-of-many-tables-exceed-memory-limit.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the cached snapshots exceed cache_size_bytes")]
 async fn tables_share_the_memory_for_earlier_snapshots_with_many_tombstones() {
     const READ_LATENCY: Duration = Duration::from_millis(100);
     let options = CatalogOptions { cache_size_bytes: 1 << 20, ..Default::default() };
