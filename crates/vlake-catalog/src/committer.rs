@@ -232,6 +232,7 @@ impl Streak {
 /// The outcomes of a batch on one head. They hold once `entry` is in the log or, without an entry,
 /// if that head was fresh.
 struct Plan {
+    /// Those of the first submissions. The others must wait for the next entry.
     outcomes: Vec<Outcome>,
     entry: Option<(Entry, State)>,
 }
@@ -251,26 +252,32 @@ fn plan_batch(
         let command = &submission.command;
         let record = state.recent_keys.get(&command.key.key);
         if let Some(receipt) = command.key.get_receipt(record, state)? {
-            return Ok(Outcome::Committed(receipt));
+            return Ok(Some(Outcome::Committed(receipt)));
         }
         if submission.first_snapshot < state.watermarks.oldest_key_snapshot {
             return Err(Error::unavailable("commit is older than the retention of its key"));
         }
         if submission.checked_snapshot < state.checkpoint.snapshot {
-            return Ok(Outcome::Stale);
+            return Ok(Some(Outcome::Stale));
         }
         if submission.is_client_write
             && abandoned_writes.iter().any(|id| state.pending.find_write(*id).is_some())
         {
-            return Ok(Outcome::Blocked(abandoned_writes.clone()));
+            return Ok(Some(Outcome::Blocked(abandoned_writes.clone())));
         }
-        let receipt;
-        (*state, receipt) = apply(state, command)?;
+        let (next_state, receipt) = apply(state, command)?;
+        // A tombstone does not hide the new rows of a replacement that takes effect in its own entry.
+        if next_state.tombstones.count_ids() > state.tombstones.count_ids()
+            && state.new_rows.has_rows_of_snapshot(id)
+        {
+            return Ok(None);
+        }
+        *state = next_state;
         commands.push(command.into());
-        Ok(Outcome::Committed(receipt))
+        Ok(Some(Outcome::Committed(receipt)))
     };
-    let outcomes =
-        submissions.iter().map(|it| admit(it).unwrap_or_else(Outcome::Rejected)).collect();
+    let outcomes = submissions.iter().map_while(|it| admit(it).transpose());
+    let outcomes = outcomes.map(|it| it.unwrap_or_else(Outcome::Rejected)).collect();
     let state = state.filter(|_| !commands.is_empty());
     Plan { outcomes, entry: state.map(|state| create_commands_entry(table, head, state, commands)) }
 }
@@ -343,6 +350,8 @@ impl Table {
                 Ok(outcomes) => outcomes.into_iter().map(Ok).collect(),
                 Err(error) => batch.iter().map(|_| Err(error.clone())).collect(),
             };
+            let postponed = batch.split_off(outcomes.len());
+            self.inner.committer.queue.lock().waiting.splice(..0, postponed);
             for (queued, outcome) in batch.into_iter().zip(outcomes) {
                 queued.reply.send(outcome).ok();
             }
@@ -356,7 +365,7 @@ impl Table {
         (!is_connected).then(|| self.inner.head.count_competitors())
     }
 
-    /// Takes submissions from the queue, and returns an outcome for each that it leaves in `batch`.
+    /// Takes submissions from the queue, and returns [`Plan::outcomes`] for those that it leaves in `batch`.
     async fn commit_batch(
         &self,
         streak: &mut Streak,

@@ -75,6 +75,10 @@ impl NewRows {
         self.0.range(file_ids).any(|(_, (snapshot, _))| *snapshot == Self::PENDING)
     }
 
+    pub fn has_rows_of_snapshot(&self, snapshot: SnapshotId) -> bool {
+        self.0.values().any(|(added_snapshot, _)| *added_snapshot == snapshot)
+    }
+
     pub fn add_files(&mut self, file_ids: Range<FileId>, files: &[DataFile], snapshot: SnapshotId) {
         for (file_id, file) in file_ids.zip(files) {
             let origins = file.origins.iter().filter(|origins| !origins.new_rows.is_empty());

@@ -87,6 +87,29 @@ async fn new_rows_of_a_pending_replacement_follow_a_delete_only_while_their_call
 }
 
 #[tokio::test(start_paused = true)]
+async fn delete_in_the_batch_of_a_release_hides_the_new_rows_of_its_replacement() {
+    let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
+    let node = fixture.start_node().await;
+    let mut file = node.get_index().stage_file(&node.get_head().await, &[1, 2, 3]).await.unwrap();
+    let new_rows = Arc::new((0..3).collect());
+    file.origins = Some(Arc::new(RowOrigins { new_rows, ..RowOrigins::default() }));
+    let replacement = Operation::ReplaceFiles {
+        files: vec![file.clone()],
+        is_registration: false,
+        replacement: Arc::default(),
+        limits: Some(LIMITS),
+    };
+    node.commit(replacement).await.unwrap();
+
+    let head = node.get_head().await;
+    let release = Operation::ReleaseWrite { first_file_id: 0, files: vec![file] };
+    let delete = Operation::Delete { ids: create_ids([2]) };
+    futures::try_join!(node.table.commit(&head, release), node.table.commit(&head, delete))
+        .unwrap();
+    assert!(node.get_head().await.is_hidden(RowIdRef::Int64(2), 1, 1));
+}
+
+#[tokio::test(start_paused = true)]
 async fn deferred_writes_take_effect_in_order_with_the_build_that_holds_them() {
     let node = Fixture::new().await.start_node().await;
     upsert_gated(&node, &[1, 2, 3]).await;
