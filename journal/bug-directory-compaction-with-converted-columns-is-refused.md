@@ -1,4 +1,4 @@
-# A compaction beside its input is refused if it converts a column (open)
+# A compaction beside its input is refused if it converts a column
 
 **Found by** an independent tester of the fixes of the clients (a model).
 
@@ -7,7 +7,13 @@ That hit 7 of 71 compactions, and none on 081f52b. Values of 12 MB get 413 on a 
 
 **Cause.** The call [compares whole rows](bug-add-files-remove-drops-file-with-equal-vectors.md) before it leaves out an unchanged file.
 
-**Why it is open.** Each looser comparison dropped the rows of unrelated files without an error, which is worse. Name the new files instead of the directory.
+**Fix.** If that comparison fails, a second one can accept the call. Each live row of all removed files needs an added row of its own with its id. All live rows
+of one unchanged file also need a copy with their vector and their values, in the columns that have kept their type and fit in memory. An export would not
+repeat the rows of a file that it has kept, and unrelated files with the same ids have other vectors.
 
-**Test.** `test_compaction_beside_its_input_may_drop_a_pandas_index` in `python/tests/test_removal.py` is an expected failure. So is
-`directory_replacement_may_change_a_vector_beside_its_input` in `crates/vlake/tests/end_to_end/loads.rs`.
+**Cost.** Such a call reads both sides again. Two files that differ only in a dropped, converted or oversized column count as copies.
+
+**Limits.** The second comparison needs the old content, so a compaction that converts a column and overwrites one of its inputs must name its new files.
+
+**Tests.** `test_compaction_beside_its_input_may_drop_a_pandas_index` and `test_compaction_beside_its_input_is_recognized_by_its_comparable_columns` in
+`python/tests/test_removal.py`, and `directory_does_not_register_replaced_files_again` in `crates/vlake/tests/end_to_end/loads.rs`, with its original input.

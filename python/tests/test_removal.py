@@ -350,7 +350,6 @@ def test_listing_of_large_footers_stays_within_the_memory_limit(tmp_path: Path) 
     assert int(peak_kib) <= 256 << 10
 
 
-@pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="a column is dropped")
 def test_compaction_beside_its_input_may_drop_a_pandas_index(
     create_table: CreateTable, store: Path
 ) -> None:
@@ -359,6 +358,29 @@ def test_compaction_beside_its_input_may_drop_a_pandas_index(
     table.add_files("indexed")
     pd.read_parquet(store / path).to_parquet(store / "indexed/b.parquet", index=False)
     assert table.add_files("indexed", remove=path).row_count == 2
+
+
+@pytest.mark.parametrize("is_large", [False, True], ids=["duration", "large_value"])
+def test_compaction_beside_its_input_is_recognized_by_its_comparable_columns(
+    tmp_path: Path, is_large: bool
+) -> None:
+    def write_rows(path: str, values: pa.Array, region: str) -> None:
+        rows = {"id": [1], "vector": [[1.0, 2.0]], "region": [region], "value": values}
+        pq.write_table(pa.table(rows), tmp_path / path)
+
+    old_values = pa.array([bytes(12_000_000)]) if is_large else pa.array([5], pa.duration("s"))
+    new_values = old_values if is_large else pa.array([5])
+    (tmp_path / "in").mkdir()
+    with run_node(tmp_path, "--memory-limit=256MiB") as (_, url):
+        table = vlake.connect(url).create_table("media", 2)
+        write_rows("in/a.parquet", old_values, "eu")
+        table.add_files("in")
+        write_rows("in/b.parquet", new_values, "us")
+        with pytest.raises(vlake.VlakeError):
+            table.add_files("in", remove="in/a.parquet")
+        write_rows("in/b.parquet", new_values, "eu")
+        table.add_files("in", remove="in/a.parquet")
+        assert table.get([1])["file"].to_pylist() == ["in/b.parquet"]
 
 
 def test_export_with_a_numeric_name_is_no_iceberg_file(
