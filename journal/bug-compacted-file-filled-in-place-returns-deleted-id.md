@@ -1,4 +1,4 @@
-# A compacted file whose null vectors are filled in place returns a deleted id (open)
+# A compacted file whose null vectors are filled in place returns a deleted id
 
 **Found by** an independent tester of the fixes of the clients (a model).
 
@@ -10,6 +10,7 @@ those vectors and replaced. The first id is back, and the second has two rows.
 **Cause.** `read_sides` checks an unreadable file with `origins` only for retired tombstones. `check_lost_rows` misses the live ones, which precede the file id
 of the copy.
 
-**No fix was tried.**
+**Fix.** A copy inherits `start_snapshot`, and every later delete counts, live or retired. The call gets 400. See
+[the rule for skipped rows](bug-filled-null-vector-returns-deleted-id.md).
 
-**Test.** `test_filling_a_compacted_file_in_place_returns_no_deleted_id` in `python/tests/test_row_matching.py` is an expected failure.
+**Test.** `test_filling_a_compacted_file_in_place_returns_no_deleted_id` in `python/tests/test_row_matching.py`.

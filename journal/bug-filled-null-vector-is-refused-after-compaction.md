@@ -1,4 +1,4 @@
-# A filled null vector of a compacted file is refused after an earlier delete (open)
+# A filled null vector of a compacted file is refused after an earlier delete
 
 **Found by** an independent tester of the fixes of the clients (a model).
 
@@ -8,6 +8,6 @@
 
 **Cause.** `has_retired_deletes` uses the file id 0 for a copy, so every retired tombstone counts.
 
-**No fix was tried.** Add the filled rows in a request of their own.
+**Fix.** A copy inherits `start_snapshot`, and no earlier delete counts. See [the rule for skipped rows](bug-filled-null-vector-returns-deleted-id.md).
 
-**Test.** `test_compacted_null_vector_can_be_filled_after_an_earlier_delete` in `python/tests/test_row_matching.py` is an expected failure.
+**Test.** `test_compacted_null_vector_can_be_filled_after_an_earlier_delete` in `python/tests/test_row_matching.py`.

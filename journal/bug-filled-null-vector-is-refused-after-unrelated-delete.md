@@ -1,4 +1,4 @@
-# A filled null vector is refused after a folded delete of other ids (open)
+# A filled null vector is refused after a folded delete of other ids
 
 **Found by** an independent tester of the fixes of the clients (a model).
 
@@ -8,6 +8,6 @@
 
 **Cause.** The state records up to which file tombstones have retired, but not their ids.
 
-**No fix was tried.** Add the filled rows in a request of their own.
+**Fix.** The writer reads those ids from the log. See [the rule for skipped rows](bug-filled-null-vector-returns-deleted-id.md) for the cost and the limits.
 
-**Test.** `test_null_vector_can_be_filled_after_a_folded_delete_of_another_id` in `python/tests/test_row_matching.py` is an expected failure.
+**Test.** `test_null_vector_can_be_filled_after_a_folded_delete_of_another_id` in `python/tests/test_row_matching.py`.

@@ -1,4 +1,4 @@
-# A filled null vector returns an id that was deleted before the upgrade (open)
+# A filled null vector returns an id that was deleted before the upgrade
 
 **Found by** an independent tester of the fixes of the clients (a model).
 
@@ -8,6 +8,7 @@
 
 **Cause.** Earlier releases did not record up to which file tombstones had retired.
 
-**No fix was tried.**
+**Fix.** `retired_file_id_end`, which every release has kept, counts too, and the log has the ids. The call gets 400. See
+[the rule for skipped rows](bug-filled-null-vector-returns-deleted-id.md).
 
-**Test.** `test_filled_null_vector_returns_no_id_that_an_earlier_release_deleted` in `python/tests/test_row_matching.py` is an expected failure.
+**Test.** `test_filled_null_vector_returns_no_id_that_an_earlier_release_deleted` in `python/tests/test_row_matching.py`.

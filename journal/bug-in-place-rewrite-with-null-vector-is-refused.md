@@ -1,4 +1,4 @@
-# A file with a null vector cannot be rewritten in place after a folded delete (open)
+# A file with a null vector cannot be rewritten in place after a folded delete
 
 **Found by** an independent tester of the fixes of the clients (a model).
 
@@ -9,6 +9,7 @@ another codec. Its replacement gets 400, which names an id that was never null. 
 
 **Cause.** `read_sides` sets `lost_skipped_rows_path`. Every copy of a lost file's row is `Match::New`, so `match_filled_rows` refuses it.
 
-**No fix was tried.** The file's index has its former live ids, so only other ids need the refusal.
+**Fix.** The file's layout records its skipped ids, and only a row with one of them may be a filled one. The log tells whether its id was deleted. See
+[the rule for skipped rows](bug-filled-null-vector-returns-deleted-id.md) for the cost and the limits.
 
-**Test.** `test_file_with_a_null_vector_can_be_rewritten_in_place` in `python/tests/test_row_matching.py` is an expected failure.
+**Test.** `test_file_with_a_null_vector_can_be_rewritten_in_place` in `python/tests/test_row_matching.py`.

@@ -192,11 +192,6 @@ def fold_unrelated_delete(table):
     table.request_rebuild(wait=True, timeout=60)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=vlake.InvalidArgumentError,
-    reason="every row of an overwritten file counts as filled",
-)
 @pytest.mark.parametrize("new_ids", [[], [3]], ids=["recompression", "new_row"])
 def test_file_with_a_null_vector_can_be_rewritten_in_place(create_table, store, new_ids):
     table = create_table(2)
@@ -209,9 +204,6 @@ def test_file_with_a_null_vector_can_be_rewritten_in_place(create_table, store, 
     assert table.get([1, 2, 3], columns=["vector"])["id"].to_pylist() == [1, *new_ids]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="tombstones that precede a lost copy are ignored"
-)
 def test_filling_a_compacted_file_in_place_returns_no_deleted_id(unindexed_table, tmp_path):
     table = unindexed_table
     old_path, path = (write_file(tmp_path, f"{it}.parquet", ROWS_WITH_NULL_VECTOR) for it in "ab")
@@ -227,9 +219,6 @@ def test_filling_a_compacted_file_in_place_returns_no_deleted_id(unindexed_table
     assert table.get([2]).num_rows == 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=vlake.InvalidArgumentError, reason="retired tombstones record no ids"
-)
 def test_null_vector_can_be_filled_after_a_folded_delete_of_another_id(create_table, store):
     table = create_table(2)
     path = write_file(store, f"{table.name}.parquet", ROWS_WITH_NULL_VECTOR)
@@ -240,11 +229,6 @@ def test_null_vector_can_be_filled_after_a_folded_delete_of_another_id(create_ta
     assert table.get([1, 2])["id"].to_pylist() == [1, 2]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=vlake.InvalidArgumentError,
-    reason="every retired tombstone counts as later than a copy's rows",
-)
 def test_compacted_null_vector_can_be_filled_after_an_earlier_delete(create_table, store):
     table = create_table(2)
     fold_unrelated_delete(table)
@@ -256,9 +240,6 @@ def test_compacted_null_vector_can_be_filled_after_an_earlier_delete(create_tabl
     assert table.get([1, 2])["id"].to_pylist() == [1, 2]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="081f52b did not record retired tombstones"
-)
 def test_filled_null_vector_returns_no_id_that_an_earlier_release_deleted(tmp_path):
     fixture = Path(__file__).parent / "fixtures/skipped-row"
     store = shutil.copytree(fixture, tmp_path / "store", copy_function=shutil.copyfile)
@@ -267,6 +248,54 @@ def test_filled_null_vector_returns_no_id_that_an_earlier_release_deleted(tmp_pa
         with contextlib.suppress(vlake.InvalidArgumentError):
             table.add_files(write_file(store, "b.parquet", create_rows([1, 2])), remove="a.parquet")
         assert table.get([1, 2])["id"].to_pylist() == [1]
+
+
+def test_filled_row_is_not_taken_for_a_deleted_row_with_its_id(create_table, store):
+    table = create_table(2)
+    paths = [f"{table.name}-{it}.parquet" for it in "abc"]
+    table.add_files(write_file(store, paths[0], pa.table({"id": [2], "vector": [[3.0, 1.0]]})))
+    table.delete([2])
+    table.add_files(write_file(store, paths[1], ROWS_WITH_NULL_VECTOR), skip_null_vectors=True)
+    with pytest.raises(vlake.InvalidArgumentError, match="changed copy of a deleted row"):
+        table.add_files(write_file(store, paths[2], create_rows([1, 2])), remove=paths[:2])
+    table.add_files(paths[2], remove=paths[1])
+    assert table.get([1, 2])["id"].to_pylist() == [1, 2]
+
+
+@pytest.mark.parametrize("is_delete_expired", [False, True])
+def test_expired_side_object_refuses_only_rows_that_it_may_have_deleted(
+    tmp_path, is_delete_expired
+):
+    # Both the registration and the large delete exceed the size of a log entry.
+    paths = [write_file(tmp_path, "a.parquet", ROWS_WITH_NULL_VECTOR)]
+    null_rows = pa.table({"id": [1000, 1001], "vector": [[1.0, 2.0], None]})
+    paths += [write_file(tmp_path, f"{it}.parquet", null_rows) for it in range(200)]
+    with serve_table(tmp_path, has_index_role=True) as table:
+        table.add_files(paths, skip_null_vectors=True)
+        if is_delete_expired:
+            table.delete(range(10**9, 10**9 + 5000))
+        fold_unrelated_delete(table)
+        # After a checkpoint, no node needs the side objects to open the table.
+        while not any(tmp_path.rglob("*.checkpoint")):
+            table.delete([500])
+        wait_until(lambda: has_checkpoint(tmp_path))
+    side_objects = list(tmp_path.rglob("*.change"))
+    assert len(side_objects) == 1 + is_delete_expired
+    for path in side_objects:
+        path.unlink()
+    with run_node(tmp_path) as (_, url):
+        table = vlake.connect(url).open_table("media")
+        write_file(tmp_path, paths[0], pa.concat_tables([create_rows([3]), ROWS_WITH_NULL_VECTOR]))
+        table.add_files(paths[0], remove=paths[0], skip_null_vectors=True)
+        refusal = pytest.raises(vlake.InvalidArgumentError, match="log no longer tells")
+        with refusal if is_delete_expired else contextlib.nullcontext():
+            table.add_files(write_file(tmp_path, "b.parquet", create_rows([1001])), remove=paths[1])
+        assert table.get([3, 1001]).num_rows == 2 - is_delete_expired
+
+
+def has_checkpoint(store):
+    entries = filter(Path.is_file, (store / "media/log").rglob("*"))
+    return any(b".checkpoint" in path.read_bytes() for path in entries)
 
 
 def create_table_with_two_files(url, store, dimension=2):

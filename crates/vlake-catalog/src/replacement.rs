@@ -4,6 +4,8 @@
 //! added rows that are deleted in the snapshot it has checked, and `apply` adds the tombstones of all
 //! later snapshots. See journal/file-removal.md.
 
+mod delete_history;
+
 use std::sync::Arc;
 
 use roaring::RoaringBitmap;

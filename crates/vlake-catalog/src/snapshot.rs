@@ -242,9 +242,11 @@ impl Snapshot {
         self.get_state().last_retired_snapshot
     }
 
-    /// No tombstone that has retired in format version 3 concerned a file at or above this id.
+    /// No tombstone that has retired concerned a file at or above this id.
     pub fn get_retired_tombstone_file_id_end(&self) -> FileId {
-        self.get_state().retired_tombstone_file_id_end
+        // Entries before format version 3 have raised only the second.
+        let state = self.get_state();
+        state.retired_tombstone_file_id_end.max(state.retired_file_id_end)
     }
 
     /// The ids that the tombstones which were added after `snapshot` hide in file `file_id`.

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vlake_catalog::DataFile;
 use vlake_core::envelope::{Format, read_version};
-use vlake_core::{Error, MAX_DIMENSION, Result};
+use vlake_core::{Error, MAX_DIMENSION, Result, SnapshotId};
 
 use crate::attributes::AttributeSizes;
 use crate::blocks::BlockChecksums;
@@ -96,6 +96,33 @@ pub(crate) struct PageRange {
     pub codec: Codec,
     /// The memory that the stored and the decoded pages take.
     pub memory_bytes: usize,
+}
+
+/// What a replacement needs to tell whether the id of a skipped row was deleted. It follows the fields of a
+/// layout of version 2, where other readers ignore it. Hashes are the second half of `hash_id`, and ascend.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SkippedIds {
+    /// Only the deletes and upserts of later log entries concern these rows, and `deleted_hashes`.
+    pub start_snapshot: SnapshotId,
+    /// One for each row. `None` stands for any id.
+    pub hashes: Option<Vec<u64>>,
+    /// The ids of the rows that may be copies of deleted rows that had a vector. `None` stands for any id.
+    pub deleted_hashes: Option<Vec<u64>>,
+}
+
+impl SkippedIds {
+    /// Without a record, the rows may have any id, and every delete of the table may concern them.
+    pub fn from_file(file: &DataFile) -> Self {
+        let default = Self { start_snapshot: 0, hashes: None, deleted_hashes: Some(Vec::new()) };
+        LAYOUT_FORMAT.decode::<(FileLayout, Self)>(&file.layout).map_or(default, |(_, ids)| ids)
+    }
+
+    /// `file` has no [`LakeFile`].
+    pub fn write_to_layout(&self, file: &mut DataFile) -> Result<()> {
+        let layout: FileLayout = LAYOUT_FORMAT.decode(&file.layout)?;
+        file.layout = LAYOUT_FORMAT.encode(&(layout, self));
+        Ok(())
+    }
 }
 
 /// Returns 0 for a damaged layout, which a read of `file` reports.

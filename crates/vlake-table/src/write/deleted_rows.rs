@@ -10,16 +10,14 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use vlake_catalog::{
     DataFile, DeletionVectors, IdFilter, IdHash, RowOrigins, RowPosition, Snapshot, hash_id,
 };
 use vlake_core::{Error, ErrorKind, FileId, Priority, Result, RowId, RowIdRef};
 
 use super::Writer;
-use super::filled_rows::{
-    SkippedRow, create_filled_row_error, find_skipped_rows, has_retired_deletes,
-};
+use super::filled_rows::FilledRows;
 use super::fingerprints::{Compared, Fingerprint, combine_hashes};
 use super::hashed_rows::{Files, HashedRow, PartitionedRows, RowSelector};
 use super::replacement::{ReplacementPlan, explain_lost_file};
@@ -31,9 +29,8 @@ const COMPARED_GROUP_COUNT: usize = 4096;
 const AMBIGUOUS_HASHES_PER_ROW: usize = 3;
 const FILE_PAGE_SIZE: FileId = 1024;
 
-/// The rows of the removed files, of the added ones and of those outside the replacement, and the
-/// skipped rows of the removed files.
-type Sides<'a> = [PartitionedRows<'a>; 4];
+/// The rows of the removed files, of the added ones and of those outside the replacement.
+type Sides<'a> = [PartitionedRows<'a>; 3];
 
 struct Comparison<'a> {
     writer: &'a Writer,
@@ -41,13 +38,9 @@ struct Comparison<'a> {
     /// A lost file has the path of its restored copy.
     removed_files: &'a mut Files,
     /// By index.
-    added_files: Files,
+    added_files: &'a Files,
     /// Those of `removed_files` that cannot be read.
     lost_files: BTreeMap<FileId, Arc<str>>,
-    /// The path of a removed file whose skipped rows cannot be read, and may have been deleted.
-    lost_skipped_rows_path: Option<Arc<str>>,
-    /// See [`ReplacementPlan::filled_files`].
-    filled_files: &'a mut BTreeSet<FileId>,
     /// The added ids that only `lost_files` may have.
     ambiguous_ids: IdFilter,
     /// See [`ReplacementPlan::ambiguous_hashes`].
@@ -77,23 +70,25 @@ impl Writer {
         let max_row_count = self.get_max_hashed_row_count();
         let partition_count =
             self.count_partitions(plan.files.iter().chain(plan.removed_files.values()));
+        let added_files = &(0..).zip(plan.files.clone()).collect();
         let mut comparison = Comparison {
             writer: self,
             head,
             deleted_rows: deletion_vectors,
-            added_files: (0..).zip(plan.files.clone()).collect(),
+            added_files,
             removed_files: &mut plan.removed_files,
             lost_files: BTreeMap::new(),
-            lost_skipped_rows_path: None,
-            filled_files: &mut plan.filled_files,
             ambiguous_ids: IdFilter::default(),
             ambiguous_hashes: Some(Vec::new()),
             origin_files,
             partition_count,
         };
         let mut sides = comparison.read_sides().await?;
+        let mut filled_rows = Box::pin(comparison.read_skipped_rows()).await?;
         for _ in 0..partition_count {
-            for ((file_index, row), found) in comparison.match_rows(&mut sides).await? {
+            for ((file_index, row), found) in
+                comparison.match_rows(&mut sides, &mut filled_rows).await?
+            {
                 let origins = &mut origins[file_index as usize];
                 match found {
                     Match::Deleted => {
@@ -121,6 +116,8 @@ impl Writer {
             }
         }
         let Comparison { deleted_rows, ambiguous_ids, ambiguous_hashes, .. } = comparison;
+        Box::pin(filled_rows.finish_matching(&mut plan.files)).await?;
+        plan.has_filled_rows = filled_rows.has_filled_rows;
         plan.ambiguous_hashes = ambiguous_hashes;
         plan.set_checked_snapshot(head, deleted_rows);
         if let Some(carried) = &mut plan.replacement.carried_deletes {
@@ -141,18 +138,21 @@ impl<'a> Comparison<'a> {
     }
 
     /// Matches the next partition of `sides`.
-    async fn match_rows(&mut self, sides: &mut Sides<'_>) -> Result<Vec<(Location, Match)>> {
-        let (compute, [removed, added, others, skipped]) =
-            (self.writer.environment.get_compute(), sides);
+    async fn match_rows(
+        &mut self,
+        sides: &mut Sides<'_>,
+        filled_rows: &mut FilledRows<'_>,
+    ) -> Result<Vec<(Location, Match)>> {
+        let (compute, [removed, added, others]) = (self.writer.environment.get_compute(), sides);
         let removed = removed.read_partition(|row| !self.lost_files.contains_key(&row.1.0)).await?;
         for (_, (file_id, row), _) in removed.iter().filter(|(_, _, is_deleted)| *is_deleted) {
             self.deleted_rows.entry(*file_id).or_default().insert(*row);
         }
         let added = added.read_partition(|_| true).await?;
         self.check_lost_rows(&removed, &added).await?;
-        let skipped =
-            skipped.read_partition(|row| find_rows(&added, row.0).next().is_some()).await?;
-        let skipped_by_location = find_skipped_rows(self.head, self.removed_files, skipped, &added);
+        filled_rows.read_partition(&removed, &added).await?;
+        let filled_ids = filled_rows.list_filled_ids(&removed);
+        let filling_rows = filled_rows.select_candidates(&added);
         let added = Vec::from_iter(added.into_iter().map(|(hash, location, _)| (hash, location)));
         let shared =
             others.read_partition(|row| find_rows(&removed, row.0).next().is_some()).await?;
@@ -168,7 +168,7 @@ impl<'a> Comparison<'a> {
                 }
             }
             hashes.sort_unstable();
-            (Matcher::match_ids(&removed, added, &shared_ids), ambiguous_ids, hashes)
+            (Matcher::match_ids(&removed, added, &shared_ids, &filled_ids), ambiguous_ids, hashes)
         };
         let (mut matcher, hashes);
         (matcher, self.ambiguous_ids, hashes) = compute.run(Priority::Background, match_ids).await;
@@ -194,39 +194,27 @@ impl<'a> Comparison<'a> {
         for group in take(&mut matcher.undecided_groups) {
             matcher.match_in_order(&group);
         }
-        self.match_filled_rows(&mut matcher.matches, &skipped_by_location).await?;
+        Box::pin(filled_rows.match_rows(&filling_rows, &mut matcher.matches)).await?;
         Ok(matcher.matches)
     }
 
-    /// Makes each new row with the id of a skipped row a copy, so that a delete during the call hides it.
-    async fn match_filled_rows(
-        &mut self,
-        matches: &mut Vec<(Location, Match)>,
-        skipped_by_location: &FxHashMap<Location, SkippedRow>,
-    ) -> Result<()> {
-        for (location, found) in matches.iter_mut().filter(|it| it.1 == Match::New) {
-            let mut ambiguous_path = self.lost_skipped_rows_path.as_ref();
-            if let Some(SkippedRow { file_id, is_deleted }) = skipped_by_location.get(location) {
-                match is_deleted {
-                    Some(true) => *found = Match::Deleted,
-                    Some(false) => drop(self.filled_files.insert(*file_id)),
-                    None => ambiguous_path = Some(&self.removed_files[file_id].path),
-                }
-            }
-            if let Some(path) = ambiguous_path {
-                let (reader, (index, row)) = (self.writer.create_reader(self.head), *location);
-                let ids = reader.read_ids(&self.added_files[&index], vec![row]).await?;
-                return Err(create_filled_row_error(&ids[0], path));
-            }
-        }
-        matches.retain(|it| it.1 != Match::New || !skipped_by_location.contains_key(&it.0));
-        Ok(())
+    /// A file whose skipped ids are unknown counts as lost.
+    async fn read_skipped_rows(&mut self) -> Result<FilledRows<'a>> {
+        let Self { writer, head, added_files, partition_count, .. } = *self;
+        let is_hidden = |id: &RowId| find_hiding_file(head, &self.lost_files, id).is_some();
+        let removed = &*self.removed_files;
+        let rows =
+            FilledRows::read_files(writer, head, removed, added_files, is_hidden, partition_count)
+                .await?;
+        let paths = rows.unknown_file_ids.iter().map(|id| (*id, removed[id].path.clone()));
+        self.lost_files.extend(paths.filter(|(id, _)| !self.deleted_rows.contains_key(id)));
+        Ok(rows)
     }
 
     async fn read_sides(&mut self) -> Result<Sides<'a>> {
         let mut sides =
-            [(); 4].map(|()| PartitionedRows::new(self.writer, self.head, self.partition_count));
-        let [removed, added, others, skipped] = &mut sides;
+            [(); 3].map(|()| PartitionedRows::new(self.writer, self.head, self.partition_count));
+        let [removed, added, others] = &mut sides;
         let (first, last) = self.origin_files.clone().into_inner();
         let are_originals = self.removed_files.values().all(|file| file.origins.is_none());
         let is_contiguous = self.removed_files.len() == (last - first) as usize + 1;
@@ -239,17 +227,6 @@ impl<'a> Comparison<'a> {
             self.read_other_rows(others, removed_ids).await?;
         }
         others.finish_input().await?;
-        for (&file_id, file) in self.removed_files.iter().filter(|it| it.1.skipped_row_count > 0) {
-            match self.writer.read_skipped_rows(self.head, (file_id, file), skipped).await {
-                Err(error) if !error.is_damage() => return Err(error),
-                Err(_) if has_retired_deletes(self.head, file_id, file) => {
-                    self.lost_skipped_rows_path = Some(file.path.clone());
-                }
-                Err(_) => drop(self.filled_files.insert(file_id)),
-                Ok(()) => {}
-            }
-        }
-        skipped.finish_input().await?;
         Ok(sides)
     }
 
@@ -399,7 +376,7 @@ impl<'a> Comparison<'a> {
             rows_by_file.entry((side, file_id)).or_default().insert(row);
         }
         let reads = stream::iter(rows_by_file).map(|((side, file_id), rows)| async move {
-            let files = if side == Side::Added { &self.added_files } else { &*self.removed_files };
+            let files = if side == Side::Added { self.added_files } else { &*self.removed_files };
             let (file, rows) = (&files[&file_id], Vec::from_iter(rows));
             let fingerprints =
                 self.writer.read_fingerprints(self.head, file, &rows, compared).await;

@@ -1,89 +1,415 @@
-//! Finds the added rows of a replacement that fill in the null vector of a skipped row.
+//! Keeps a replacement from returning a deleted id by filling in the null vector of a skipped row.
 //!
-//! No deletion vector records the delete of a skipped row. So the replacement fails unless the tombstones
-//! prove whether its id was deleted or upserted.
+//! The rule: a delete or an upsert concerns a skipped row like any other row, from the commit that first added
+//! it, and through all its copies. An added row *fills* one if it copies no other row, and the added files have
+//! fewer skipped rows with its id than the removed ones. It is added only if no such write has had its id.
+//!
+//! No deletion vector has a skipped row, so the tombstones and the log answer that. Where they prove neither
+//! answer, the replacement fails.
 
-use futures::TryStreamExt;
-use rustc_hash::FxHashMap;
-use vlake_catalog::{DataFile, Snapshot, hash_id};
-use vlake_core::{Error, FileId, Result, RowId, RowIdRef};
+use std::collections::BTreeMap;
+use std::mem::take;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rustc_hash::FxHashSet;
+use vlake_catalog::{DataFile, IdHash, Snapshot, hash_id};
+use vlake_core::{Error, FileId, Priority, Result, RowId, RowIdRef, SnapshotId};
 
 use super::Writer;
 use super::deleted_rows::find_rows;
+use super::file_change::MIN_CONCURRENT_FILE_COUNT;
 use super::hashed_rows::{Files, HashedRow, PartitionedRows};
-use super::row_matching::Location;
+use super::row_matching::{Location, Match};
+use crate::layout::SkippedIds;
 
-pub(super) struct SkippedRow {
-    pub file_id: FileId,
-    /// `None` if it is unknown.
-    pub is_deleted: Option<bool>,
+/// A record holds one hash for this many bytes of its file, within the two bounds below.
+const FILE_BYTES_PER_HASH: u64 = 16 << 10;
+const MIN_HASH_CAPACITY: u64 = 256;
+const MAX_HASH_CAPACITY: u64 = 4096;
+
+/// A removed file with skipped rows.
+struct RemovedFile {
+    path: Arc<str>,
+    ids: SkippedIds,
+    /// Whether its rows may be older than its file id.
+    is_copy: bool,
+}
+
+/// An added row, and the file whose skipped row it may fill. `None` stands for each of `unknown_file_ids`.
+type FilledRow = (IdHash, Location, Option<FileId>);
+
+pub(super) struct FilledRows<'a> {
+    writer: &'a Writer,
+    head: &'a Snapshot,
+    added_files: &'a Files,
+    removed_paths: Vec<Arc<str>>,
+    removed_files: Arc<BTreeMap<FileId, RemovedFile>>,
+    /// The recorded skipped ids of the removed files that cannot be read, sorted.
+    recorded_hashes: Vec<(u64, FileId)>,
+    /// The removed files whose skipped ids are neither readable nor recorded.
+    pub unknown_file_ids: Arc<[FileId]>,
+    /// The skipped rows of the removed files and of the added ones, and their current partitions.
+    sides: [PartitionedRows<'a>; 2],
+    partitions: [Vec<HashedRow>; 2],
+    /// The removed files of which `sides` may have only the first pieces.
+    unreadable_file_ids: FxHashSet<FileId>,
+    unchecked_rows: Vec<FilledRow>,
+    /// The [`SkippedIds::deleted_hashes`] of each added file.
+    deleted_hashes: Vec<Option<Vec<u64>>>,
+    pub has_filled_rows: bool,
+}
+
+fn compute_hash_capacity(file: &DataFile) -> usize {
+    (file.size_bytes / FILE_BYTES_PER_HASH).clamp(MIN_HASH_CAPACITY, MAX_HASH_CAPACITY) as usize
+}
+
+/// Gives `file`, which is to be committed after `head`, its [`SkippedIds`].
+pub(super) async fn record_skipped_ids(
+    head: &Snapshot,
+    file: &mut DataFile,
+    hashes: Option<Vec<u64>>,
+) -> Result<()> {
+    if file.skipped_row_count == 0 {
+        return Ok(());
+    }
+    let start_snapshot = head.find_history_start().await?;
+    SkippedIds { start_snapshot, hashes, deleted_hashes: Some(Vec::new()) }.write_to_layout(file)
 }
 
 impl Writer {
-    /// Adds a row to `output` for each skipped row of `file`, with row number 0. It counts as hidden if
-    /// a tombstone may concern it.
-    pub(super) async fn read_skipped_rows(
+    /// Gives each of `files` that has skipped rows its [`SkippedIds`].
+    pub(super) async fn record_registered_files(
+        &self,
+        head: &Snapshot,
+        files: &mut [DataFile],
+    ) -> Result<()> {
+        let indexes =
+            Vec::from_iter((0..files.len()).filter(|it| files[*it].skipped_row_count > 0));
+        let reads = stream::iter(indexes.clone()).map(|it| self.hash_skipped_ids(head, &files[it]));
+        let hashes: Vec<_> = reads.buffered(MIN_CONCURRENT_FILE_COUNT).try_collect().await?;
+        for (index, hashes) in indexes.into_iter().zip(hashes) {
+            record_skipped_ids(head, &mut files[index], hashes).await?;
+        }
+        Ok(())
+    }
+
+    /// The [`SkippedIds::hashes`] of `file`.
+    async fn hash_skipped_ids(&self, head: &Snapshot, file: &DataFile) -> Result<Option<Vec<u64>>> {
+        if file.skipped_row_count as usize > compute_hash_capacity(file) {
+            return Ok(None);
+        }
+        let reader = self.create_reader(head);
+        let ids = reader.stream_skipped_ids(file, &self.memory_budget)?.try_concat().await?;
+        let mut hashes = Vec::from_iter(ids.iter().map(|id| hash_id(id.into())[1]));
+        hashes.sort_unstable();
+        Ok(Some(hashes))
+    }
+
+    /// Adds a row to `output` for each skipped row of `file`, with row number 0.
+    async fn read_skipped_rows(
         &self,
         head: &Snapshot,
         (file_id, file): (FileId, &DataFile),
+        is_hidden: impl Fn(&RowId) -> bool,
         output: &mut PartitionedRows<'_>,
     ) -> Result<()> {
-        let hash_row = |id: &RowId| {
-            let has_tombstone = match file.origins {
-                None => head.is_hidden_by_tombstone(id.into(), file_id, u32::MAX),
-                Some(_) => head.has_tombstone(id.into()),
-            };
-            (hash_id(id.into()), (file_id, 0), has_tombstone)
-        };
+        if file.skipped_row_count == 0 {
+            return Ok(());
+        }
         let reader = self.create_reader(head);
         let mut pieces = reader.stream_skipped_ids(file, &self.memory_budget)?;
         while let Some(ids) = pieces.try_next().await? {
-            output.add_rows(ids.iter().map(hash_row).collect()).await?;
+            let rows = ids.iter().map(|id| (hash_id(id.into()), (file_id, 0), is_hidden(id)));
+            let rows = rows.collect();
+            output.add_rows(rows).await?;
         }
         Ok(())
     }
 }
 
-/// Has an entry for each of the `added` rows whose id is in `skipped`. Both are sorted.
-pub(super) fn find_skipped_rows(
-    head: &Snapshot,
-    removed_files: &Files,
-    skipped: Vec<HashedRow>,
-    added: &[HashedRow],
-) -> FxHashMap<Location, SkippedRow> {
-    let mut skipped_by_location = FxHashMap::default();
-    for rows in skipped.chunk_by(|left, right| left.0 == right.0) {
-        let is_original = |row: &HashedRow| removed_files[&row.1.0].origins.is_none();
-        // The file that the most tombstones concern.
-        let (hash, (file_id, _), _) =
-            *rows.iter().find(|row| !is_original(row)).unwrap_or(&rows[0]);
-        let is_deleted = if rows.iter().any(|row| row.2) {
-            let is_proven = rows.iter().all(|row| row.2 && is_original(row));
-            (is_proven && find_rows(added, hash).count() == 1).then_some(true)
-        } else {
-            (!has_retired_deletes(head, file_id, &removed_files[&file_id])).then_some(false)
-        };
-        skipped_by_location
-            .extend(find_rows(added, hash).map(|row| (row.1, SkippedRow { file_id, is_deleted })));
+impl<'a> FilledRows<'a> {
+    /// `is_hidden_in_lost_file` tells whether a tombstone hides an id in a removed file that cannot be read.
+    pub async fn read_files(
+        writer: &'a Writer,
+        head: &'a Snapshot,
+        removed: &Files,
+        added_files: &'a Files,
+        is_hidden_in_lost_file: impl Fn(&RowId) -> bool + Copy,
+        partition_count: u64,
+    ) -> Result<Self> {
+        let mut sides = [(); 2].map(|()| PartitionedRows::new(writer, head, partition_count));
+        let (mut removed_files, mut recorded_hashes) = (BTreeMap::new(), Vec::new());
+        let (mut unreadable_file_ids, mut unknown_file_ids) = (FxHashSet::default(), Vec::new());
+        for (&file_id, file) in removed {
+            if file.skipped_row_count == 0 {
+                continue;
+            }
+            let (mut ids, is_copy) = (SkippedIds::from_file(file), file.origins.is_some());
+            let is_hidden =
+                |id: &RowId| !is_copy && head.is_hidden_by_tombstone(id.into(), file_id, u32::MAX);
+            let read = writer.read_skipped_rows(head, (file_id, file), is_hidden, &mut sides[0]);
+            match (read.await, ids.hashes.take()) {
+                (Err(error), hashes) if error.is_damage() => {
+                    unreadable_file_ids.insert(file_id);
+                    unknown_file_ids.extend(hashes.is_none().then_some(file_id));
+                    recorded_hashes.extend(hashes.into_iter().flatten().map(|it| (it, file_id)));
+                }
+                (result, _) => result?,
+            }
+            removed_files.insert(file_id, RemovedFile { path: file.path.clone(), ids, is_copy });
+        }
+        sides[0].finish_input().await?;
+        for (&index, file) in added_files {
+            writer
+                .read_skipped_rows(head, (index, file), is_hidden_in_lost_file, &mut sides[1])
+                .await?;
+        }
+        sides[1].finish_input().await?;
+        recorded_hashes.sort_unstable();
+        Ok(Self {
+            writer,
+            head,
+            added_files,
+            removed_paths: removed.values().map(|file| file.path.clone()).collect(),
+            removed_files: Arc::new(removed_files),
+            recorded_hashes,
+            unknown_file_ids: unknown_file_ids.into(),
+            sides,
+            partitions: Default::default(),
+            unreadable_file_ids,
+            unchecked_rows: Vec::new(),
+            deleted_hashes: vec![Some(Vec::new()); added_files.len()],
+            has_filled_rows: false,
+        })
     }
-    skipped_by_location
+
+    /// Moves to the next partition, whose rows with a vector are `removed` and `added`.
+    pub async fn read_partition(
+        &mut self,
+        removed: &[HashedRow],
+        added: &[HashedRow],
+    ) -> Result<()> {
+        let kept = self.sides[1].read_partition(|_| true).await?;
+        let is_selected = |(hash, (file_id, _), _): &HashedRow| {
+            !self.unreadable_file_ids.contains(file_id)
+                && find_rows(added, *hash).chain(find_rows(&kept, *hash)).next().is_some()
+        };
+        self.partitions = [self.sides[0].read_partition(is_selected).await?, kept];
+        for rows in self.partitions[1].chunk_by(|left, right| left.0 == right.0) {
+            let hash = rows[0].0;
+            let originals = self.list_skipped_rows(hash);
+            let has_deleted_row = rows[0].2 || find_rows(removed, hash).any(|row| row.2);
+            if !(originals.len() < rows.len() && has_deleted_row
+                || self.find_deleted_copy(hash, &originals).is_some())
+            {
+                continue;
+            }
+            for (_, (index, _), _) in rows {
+                let hashes = &mut self.deleted_hashes[*index as usize];
+                hashes.take_if(|it| it.len() == compute_hash_capacity(&self.added_files[index]));
+                hashes.iter_mut().for_each(|hashes| hashes.push(hash[1]));
+            }
+        }
+        Ok(())
+    }
+
+    /// The file of each known skipped row with `hash` in the removed files, and whether a tombstone hides it.
+    fn list_skipped_rows(&self, hash: IdHash) -> Vec<(FileId, bool)> {
+        let start = self.recorded_hashes.partition_point(|it| it.0 < hash[1]);
+        let recorded = self.recorded_hashes[start..].iter().take_while(|it| it.0 == hash[1]);
+        let rows = find_rows(&self.partitions[0], hash).map(|row| (row.1.0, row.2));
+        rows.chain(recorded.map(|it| (it.1, false))).collect()
+    }
+
+    /// Whether the added files are known to have fewer skipped rows with `hash` than the removed ones.
+    fn lacks_skipped_row(&self, hash: IdHash) -> bool {
+        find_rows(&self.partitions[1], hash).count() < self.list_skipped_rows(hash).len()
+    }
+
+    /// The ids of the deleted rows of `removed` that a filled row may have too.
+    pub fn list_filled_ids(&self, removed: &[HashedRow]) -> FxHashSet<IdHash> {
+        let groups = removed.chunk_by(|left, right| left.0 == right.0);
+        let hashes = groups.filter(|rows| rows.iter().any(|row| row.2)).map(|rows| rows[0].0);
+        hashes.filter(|hash| self.lacks_skipped_row(*hash)).collect()
+    }
+
+    /// The rows of `added` whose ids a filled row may have.
+    pub fn select_candidates(&self, added: &[HashedRow]) -> Vec<HashedRow> {
+        let groups = added.chunk_by(|left, right| left.0 == right.0);
+        let has_unknown_ids = !self.unknown_file_ids.is_empty();
+        groups
+            .filter(|it| has_unknown_ids || self.lacks_skipped_row(it[0].0))
+            .flatten()
+            .copied()
+            .collect()
+    }
+
+    /// A file that may have a skipped row with `hash`, and has it in [`SkippedIds::deleted_hashes`].
+    fn find_deleted_copy(&self, hash: IdHash, originals: &[(FileId, bool)]) -> Option<FileId> {
+        let file_ids = originals.iter().map(|row| &row.0).chain(&*self.unknown_file_ids);
+        file_ids.copied().find(|file_id| {
+            let hashes = self.removed_files[file_id].ids.deleted_hashes.as_ref();
+            hashes.is_none_or(|hashes| hashes.binary_search(&hash[1]).is_ok())
+        })
+    }
+
+    /// Makes each new row of `candidates` a copy, so that a delete during the call hides it.
+    pub async fn match_rows(
+        &mut self,
+        candidates: &[HashedRow],
+        matches: &mut Vec<(Location, Match)>,
+    ) -> Result<()> {
+        if candidates.is_empty() {
+            return Ok(());
+        }
+        matches.sort_unstable_by_key(|(location, _)| *location);
+        let (has_unknown_ids, mut copies) =
+            (!self.unknown_file_ids.is_empty(), FxHashSet::default());
+        for rows in candidates.chunk_by(|left, right| left.0 == right.0) {
+            let hash = rows[0].0;
+            let find_new_match = |row: &HashedRow| {
+                let index = matches.binary_search_by_key(&row.1, |(location, _)| *location).ok();
+                index.filter(|index| matches[*index].1 == Match::New)
+            };
+            let indexes = Vec::from_iter(rows.iter().filter_map(find_new_match));
+            let Some(&first_index) = indexes.first() else { continue };
+            let (location, mut originals) = (matches[first_index].0, self.list_skipped_rows(hash));
+            if !has_unknown_ids && rows.len() == 1 && originals.iter().all(|row| row.1) {
+                matches[first_index].1 = Match::Deleted;
+                continue;
+            }
+            if let Some(file_id) = self.find_deleted_copy(hash, &originals) {
+                return Err(self.create_refusal(location, file_id, true).await?);
+            }
+            originals.dedup();
+            let file_ids =
+                originals.iter().map(|it| Some(it.0)).chain(has_unknown_ids.then_some(None));
+            self.unchecked_rows.extend(file_ids.map(|file_id| (hash, location, file_id)));
+            copies.extend(indexes.iter().map(|index| matches[*index].0));
+        }
+        self.has_filled_rows |= !copies.is_empty();
+        matches.retain(|(location, _)| !copies.contains(location));
+        if self.unchecked_rows.len() > self.writer.get_max_hashed_row_count() / 2 {
+            self.check_deletes().await?;
+        }
+        Ok(())
+    }
+
+    /// Completes the check, and passes what is known about the skipped rows on to `files`, the added ones.
+    pub async fn finish_matching(&mut self, files: &mut [DataFile]) -> Result<()> {
+        self.check_deletes().await?;
+        self.writer.record_registered_files(self.head, files).await?;
+        let snapshots = self.removed_files.values().map(|file| file.ids.start_snapshot);
+        let start_snapshot = snapshots.min().unwrap_or(SnapshotId::MAX);
+        for (file, mut deleted_hashes) in files.iter_mut().zip(take(&mut self.deleted_hashes)) {
+            if file.skipped_row_count > 0 {
+                deleted_hashes.iter_mut().for_each(|hashes| hashes.sort_unstable());
+                let ids = SkippedIds::from_file(file);
+                let start_snapshot = start_snapshot.min(ids.start_snapshot);
+                SkippedIds { start_snapshot, deleted_hashes, ..ids }.write_to_layout(file)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if a delete or an upsert may concern one of `unchecked_rows`.
+    async fn check_deletes(&mut self) -> Result<()> {
+        let (head, mut rows) = (self.head, take(&mut self.unchecked_rows));
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let mut file_ids = FxHashSet::from_iter(rows.iter().filter_map(|row| row.2));
+        file_ids.extend(&*self.unknown_file_ids);
+        let sort_rows = move || {
+            rows.sort_unstable();
+            Arc::new(rows)
+        };
+        let rows = self.writer.environment.get_compute().run(Priority::Background, sort_rows).await;
+        self.check_batches(&rows, head.list_live_deletes(), false).await?;
+        let start_snapshot = (self.removed_files.iter())
+            .filter(|(id, file)| file_ids.contains(id) && file.has_retired_deletes(head, **id))
+            .map(|(_, file)| file.ids.start_snapshot)
+            .min();
+        let Some(start_snapshot) = start_snapshot else { return Ok(()) };
+        let table = self.writer.catalog.open_table(head.get_table_name()).await?;
+        let mut batches =
+            table.stream_retired_deletes(head, start_snapshot, &self.removed_paths).await?;
+        while let Some(batch) = batches.try_next().await? {
+            self.check_batches(&rows, vec![batch], true).await?;
+        }
+        Ok(())
+    }
+
+    /// `rows` are sorted.
+    async fn check_batches(
+        &self,
+        rows: &Arc<Vec<FilledRow>>,
+        batches: Vec<(SnapshotId, Option<Arc<[RowId]>>)>,
+        is_retired: bool,
+    ) -> Result<()> {
+        let (head, rows) = (self.head.clone(), rows.clone());
+        let has_ids = batches.iter().all(|(_, ids)| ids.is_some());
+        let (files, unknown_file_ids) = (self.removed_files.clone(), self.unknown_file_ids.clone());
+        let find_conflict = move |(snapshot, ids): (SnapshotId, Option<Arc<[RowId]>>)| {
+            let find_file = |(_, location, file_id): &FilledRow, id: Option<&RowId>| {
+                let is_concerned = |file_id: &&FileId| match (&files[*file_id], id) {
+                    (file, Some(id)) if !is_retired && !file.is_copy => {
+                        head.is_hidden_by_tombstone(id.into(), **file_id, u32::MAX)
+                    }
+                    (file, _) => {
+                        file.ids.start_snapshot < snapshot
+                            && (!is_retired || file.has_retired_deletes(&head, **file_id))
+                    }
+                };
+                let file_ids =
+                    if file_id.is_some() { file_id.as_slice() } else { &unknown_file_ids };
+                Some((*location, *file_ids.iter().find(is_concerned)?))
+            };
+            let Some(ids) = ids else { return rows.iter().find_map(|row| find_file(row, None)) };
+            ids.iter().find_map(|id| {
+                let hash = hash_id(id.into());
+                let rows = &rows[rows.partition_point(|row| row.0 < hash)..];
+                rows.iter().take_while(|row| row.0 == hash).find_map(|row| find_file(row, Some(id)))
+            })
+        };
+        let job = move || batches.into_iter().find_map(find_conflict);
+        match self.writer.environment.get_compute().run(Priority::Background, job).await {
+            Some((location, file_id)) => {
+                Err(self.create_refusal(location, file_id, has_ids).await?)
+            }
+            None => Ok(()),
+        }
+    }
+
+    async fn create_refusal(
+        &self,
+        (index, row): Location,
+        file_id: FileId,
+        is_delete_known: bool,
+    ) -> Result<Error> {
+        let reader = self.writer.create_reader(self.head);
+        let ids = reader.read_ids(&self.added_files[&index], vec![row]).await?;
+        let reason = match is_delete_known {
+            true => "that id was deleted or upserted",
+            false => "the log no longer tells whether that id was deleted or upserted since",
+        };
+        Ok(Error::invalid_argument(format!(
+            "the added row with id {} may fill in the null vector of a row of {:?}, and {reason}. \
+             Leave such rows out of the replacement, and add those that belong in the table in a \
+             request of their own. Or remove the file in a request without paths, add the new \
+             files, and repeat the deletes of their rows",
+            RowIdRef::from(&ids[0]),
+            self.removed_files[&file_id].path
+        )))
+    }
 }
 
-/// Whether a retired tombstone may have had the id of a skipped row of `file`. The skipped rows of a file
-/// with `origins` may come from any earlier file.
-pub(super) fn has_retired_deletes(head: &Snapshot, file_id: FileId, file: &DataFile) -> bool {
-    let first_file_id = if file.origins.is_some() { 0 } else { file_id };
-    file.skipped_row_count > 0 && first_file_id < head.get_retired_tombstone_file_id_end()
-}
-
-/// `path` is that of the removed file.
-pub(super) fn create_filled_row_error(id: &RowId, path: &str) -> Error {
-    Error::invalid_argument(format!(
-        "the added row with id {} may fill in the null vector of a row of {path:?}, and that id may \
-         have been deleted or upserted since, which a skipped row does not record. Leave such rows \
-         out of the replacement, and add those that belong in the table in a request of their own. \
-         Or remove the file in a request without paths, add the new files, and repeat the deletes \
-         of their rows",
-        RowIdRef::from(id)
-    ))
+impl RemovedFile {
+    /// Whether a retired tombstone may have had the id of one of its skipped rows.
+    fn has_retired_deletes(&self, head: &Snapshot, file_id: FileId) -> bool {
+        let first_file_id = if self.is_copy { 0 } else { file_id };
+        self.ids.start_snapshot < head.get_last_retired_snapshot()
+            && first_file_id < head.get_retired_tombstone_file_id_end()
+    }
 }

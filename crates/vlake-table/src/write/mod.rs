@@ -216,6 +216,10 @@ impl Writer {
             Box::pin(self.prepare_write(timer, head, write, skips_null_vectors)).await?;
         if let PreparedWrite::Rows(rows) = &mut prepared {
             rows.file.load_snapshot = options.load_snapshot;
+            Box::pin(filled_rows::record_skipped_ids(head, &mut rows.file, None)).await?;
+        }
+        if let PreparedWrite::Operation(Operation::RegisterFiles { files }) = &mut prepared {
+            Box::pin(self.record_registered_files(head, files)).await?;
         }
         if matches!(&prepared, PreparedWrite::Replacement(plan) if !plan.removed_files.is_empty()) {
             gate.announce_replacement(head);

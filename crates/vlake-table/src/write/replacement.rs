@@ -4,7 +4,7 @@
 //! replacement if a fold has retired one first. The writer then adds those ids itself. It reads only the
 //! rows that were deleted since its last attempt, so the size of the files cannot starve it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -17,7 +17,6 @@ use vlake_core::{Error, FileId, Result, RowId};
 
 use super::Writer;
 use super::file_change::MIN_CONCURRENT_FILE_COUNT;
-use super::filled_rows::has_retired_deletes;
 use crate::Reader;
 
 /// How often a delete that matches `ambiguous_ids` may cause another comparison of all rows.
@@ -36,8 +35,8 @@ pub(super) struct ReplacementPlan {
     /// The second half of the hash of each id in `ambiguous_ids`, sorted. It rules out that filter's false
     /// positives without a read. `None` if it exceeds the memory limit.
     pub ambiguous_hashes: Option<Vec<u64>>,
-    /// Those of `removed_files` with a skipped row whose vector the added files may fill in.
-    pub filled_files: BTreeSet<FileId>,
+    /// Whether an added row may fill in the null vector of a skipped row.
+    pub has_filled_rows: bool,
     repeated_comparison_count: usize,
     ambiguous_conflict_count: usize,
 }
@@ -62,7 +61,7 @@ impl ReplacementPlan {
             replacement,
             carried_rows: DeletionVectors::new(),
             ambiguous_hashes: None,
-            filled_files: BTreeSet::new(),
+            has_filled_rows: false,
             repeated_comparison_count: 0,
             ambiguous_conflict_count: 0,
         }
@@ -145,10 +144,11 @@ impl Writer {
             let hashes = plan.ambiguous_hashes.as_ref();
             hashes.is_none_or(|hashes| hashes.binary_search(&hash_id((*id).into())[1]).is_ok())
         };
+        // No deletion vector records the delete of a skipped row.
         let may_lack_deletes =
-            |id: &FileId| has_retired_deletes(head, *id, &plan.removed_files[id]);
+            plan.has_filled_rows && carried.checked_snapshot < head.get_last_retired_snapshot();
         if carried.ambiguous_ids.may_contain_any(carried.ids.iter().filter(may_be_ambiguous))
-            || plan.filled_files.iter().any(may_lack_deletes)
+            || may_lack_deletes
         {
             plan.repeated_comparison_count += 1;
             if plan.repeated_comparison_count > MAX_REPEATED_COMPARISON_COUNT {

@@ -63,11 +63,12 @@ pub(super) struct Matcher {
 
 impl Matcher {
     /// `removed` is sorted, and tells whether each row is deleted. `shared_ids` are those that files
-    /// outside the replacement have too.
+    /// outside the replacement have too. An added row with one of `filled_ids` may fill in a null vector.
     pub fn match_ids(
         removed: &[(IdHash, Location, bool)],
         mut added: Vec<(IdHash, Location)>,
         shared_ids: &FxHashSet<IdHash>,
+        filled_ids: &FxHashSet<IdHash>,
     ) -> Self {
         added.sort_unstable();
         let mut matcher = Self::default();
@@ -83,7 +84,11 @@ impl Matcher {
                 removed.iter().filter(|row| row.2 == is_deleted).map(|row| row.1).collect()
             };
             let added = added.iter().map(|row| row.1).collect();
-            matcher.add_group(Group { live: list_rows(false), deleted: list_rows(true), added });
+            let group = Group { live: list_rows(false), deleted: list_rows(true), added };
+            match filled_ids.contains(&id) {
+                true => matcher.undecided_groups.push(group),
+                false => matcher.add_group(group),
+            }
         }
         matcher
     }
