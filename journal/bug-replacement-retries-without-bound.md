@@ -7,6 +7,6 @@ deleted ids to the operation and committed it again, without a limit. It succeed
 
 **Fix.** The 65th such conflict ends the call with 503, whose message says to pause the deletes.
 
-**Open.** The replacement does not succeed under that load. That needs a longer hash in `ambiguous_ids`.
+Since `ambiguous_ids` has three hashes, the replacement succeeds under that load, unless the file has millions of rows.
 
 **Test.** `replacement_of_a_rewritten_file_ends_during_continuous_deletes` in `vlake-table`.

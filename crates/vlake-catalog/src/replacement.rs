@@ -64,21 +64,32 @@ pub fn hash_id(id: RowIdRef<'_>) -> IdHash {
     [hash as u64, (hash >> 64) as u64]
 }
 
-/// A set of ids with false positives. It holds 24 bits of each hash, so it takes at most 2 MiB.
+/// A partitioned Bloom filter of ids, of at most 6 MiB. A value is the number of a partition, from 1 to 3,
+/// above 24 bits of the id's hash. Earlier writers used only a partition 0.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct IdFilter(RoaringBitmap);
 
 impl IdFilter {
-    fn truncate_hash(hash: IdHash) -> u32 {
-        (hash[0] >> 40) as u32
+    const PARTITION_SIZE: u32 = 1 << 24;
+
+    fn compute_values(hash: IdHash) -> [u32; 3] {
+        [(1, hash[0] >> 40), (2, hash[0] >> 16), (3, hash[1])]
+            .map(|(index, bits)| index * Self::PARTITION_SIZE + bits as u32 % Self::PARTITION_SIZE)
     }
 
     pub fn insert_hash(&mut self, hash: IdHash) {
-        self.0.insert(Self::truncate_hash(hash));
+        self.0.extend(Self::compute_values(hash));
     }
 
-    pub fn may_contain_any<'a>(&self, mut ids: impl Iterator<Item = &'a RowId>) -> bool {
-        !self.0.is_empty() && ids.any(|id| self.0.contains(Self::truncate_hash(hash_id(id.into()))))
+    pub fn may_contain_any<'a>(&self, ids: impl Iterator<Item = &'a RowId>) -> bool {
+        let mut values = ids.map(|id| Self::compute_values(hash_id(id.into())));
+        match self.0.min() {
+            None => false,
+            Some(..Self::PARTITION_SIZE) => {
+                values.any(|values| self.0.contains(values[0] % Self::PARTITION_SIZE))
+            }
+            Some(_) => values.any(|values| values.iter().all(|value| self.0.contains(*value))),
+        }
     }
 }
 
@@ -228,5 +239,27 @@ pub(crate) fn check_no_source(state: &State) -> Result<()> {
             "table {:?} follows {location}: change the rows there, and sync",
             state.identity.name
         ))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn filter_of_an_earlier_writer_contains_its_ids() {
+        let filter = IdFilter([(hash_id(RowIdRef::Int64(7))[0] >> 40) as u32].into());
+        let contains_id = |id| filter.may_contain_any([RowId::Int64(id)].iter());
+        assert_eq!([7, 8].map(contains_id), [true, false]);
+    }
+
+    /// An open bug: see journal/bug-rewritten-file-starves-during-upserts.md.
+    #[test]
+    #[should_panic(expected = "false positive")]
+    fn filter_of_a_million_ids_matches_no_large_delete_of_other_ids() {
+        let mut filter = IdFilter::default();
+        (0..1_000_000).for_each(|id| filter.insert_hash(hash_id(RowIdRef::Int64(id))));
+        let other_ids = Vec::from_iter((-100_000..0).map(RowId::Int64));
+        assert!(!filter.may_contain_any(other_ids.iter()), "false positive");
     }
 }

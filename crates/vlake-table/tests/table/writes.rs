@@ -347,12 +347,10 @@ async fn replace_rewritten_file_during_deletes(memory_bytes: usize) -> Result<()
 #[tokio::test(start_paused = true)]
 async fn replacement_of_a_rewritten_file_ends_during_continuous_deletes() {
     let result = replace_rewritten_file_during_deletes(1 << 30).await;
-    assert!(matches!(result, Ok(()) | Err(ErrorKind::Unavailable)), "{result:?}");
+    assert_eq!(result, Ok(()));
 }
 
-/// An open bug: see journal/bug-rewritten-file-starves-during-upserts.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "replacement with memory_bytes 2097152 got Unavailable")]
 async fn rewritten_file_is_replaced_during_deletes_of_other_ids_within_any_memory() {
     for memory_bytes in [2 << 20, 1 << 30] {
         if let Err(kind) = replace_rewritten_file_during_deletes(memory_bytes).await {
