@@ -1,4 +1,4 @@
-# A compaction beside its input is refused if it converts a column
+# A compaction beside its input is refused if it converts a column (partly open)
 
 **Found by** an independent tester of the fixes of the clients (a model).
 
@@ -13,7 +13,8 @@ repeat the rows of a file that it has kept, and unrelated files with the same id
 
 **Cost.** Such a call reads both sides again. Two files that differ only in a dropped, converted or oversized column count as copies.
 
-**Limits.** The second comparison needs the old content, so a compaction that converts a column and overwrites one of its inputs must name its new files.
+**Still open.** The second comparison needs the old content, so a compaction that converts a column and overwrites one of its inputs must name its new files.
+`test_compaction_into_one_of_its_inputs_may_drop_a_column` is an expected failure.
 
 **Tests.** `test_compaction_beside_its_input_may_drop_a_pandas_index` and `test_compaction_beside_its_input_is_recognized_by_its_comparable_columns` in
 `python/tests/test_removal.py`, and `directory_does_not_register_replaced_files_again` in `crates/vlake/tests/end_to_end/loads.rs`, with its original input.

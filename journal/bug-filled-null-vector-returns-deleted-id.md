@@ -15,7 +15,8 @@ looks for the id of each filled row in the live tombstones and in the log, which
 the call gets 400. The rule has exposed two more cases, which now get 400:
 
 - A replacement set the vector of a deleted row to null, and the next one filled it in. The id returned.
-- An id was deleted, and added again without a vector. A replacement of both files took the filled row for the deleted one, and hid it.
+- An id was deleted, and added again without a vector. A replacement of both files took the filled row for the deleted one, and hid it. An independent
+  tester of histories (a model) found that too.
 
 **Cost.** About 10 bytes for each skipped id in the file's record, up to 4,096 ids. A second read of the ids of such files. A call that fills rows reads up to
 50,000 log entries. No format version has changed.

@@ -360,6 +360,18 @@ def test_compaction_beside_its_input_may_drop_a_pandas_index(
     assert table.add_files("indexed", remove=path).row_count == 2
 
 
+@pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="an input is unreadable")
+def test_compaction_into_one_of_its_inputs_may_drop_a_column(
+    create_table: CreateTable, store: Path
+) -> None:
+    table = create_table(2)
+    paths = [write_region(store, f"overwritten/{it}.parquet", "eu", it) for it in (1.0, 2.0)]
+    table.add_files("overwritten")
+    rows = pq.read_table(store / "overwritten", columns=["id", "vector"])
+    pq.write_table(rows, store / paths[0])
+    assert table.add_files("overwritten", remove=paths).row_count == 4
+
+
 @pytest.mark.parametrize("is_large", [False, True], ids=["duration", "large_value"])
 def test_compaction_beside_its_input_is_recognized_by_its_comparable_columns(
     tmp_path: Path, is_large: bool

@@ -262,6 +262,17 @@ def test_filled_row_is_not_taken_for_a_deleted_row_with_its_id(create_table, sto
     assert table.get([1, 2])["id"].to_pylist() == [1, 2]
 
 
+def test_new_row_beside_a_kept_skipped_row_is_not_a_filled_one(create_table, store):
+    table = create_table(2)
+    path = write_file(store, f"{table.name}.parquet", ROWS_WITH_NULL_VECTOR)
+    table.add_files(path, skip_null_vectors=True)
+    table.delete([2])
+    rows = pa.concat_tables([ROWS_WITH_NULL_VECTOR, create_rows([2])])
+    new_path = write_file(store, f"{table.name}-new.parquet", rows)
+    table.add_files(new_path, remove=path, skip_null_vectors=True)
+    assert table.get([1, 2])["row"].to_pylist() == [0, 2]
+
+
 @pytest.mark.parametrize("is_delete_expired", [False, True])
 def test_expired_side_object_refuses_only_rows_that_it_may_have_deleted(
     tmp_path, is_delete_expired
