@@ -8,7 +8,7 @@ was refused. With PyArrow 16, a map column raised `TypeError`.
 **Cause.** The fixes for Polars objects and for repeatable request bodies used three calls that those versions lack or get wrong: the
 export of a single Series, the cast of a string view, and the `mask` of `MapArray.from_arrays`. CI had only the newest versions.
 
-**Fix.** A Series is exported as a frame, a view is copied through Python values where PyArrow cannot cast it, and a null offset marks a null map.
+**Fix.** A Series is exported by `to_arrow`, a view is copied through Python values where PyArrow cannot cast it, and a null offset marks a null map.
 
 **Cost.** With PyArrow 16 and 17, each Polars string passes through a Python object. Not measured.
 

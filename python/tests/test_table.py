@@ -155,3 +155,18 @@ def test_polars_columns_keep_their_logical_types(create_table):
     table = create_table(2)
     table.append(frame.cast({"label": pl.Categorical}))
     assert table.get([1], columns=[*values]).select([*values]).to_pydict() == values
+
+
+@pytest.mark.parametrize(
+    "data_type", [pl.Array(pl.String, 2), pl.List(pl.Categorical)], ids=["array", "categories"]
+)
+def test_slice_of_a_nested_polars_column_keeps_its_values(create_table, data_type):
+    values = [["a", "b"], ["c", "d"], ["e", "f"], None, ["g", "h"]]
+    columns = {
+        "id": range(5),
+        "vector": [[1.0, 0.0]] * 5,
+        "tags": pl.Series(values, dtype=data_type),
+    }
+    table = create_table(2)
+    table.append(pl.DataFrame(columns).slice(1, 3))
+    assert table.get([1, 2, 3], columns=["tags"])["tags"].to_pylist() == values[1:4]

@@ -99,8 +99,11 @@ def _convert_column(values: Any, is_vector: bool) -> Any:
     column: Any = values
     if polars is not None and isinstance(values, polars.Series):
         if values.dtype != polars.Object:
-            # Before Polars 1.33, a Series exports its physical type, such as int64 for a time.
-            return pa.RecordBatchReader.from_stream(column.to_frame()).read_all().column(0)
+            if values.dtype.is_nested() and polars.__version__.startswith("1."):
+                # Those versions apply the offset of a slice with nulls twice. A copy has none.
+                column = column.gather(np.arange(len(column)))
+            # The C stream of an older Series has its physical type, such as int64 for a time.
+            return column.to_arrow()
         # Polars exports the address of an object.
         column = column.to_list()
     elif pandas is not None and isinstance(
