@@ -163,10 +163,29 @@ impl TableState {
         {
             retained.views.insert(previous.snapshot.get_id(), (previous, now));
         } else if is_new && id < head_id {
-            let evicted = retained.add_earlier_view(id, compute_max_retired_bytes(cache));
+            let max_size_bytes = compute_max_retired_bytes(cache);
+            let evicted = retained.add_earlier_view(id, max_size_bytes);
             drop((retained, evicted));
+            // Only one table of the node may exceed `max_size_bytes`.
+            if snapshot.get_tombstone_size_bytes() > max_size_bytes {
+                let tables = cache.list_open_tables();
+                let others = tables.iter().filter(|table| !std::ptr::eq(&***table, self));
+                others.for_each(|table| table.release_large_earlier_view(max_size_bytes));
+            }
         }
         view
+    }
+
+    /// Only the latest of the earlier views can exceed `max_size_bytes`.
+    fn release_large_earlier_view(&self, max_size_bytes: usize) {
+        let mut retained = self.retained.lock();
+        if let Some(&id) = retained.earlier_ids.back()
+            && let Some((view, _)) = retained.views.get(&id)
+            && view.snapshot.get_tombstone_size_bytes() > max_size_bytes
+        {
+            let evicted = retained.views.remove(&id);
+            drop((retained, evicted));
+        }
     }
 
     /// For a peer's request. Waits for the store only if this node has not seen the snapshot yet.

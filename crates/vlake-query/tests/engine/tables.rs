@@ -100,3 +100,28 @@ async fn uncovered_files_of_idle_tables_give_way_to_those_that_are_searched() {
         sleep(Duration::from_secs(70)).await;
     }
 }
+
+/// The view of an earlier snapshot holds its uncovered files, so store reads show that it was released.
+#[tokio::test(start_paused = true)]
+async fn only_one_table_keeps_an_earlier_view_with_many_tombstones() {
+    let mut cluster = TestCluster::create_empty(3600).await;
+    let (names, writer) = (create_tables(&cluster, 100).await, &cluster.writer.node);
+    let mut snapshots = Vec::new();
+    for name in &names[..2] {
+        let ids = (1000..11_000).map(vlake_core::RowId::Int64).collect();
+        snapshots.push(writer.delete(name, ids, None).await.unwrap().snapshot);
+        writer.request_rebuild(name, None).await.unwrap();
+    }
+    let _indexer = cluster.start_node("indexer", Role::Index, |_| {}).await;
+    sleep(Duration::from_secs(30)).await;
+    let configure = |options: &mut NodeOptions| options.cluster.tombstone_limit_bytes = 64 << 10;
+    let node = cluster.start_node("query", Role::Query, configure).await;
+    let mut is_cached = Vec::new();
+    for index in [0, 0, 1, 1, 0] {
+        let request = SearchRequest::new(cluster.rows.row(7).to_vec(), K);
+        let request = SearchRequest { snapshot: Some(snapshots[index]), ..request };
+        let response = node.node.search(&names[index], request).await.unwrap();
+        is_cached.push(response.stats.storage_read_count == 0);
+    }
+    assert_eq!(is_cached, [false, true, false, true, false]);
+}
