@@ -10,6 +10,9 @@ and a fifth of the messages lost, it is frequent.
 confirmations. A lost answer also makes a live pending write look [abandoned](bug-pending-upsert-commits-after-503.md), and its release takes a log entry before the write's own.
 A checkpoint between two attempts, which the simulator's thresholds make frequent, costs another attempt.
 
+Later, 3 of the small-budget seeds 5000 to 6499 failed. In the two that were traced, lost messages gave the nodes different views, so several committed at once.
+The write's node lost entries to the others, and waited about a second for a committer whose reachability kept changing.
+
 **Not fixed.** Releasing abandoned writes in the entry of the new one would save the most. That changes the commit protocol, and was not tried.
 
 **Test.** `writes_beside_pending_writes_end_in_time_on_a_lossy_network` in the simulator, an expected failure.
