@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::oneshot;
@@ -251,23 +251,29 @@ impl Table {
         limit: usize,
     ) -> Result<Vec<SnapshotSummary>> {
         let head = self.get_fresh_head().await?;
-        let ids = head.get_oldest_snapshot()..end.unwrap_or(SnapshotId::MAX).min(head.get_id() + 1);
-        let summaries = stream::iter(ids.rev().take(limit)).map(|id| self.summarize_snapshot(id));
-        summaries.buffered(REQUEST_CONCURRENCY).boxed().try_collect().await
-    }
-
-    async fn summarize_snapshot(&self, id: SnapshotId) -> Result<SnapshotSummary> {
+        let end = end.unwrap_or(SnapshotId::MAX).clamp(1, head.get_id() + 1);
+        let ids = end.saturating_sub(limit as u64).max(head.get_oldest_snapshot())..=end - 1;
         let log = &self.inner.log;
-        let (entry, written_at) = future::try_join(log.read(id), log.get_write_time(id)).await?;
-        let operations = match &entry.body {
-            Body::CreateTable { .. } => vec!["create_table"],
-            Body::DropTable { .. } => vec!["drop_table"],
-            Body::Commands { .. } => match log.load_entry(entry).await {
-                Ok(loaded) => loaded.commands.iter().map(|it| it.change.get_name()).collect(),
+        let write_times = stream::iter(ids.clone()).map(|id| log.get_write_time(id));
+        let write_times = write_times.buffered(REQUEST_CONCURRENCY).boxed();
+        let mut reads = log.stream_entries(ids.clone()).zip(write_times).zip(stream::iter(ids));
+        let mut summaries = Vec::new();
+        while let Some(((loaded, written_at), id)) = reads.next().await {
+            let loaded = match loaded {
+                Ok(loaded) => loaded,
                 Err(error) => return Err(self.explain_missing_object(id, error).await),
-            },
-        };
-        Ok(SnapshotSummary { snapshot: id, written_at, operations })
+            };
+            let operations = match loaded.entry.body {
+                Body::CreateTable { .. } => vec!["create_table"],
+                Body::DropTable { .. } => vec!["drop_table"],
+                Body::Commands { .. } => {
+                    loaded.commands.iter().map(|it| it.change.get_name()).collect()
+                }
+            };
+            summaries.push(SnapshotSummary { snapshot: id, written_at: written_at?, operations });
+        }
+        summaries.reverse();
+        Ok(summaries)
     }
 }
 

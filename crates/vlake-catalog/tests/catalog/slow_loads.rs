@@ -186,3 +186,53 @@ async fn tables_share_the_memory_for_earlier_snapshots_with_many_tombstones() {
     assert_eq!(is_cached, [true, false, false, true]);
     assert!(durations[1].abs_diff(durations[2]) >= READ_LATENCY, "the replays overlap");
 }
+
+#[tokio::test(start_paused = true)]
+async fn listing_of_snapshots_reads_large_deletes_one_at_a_time() {
+    check_sequential_reads_of_large_deletes(async |table| {
+        assert_eq!(table.list_snapshots(None, 8).await.unwrap().len(), 8);
+    })
+    .await;
+}
+
+/// An open bug: see journal/bug-large-deletes-make-tools-exceed-memory-limit.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the reads overlap")]
+async fn concurrent_verifications_read_large_deletes_one_at_a_time() {
+    check_sequential_reads_of_large_deletes(async |table| {
+        for report in futures::future::join_all([table.verify(), table.verify()]).await {
+            assert!(report.unwrap().problems.is_empty());
+        }
+    })
+    .await;
+}
+
+async fn check_sequential_reads_of_large_deletes(read_log: impl AsyncFnOnce(&Table)) {
+    const READ_LATENCY: Duration = Duration::from_millis(100);
+    let options = CatalogOptions {
+        cache_size_bytes: 1 << 10,
+        max_inline_size_bytes: 0,
+        ..Default::default()
+    };
+    let fixture = Fixture::with_options(0, options, RETENTION).await;
+    let writer = fixture.start_node().await;
+    for _ in 0..8 {
+        writer.delete(&Vec::from_iter(0..2000)).await;
+    }
+    let (catalog, store) = create_cold_catalog(&fixture);
+    let table = catalog.open_table(TABLE).await.unwrap();
+    let (sender, start_times) = std::sync::mpsc::channel();
+    store.set_fault_hook(move |request| {
+        (request.kind == RequestKind::Get && request.path.ends_with(".change")).then(|| {
+            sender.send(Instant::now()).unwrap();
+            Fault::Hold(sleep(READ_LATENCY).boxed())
+        })
+    });
+    read_log(&table).await;
+    let times = Vec::from_iter(start_times.try_iter());
+    assert!(times.len() >= 8);
+    assert!(
+        times.is_sorted_by(|earlier, later| *later - *earlier >= READ_LATENCY),
+        "the reads overlap"
+    );
+}
