@@ -51,10 +51,11 @@ impl Cursor {
         format!("{}-{}-{}", self.snapshot, self.file_id_end, self.next_file_id)
     }
 
-    /// A later file can hold such rows too, if another purge copied it before the snapshot.
+    /// A later file can hold such rows too, if another purge copied it before the snapshot, or if a
+    /// replacement has registered it.
     fn may_have_deleted_rows(self, head: &Snapshot, file_id: FileId, file: &DataFile) -> bool {
         file_id < self.file_id_end
-            || head.find_staging_snapshot(&file.path).is_some_and(|seen| seen < self.snapshot)
+            || head.find_staging_snapshot(&file.path).is_none_or(|seen| seen < self.snapshot)
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 use vlake_api::{PurgePhase, PurgeRequest, RowFormat, SearchRequest};
@@ -232,4 +233,28 @@ async fn purge_is_done_on_a_standalone_node_beside_a_cluster_without_an_index_no
         sleep(Duration::from_secs(1)).await;
         assert_eq!(node.node.get_purge_status(TABLE).await.unwrap().phase, PurgePhase::Done);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_lists_the_registered_file_of_a_concurrent_compaction() {
+    let node = TestNode::start(&[Role::Ingest]).await;
+    node.write_export("exports/compacted.parquet", 0..10).await;
+    node.append_rows(0..10).await;
+    node.delete_rows(7..8).await;
+    let head = node.node.get_catalog().open_table(TABLE).await.unwrap().get_cached_head().unwrap();
+    let old_path = head.get_file(0).await.unwrap().path;
+    let purger = node.store.create_handle().start_node_with(&[Role::Ingest], 3, true).await;
+    let resumption = sleep(Duration::from_secs(10)).boxed().shared();
+    purger.store.0.set_fault_hook(move |request| {
+        request.path.ends_with(".parquet").then(|| Fault::Hold(resumption.clone().boxed()))
+    });
+    let compact = async {
+        sleep(Duration::from_secs(1)).await;
+        node.change_files(&["exports/compacted.parquet"], &[&old_path]).await;
+    };
+    let (response, ()) =
+        tokio::join!(purger.node.purge_table(TABLE, PurgeRequest::default()), compact);
+    let files = response.unwrap().registered_files;
+    let files = Vec::from_iter(files.iter().map(|it| (&*it.path, it.deleted_row_count)));
+    assert_eq!(files, [("exports/compacted.parquet", 1)]);
 }
