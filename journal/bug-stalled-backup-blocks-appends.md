@@ -11,6 +11,7 @@ and the queue is first come, first served. An [earlier fix](bug-purge-during-bac
 
 **Cost.** A backup no longer uses the share for small requests. A smaller request can overtake one that needs over three quarters of the memory, until that has its part.
 
-**Limit.** Such a large request still waits until the destination answers or the backup fails.
+**Second fix.** Such a large request still waited for the destination. Now the copies in progress are cancelled during a stall and then repeated, with the cost and the
+limit that this has [in a registration](bug-stalled-source-blocks-appends.md).
 
-**Test.** `request_that_needs_the_memory_of_a_stalled_backup_blocks_no_smaller_one` in `vlake-node`.
+**Tests.** `request_that_needs_the_memory_of_a_stalled_backup_blocks_no_smaller_one` and `backup_holds_no_memory_while_its_destination_stalls_and_resumes` in `vlake-node`.

@@ -1,4 +1,4 @@
-# A `verify` with a stalled source blocks those of healthy tables (open)
+# A `verify` with a stalled source blocks those of healthy tables
 
 **Found by** an independent tester of the catalog's fixes (a model).
 
@@ -6,8 +6,10 @@
 
 **Regression** of [the shared memory budget](bug-verify-exceeds-memory-limit.md), before which it answered at once.
 
-**Cause.** `Verification::read_file` holds the shared `verify_budget` during its reads of the source.
+**Cause.** `Verification::read_file` held the shared `verify_budget` during its reads of the source.
 
-**No fix was tried.**
+**Fix.** The read of a file in a source is cancelled during a stall and then repeated, [as in a registration](bug-stalled-source-blocks-appends.md).
 
-**No test.** The tester's case pauses MinIO during a running call, which is not deterministic.
+**Cost.** As there.
+
+**Test.** `verify_with_a_stalled_source_blocks_no_other_verify_and_resumes`.

@@ -14,6 +14,4 @@ The reads of data files count against the share too. The first fix gave each cal
 **Limit.** A repair holds one whole index twice, up to 160 MiB. That can exceed the limit of a node that is smaller than the one that took the append.
 `repair_of_a_large_file_index_stays_within_the_limit` is an expected failure. Encoding block by block would not help, because one block can hold all long ids.
 
-**Open regression.** [A call with a stalled source blocks the others](bug-stalled-verify-blocks-other-verifies.md).
-
 **Tests.** `concurrent_verifications_share_one_memory_budget`, and `verify_of_large_file_indexes_stays_within_the_limit` in `crates/vlake/tests/end_to_end/memory.rs`.

@@ -8,7 +8,7 @@ use vlake_api::{MAX_PROBLEM_COUNT, VerifyRequest, VerifyResponse};
 use vlake_catalog::{DataFile, Operation, Snapshot, Table, VerifyScope};
 use vlake_core::{Error, ErrorKind, FileId, MemoryBudget, Result};
 use vlake_indexer::{RunCursor, verify_id_run, verify_runs};
-use vlake_storage::is_damaged_or_unreadable;
+use vlake_storage::{StallMonitor, is_damaged_or_unreadable, split_source_path};
 use vlake_table::Reader;
 
 use crate::{Node, Shared, explain_expiry};
@@ -72,6 +72,7 @@ struct Verification<'a> {
     damaged_paths: BTreeSet<Arc<str>>,
     /// The share of the memory for writes that all calls use.
     memory: MemoryBudget,
+    stall_monitor: StallMonitor,
 }
 
 impl Node {
@@ -87,7 +88,9 @@ impl Node {
         let table = self.shared.catalog.open_log(table).await?;
         let (response, damaged_paths) = Default::default();
         let memory = self.shared.verify_budget.clone();
-        let verification = Verification { node: self, table, response, damaged_paths, memory };
+        let stall_monitor = StallMonitor::new(self.shared.store.clone());
+        let verification =
+            Verification { node: self, table, response, damaged_paths, memory, stall_monitor };
         verification.run(cursor).await.map_err(|error| explain_expiry(error, None))
     }
 }
@@ -274,9 +277,13 @@ impl Verification<'_> {
         let reader = self.node.create_reader(head);
         self.table.check_object_size(&file.path, file.size_bytes).await?;
         // A source may stall, so this read must not hold the memory that writes wait for.
-        let share = self.memory.reserve(file.size_bytes.min(MAX_READ_SIZE_BYTES) as usize).await;
-        reader.verify_file(&DataFile { index: None, ..file.clone() }).await?;
-        drop(share);
+        let read_content = || async {
+            let _share =
+                self.memory.reserve(file.size_bytes.min(MAX_READ_SIZE_BYTES) as usize).await;
+            reader.verify_file(&DataFile { index: None, ..file.clone() }).await
+        };
+        let is_in_source = || split_source_path(&file.path).is_some();
+        self.stall_monitor.run_restartable(&file.path, is_in_source, read_content).await?;
         let Some(index) = &file.index else { return Ok(file.size_bytes) };
         // A file index is held both encoded and decoded.
         let memory_bytes = 2 * index.size_bytes as usize;

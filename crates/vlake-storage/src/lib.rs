@@ -15,6 +15,7 @@ mod progress;
 mod request;
 mod s3;
 mod sources;
+mod stall;
 mod store;
 mod upload;
 
@@ -27,6 +28,7 @@ pub use open::{check_put_if_absent, find_relative_path, open_store, resolve_loca
 pub use request::{Request, RequestKind, RequestTotals};
 pub use s3::S3Options;
 pub use sources::{add_sources, split_source_path};
+pub use stall::StallMonitor;
 pub use store::{
     Listing, Multipart, ObjectMetadata, Part, PutOutcome, Store, is_damaged_or_unreadable,
     validate_path,

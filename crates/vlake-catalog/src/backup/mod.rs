@@ -20,8 +20,8 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future};
 use parking_lot::Mutex;
-use vlake_core::{Error, ErrorKind, MemoryBudget, Reservation, Result, SnapshotId};
-use vlake_storage::Store;
+use vlake_core::{Error, ErrorKind, MemoryBudget, Result, SnapshotId};
+use vlake_storage::{StallMonitor, Store};
 
 pub use self::content::{ContentCheck, CreateFileCheck};
 use self::content::{RetainedObject, stream_retained_objects};
@@ -38,6 +38,8 @@ use crate::{Catalog, CatalogOptions, Snapshot, Table};
 const MAX_ROUND_COUNT: usize = 3;
 /// A backup reads most catalog objects of the copy once.
 const CACHE_SIZE_BYTES: usize = 1 << 20;
+/// No object has this path, so its reads lock no key that a backup writes.
+const PROBE_PATH: &str = "_checks/probe";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct BackupReport {
@@ -72,6 +74,7 @@ struct Backup {
     destination: BackupDestination,
     create_check: CreateFileCheck,
     shared_memory: MemoryBudget,
+    stall_monitor: StallMonitor,
     report: Mutex<BackupReport>,
 }
 
@@ -103,8 +106,10 @@ impl Table {
             CatalogOptions { cache_size_bytes: CACHE_SIZE_BYTES, ..self.get_options().clone() };
         let catalog = Catalog::new(environment, destination.store.clone(), None, options);
         let copy = catalog.insert_table(self.get_name());
-        let report = Mutex::default();
-        let backup = Backup { catalog, destination, create_check, shared_memory, report };
+        let (stall_monitor, report) =
+            (StallMonitor::new(destination.store.clone()), Mutex::default());
+        let backup =
+            Backup { catalog, destination, create_check, shared_memory, stall_monitor, report };
         let mut round_count = 0;
         loop {
             round_count += 1;
@@ -132,9 +137,19 @@ impl Table {
 }
 
 impl Backup {
-    /// For one object at a time, because a large request may wait for the memory.
-    async fn reserve_memory(&self, object: &RetainedObject) -> Vec<Reservation> {
-        self.shared_memory.reserve_background(object.estimate_memory_bytes()).await
+    /// A large request may wait for the memory, so it is held for one object at a time, and not while
+    /// the destination stalls.
+    async fn run_with_memory<T, Work: Future<Output = Result<T>>>(
+        &self,
+        object: &RetainedObject,
+        start_work: impl Fn() -> Work,
+    ) -> Result<T> {
+        let run_work = || async {
+            let size_bytes = object.estimate_memory_bytes();
+            let _reservations = self.shared_memory.reserve_background(size_bytes).await;
+            start_work().await
+        };
+        self.stall_monitor.run_restartable(PROBE_PATH, || true, run_work).await
     }
 
     async fn run_round(
@@ -208,8 +223,7 @@ impl Backup {
 impl Round<'_> {
     async fn copy_objects(&self) -> Result<()> {
         let copy = |it: RetainedObject| async move {
-            let _reservation = self.backup.reserve_memory(&it).await;
-            match self.copy_object(&it).await {
+            match self.backup.run_with_memory(&it, || self.copy_object(&it)).await {
                 Err(error) if error.is_damage() => {
                     self.losses.lock().add_object(self.head, it, error)
                 }

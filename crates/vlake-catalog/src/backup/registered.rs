@@ -70,8 +70,7 @@ impl Round<'_> {
             {
                 return Ok(());
             }
-            let _reservation = self.backup.reserve_memory(&it).await;
-            match self.check_copy(&it).await {
+            match self.backup.run_with_memory(&it, || self.check_copy(&it)).await {
                 Err(error) if error.kind() == ErrorKind::Corrupt => Err(create_path_error(file)),
                 Err(error) if error.kind() != ErrorKind::ObjectNotFound => Err(error),
                 _ => Ok(()),

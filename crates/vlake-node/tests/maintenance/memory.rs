@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use vlake_cluster::{LocalNetwork, Role};
 use vlake_core::Environment;
 use vlake_node::{Node, NodeOptions};
-use vlake_storage::{Fault, RequestKind};
+use vlake_storage::{Fault, InstrumentedStore, RequestKind, S3Options, Store, add_sources};
 
 use crate::support::*;
 
@@ -47,9 +47,7 @@ async fn concurrent_verifications_share_one_memory_budget() {
     assert_eq!(read_count.load(Ordering::Relaxed), 1);
 }
 
-/// An open bug: see journal/bug-stalled-source-blocks-appends.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the registration holds the memory for writes")]
 async fn stalled_registration_leaves_half_of_the_memory_for_writes() {
     let writer = TestNode::start(&[Role::Ingest]).await;
     let paths = Vec::from_iter((0..32).map(|index| format!("exports/{index}.parquet")));
@@ -64,4 +62,72 @@ async fn stalled_registration_leaves_half_of_the_memory_for_writes() {
         () = stalled.change_files(&paths, &[]) => panic!("the reads have not stalled"),
         result = reservation => drop(result.expect("the registration holds the memory for writes")),
     }
+}
+
+/// The requests for paths that satisfy `is_stalled` get no answer for the next `duration`.
+fn stall_requests(
+    store: &TestStore,
+    duration: Duration,
+    is_stalled: fn(RequestKind, &str) -> bool,
+) {
+    let stall = sleep(duration).boxed().shared();
+    store.0.set_fault_hook(move |request| {
+        is_stalled(request.kind, request.path).then(|| Fault::Hold(stall.clone().boxed()))
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_with_a_stalled_source_blocks_no_other_verify_and_resumes() {
+    let (writer, directory) =
+        (TestNode::start(&[Role::Ingest]).await, tempfile::tempdir().unwrap());
+    // The file exceeds the budget.
+    writer.write_export("export.parquet", 0..3000).await;
+    let source = directory.path().to_str().unwrap().to_owned();
+    let path = format!("{source}/export.parquet");
+    std::fs::write(&path, writer.store.0.get("export.parquet").await.unwrap()).unwrap();
+    let store = add_sources(writer.store.0.clone(), "/store", &[source], &S3Options::default());
+    let store = TestStore(InstrumentedStore::new(store.unwrap(), Environment::for_test(1)).into());
+    store.start_node_with(&[Role::Ingest], 4, true).await.change_files(&[&path], &[]).await;
+    let (stalled, _) = start_stalled_node(&store, 64 << 10).await;
+    stall_requests(&stalled.store, 10 * TIMEOUT, |kind, path| {
+        kind == RequestKind::Get && path.starts_with('/')
+    });
+    let verify_other =
+        sleep(TIMEOUT).then(|()| timeout(TIMEOUT, stalled.node.verify_table("scratch")));
+    let (resumed, other) = tokio::join!(stalled.node.verify_table(TABLE), verify_other);
+    for response in [resumed, other.expect("the stalled call holds the memory")] {
+        assert_eq!(response.unwrap().problems, [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_holds_no_memory_while_its_destination_stalls_and_resumes() {
+    let (source, copy) = (TestNode::start(&[Role::Ingest, Role::Query]).await, TestStore::new());
+    source.append_rows(0..10).await;
+    stall_requests(&copy, 10 * TIMEOUT, |_, path| {
+        path.ends_with(".parquet") || path.ends_with("/probe")
+    });
+    let (_, budget) = source.node.get_write_resources();
+    let reserve_all = |()| timeout(TIMEOUT, budget.reserve(budget.get_capacity_bytes()).map(drop));
+    let (response, reservation) =
+        tokio::join!(source.back_up(&copy), sleep(TIMEOUT).then(reserve_all));
+    reservation.expect("the backup holds the memory for writes");
+    response.unwrap();
+    copy.assert_restores(&source.read_history().await.unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn registration_ends_although_every_read_is_slower_than_the_first_probe_timeout() {
+    let writer = TestNode::start(&[Role::Ingest]).await;
+    let paths = Vec::from_iter((0..32).map(|index| format!("exports/{index}.parquet")));
+    for path in &paths {
+        writer.write_export(path, 0..3000).await;
+    }
+    let (slow, _) = start_stalled_node(&writer.store, 4 << 20).await;
+    slow.store.0.set_fault_hook(|request| {
+        request.path.ends_with(".parquet").then(|| Fault::Hold(sleep(TIMEOUT).boxed()))
+    });
+    let paths = Vec::from_iter(paths.iter().map(String::as_str));
+    timeout(100 * TIMEOUT, slow.change_files(&paths, &[])).await.unwrap();
+    assert_eq!(slow.get_status().await.row_count, 32 * 3000);
 }

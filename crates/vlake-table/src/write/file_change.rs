@@ -12,6 +12,7 @@ use vlake_catalog::{
     SourceChange, is_managed_path,
 };
 use vlake_core::{Error, ErrorKind, FileId, Result};
+use vlake_storage::{StallMonitor, split_source_path};
 
 use super::Writer;
 use super::prepare::{PreparedWrite, check_length, remove_known_columns};
@@ -195,9 +196,14 @@ impl Writer {
             reject_table_files(&*self.store, &paths).await?;
             self.options.enclosing_table_probe.reject_table_files(&paths).await?;
         }
+        let monitor = &StallMonitor::new(self.store.clone());
         let validations =
             stream::iter(paths.into_iter().enumerate()).map(|(index, path)| async move {
-                let file = self.validate_live_rows(rules, head, &path, &change.add[index]).await;
+                // The reads of a source also hold request permits that writes to the store wait for.
+                let should_probe =
+                    || split_source_path(&path).is_some() || self.memory_budget.has_waiter();
+                let validate = || self.validate_live_rows(rules, head, &path, &change.add[index]);
+                let file = monitor.run_restartable(&path, should_probe, validate).await;
                 file.map_err(|error| add_file_context(error, &path))
             });
         let thread_count = self.environment.get_compute().get_thread_count();
