@@ -16,13 +16,18 @@ The objects of versions 1 and 2 have no hash. A read compares them with what the
 | Checkpoint root | Its own path, which it holds |
 | Key chunk | The first key, the next chunk's first key, the run's length and its last snapshot |
 | File chunk, path table | The number of files, and the snapshots in the names of those that vlake wrote |
-| Tombstone chunk | The snapshot and the file id of its last batch |
+| Tombstone chunk | The snapshot and the file id of its last batch. The ids of its last 2 batches with those in their log entries, and of the last 64 in `verify`. |
 | Deletion vectors | The size, or the file ids of their chunk |
 
-**Cost.** 8 bytes for each object.
+**Cost.** 8 bytes for each object. A read of a tombstone chunk also reads one log entry, and that of an old chunk two more with their side objects.
 
-**Open.** An old object is still accepted in place of one that agrees in these values, and the reference of a side object has only its path. Those releases stored
-nothing else about the content, so a reader has nothing to compare. A checksum that is computed after the upgrade would cover only later damage, and was not built.
+**Open.** An old object is still accepted in place of one that agrees in these values, and the reference of a side object has only its path. A batch is not compared if its
+side object has been collected, or if its entry has an operation that can add the ids of earlier entries.
 
-**Tests.** `catalog_object_with_the_content_of_another_one_is_damaged`, `test_old_catalog_object_with_the_content_of_another_one_is_damaged` and
-`test_old_deletion_vectors_with_the_content_of_others_are_damaged`. `test_old_tombstone_chunk_with_other_ids_of_the_same_snapshots_is_damaged` is an expected failure.
+No check can cover all of that. Take two tables of an earlier release whose histories differ in one id of a large delete without an idempotency key. Once GC has deleted
+that side object, only the tombstone chunk tells which id it was. So the first table with the second one's chunk is a store that this release could have written, and must open.
+A checksum that is computed after the upgrade would cover only later damage, and was not built.
+
+**Tests.** `catalog_object_with_the_content_of_another_one_is_damaged`, `test_old_catalog_object_with_the_content_of_another_one_is_damaged`,
+`test_old_deletion_vectors_with_the_content_of_others_are_damaged` and `test_old_tombstone_chunk_with_other_ids_of_the_same_snapshots_is_damaged`.
+`test_old_deletion_vectors_with_another_row_of_the_same_file_are_damaged` is an expected failure.

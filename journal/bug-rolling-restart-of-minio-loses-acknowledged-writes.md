@@ -18,8 +18,20 @@ A probe also fails unless it reaches the latest head that a peer has reported. U
 **Cost.** On MinIO, a probe takes a listing after its read. A commit takes three requests in sequence in place of two, and a listing beside them. Starting in advance
 had [gained 0 to 2 ms](key-locks.md). A reader now also repairs the partial entry of a killed writer.
 
-**Limits.** No request shows the entry between the failure of the drives and the moment at which MinIO counts them as offline. A completion that the network delays
-over another node's commit, one server's return and the next stop can still replace the entry, because only MinIO's condition guards it.
+**Second fix.** A completion that was delayed over another node's commit, one server's return and the next stop could still replace the entry, because only MinIO's
+condition guarded it. The writer of an entry now lists the other uploads of its key and aborts them, so such a completion gets `NoSuchUpload`. A put lists its key only
+after its upload has started. So either the writer finds that upload, or the put finds the entry.
 
-**Tests.** `minio_entry_whose_drives_are_offline_is_neither_absent_nor_replaced` and `node_does_not_answer_before_an_entry_that_a_peer_has_announced`.
-`put_that_is_delayed_over_two_outages_replaces_no_entry`, on a mock of MinIO, is expected to fail.
+In 548 races on one MinIO with four drives, an abort beside a completion left either the whole new object or the earlier state.
+The abort takes one more request for each commit, in the background, and needs `s3:ListBucketMultipartUploads`.
+
+**Open.**
+
+- A late completion is not stopped if the entry's writer dies or loses the store between its put and the abort. An acknowledgment that waited for the abort would not help,
+  because a repeat of the write on another node is acknowledged from the entry.
+- No request shows the entry between the failure of the drives and the moment at which MinIO counts them as offline. A node that has not read the entry, and that no peer
+  has told, then gets the same responses as if the entry had never been written. In that case it must commit, so no rule of a client can prevent this.
+
+**Tests.** `minio_entry_whose_drives_are_offline_is_neither_absent_nor_replaced`, `node_does_not_answer_before_an_entry_that_a_peer_has_announced` and
+`minio_completes_no_upload_of_a_key_after_their_abort`. On a mock of MinIO, `put_that_is_delayed_over_two_outages_replaces_no_entry` passes, and
+`commit_before_the_server_notices_a_second_outage_replaces_no_entry` is expected to fail.

@@ -34,6 +34,10 @@ deleted, as the manual of 0.1.0 asked. So does a table that has lost its last en
 
 A record outside the table's directory could tell that this store did not create the table. But a finished copy lacks it too, and must work without a further step.
 
+A wait does not help either. A node must commit to the finished table after some time T, and a copy that pauses for longer than T gives it the same responses until then.
+Nor can the commit protect itself, because the copying tool overwrites the entry without a condition. Only a step after the copy tells the two apart, and the rename
+that the manual asks for is that step.
+
 **Regression, fixed.** [Slow listings failed that first commit](bug-slow-listings-fail-first-write.md).
 
 **Tests.** `log_that_is_still_being_copied_takes_no_commit` and the tests `copy_*` beside it.

@@ -7,6 +7,7 @@ is in the crate vlake-node.
 import json
 import shutil
 import subprocess
+import zlib
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -138,13 +139,23 @@ def verify_with_foreign_objects(store, extension, source_directory=None):
         return subprocess.run([BINARY, "verify", "loaded", "--url", url]).returncode
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reference fits both objects")
 @ONLY_FORMAT_2
 def test_old_tombstone_chunk_with_other_ids_of_the_same_snapshots_is_damaged(directory):
     assert verify_with_foreign_objects(directory / "store", "tombstones") != 0
 
 
 @ONLY_FORMAT_2
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing else records those rows")
+def test_old_deletion_vectors_with_another_row_of_the_same_file_are_damaged(directory):
+    content = bytearray(min((directory / "store/loaded").rglob("*.deletions")).read_bytes()[:-4])
+    # The last row number has two bytes, and precedes the magic number and the version.
+    content[-10] -= 1
+    (directory / "source").mkdir()
+    checksum = zlib.crc32(content).to_bytes(4, "little")
+    (directory / "source/other.deletions").write_bytes(content + checksum)
+    assert verify_with_foreign_objects(directory / "store", "deletions", directory / "source") != 0
+
+
 def test_old_deletion_vectors_with_the_content_of_others_are_damaged(directory):
     source_directory = Path(__file__).parents[2] / "crates/vlake-node/tests/fixtures/format-1"
     assert verify_with_foreign_objects(directory / "store", "deletions", source_directory) != 0

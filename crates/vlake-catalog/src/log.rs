@@ -4,7 +4,7 @@
 //! entry N+1 proves that N is the head. `log_checks` notices where that assumption fails.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -189,9 +189,33 @@ impl Log {
         let path = self.get_path(entry.snapshot);
         let put = async {
             let put = self.objects.store.put_if_absent(&path, ENTRY_FORMAT.encode(entry));
-            Ok(self.run_request(&path, put).await? == PutOutcome::Created)
+            let is_created = self.run_request(&path, put).await? == PutOutcome::Created;
+            self.abort_competing_puts(entry, is_created);
+            Ok(is_created)
         };
         self.put_between_neighbors(entry, put).await
+    }
+
+    /// If the log has `entry`, keeps delayed puts from replacing it on MinIO. Runs in the background.
+    fn abort_competing_puts(&self, entry: &Entry, is_created: bool) {
+        if !self.objects.store.has_blocking_reads() {
+            return;
+        }
+        let (log, id, nonce) = (self.clone(), entry.snapshot, entry.nonce);
+        let abort = async move {
+            // A put is also rejected after its own earlier attempt.
+            if is_created || log.read_if_present(id).await?.is_some_and(|it| it.nonce == nonce) {
+                log.objects.store.abort_uploads(&log.get_path(id)).await?;
+            }
+            Ok::<_, Error>(())
+        };
+        self.objects.environment.spawn(async move {
+            // Credentials without the permission fail at every commit.
+            static WARNING: Once = Once::new();
+            if let Err(error) = abort.await {
+                WARNING.call_once(|| tracing::warn!(%error, "could not abort competing uploads"));
+            }
+        });
     }
 
     /// Makes an entry durable, since its writer may have died before it did. Its predecessors are
@@ -432,7 +456,7 @@ impl Log {
                     "{root} is not a valid state of snapshot {id}"
                 )));
             }
-            state.tombstones = crate::tombstone_chunks::read_chunks(&self.objects, &state).await?;
+            state.tombstones = crate::tombstone_chunks::read_chunks(self, &state).await?;
             return Ok(state);
         }
         let entry = LoadedEntry { entry: self.read(checkpoint.snapshot).await?, commands: vec![] };

@@ -2,17 +2,23 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use serde::{Deserialize, Serialize};
 use vlake_core::envelope::Format;
 use vlake_core::{Error, FileId, Result, SnapshotId};
 
+use crate::Operation;
+use crate::command::Change;
+use crate::log::Log;
 use crate::objects::{FORMAT_VERSION, Objects, StoredObject};
 use crate::references::Reference;
 use crate::state::State;
 use crate::tombstones::{TombstoneBatch, Tombstones};
 
 const CHUNK_CONCURRENCY: usize = 8;
+/// The number of an old chunk's last batches that a read compares with the log, and that `verify` does.
+const READ_COMPARED_BATCH_COUNT: usize = 2;
+pub(crate) const VERIFY_COMPARED_BATCH_COUNT: usize = 64;
 
 impl StoredObject for Vec<TombstoneBatch> {
     const FORMAT: Format =
@@ -38,6 +44,55 @@ impl TombstoneChunk {
         let last = batches.last().map(|batch| (batch.snapshot, batch.file_id_end));
         last == Some((self.last_snapshot, self.last_file_id_end))
     }
+
+    /// A chunk of format version 2 has no hash of its path, so its last `compared_count` batches are
+    /// compared with the log. See journal/bug-replaced-deletion-vectors-return-deleted-rows.md.
+    pub async fn read_batches(
+        &self,
+        log: &Log,
+        compared_count: usize,
+    ) -> Result<Vec<TombstoneBatch>> {
+        let read = log.objects.read(&self.path, Reference::Tombstones(self.clone()));
+        let (batches, may_be_old): (Vec<TombstoneBatch>, _) =
+            future::try_join(read, self.may_lack_path_hash(log)).await?;
+        for batch in batches.iter().rev().take(if may_be_old { compared_count } else { 0 }) {
+            if contradicts_log(log, batch).await? {
+                let (path, entry_path) = (&self.path, log.get_path(batch.snapshot));
+                return Err(Error::corrupt(format!(
+                    "{path}: tombstone chunk does not have the ids of log entry {entry_path}"
+                )));
+            }
+        }
+        Ok(batches)
+    }
+
+    /// A release before format version 3 cannot have written the checkpoint of a later entry.
+    pub async fn may_lack_path_hash(&self, log: &Log) -> Result<bool> {
+        match log.read(self.checkpoint_snapshot).await {
+            Err(error) if error.is_damage() => Ok(true),
+            entry => Ok(entry?.rules_version < 3),
+        }
+    }
+}
+
+/// Whether the entry of `batch` cannot have added it. False if that entry's ids are no longer stored.
+async fn contradicts_log(log: &Log, batch: &TombstoneBatch) -> Result<bool> {
+    let commands = match async { log.load_entry(log.read(batch.snapshot).await?).await }.await {
+        Err(error) if error.is_damage() => return Ok(false),
+        loaded => loaded?.commands,
+    };
+    let may_add_batch = |change: &Change| match change {
+        Change::Operation(Operation::Delete { ids } | Operation::Upsert { ids, .. }) => {
+            *ids == batch.ids
+        }
+        Change::Operation(Operation::GatedWrite { replaced_ids, .. }) => {
+            replaced_ids.as_ref() == Some(&batch.ids)
+        }
+        // Several other operations add the ids of earlier entries.
+        Change::Operation(_) => true,
+        _ => false,
+    };
+    Ok(!commands.iter().any(|command| may_add_batch(&command.change)))
 }
 
 /// The batches of a new chunk, and the last one's snapshot.
@@ -102,10 +157,9 @@ pub(crate) async fn write_chunks(
 }
 
 /// Returns all tombstones of `root`, a decoded checkpoint root.
-pub(crate) async fn read_chunks(objects: &Objects, root: &State) -> Result<Tombstones> {
+pub(crate) async fn read_chunks(log: &Log, root: &State) -> Result<Tombstones> {
     let read_chunk = move |chunk: TombstoneChunk| async move {
-        let mut batches: Vec<TombstoneBatch> =
-            objects.read(&chunk.path, Reference::Tombstones(chunk.clone())).await?;
+        let mut batches = chunk.read_batches(log, READ_COMPARED_BATCH_COUNT).await?;
         let retired_count = batches.len().checked_sub(chunk.live_batch_count).ok_or_else(|| {
             Error::corrupt(format!("{} has fewer batches than its checkpoint records", chunk.path))
         })?;

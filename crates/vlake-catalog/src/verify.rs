@@ -15,6 +15,7 @@ use crate::reachability::{Extent, Reachability};
 use crate::references::Reference;
 use crate::restore::restore_file_list;
 use crate::state::{ObjectUse, State};
+use crate::tombstone_chunks::VERIFY_COMPARED_BATCH_COUNT;
 use crate::tombstones::TombstoneBatch;
 use crate::{DataFile, DeletionVectors, ObjectKind, Snapshot, Table};
 
@@ -148,6 +149,15 @@ impl Table {
         }
         if suspects.is_none() {
             report.object_count = object_count;
+            for chunk in head.get_state().tombstone_chunks.iter() {
+                if !chunk.may_lack_path_hash(log).await? {
+                    continue;
+                }
+                match chunk.read_batches(log, VERIFY_COMPARED_BATCH_COUNT).await {
+                    Err(error) if error.is_damage() => failures.push(((&chunk.path).into(), error)),
+                    result => drop(result?),
+                }
+            }
         }
         Ok(failures)
     }

@@ -276,6 +276,10 @@ impl Store for InstrumentedStore {
         self.shared.inner.get_min_part_size_bytes()
     }
 
+    async fn abort_uploads(&self, path: &str) -> Result<()> {
+        self.shared.inner.abort_uploads(path).await
+    }
+
     fn has_blocking_reads(&self) -> bool {
         self.shared.injection.read().has_blocking_reads || self.shared.inner.has_blocking_reads()
     }

@@ -149,6 +149,10 @@ impl Store for SourcedStore {
         }
     }
 
+    async fn abort_uploads(&self, path: &str) -> Result<()> {
+        self.store.abort_uploads(path).await
+    }
+
     fn has_blocking_reads(&self) -> bool {
         self.store.has_blocking_reads()
     }

@@ -67,6 +67,12 @@ pub trait Store: Send + Sync + 'static {
     /// content.
     async fn put_if_absent(&self, path: &str, content: Bytes) -> Result<PutOutcome>;
 
+    /// Aborts the unfinished uploads of `path`, whose object exists and is never replaced. On MinIO, a
+    /// delayed put-if-absent can otherwise replace it while some of its drives are offline.
+    async fn abort_uploads(&self, _path: &str) -> Result<()> {
+        Ok(())
+    }
+
     /// Starts a put in several parts. Callers use it through [`Upload`](crate::Upload).
     async fn start_multipart(&self, path: &str) -> Result<Arc<dyn Multipart>>;
 

@@ -56,10 +56,36 @@ async fn minio_keeps_no_trial_object_of_a_cancelled_put() {
     wait_until_checks_are_deleted(&*observer).await;
 }
 
+#[tokio::test]
+#[ignore = "needs the S3 server that .ci/run starts"]
+async fn minio_completes_no_upload_of_a_key_after_their_abort() {
+    // The other client has no limiter, whose hedge of a part can make MinIO lose it.
+    let [store, other] = open_minio_clients();
+    let store = limit_store(store);
+    let mut uploads = Vec::new();
+    for path in ["log/2", "log/2", "log/20"] {
+        let upload = other.start_multipart(path).await.unwrap();
+        upload.put_part(Part { index: 0, offset: 0, content: "late".into() }).await.unwrap();
+        uploads.push(upload);
+    }
+    let outcome = store.put_if_absent("log/2", "acknowledged".into()).await.unwrap();
+    store.abort_uploads("log/2").await.unwrap();
+    for (upload, is_kept) in uploads.iter().zip([false, false, true]) {
+        assert_eq!(upload.complete().await.is_ok(), is_kept);
+    }
+    assert_eq!(store.get("log/2").await.unwrap(), "acknowledged", "{outcome:?}");
+}
+
 fn open_minio_store() -> Arc<dyn Store> {
+    let [store] = open_minio_clients();
+    store
+}
+
+fn open_minio_clients<const COUNT: usize>() -> [Arc<dyn Store>; COUNT] {
     let endpoint = std::env::var("VLAKE_TEST_S3_ENDPOINT").expect("VLAKE_TEST_S3_ENDPOINT is set");
     let location = format!("s3://lake/contract/{:x}/", Environment::for_system(1).generate_id());
-    open_store(&location, &S3Options::for_endpoint(&endpoint, "testkey", "testsecret")).unwrap()
+    let options = S3Options::for_endpoint(&endpoint, "testkey", "testsecret");
+    std::array::from_fn(|_| open_store(&location, &options).unwrap())
 }
 
 async fn list_temporary_checks(store: &dyn Store) -> Vec<ObjectMetadata> {

@@ -1,7 +1,8 @@
-//! Open bugs that need a MinIO of several servers, on a mock of what such a deployment was seen to do.
+//! Faults that need a MinIO of several servers, on a mock of what such a deployment was seen to do.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::{Query, State};
@@ -9,23 +10,26 @@ use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, oneshot};
-use vlake_catalog::{Catalog, CatalogOptions, Operation, TableSettings};
-use vlake_core::{Environment, RowId};
-use vlake_storage::{PutOutcome, S3Options, Store, check_put_if_absent, open_store};
+use tokio::time::{sleep, timeout};
+use vlake_catalog::{Catalog, CatalogOptions, Operation, Receipt, Table, TableSettings};
+use vlake_core::{Environment, Result, RowId};
+use vlake_storage::{S3Options, Store, check_put_if_absent, open_store};
 
 type Parameters = BTreeMap<String, String>;
 
 #[derive(Default)]
 struct MockMinio {
     objects: BTreeMap<String, Bytes>,
-    /// The only part of each upload, by its id. `None` once the upload is aborted.
-    uploads: Vec<Option<Bytes>>,
+    /// The key and the only part of each upload, by its id. `None` once the upload has ended.
+    uploads: Vec<Option<(String, Bytes)>>,
     /// Too few drives of this object are online, so the condition of a write takes it for absent.
     unreadable_key: Option<String>,
+    /// Until the server counts those drives as offline, reads and listings miss that object too.
+    is_outage_unnoticed: bool,
     /// The server is killed before it releases the locks of its reads.
     leaks_read_locks: bool,
     locked_keys: BTreeSet<String>,
-    /// Delays the next completion of an upload, and gets the sender that ends the delay.
+    /// Delays the next completion of [`ENTRY_PATH`], and gets the sender that ends the delay.
     completion_delay: Option<oneshot::Sender<oneshot::Sender<()>>>,
 }
 
@@ -34,10 +38,15 @@ fn create_error(status: StatusCode, code: &str) -> Response {
 }
 
 impl MockMinio {
+    fn is_hidden(&self, key: &str) -> bool {
+        self.is_outage_unnoticed && self.unreadable_key.as_deref() == Some(key)
+    }
+
     fn list_objects(&self, parameters: &Parameters) -> Response {
         let prefix = parameters.get("prefix").map_or("", String::as_str);
         let format_item = |(key, content): (&String, &Bytes)| {
-            let directory = key.strip_prefix(prefix)?.split_once('/');
+            let directory =
+                key.strip_prefix(prefix).filter(|_| !self.is_hidden(key))?.split_once('/');
             Some(match directory.filter(|_| parameters.contains_key("delimiter")) {
                 Some((name, _)) => {
                     format!("<CommonPrefixes><Prefix>{prefix}{name}/</Prefix></CommonPrefixes>")
@@ -55,12 +64,21 @@ impl MockMinio {
             .into_response()
     }
 
+    fn list_uploads(&self) -> Response {
+        let items =
+            String::from_iter(self.uploads.iter().enumerate().filter_map(|(id, upload)| {
+                let (key, _) = upload.as_ref()?;
+                Some(format!("<Upload><Key>{key}</Key><UploadId>{id}</UploadId></Upload>"))
+            }));
+        format!("<Result><IsTruncated>false</IsTruncated>{items}</Result>").into_response()
+    }
+
     /// The only range that these tests read is the first byte.
     fn read_object(&mut self, key: &str, has_range: bool) -> Response {
         if self.leaks_read_locks {
             self.locked_keys.insert(key.into());
         }
-        match self.objects.get(key) {
+        match self.objects.get(key).filter(|_| !self.is_hidden(key)) {
             None => create_error(StatusCode::NOT_FOUND, "NoSuchKey"),
             Some(content) if !has_range => content.clone().into_response(),
             Some(content) if content.is_empty() => {
@@ -74,7 +92,7 @@ impl MockMinio {
     }
 
     fn complete_upload(&mut self, key: &str, upload_id: usize) -> Response {
-        let Some(content) = self.uploads[upload_id].clone() else {
+        let Some((_, content)) = self.uploads[upload_id].clone() else {
             return create_error(StatusCode::NOT_FOUND, "NoSuchUpload");
         };
         if self.locked_keys.contains(key) {
@@ -84,6 +102,7 @@ impl MockMinio {
             return create_error(StatusCode::PRECONDITION_FAILED, "PreconditionFailed");
         }
         self.objects.insert(key.into(), content);
+        self.uploads[upload_id] = None;
         "<Result><ETag>1</ETag></Result>".into_response()
     }
 }
@@ -96,7 +115,7 @@ async fn handle_request(
 ) -> impl IntoResponse {
     let key = uri.path().trim_start_matches("/lake/");
     let upload_id = parameters.get("uploadId").map(|id| id.parse::<usize>().unwrap());
-    let is_completion = method == Method::POST && upload_id.is_some();
+    let is_completion = method == Method::POST && upload_id.is_some() && key == ENTRY_PATH;
     let delay = server.lock().await.completion_delay.take_if(|_| is_completion);
     if let Some(delay) = delay {
         let (sender, receiver) = oneshot::channel();
@@ -112,9 +131,12 @@ async fn handle_request(
             server.uploads.push(None);
             response = format!("<Result><UploadId>{id}</UploadId></Result>").into_response();
         }
-        (method, Some(id)) => server.uploads[id] = (method == Method::PUT).then_some(body),
+        (method, Some(id)) => {
+            server.uploads[id] = (method == Method::PUT).then(|| (key.into(), body))
+        }
         (Method::PUT, None) => drop(server.objects.insert(key.into(), body)),
         (Method::DELETE, None) => drop(server.objects.remove(key)),
+        _ if parameters.contains_key("uploads") => response = server.list_uploads(),
         _ if parameters.contains_key("list-type") => response = server.list_objects(&parameters),
         _ => response = server.read_object(key, headers.contains_key("range")),
     }
@@ -149,20 +171,57 @@ async fn table_takes_commits_after_a_server_is_killed_during_a_probe() {
     table.commit(&head, operation).await.expect("a leaked read lock blocks the commit");
 }
 
-/// See journal/bug-rolling-restart-of-minio-loses-acknowledged-writes.md.
+const ENTRY_PATH: &str = "media/log/0/000/2";
+
+/// Returns one table on two nodes without peers.
+async fn open_two_writers(store: &Arc<dyn Store>) -> (Table, Table) {
+    let create_catalog =
+        || Catalog::new(Environment::for_system(1), store.clone(), None, CatalogOptions::default());
+    let table = create_catalog().create_table("media", TableSettings::new(8), None).await.unwrap();
+    (table, create_catalog().open_table("media").await.unwrap())
+}
+
+async fn delete_row(table: &Table, id: i64) -> Result<Receipt> {
+    let operation = Operation::Delete { ids: [RowId::Int64(id)].into() };
+    table.commit(&table.get_cached_head()?, operation).await
+}
+
 #[tokio::test]
-#[should_panic(expected = "the late request has replaced the entry")]
 async fn put_that_is_delayed_over_two_outages_replaces_no_entry() {
     let ((server, store), (sender, receiver)) = (start_server().await, oneshot::channel());
+    let (writer, _) = open_two_writers(&store).await;
     server.lock().await.completion_delay = Some(sender);
-    let put_during_delay = async {
+    let commit_during_delay = async {
         let _delay = receiver.await.unwrap();
-        let outcome = store.put_if_absent("entry", "acknowledged".into()).await.unwrap();
-        assert_eq!(outcome, PutOutcome::Created);
-        server.lock().await.unreadable_key = Some("entry".into());
+        assert_eq!(delete_row(&writer, 1).await.unwrap().snapshot, 2);
+        // The second outage follows the return of a server, which takes longer than two requests.
+        let wait_for_abort = async {
+            while server.lock().await.uploads.iter().flatten().any(|(key, _)| key == ENTRY_PATH) {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(Duration::from_secs(15), wait_for_abort).await.ok();
+        server.lock().await.unreadable_key = Some(ENTRY_PATH.into());
+        store.get(ENTRY_PATH).await.unwrap()
     };
-    drop(tokio::join!(store.put_if_absent("entry", "late".into()), put_during_delay));
-    server.lock().await.unreadable_key = None;
-    let content = store.get("entry").await.unwrap();
-    assert_eq!(content, "acknowledged", "the late request has replaced the entry");
+    let (_, expected) =
+        tokio::join!(store.put_if_absent(ENTRY_PATH, "late".into()), commit_during_delay);
+    let content = store.get(ENTRY_PATH).await.unwrap();
+    assert_eq!(content, expected, "the late request has replaced the entry");
+}
+
+/// See journal/bug-rolling-restart-of-minio-loses-acknowledged-writes.md.
+#[tokio::test]
+#[should_panic(expected = "the second commit has replaced the entry")]
+async fn commit_before_the_server_notices_a_second_outage_replaces_no_entry() {
+    let (server, store) = start_server().await;
+    let (writer, behind) = open_two_writers(&store).await;
+    delete_row(&behind, 1).await.unwrap();
+    let path = format!("media/log/0/000/{}", delete_row(&writer, 2).await.unwrap().snapshot);
+    let expected = store.get(&path).await.unwrap();
+    server.lock().await.unreadable_key = Some(path.clone());
+    server.lock().await.is_outage_unnoticed = true;
+    drop(delete_row(&behind, 3).await);
+    let content = server.lock().await.objects[&path].clone();
+    assert_eq!(content, expected, "the second commit has replaced the entry");
 }

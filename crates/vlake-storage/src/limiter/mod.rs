@@ -212,6 +212,12 @@ impl Store for LimitedStore {
         self.inner.get_min_part_size_bytes()
     }
 
+    async fn abort_uploads(&self, path: &str) -> Result<()> {
+        let shape = RequestShape { is_hedged: false, ..describe_lookup(0) };
+        self.run_on_path(path, shape, |store, path| async move { store.abort_uploads(&path).await })
+            .await
+    }
+
     fn has_blocking_reads(&self) -> bool {
         self.inner.has_blocking_reads()
     }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::key_locks::{KeyLockDetection, add_condition};
-use super::listing::{Page, PageRequest};
+use super::listing::{Page, PageRequest, UrlOverride};
 use crate::progress::{MIN_UPLOAD_BYTES_PER_SECOND, Progress};
 
 /// A limit on silence, not on the whole request, so that a large read can finish. A request is
@@ -42,6 +42,12 @@ struct Service {
 impl HttpService for Service {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         add_condition(&mut request);
+        if let Some(UrlOverride(url)) = request.extensions_mut().remove() {
+            let uri = url.parse();
+            *request.uri_mut() =
+                uri.map_err(|error| HttpError::new(HttpErrorKind::InvalidRequest, error))?;
+            request.headers_mut().clear();
+        }
         let detection = request.extensions().get::<KeyLockDetection>().cloned();
         let is_page_request = request.extensions().get::<PageRequest>().is_some();
         let is_put = request.method() == "PUT";

@@ -9,11 +9,13 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use object_store::client::{HttpRequest, HttpResponse};
+use object_store::multipart::MultipartStore;
 use object_store::{GetOptions, ObjectStore};
 use vlake_core::Result;
 
 use super::S3Store;
-use super::errors::convert_error;
+use super::errors::{convert_error, has_code};
+use super::listing::list_upload_ids;
 use super::multipart::S3Multipart;
 use crate::{Multipart, Part, PutOutcome};
 
@@ -90,23 +92,35 @@ impl S3Store {
         content: Bytes,
         condition: Condition,
     ) -> Result<PutOutcome> {
-        let upload = async {
-            let upload = S3Multipart::start(self.clone(), path).await?;
-            let part = Part { index: 0, offset: 0, content };
-            futures::try_join!(upload.put_part(part), self.check_no_pool_is_added())?;
-            Ok(upload)
-        };
-        // For the condition, MinIO takes an object that too few online drives hold for absent.
+        let upload = S3Multipart::start(self.clone(), path).await?;
+        // For the condition, MinIO takes an object that too few online drives hold for absent. The listing
+        // follows the start, so it has the object unless that object's writer can list this upload.
         let is_taken = async {
             Result::<_>::Ok(
                 matches!(condition, Condition::IsAbsent)
                     && self.find_listed_etag(path).await?.is_some(),
             )
         };
-        let (upload, is_taken) = futures::try_join!(upload, is_taken)?;
+        let put_part = upload.put_part(Part { index: 0, offset: 0, content });
+        let ((), (), is_taken) =
+            futures::try_join!(put_part, self.check_no_pool_is_added(), is_taken)?;
         if is_taken {
             return Ok(PutOutcome::Rejected);
         }
         self.run_to_completion(async move { upload.complete_if(condition).await }).await
+    }
+
+    pub(super) async fn abort_listed_uploads(&self, path: &str) -> Result<()> {
+        let key = self.get_key(path)?;
+        let ids = list_upload_ids(&self.client, &key).await;
+        for id in ids.map_err(|error| convert_error(path, error))? {
+            match self.client.abort_multipart(&key, &id).await {
+                Err(error) if !has_code(&error, "NoSuchUpload") => {
+                    return Err(convert_error(path, error));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
     }
 }

@@ -4,11 +4,18 @@
 //! marker `a/` as the object `a`. So it signs and sends the request, and [`super::http`] parses
 //! the response before it does.
 
+use std::time::Duration;
+
 use chrono::{DateTime, Utc};
-use object_store::Result;
 use object_store::aws::AmazonS3;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::path::Path;
+use object_store::signer::{Method, SignedUrlOptions, Signer};
+use object_store::{MultipartId, Result};
 use serde::Deserialize;
+
+/// The clock skew that S3 allows for any other request.
+const SIGNATURE_VALIDITY: Duration = Duration::from_secs(900);
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(rename_all = "PascalCase")]
@@ -17,6 +24,9 @@ pub struct Page {
     pub contents: Vec<Object>,
     #[serde(default)]
     pub common_prefixes: Vec<CommonPrefix>,
+    /// Only in a listing of multipart uploads.
+    #[serde(default, rename = "Upload")]
+    uploads: Vec<ListedUpload>,
     /// Required, so that another document, such as the page of a proxy, is no empty listing.
     is_truncated: bool,
     next_continuation_token: Option<String>,
@@ -38,6 +48,17 @@ pub struct CommonPrefix {
     pub prefix: String,
 }
 
+#[derive(Clone, Debug, Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct ListedUpload {
+    key: String,
+    upload_id: MultipartId,
+}
+
+/// A presigned URL that replaces the URL and the headers of a request.
+#[derive(Clone)]
+pub struct UrlOverride(pub String);
+
 /// Marks a request whose response is a [`Page`].
 #[derive(Clone)]
 pub struct PageRequest;
@@ -55,4 +76,15 @@ pub async fn read_page(
     options.page_token = page.next_continuation_token.take().filter(|token| !token.is_empty());
     let has_next_page = page.is_truncated && options.page_token.is_some();
     Ok((page, has_next_page.then_some(options)))
+}
+
+/// Returns the unfinished multipart uploads of `key`. `object_store` has no call for that request.
+pub async fn list_upload_ids(client: &AmazonS3, key: &Path) -> Result<Vec<MultipartId>> {
+    let query = SignedUrlOptions::default().with_query([("uploads", ""), ("prefix", key.as_ref())]);
+    let url =
+        client.signed_url_opts(Method::GET, &Path::default(), SIGNATURE_VALIDITY, &query).await?;
+    let mut options = PaginatedListOptions::default();
+    options.extensions.insert(UrlOverride(url.into()));
+    let uploads = read_page(client, key.as_ref(), options).await?.0.uploads.into_iter();
+    Ok(uploads.filter(|it| it.key == key.as_ref()).map(|it| it.upload_id).collect())
 }

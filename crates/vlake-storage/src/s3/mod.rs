@@ -268,6 +268,10 @@ impl Store for S3Store {
         MIN_PART_SIZE_BYTES
     }
 
+    async fn abort_uploads(&self, path: &str) -> Result<()> {
+        if self.has_blocking_reads() { self.abort_listed_uploads(path).await } else { Ok(()) }
+    }
+
     fn has_blocking_reads(&self) -> bool {
         self.key_locks.has_key_locks()
     }
