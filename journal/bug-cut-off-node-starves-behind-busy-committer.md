@@ -15,5 +15,19 @@ also waited for a put that lost to the competitor's entry.
 
 **Test.** `node_that_is_cut_off_from_a_busy_committer_commits_in_time_on_a_distant_store`.
 
-**Seen again once (open, no test).** At `a025df3`, 2 of about 420 appends failed or took over 3 s in one of four runs of the tester's script, which shared its cores with other jobs.
-Four runs at `97a11bf` passed. The cause is not established; a commit on MinIO takes more requests since then.
+**Seen again once (open).** At `a025df3`, 2 of about 420 appends failed or took over 3 s in one of four runs of the tester's script, which shared its cores with other jobs.
+Four runs at `97a11bf` passed. Since then, an upload [no longer starts in advance](bug-rolling-restart-of-minio-loses-acknowledged-writes.md), which leaves
+a margin of under 20 ms in each round trip. On overloaded cores, every run of that script failed. These commits missed their deadline in 240 simulated seconds:
+
+| Round trip, ms | Variant | Committer, of 2,400 | Other node, of 60 |
+| --- | --- | --- | --- |
+| 130 | Today's | 0 | 0 |
+| 140 | Today's | 76 | 4 |
+| 140 | The upload starts in advance | 0 | 1 |
+| 130 | A pause of up to 1,200 ms | 101 | 0 |
+| 140 | A pause of up to 1,200 ms | 198 | 0 |
+
+So a longer pause again moves the failures to the committer. The added request also fails 47 of 49 commits of 24 senders whose committer loses a store that is 120 ms away.
+
+`node_that_is_cut_off_from_a_busy_committer_commits_in_time_with_a_round_trip_of_150_ms` and
+`many_senders_commit_in_time_without_their_committer_if_each_put_takes_three_trips` are expected to fail.

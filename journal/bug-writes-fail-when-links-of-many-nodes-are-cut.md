@@ -16,6 +16,19 @@ the deadline, and the race for each entry gives some nodes more than a round.
 
 The last rule gave 2.8 s with 24 nodes before a put also read its neighbors in the log.
 
+A later attempt gave the losers a shorter path instead of making others wait: a loser read only the entry that it had lost, and put the next one at once.
+With 24 nodes and today's checks of the log:
+
+| Rule | Commits | Over 3 s | Slowest, s |
+| --- | --- | --- | --- |
+| The kept one | 7,528 | 502 | 6.9 |
+| The shorter path after each loss | 7,164 | 568 | 7.2 |
+| The shorter path after eight losses | 7,434 | 604 | 7.4 |
+| A winner pauses for up to 1,500 ms instead of 900 | 6,398 | 228 | 6.1 |
+| That pause, and the shorter path after each loss | 6,246 | 282 | 5.7 |
+
+None was kept. A longer pause also [fails a committer's own writes](bug-cut-off-node-starves-behind-busy-committer.md) on a distant store.
+
 **Not built:** forwarding through the store, so that one entry holds the commands of many nodes. A command that waits there cannot be
 [confirmed by its call](bug-write-refused-with-400-commits-later.md), so one that got 503 could follow a later write within one entry.
 

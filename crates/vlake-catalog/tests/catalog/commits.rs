@@ -645,11 +645,22 @@ async fn abandoned_delete_does_not_follow_a_later_append() {
 
 /// A read takes one round trip, and a put three, as on MinIO. The first is hidden after an own put.
 fn set_round_trip(node: &Node, round_trip: Duration) {
+    set_request_delays(node, round_trip, UploadStart::InAdvance);
+}
+
+/// When the upload of an entry starts that follows the node's last put. On MinIO, it is `WithPut`.
+#[derive(Clone, Copy, PartialEq)]
+enum UploadStart {
+    InAdvance,
+    WithPut,
+}
+
+fn set_request_delays(node: &Node, round_trip: Duration, upload_start: UploadStart) {
     for store in [&node.store, &node.heartbeat_store] {
         let last_put = Mutex::new(0);
         store.set_fault_hook(move |request| {
             let mut trip_count = if request.content.is_some() { 3 } else { 1 };
-            if is_log_put(&request) {
+            if is_log_put(&request) && upload_start == UploadStart::InAdvance {
                 let id: u64 = request.path.rsplit('/').next().unwrap()[..].parse().unwrap();
                 trip_count -= u32::from(std::mem::replace(&mut *last_put.lock(), id) + 1 == id);
             }
@@ -685,12 +696,23 @@ async fn assert_commit_in_time(node: &Node, used_time: Duration) {
 
 #[tokio::test(start_paused = true)]
 async fn many_senders_commit_in_time_when_the_committer_loses_a_distant_store() {
+    check_senders_without_committer(UploadStart::InAdvance).await;
+}
+
+/// An open bug: see journal/bug-cut-off-node-starves-behind-busy-committer.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "did not complete before its deadline")]
+async fn many_senders_commit_in_time_without_their_committer_if_each_put_takes_three_trips() {
+    check_senders_without_committer(UploadStart::WithPut).await;
+}
+
+async fn check_senders_without_committer(upload_start: UploadStart) {
     for round_trip in [10, 50, 120].map(Duration::from_millis) {
         let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
         let committer = fixture.start_member(&[Role::Ingest]).await;
         let senders = join_all((0..24).map(|_| fixture.start_member(&[Role::Query]))).await;
         sleep(Duration::from_secs(6)).await;
-        senders.iter().for_each(|sender| set_round_trip(sender, round_trip));
+        senders.iter().for_each(|sender| set_request_delays(sender, round_trip, upload_start));
         committer.store.set_fault_hook(|_| Some(Fault::PauseBefore(pending().boxed())));
         let commit_later = async |sender| {
             sleep(Duration::from_millis(600)).await;
@@ -746,13 +768,25 @@ async fn sender_commits_in_time_when_both_the_committer_and_the_last_writer_stal
 
 #[tokio::test(start_paused = true)]
 async fn node_that_is_cut_off_from_a_busy_committer_commits_in_time_on_a_distant_store() {
-    let (round_trip, fixture) = (
-        Duration::from_millis(120),
-        Fixture::with_options(0, CatalogOptions::default(), RETENTION).await,
-    );
+    for upload_start in [UploadStart::InAdvance, UploadStart::WithPut] {
+        check_commits_during_partition(Duration::from_millis(120), upload_start).await;
+    }
+}
+
+/// An open bug: see journal/bug-cut-off-node-starves-behind-busy-committer.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "did not complete before its deadline")]
+async fn node_that_is_cut_off_from_a_busy_committer_commits_in_time_with_a_round_trip_of_150_ms() {
+    check_commits_during_partition(Duration::from_millis(150), UploadStart::WithPut).await;
+}
+
+async fn check_commits_during_partition(round_trip: Duration, upload_start: UploadStart) {
+    let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
     let committer = fixture.start_member(&[Role::Ingest]).await;
     let sender = fixture.start_member(&[Role::Query]).await;
-    [&committer, &sender].into_iter().for_each(|node| set_round_trip(node, round_trip));
+    [&committer, &sender]
+        .into_iter()
+        .for_each(|node| set_request_delays(node, round_trip, upload_start));
     fixture.network.set_link_hook(|_, _| None);
     sleep(Duration::from_secs(6)).await;
     let commit_busily = async |index: u32| {
