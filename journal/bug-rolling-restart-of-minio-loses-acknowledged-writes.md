@@ -34,4 +34,4 @@ The abort takes one more request for each commit, in the background, and needs `
 
 **Tests.** `minio_entry_whose_drives_are_offline_is_neither_absent_nor_replaced`, `node_does_not_answer_before_an_entry_that_a_peer_has_announced` and
 `minio_completes_no_upload_of_a_key_after_their_abort`. On a mock of MinIO, `put_that_is_delayed_over_two_outages_replaces_no_entry` passes, and
-`commit_before_the_server_notices_a_second_outage_replaces_no_entry` is expected to fail.
+`commit_before_the_server_notices_a_second_outage_replaces_no_entry` and `delayed_put_replaces_no_entry_whose_writer_died_before_its_abort` are expected to fail.

@@ -13,7 +13,7 @@ use tokio::sync::{Mutex, oneshot};
 use tokio::time::{sleep, timeout};
 use vlake_catalog::{Catalog, CatalogOptions, Operation, Receipt, Table, TableSettings};
 use vlake_core::{Environment, Result, RowId};
-use vlake_storage::{S3Options, Store, check_put_if_absent, open_store};
+use vlake_storage::{PutOutcome, S3Options, Store, check_put_if_absent, open_store};
 
 type Parameters = BTreeMap<String, String>;
 
@@ -224,4 +224,22 @@ async fn commit_before_the_server_notices_a_second_outage_replaces_no_entry() {
     drop(delete_row(&behind, 3).await);
     let content = server.lock().await.objects[&path].clone();
     assert_eq!(content, expected, "the second commit has replaced the entry");
+}
+
+/// See journal/bug-rolling-restart-of-minio-loses-acknowledged-writes.md.
+#[tokio::test]
+#[should_panic(expected = "the late request has replaced the entry")]
+async fn delayed_put_replaces_no_entry_whose_writer_died_before_its_abort() {
+    let ((server, store), (sender, receiver)) = (start_server().await, oneshot::channel());
+    server.lock().await.completion_delay = Some(sender);
+    let put_during_delay = async {
+        let _delay = receiver.await.unwrap();
+        let outcome = store.put_if_absent(ENTRY_PATH, "acknowledged".into()).await.unwrap();
+        assert_eq!(outcome, PutOutcome::Created);
+        server.lock().await.unreadable_key = Some(ENTRY_PATH.into());
+    };
+    drop(tokio::join!(store.put_if_absent(ENTRY_PATH, "late".into()), put_during_delay));
+    server.lock().await.unreadable_key = None;
+    let content = store.get(ENTRY_PATH).await.unwrap();
+    assert_eq!(content, "acknowledged", "the late request has replaced the entry");
 }
