@@ -23,9 +23,9 @@ pub use run::{
     SegmentDirectory, SegmentInfo, SegmentReader,
 };
 pub use search::{
-    Calibration, MAX_AMBIGUOUS_ROW_COUNT, MIN_EFFORT, Matches, MissingSections, PROMISED_K, Part,
-    Probe, Query, Refine, Round, RoundFilter, RoundResult, RowOptions, Rows, Search, Selection,
-    StopParameters, TARGET_RECALL, Trial, WorkCounts,
+    Calibration, Estimate, MAX_AMBIGUOUS_ROW_COUNT, MIN_EFFORT, Matches, MissingSections,
+    PROMISED_K, Part, Probe, Query, Refine, Round, RoundFilter, RoundResult, RowOptions, Rows,
+    Search, Selection, StopParameters, TARGET_RECALL, Trial, WorkCounts, list_unresolved_rows,
 };
 
 pub type ClusterId = u32;

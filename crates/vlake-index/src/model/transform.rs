@@ -54,6 +54,11 @@ impl DistanceScale {
         (self.offset - distance) / self.factor
     }
 
+    /// The difference between the distances of two scores that are `difference` apart.
+    pub fn convert_score_difference(&self, difference: f32) -> f64 {
+        self.factor * f64::from(difference)
+    }
+
     /// What a row's score gains for each unit that it moves along a part of the query with `norm` in the point space.
     pub fn compute_score_slope(&self, norm: f32) -> f32 {
         2.0 * norm / self.point_factor

@@ -6,7 +6,7 @@ use super::round::{Candidate, Sample};
 use super::stop_rule::StopRule;
 
 /// A row is rescored up to this many deviations of the codes' errors below the k-th row's true score.
-const ROW_DEVIATION_COUNT: f32 = 3.0;
+pub(super) const ROW_DEVIATION_COUNT: f32 = 3.0;
 /// The same below the k-th row's estimate, if that is the best of as many rows as a search keeps.
 pub(super) const CODE_DEVIATION_COUNT: f32 = 12.0;
 /// Added for each e-fold of the tied rows. The errors of rows along one line have heavier tails than normal ones.
@@ -44,11 +44,13 @@ pub(super) fn is_ambiguous(
 }
 
 /// Drops the `candidates` beyond the best `k` that no error of the codes could bring among them.
-pub(super) fn retain_ambiguous(candidates: &mut Vec<Candidate>, k: usize) {
+pub(super) fn retain_ambiguous(query: &Query<'_>, candidates: &mut Vec<Candidate>, k: usize) {
     let deviation = candidates[..k].iter().map(|row| row.deviation).fold(0.0, f32::max);
     let threshold = candidates[k - 1].key;
-    let is_within =
-        |row: &Candidate, count: f32| row.key + count * row.deviation.max(deviation) >= threshold;
+    let is_within = |row: &Candidate, count: f32| {
+        let bias = query.compute_code_bias(row.deviation, row.score as f32);
+        row.key + bias + count * row.deviation.max(deviation) >= threshold
+    };
     // The more rows tie with the k-th, the farther its estimate lies above its true score.
     let tied_count = candidates.iter().filter(|row| is_within(row, ROW_DEVIATION_COUNT)).count();
     let count = ROW_DEVIATION_COUNT + TIE_DEVIATION_COUNT * (tied_count as f32 / k as f32).ln();

@@ -15,6 +15,7 @@ mod calibration;
 mod cell_ranks;
 mod children;
 mod descent;
+mod estimate;
 mod filtered_scan;
 mod forecast;
 mod frontier;
@@ -38,6 +39,7 @@ mod unexplained;
 
 pub(crate) use self::assignment::find_nearest_clusters;
 pub use self::calibration::{Calibration, MIN_EFFORT, PROMISED_K, TARGET_RECALL, Trial};
+pub use self::estimate::{Estimate, list_unresolved_rows};
 pub use self::matches::Matches;
 pub use self::parameters::StopParameters;
 pub use self::planner::Search;

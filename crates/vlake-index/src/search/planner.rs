@@ -18,6 +18,7 @@ use super::ambiguity::{is_ambiguous, retain_ambiguous};
 use super::bound::{compute_hidden_deviation_count, widen_failed_bound};
 use super::calibration::PROMISED_K;
 use super::cell_ranks::CellRanks;
+use super::estimate::Estimate;
 use super::forecast::{CellMoments, Forecast};
 use super::frontier::Frontier;
 use super::parameters::StopParameters;
@@ -277,6 +278,17 @@ impl<'a> Search<'a> {
         rows.map(|row| self.create_neighbor(row.clone())).collect()
     }
 
+    /// All candidates, best first, for [`super::list_unresolved_rows`].
+    pub fn list_estimates(&self, query: &Query<'_>) -> Vec<Estimate> {
+        let convert_error = |error: f32| self.distance_scale.convert_score_difference(error);
+        let create_estimate = |row: &Candidate| Estimate {
+            neighbor: self.create_neighbor(row.clone()),
+            bias: convert_error(query.compute_code_bias(row.deviation, row.score as f32)),
+            deviation: convert_error(row.deviation),
+        };
+        self.candidates.iter().map(create_estimate).collect()
+    }
+
     fn create_neighbor(&self, candidate: Candidate) -> Neighbor {
         let Candidate { score, id, file_id, row, attributes, .. } = candidate;
         Neighbor { attributes, id, file_id, row, distance: self.distance_scale.get_distance(score) }
@@ -293,7 +305,7 @@ impl<'a> Search<'a> {
         let novelty = if self.count_hidden_rows() < self.rule.k { self.rule.novelty } else { 0.0 };
         let is_ambiguous = is_ambiguous(query, samples, &self.candidates, &self.rule, novelty);
         if is_ambiguous {
-            retain_ambiguous(&mut self.candidates, self.rule.k);
+            retain_ambiguous(query, &mut self.candidates, self.rule.k);
         }
         let candidates = std::mem::take(&mut self.candidates).into_iter();
         let mut neighbors: Vec<Neighbor> =

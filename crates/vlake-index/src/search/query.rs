@@ -152,4 +152,14 @@ impl<'a> Query<'a> {
         let rounding = if code_step > 0.0 { f32::EPSILON * score.abs() } else { 0.0 };
         code_step * (self.get_squared_error_scale(score) / 12.0).sqrt() + rounding
     }
+
+    /// The mean by which a `score` with `deviation` is too low: half the squared norm of the code's error, or zero
+    /// under dot. It exceeds `deviation` only for a row that almost equals the query.
+    #[inline]
+    pub(super) fn compute_code_bias(&self, deviation: f32, score: f32) -> f32 {
+        if self.is_dot() || score >= 0.0 {
+            return 0.0;
+        }
+        (self.point.len() as f32 / 4.0 * deviation * (deviation / -score)).min(-score)
+    }
 }

@@ -285,14 +285,17 @@ impl<'a> Refiner<'a> {
         // must survive their errors.
         let record_step = self.query.model.get_record_kind().compute_step(entry.residual.scale);
         let max_deviation = compute_deviation(record_step.max(code_step));
-        let max_key = compute_key(score as f32 + CODE_DEVIATION_COUNT * max_deviation, bound);
+        let deviation = compute_deviation(code_step);
+        let max_error = self.query.compute_code_bias(deviation, score as f32)
+            + CODE_DEVIATION_COUNT * max_deviation;
+        let max_key = compute_key(score as f32 + max_error, bound);
         if max_key >= threshold {
             let (Entry { file_id, .. }, source) = (entry, (source.part_index, row as u32));
             self.candidates.push(Candidate {
                 key,
                 score,
                 max_key,
-                deviation: compute_deviation(code_step),
+                deviation,
                 id: entry.id.into(),
                 file_id,
                 row: entry.row,

@@ -233,6 +233,41 @@ async fn appended_rows_that_differ_by_rounding_or_by_a_few_steps_of_their_codes(
 }
 
 #[tokio::test(start_paused = true)]
+async fn indexed_row_is_ordered_among_its_appended_near_duplicates() {
+    let mut failures = Vec::new();
+    for (metric, dimension) in [(Metric::L2, 64), (Metric::Cosine, 1024), (Metric::Dot, 256)] {
+        let data = Data::generate_with_dimension(40, 2_000, dimension);
+        let mut table = TestTable::build_with_delayed_deltas(metric, data.rows.clone()).await;
+        table.append(&data.cross_modal_queries).await;
+        table.wait_until(|status| status.uncovered_row_count == 0).await;
+        let mut classes = Vec::new();
+        for (index, (k, count, spread)) in
+            [(10, 12, 1e-4), (10, 40, 1e-5), (1, 1, 1e-5)].into_iter().enumerate()
+        {
+            let originals = data.rows.slice(s![index..;100, ..]).to_owned();
+            let duplicates = generate_bursts(41, &originals, count, spread);
+            table.append(&duplicates).await;
+            // Under dot, the scores of a single pair are those of an ordinary near tie.
+            if metric != Metric::Dot || count > 1 {
+                classes.push((k, duplicates.slice(s![..;count, ..]).to_owned()));
+                classes.push((k, originals));
+            }
+        }
+        for is_covered in [false, true] {
+            table.wait_until(|status| is_covered == (status.uncovered_row_count == 0)).await;
+            for (index, (k, queries)) in classes.iter().enumerate() {
+                let label = format!("class {index}, is_covered {is_covered}");
+                let measurement = table.measure_recall(&label, queries, *k).await;
+                failures.extend((measurement.recall < 0.98).then(|| measurement.to_string()));
+            }
+        }
+        let measurement = table.measure_recall("other queries", &data.queries, 1).await;
+        assert!(measurement.keeps_promise() && measurement.read_share < 0.2, "{measurement}");
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn short_rows_under_a_model_that_was_trained_without_rows() {
     let data = Data::generate(28, ROW_COUNT);
     for metric in [Metric::L2, Metric::Dot] {

@@ -59,6 +59,13 @@ impl TestTable {
         Self::build_with_options(metric, rows, |value| value, disable_rebuilds).await
     }
 
+    /// A table whose appends after a delta stay uncovered until a test waits for the next one.
+    pub async fn build_with_delayed_deltas(metric: Metric, rows: Vectors) -> Self {
+        let delay_deltas =
+            |options: &mut NodeOptions| options.indexer.delta_interval = INDEX_TIMEOUT / 2;
+        Self::build_with_options(metric, rows, |value| value, delay_deltas).await
+    }
+
     /// A table whose monitor samples searches, so that a rebuild learns from them.
     pub async fn build_monitored(metric: Metric, rows: Vectors) -> Self {
         let enable_monitor = |options: &mut NodeOptions| options.query.monitor_cpu_share = 1.0;

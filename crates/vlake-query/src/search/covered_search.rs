@@ -75,6 +75,7 @@ pub(super) async fn search_covered_files(
             }
         }
         if !answer.is_inconclusive && (answer.is_ambiguous || needs_rescoring) {
+            answer.estimates.clear();
             context.stages.start_stage(Stage::Rescoring);
             let (metric, neighbors) = (view.snapshot.get_settings().metric, &mut answer.neighbors);
             let min_pruned_distance =
@@ -96,6 +97,7 @@ pub(super) async fn search_covered_files(
             }
         }
         if answer.is_inconclusive {
+            answer.estimates.clear();
             context.stages.start_stage(Stage::Rescoring);
             answer.neighbors =
                 Box::pin(scan_exactly(searcher, context, view, vector, goal)).await?;
@@ -142,7 +144,7 @@ async fn rescore_imprecise(
 }
 
 /// Adds `rescored_rows` to the sorted `neighbors`, where they replace their estimates.
-fn merge_rescored(neighbors: &mut Vec<Neighbor>, rescored_rows: Vec<Neighbor>) {
+pub(super) fn merge_rescored(neighbors: &mut Vec<Neighbor>, rescored_rows: Vec<Neighbor>) {
     if !rescored_rows.is_empty() {
         let positions: FxHashSet<_> = rescored_rows.iter().map(|it| (it.file_id, it.row)).collect();
         neighbors.retain(|it| !positions.contains(&(it.file_id, it.row)));

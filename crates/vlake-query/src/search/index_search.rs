@@ -4,7 +4,7 @@ use std::iter;
 use std::sync::Arc;
 
 use vlake_core::{Error, Neighbor, Priority, Result};
-use vlake_index::{MAX_AMBIGUOUS_ROW_COUNT, Query, RowOptions, Search, StopParameters};
+use vlake_index::{Estimate, MAX_AMBIGUOUS_ROW_COUNT, Query, RowOptions, Search, StopParameters};
 
 use super::executor::Executor;
 use super::remote_round::distribute_round;
@@ -24,6 +24,8 @@ pub(crate) struct Answer {
     pub is_inconclusive: bool,
     /// See [`Search::list_imprecise_rows`].
     pub imprecise_rows: Vec<Neighbor>,
+    /// See [`Search::list_estimates`]. Empty once `neighbors` have exact distances.
+    pub estimates: Vec<Estimate>,
 }
 
 pub(crate) async fn search_index(
@@ -79,6 +81,7 @@ pub(crate) async fn search_index(
     let scanned_row_count = search.get_work().scanned_row_count;
     let is_out_of_range = search.is_out_of_range(&query);
     let imprecise_rows = search.list_imprecise_rows(&query);
+    let estimates = search.list_estimates(&query);
     let neighbors = search.finish(&mut query);
     let is_ambiguous = neighbors.len() > k;
     let is_inconclusive =
@@ -90,5 +93,6 @@ pub(crate) async fn search_index(
         is_ambiguous,
         is_inconclusive,
         imprecise_rows,
+        estimates,
     })
 }

@@ -4,15 +4,17 @@ use std::sync::Arc;
 
 use futures::future;
 use vlake_core::Result;
+use vlake_index::list_unresolved_rows;
 use vlake_table::{merge_neighbors, validate_vector};
 
 use super::Searcher;
 use super::brute_force::{admit_and_search_all_files, lacks_filter_values};
-use super::covered_search::search_covered_files;
+use super::covered_search::{merge_rescored, search_covered_files};
 use super::criteria::Goal;
+use super::data_files::rescore_neighbors;
 use super::index_search::Answer;
 use super::uncovered_scan::scan_uncovered_files;
-use crate::admission::Context;
+use crate::admission::{Context, Stage};
 use crate::cache::uncovered_files::is_short_remote_scan;
 use crate::cache::{TableState, View};
 
@@ -37,16 +39,39 @@ pub(crate) async fn search_view(
     let search_index = || search_covered_files(searcher, context, table, view, vector, goal);
     let file_ids = snapshot.get_covered_end()..snapshot.get_next_file_id();
     // The index's k-th distance would save such a scan less than its round trip costs.
-    if is_short_remote_scan(&searcher.cache, snapshot) {
+    let mut answer = if is_short_remote_scan(&searcher.cache, snapshot) {
         let mut others = Vec::new();
-        let scan =
-            scan_uncovered_files(searcher, context, view, file_ids, vector, goal, &mut others);
+        let scan = scan_uncovered_files(
+            searcher,
+            context,
+            view,
+            file_ids.clone(),
+            vector,
+            goal,
+            &mut others,
+        );
         let (mut answer, ()) = Box::pin(future::try_join(search_index(), scan)).await?;
         merge_neighbors(&mut answer.neighbors, others, k);
-        return Ok(answer);
+        answer
+    } else {
+        let mut answer = search_index().await?;
+        let neighbors = &mut answer.neighbors;
+        scan_uncovered_files(searcher, context, view, file_ids.clone(), vector, goal, neighbors)
+            .await?;
+        answer
+    };
+    let (estimates, neighbors) = (std::mem::take(&mut answer.estimates), &mut answer.neighbors);
+    let mut unresolved_rows = list_unresolved_rows(estimates, neighbors, file_ids.start);
+    if !unresolved_rows.is_empty() {
+        context.stages.start_stage(Stage::Rescoring);
+        Box::pin(rescore_neighbors(context, view, vector, &mut unresolved_rows)).await?;
+        // The estimates may have displaced uncovered rows, so their scan is repeated.
+        neighbors.retain(|row| row.file_id < file_ids.start);
+        merge_rescored(neighbors, unresolved_rows);
+        neighbors.truncate(k);
+        context.stages.start_stage(Stage::UncoveredFiles);
+        Box::pin(scan_uncovered_files(searcher, context, view, file_ids, vector, goal, neighbors))
+            .await?;
     }
-    let mut answer = search_index().await?;
-    scan_uncovered_files(searcher, context, view, file_ids, vector, goal, &mut answer.neighbors)
-        .await?;
     Ok(answer)
 }
