@@ -23,12 +23,12 @@ fn create_key(snapshot: &Snapshot) -> TableKey {
     (snapshot.get_table_name().to_owned(), snapshot.get_uuid())
 }
 
-/// The snapshot that published the index of the table's latest purge. A rebuild stores the queries that
-/// it gets, so it gets none from before that.
+/// The snapshot that published the index of the table's latest purge, or until then that of its request, so
+/// that no epoch recurs. A rebuild stores the queries that it gets, so it gets none of an earlier epoch.
 type PurgeEpoch = Option<SnapshotId>;
 
 fn get_purge_epoch(snapshot: &Snapshot) -> PurgeEpoch {
-    snapshot.get_purge()?.indexed_snapshot
+    snapshot.get_purge().map(|purge| purge.indexed_snapshot.unwrap_or(purge.snapshot))
 }
 
 /// A table, and the most queries to return.

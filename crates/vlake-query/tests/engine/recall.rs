@@ -244,6 +244,25 @@ async fn monitor_equals_brute_force_on_a_bad_index() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn build_gets_no_queries_from_before_a_purge_while_a_later_purge_is_pending() {
+    let (mut cluster, indexer) = TestCluster::create_indexed().await;
+    let node = cluster.start_node("query", Role::Query, enable_monitor).await;
+    node.search(&cluster.queries[0]).await;
+    sleep(Duration::from_secs(1)).await;
+    let count_queries = async || {
+        node.node.get_query_engine().list_live_queries(&cluster.get_head().await, 10).await.len()
+    };
+    assert_eq!(count_queries().await, 1);
+    let table = cluster.writer.open_table().await;
+    table.commit(&cluster.get_head().await, Operation::RequestPurge).await.unwrap();
+    cluster.wait_for_head(|head| head.get_purge().unwrap().indexed_snapshot.is_some()).await;
+    assert_eq!(count_queries().await, 0);
+    indexer.node.stop().await;
+    table.commit(&cluster.get_head().await, Operation::RequestPurge).await.unwrap();
+    assert_eq!(count_queries().await, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn ground_truth_has_live_queries_and_follows_appends_and_deletes() {
     let mut cluster = create_cluster().await;
     let node = cluster.start_node("query", Role::Query, enable_monitor).await;
