@@ -60,7 +60,10 @@ impl Trigger {
         let row_count = FilePrefix::from_all_files(head).row_count;
         let is_empty =
             row_count + head.get_removed_row_count() == 0 && head.get_tombstone_count() == 0;
-        if !context.is_leader() || is_empty {
+        // Deletes alone can cause a generation. A purge or a repair waits until it is replaced.
+        let must_replace_generation =
+            head.get_generation().is_some() && head.is_rebuild_requested();
+        if !context.is_leader() || is_empty && !must_replace_generation {
             return Ok(false);
         }
         let Some(reason) = self.find_reason(context, head).await? else { return Ok(false) };

@@ -3,6 +3,7 @@
 mod admission;
 mod backup;
 mod backup_damage;
+mod empty_table;
 mod log_damage;
 mod memory;
 mod purge;
