@@ -24,6 +24,7 @@ mod lake_table;
 mod layout;
 mod options;
 mod page;
+mod partition_notation;
 mod positions;
 mod read;
 mod scan;

@@ -10,3 +10,4 @@ mod purge;
 mod repair;
 mod standby;
 mod support;
+mod upgrade;

@@ -1,0 +1,12 @@
+# After an upgrade, the partition `01234` still merged with `1234`
+
+- **Found by** an independent tester of operations (a model).
+- **Symptom.** An earlier release inferred an integer attribute from `tenant=1234`. After the upgrade, `tenant=01234` was registered, and `tenant = 1234` returned both tenants.
+- **Cause.** Format version 2 did not record whether a type was declared, so each of its attributes counts as declared.
+- **Fix.** While a table has a file from before format version 3, a registration is refused if it gives an integer attribute a second notation of a value. The error says
+  how to make the attribute a string. The check runs before the commit, so log entries replay as before.
+- **Not built.** Counting every old attribute as inferred would refuse `month=01` in a declared integer, which the earlier release documents.
+- **Cost.** Such a registration reads the table's file records if the column has a partition with leading zeros. A type that was declared before the upgrade cannot get both notations either.
+- **Limit.** The stored state does not tell the two kinds of attribute apart, so only paths can be compared. The check does not see rows that `ingest` has converted, or a concurrent or
+  pending registration, and it ends when the last old file has been replaced. Setting the attribute's type to `string` avoids all of these.
+- **Test.** `integer_attribute_of_format_version_2_refuses_a_second_notation_of_a_partition` in `vlake-node`.
