@@ -26,6 +26,7 @@ use crate::keys::CommitKey;
 use crate::objects::{FORMAT_VERSION, Objects, REQUEST_CONCURRENCY, StoredObject};
 use crate::partial_copy::CopyProgress;
 use crate::references::Reference;
+use crate::replay_queue::wait_for_replay_memory;
 use crate::state::{CheckpointRef, Identity, State};
 use crate::{AttributeDefinition, TableSettings, format_v1, paths};
 
@@ -308,6 +309,7 @@ impl Log {
                 let (size_bytes, entry) = result?;
                 let reservation = budget.reserve(size_bytes).await;
                 drop(signal);
+                wait_for_replay_memory(size_bytes).await;
                 Ok::<_, Error>((reservation, self.load_entry(entry).await?))
             }
         };

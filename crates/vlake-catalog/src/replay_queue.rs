@@ -27,9 +27,14 @@ struct ReplayUsage {
 /// Counts an object that takes `size_bytes` when decoded against the task's replay, if it runs one. Beyond its
 /// reservation, that replay waits until no other one exceeds its own.
 pub(crate) async fn charge_replay(size_bytes: usize) {
+    REPLAY_USAGE.try_with(|usage| usage.loaded_bytes.fetch_add(size_bytes, Ordering::Relaxed)).ok();
+    wait_for_replay_memory(0).await;
+}
+
+/// Waits as [`charge_replay`] does, but before the load of objects whose `size_bytes` is known.
+pub(crate) async fn wait_for_replay_memory(size_bytes: usize) {
     let Ok(usage) = REPLAY_USAGE.try_with(Arc::clone) else { return };
-    let loaded_bytes = usage.loaded_bytes.fetch_add(size_bytes, Ordering::Relaxed) + size_bytes;
-    if loaded_bytes > usage.reserved_bytes {
+    if usage.loaded_bytes.load(Ordering::Relaxed) + size_bytes > usage.reserved_bytes {
         Box::pin(usage.overrun_guard.get_or_init(|| usage.overrun_lock.clone().lock_owned())).await;
     }
 }

@@ -50,6 +50,8 @@ pub(crate) struct TableInner {
     pub collector: tokio::sync::Mutex<Collector>,
     pub dropped_keys: tokio::sync::Mutex<DroppedKeys>,
     pub expiry_cache: ExpiryCache,
+    /// A verification replays the retained log, so only one runs at a time.
+    pub verify_lock: tokio::sync::Mutex<()>,
     old_snapshots: Arc<SnapshotCache>,
     replay_queue: ReplayQueue,
     old_snapshot_read_at: Mutex<Instant>,
@@ -86,6 +88,7 @@ impl Table {
             collector: Collector::default().into(),
             dropped_keys: DroppedKeys::default().into(),
             expiry_cache: ExpiryCache::default(),
+            verify_lock: Default::default(),
             old_snapshots: Arc::default(),
             replay_queue,
             old_snapshot_read_at: Instant::now().into(),

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
-use vlake_core::{Error, ErrorKind, Result, SnapshotId};
+use vlake_core::{Error, ErrorKind, MemoryBudget, Result, SnapshotId};
 
 use crate::command::Change;
 use crate::keys::KeyChunk;
@@ -58,6 +59,7 @@ impl Table {
 
     /// As [`Self::verify`], for the objects of `scope`.
     pub async fn verify_objects(&self, scope: VerifyScope) -> Result<VerifyReport> {
+        let _guard = self.inner.verify_lock.lock().await;
         // Unlike a probe, a search for the head reads where a backup ends.
         let read_head = async {
             let head = self.get_fresh_head().await?;
@@ -164,7 +166,16 @@ impl Table {
 }
 
 pub(crate) async fn check_objects(objects: &Objects, uses: Vec<ObjectUse>) -> Result<Failures> {
+    let budget = &MemoryBudget::new(objects.options.cache_size_bytes);
     let check = move |object: ObjectUse| async move {
+        // A side object is as large as its write, and nothing records that size.
+        let metadata = match object.path.ends_with(Change::EXTENSION) {
+            true => objects.store.head(&object.path).await.ok().flatten(),
+            false => None,
+        };
+        let reservation =
+            metadata.map(|it| budget.reserve((it.size_bytes * Change::MEMORY_FACTOR) as usize));
+        let _reservation = OptionFuture::from(reservation).await;
         match check_object(objects, &object).await {
             Err(error) if error.is_damage() => Ok(vec![(object, error)]),
             result => result.map(|()| Vec::new()),

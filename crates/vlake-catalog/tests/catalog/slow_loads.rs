@@ -195,9 +195,7 @@ async fn listing_of_snapshots_reads_large_deletes_one_at_a_time() {
     .await;
 }
 
-/// An open bug: see journal/bug-large-deletes-make-tools-exceed-memory-limit.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the reads overlap")]
 async fn concurrent_verifications_read_large_deletes_one_at_a_time() {
     check_sequential_reads_of_large_deletes(async |table| {
         for report in futures::future::join_all([table.verify(), table.verify()]).await {
@@ -208,19 +206,45 @@ async fn concurrent_verifications_read_large_deletes_one_at_a_time() {
 }
 
 async fn check_sequential_reads_of_large_deletes(read_log: impl AsyncFnOnce(&Table)) {
-    const READ_LATENCY: Duration = Duration::from_millis(100);
-    let options = CatalogOptions {
-        cache_size_bytes: 1 << 10,
-        max_inline_size_bytes: 0,
-        ..Default::default()
-    };
-    let fixture = Fixture::with_options(0, options, RETENTION).await;
+    let fixture = create_fixture_with_small_cache().await;
     let writer = fixture.start_node().await;
     for _ in 0..8 {
         writer.delete(&Vec::from_iter(0..2000)).await;
     }
     let (catalog, store) = create_cold_catalog(&fixture);
     let table = catalog.open_table(TABLE).await.unwrap();
+    check_sequential_side_object_reads(&store, read_log(&table)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_replays_of_many_tables_read_large_deletes_one_at_a_time() {
+    let fixture = create_fixture_with_small_cache().await;
+    let (node, (catalog, store)) = (fixture.start_node().await, create_cold_catalog(&fixture));
+    let mut snapshots = Vec::new();
+    for name in (0..8).map(|index| format!("table{index}")) {
+        node.catalog.create_table(&name, create_settings(RETENTION), None).await.unwrap();
+        let writer = Node { table: node.catalog.open_table(&name).await.unwrap(), ..node.clone() };
+        writer.append(&[0]).await;
+        let id = writer.delete(&Vec::from_iter(1..2000)).await.snapshot;
+        retire_tombstones(&writer, &fixture.options).await;
+        snapshots.push((catalog.open_table(&name).await.unwrap(), id));
+    }
+    let replays = snapshots.iter().map(|(table, id)| table.get_snapshot(*id));
+    let replays = futures::future::try_join_all(replays).map(Result::unwrap);
+    check_sequential_side_object_reads(&store, replays).await;
+}
+
+async fn create_fixture_with_small_cache() -> Fixture {
+    let options = CatalogOptions {
+        cache_size_bytes: 16 << 10,
+        max_inline_size_bytes: 1 << 10,
+        ..Default::default()
+    };
+    Fixture::with_options(0, options, RETENTION).await
+}
+
+async fn check_sequential_side_object_reads(store: &InstrumentedStore, operation: impl Future) {
+    const READ_LATENCY: Duration = Duration::from_millis(100);
     let (sender, start_times) = std::sync::mpsc::channel();
     store.set_fault_hook(move |request| {
         (request.kind == RequestKind::Get && request.path.ends_with(".change")).then(|| {
@@ -228,7 +252,7 @@ async fn check_sequential_reads_of_large_deletes(read_log: impl AsyncFnOnce(&Tab
             Fault::Hold(sleep(READ_LATENCY).boxed())
         })
     });
-    read_log(&table).await;
+    operation.await;
     let times = Vec::from_iter(start_times.try_iter());
     assert!(times.len() >= 8);
     assert!(
