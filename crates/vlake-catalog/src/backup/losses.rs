@@ -26,6 +26,10 @@ pub(super) struct Losses {
 }
 
 impl Losses {
+    pub fn has_objects(&self) -> bool {
+        !self.objects.is_empty() || !self.file_ids.is_empty()
+    }
+
     pub fn report_path(&mut self, path: &Arc<str>) {
         if self.reported_paths.len() < MAX_REPORTED_COUNT && !self.reported_paths.contains(path) {
             self.reported_paths.push(path.clone());
@@ -82,7 +86,7 @@ impl Losses {
     /// The first snapshot from which on none needs a lost object. Fails if `head` needs one.
     pub async fn find_oldest_snapshot(&self, log: &Log, head: &Snapshot) -> Result<SnapshotId> {
         let first_id = head.get_oldest_snapshot();
-        if self.objects.is_empty() && self.file_ids.is_empty() {
+        if !self.has_objects() {
             return Ok(first_id);
         }
         let (mut oldest_snapshot, mut checkpoint) = (first_id, None);

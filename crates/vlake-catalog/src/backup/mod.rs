@@ -116,12 +116,14 @@ impl Table {
             copy.inner.log.complete_last_import(0).await?;
             let copied_id = entries::find_last_entry(&copy.inner.log).await?;
             let (head, lease) = self.lease_retained_snapshots().await?;
-            let result = Box::pin(backup.run_round(self, &copy, copied_id, &head, &lease)).await;
+            let is_last = round_count == MAX_ROUND_COUNT;
+            let round = backup.run_round(self, &copy, copied_id, &head, &lease, is_last);
+            let result = Box::pin(round).await;
             lease.release().await;
             let Err(error) = result else { return Ok(backup.report.into_inner()) };
             let has_changed = error.kind() == ErrorKind::Conflict
                 || error.is_damage() && self.get_fresh_head().await?.get_id() > head.get_id();
-            if has_changed && round_count < MAX_ROUND_COUNT {
+            if has_changed && !is_last {
                 continue;
             }
             return Err(match error.kind() {
@@ -159,6 +161,7 @@ impl Backup {
         copied_id: SnapshotId,
         head: &Snapshot,
         lease: &BackupLease,
+        is_last: bool,
     ) -> Result<()> {
         let (source, destination) = (&table.inner.log, &copy.inner.log);
         // A damaged copy may not open until this backup has repaired it.
@@ -190,6 +193,14 @@ impl Backup {
         }
         round.copy_objects().await?;
         let mut losses = std::mem::take(&mut *round.losses.lock());
+        // If the lease has lapsed, as during a pause of the node, GC has deleted what seems lost.
+        let leased_id = head.get_oldest_snapshot();
+        if !is_last
+            && (losses.has_objects() || round.head.get_oldest_snapshot() > leased_id)
+            && table.get_fresh_head().await?.get_oldest_snapshot() > leased_id
+        {
+            return Err(Error::conflict(format!("snapshot {leased_id} expired during the backup")));
+        }
         let (snapshot, oldest_snapshot) =
             (head.get_id(), losses.find_oldest_snapshot(source, round.head).await?);
         let record = BackupRecord { placeholder_id: copied_id + 1, snapshot, oldest_snapshot };

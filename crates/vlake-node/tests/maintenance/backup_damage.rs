@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use tokio::time::sleep;
 use vlake_api::{RowFormat, SearchRequest};
 use vlake_cluster::Role;
 use vlake_core::{ErrorKind, RowId};
-use vlake_storage::Store;
+use vlake_storage::{Fault, Store};
 
 use crate::support::*;
 
@@ -197,4 +198,28 @@ async fn backup_starts_after_a_lost_object_of_the_log_that_only_earlier_snapshot
         }
         source.node.stop().await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_whose_lease_has_lapsed_reports_no_loss() {
+    let (source, copy) = (TestNode::start(&WRITER_ROLES).await, TestStore::new());
+    source.append_rows(0..200).await;
+    let paused = source.store.create_handle().start_node_with(&WRITER_ROLES, 3, true).await;
+    paused.store.0.set_fault_hook(|it| it.path.ends_with(".backup-lease").then_some(Fault::Fail));
+    let resumption = sleep(3 * RETENTION).boxed().shared();
+    copy.0.set_fault_hook(move |request| {
+        request.path.ends_with(".file-index").then(|| Fault::Hold(resumption.clone().boxed()))
+    });
+    let collect_file_index = async {
+        sleep(Duration::from_secs(1)).await;
+        source.node.stop().await;
+        let indexer = source.store.start_node(&Role::ALL, 4).await;
+        indexer.rebuild_index().await;
+        indexer.expire_history().await;
+        assert_eq!(source.store.list_paths(".file-index").await, [""; 0]);
+        indexer
+    };
+    let (response, indexer) = tokio::join!(paused.back_up(&copy), collect_file_index);
+    assert_eq!(response.unwrap().damaged_paths, [""; 0]);
+    copy.assert_restores(&indexer.read_history().await.unwrap()).await;
 }
