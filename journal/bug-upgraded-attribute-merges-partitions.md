@@ -10,3 +10,4 @@
 - **Limit.** The stored state does not tell the two kinds of attribute apart, so only paths can be compared. The check does not see rows that `ingest` has converted, or a concurrent or
   pending registration, and it ends when the last old file has been replaced. Setting the attribute's type to `string` avoids all of these.
 - **Test.** `integer_attribute_of_format_version_2_refuses_a_second_notation_of_a_partition` in `vlake-node`.
+  `second_notation_is_refused_after_all_old_files_were_replaced` shows the limit, as an expected failure.
