@@ -313,7 +313,6 @@ def test_file_with_another_timestamp_is_compared_only_once(tmp_path: Path) -> No
             table.add_files("in")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="such a file is not read")
 def test_rewrite_that_keeps_the_size_and_the_timestamp_is_refused(
     create_table: CreateTable, store: Path
 ) -> None:

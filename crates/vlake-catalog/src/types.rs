@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -78,9 +77,10 @@ pub struct DataFile {
     /// `None` if each row's origin is its own position.
     #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
     pub origins: Option<Arc<RowOrigins>>,
-    /// The store's timestamp of a registered file, from before its validation.
+    /// The store's `version_tag` of a registered file from before its validation, and 0. Earlier writers
+    /// stored the seconds and nanoseconds of its timestamp.
     #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
-    pub modified_at: Option<Duration>,
+    pub modified_at: Option<(u64, u32)>,
     /// The revision of the table's columns that `new_columns` was compared with, if any.
     #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
     pub column_set_revision: Option<u32>,

@@ -6,7 +6,6 @@
 use std::collections::{BTreeSet, HashSet};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -31,7 +30,7 @@ const MAX_VERIFIED_FILE_COUNT: usize = 200_000;
 const COMPARISON_PERMIT_COUNT: usize = 64;
 const PERMIT_SIZE_BYTES: u64 = 1 << 20;
 
-/// The objects that have passed all checksums of their record, which has another `modified_at` or none.
+/// The objects that have passed all checksums of their record, which has another version tag or none.
 #[derive(Default)]
 pub(crate) struct VerifiedFiles {
     hasher: RandomState,
@@ -39,20 +38,20 @@ pub(crate) struct VerifiedFiles {
 }
 
 impl VerifiedFiles {
-    fn contains_file(&self, record: &DataFile, modified_at: Duration) -> bool {
-        self.hashes.lock().contains(&self.hash_file(record, modified_at))
+    fn contains_file(&self, record: &DataFile, version_tag: u64) -> bool {
+        self.hashes.lock().contains(&self.hash_file(record, version_tag))
     }
 
-    fn insert_file(&self, record: &DataFile, modified_at: Duration) {
+    fn insert_file(&self, record: &DataFile, version_tag: u64) {
         let mut hashes = self.hashes.lock();
         if hashes.len() == MAX_VERIFIED_FILE_COUNT {
             hashes.clear();
         }
-        hashes.insert(self.hash_file(record, modified_at));
+        hashes.insert(self.hash_file(record, version_tag));
     }
 
-    fn hash_file(&self, record: &DataFile, modified_at: Duration) -> u64 {
-        self.hasher.hash_one((&record.path, &record.layout, modified_at))
+    fn hash_file(&self, record: &DataFile, version_tag: u64) -> u64 {
+        self.hasher.hash_one((&record.path, &record.layout, version_tag))
     }
 }
 
@@ -206,7 +205,7 @@ impl Node {
         let select_registration = async |index: usize| {
             let Some(file_id) = file_ids[index] else { return Ok(Registration::New) };
             let record = DataFile { index: None, ..head.get_file(file_id).await? };
-            let ObjectMetadata { ref path, size_bytes, modified_at, .. } = objects[index];
+            let ObjectMetadata { ref path, size_bytes, version_tag, .. } = objects[index];
             let has_same_size = record.size_bytes == size_bytes;
             if head.get_removed_files().contains(file_id) || removed_paths.contains(path) {
                 let is_removed =
@@ -226,13 +225,13 @@ impl Node {
                 let is_whole = reserve_bytes();
                 let is_equal = compare_content(&record, is_whole).await?;
                 if is_whole && is_equal {
-                    verified_files.insert_file(&record, modified_at);
+                    verified_files.insert_file(&record, version_tag);
                 }
                 Ok::<_, Error>(is_equal)
             };
             let is_registered = has_same_size
-                && (record.modified_at == Some(modified_at)
-                    || verified_files.contains_file(&record, modified_at)
+                && (record.modified_at == Some((version_tag, 0))
+                    || verified_files.contains_file(&record, version_tag)
                     || verify_content().await?);
             Ok::<_, Error>(if is_registered {
                 Registration::Registered

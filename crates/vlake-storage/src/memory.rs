@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -26,18 +27,25 @@ const INITIAL_TIME: Duration = Duration::from_secs(1_800_000_000);
 pub struct MemoryStore {
     objects: Arc<Mutex<BTreeMap<String, Object>>>,
     created_at: Instant,
+    put_count: Arc<AtomicU64>,
 }
 
 struct Object {
     content: Bytes,
     modified_at: Duration,
+    version_tag: u64,
     is_durable: bool,
 }
 
 impl Object {
     fn get_metadata(&self, path: &str) -> ObjectMetadata {
         let size_bytes = self.content.len() as u64;
-        ObjectMetadata { path: path.to_owned(), size_bytes, modified_at: self.modified_at }
+        ObjectMetadata {
+            path: path.to_owned(),
+            size_bytes,
+            modified_at: self.modified_at,
+            version_tag: self.version_tag,
+        }
     }
 }
 
@@ -49,7 +57,7 @@ impl Default for MemoryStore {
 
 impl MemoryStore {
     pub fn new() -> Self {
-        Self { objects: Arc::default(), created_at: Instant::now() }
+        Self { objects: Arc::default(), created_at: Instant::now(), put_count: Arc::default() }
     }
 
     /// The store's clock, since the Unix epoch.
@@ -77,12 +85,17 @@ impl MemoryStore {
         }
     }
 
+    fn create_object(&self, content: Bytes, is_durable: bool) -> Object {
+        let version_tag = self.put_count.fetch_add(1, Ordering::Relaxed);
+        Object { content, modified_at: self.get_time(), version_tag, is_durable }
+    }
+
     fn insert_if_absent(&self, path: &str, content: Bytes, is_durable: bool) -> PutOutcome {
         let mut objects = self.objects.lock();
         if objects.contains_key(path) {
             return PutOutcome::Rejected;
         }
-        let object = Object { content, modified_at: self.get_time(), is_durable };
+        let object = self.create_object(content, is_durable);
         objects.insert(path.to_owned(), object);
         PutOutcome::Created
     }
@@ -110,7 +123,7 @@ impl Store for MemoryStore {
 
     async fn put(&self, path: &str, content: Bytes) -> Result<()> {
         validate_path(path)?;
-        let object = Object { content, modified_at: self.get_time(), is_durable: true };
+        let object = self.create_object(content, true);
         self.objects.lock().insert(path.to_owned(), object);
         Ok(())
     }

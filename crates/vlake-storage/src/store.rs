@@ -24,6 +24,9 @@ pub struct ObjectMetadata {
     pub size_bytes: u64,
     /// Since the Unix epoch, on the store's clock. S3 truncates it to seconds.
     pub modified_at: Duration,
+    /// Changes with the content, also if a writer keeps `modified_at`. It may change without the content.
+    /// It is stored, so each store must compute it alike in every release.
+    pub version_tag: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -177,6 +177,7 @@ async fn check_reads_and_deletes(store: &dyn Store) {
         assert_eq!((replaced.path.as_str(), replaced.size_bytes), (path, 8));
         assert!(first.modified_at > Duration::from_secs(1_600_000_000));
         assert!(replaced.modified_at >= first.modified_at);
+        assert_ne!(replaced.version_tag, first.version_tag);
         assert_eq!(store.list_all("reads").await.unwrap(), [replaced]);
 
         for absent_path in ["reads/nested", "reads/nested/object/below"] {

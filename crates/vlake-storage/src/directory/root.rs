@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use rustix::buffer::spare_capacity;
 use rustix::fs::{Mode, OFlags};
 use tempfile::NamedTempFile;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{ObjectMetadata, PutOutcome};
 
@@ -275,7 +276,10 @@ pub fn ignore_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 
 pub fn describe_object(path: &str, metadata: &fs::Metadata) -> ObjectMetadata {
     let modified_at = get_modification_time(metadata);
-    ObjectMetadata { path: path.to_owned(), size_bytes: metadata.len(), modified_at }
+    // No program can set the time of the last change, but two files can have the same one.
+    let fields = [metadata.ino() as i64, metadata.ctime(), metadata.ctime_nsec()];
+    let version_tag = xxh3_64(fields.map(i64::to_le_bytes).as_flattened());
+    ObjectMetadata { path: path.to_owned(), size_bytes: metadata.len(), modified_at, version_tag }
 }
 
 fn get_modification_time(metadata: &fs::Metadata) -> Duration {

@@ -28,6 +28,7 @@ use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::sleep;
 use vlake_core::{Error, Result};
+use xxhash_rust::xxh3::xxh3_64;
 
 use self::credentials::BackgroundCredentials;
 use self::errors::{convert_error, get_status, ignore_absence};
@@ -226,7 +227,9 @@ impl Store for S3Store {
             }
         };
         let object = ignore_absence(path, self.run_read(head).await)?;
-        Ok(object.map(|object| describe_object(path, object.size, object.last_modified)))
+        Ok(object.map(|object| {
+            describe_object(path, object.size, object.last_modified, object.e_tag.as_deref())
+        }))
     }
 
     async fn get(&self, path: &str) -> Result<Bytes> {
@@ -300,9 +303,9 @@ impl Store for S3Store {
             .try_filter_map(move |object| {
                 let path = object.key.strip_prefix(&*key_prefix);
                 let path = path.filter(|&path| *path > *after && validate_path(path).is_ok());
-                future::ok(
-                    path.map(|path| describe_object(path, object.size, object.last_modified)),
-                )
+                future::ok(path.map(|path| {
+                    describe_object(path, object.size, object.last_modified, object.etag.as_deref())
+                }))
             });
         if !self.is_directory_bucket {
             return objects.boxed();
@@ -330,8 +333,15 @@ impl Store for S3Store {
     }
 }
 
-fn describe_object(path: &str, size_bytes: u64, modified_at: DateTime<Utc>) -> ObjectMetadata {
+fn describe_object(
+    path: &str,
+    size_bytes: u64,
+    modified_at: DateTime<Utc>,
+    e_tag: Option<&str>,
+) -> ObjectMetadata {
     // A listing has milliseconds and a response header has not. Both must give one value.
     let modified_at = Duration::from_secs(modified_at.timestamp().max(0) as u64);
-    ObjectMetadata { path: path.to_owned(), size_bytes, modified_at }
+    let e_tag = e_tag.map(|it| it.trim_matches('"')).filter(|it| !it.is_empty());
+    let version_tag = e_tag.map_or(modified_at.as_secs(), |it| xxh3_64(it.as_bytes()));
+    ObjectMetadata { path: path.to_owned(), size_bytes, modified_at, version_tag }
 }

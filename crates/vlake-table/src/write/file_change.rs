@@ -277,7 +277,7 @@ impl Writer {
                 path: path.into(),
                 size_bytes: metadata.size_bytes,
                 partition_values,
-                modified_at: Some(metadata.modified_at),
+                modified_at: Some((metadata.version_tag, 0)),
                 ..DataFile::default()
             },
         };
