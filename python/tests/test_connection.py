@@ -14,7 +14,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from conftest import CreateTable, run_node, wait_until
+from conftest import BINARY, CreateTable, run_node, wait_until
 
 import vlake
 
@@ -60,6 +60,16 @@ def test_local_node_ends_with_a_killed_interpreter(tmp_path: Path) -> None:
             return True
 
     wait_until(has_exited, timeout_seconds=60)
+
+
+def test_whitespace_around_a_token_is_ignored(tmp_path: Path) -> None:
+    with run_node(tmp_path, "--token=a, b", "--read-token=c\n") as (_, url):
+        for token in ["a", "b", "c", "c\n"]:
+            assert vlake.connect(url, token=token).list_tables() == []
+            subprocess.run([BINARY, "status", "--url", url, "--token", token], check=True)
+    with run_node(tmp_path, "--token=a, ") as (node, url):
+        assert not url
+        assert node.wait() == 2
 
 
 def test_token_is_sent(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

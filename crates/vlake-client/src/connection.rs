@@ -89,7 +89,7 @@ impl Connection {
         url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(segments);
         let request = self.http.request(method, url);
         match &self.token {
-            Some(token) => request.bearer_auth(token),
+            Some(token) => request.bearer_auth(token.trim()),
             None => request,
         }
     }

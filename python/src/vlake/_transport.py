@@ -72,7 +72,7 @@ class Transport:
         self._urls = urls
         self._timeout = timeout
         self._retry_timeout = retry_timeout
-        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._headers = {"Authorization": f"Bearer {token.strip()}"} if token else {}
         self._call_numbers = itertools.count(random.SystemRandom().randrange(len(urls)))
         self._is_closed = False
         self._open_nodes()

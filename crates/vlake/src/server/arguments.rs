@@ -92,7 +92,7 @@ pub struct NodeArguments {
     pub two_scan_bits: bool,
     /// Bearer tokens that allow every call. Off loopback, a token is required
     #[arg(long = "token", env = "VLAKE_TOKEN", value_name = "TOKEN", hide_env_values = true)]
-    #[arg(value_delimiter = ',', value_parser = NonEmptyStringValueParser::new())]
+    #[arg(value_delimiter = ',', value_parser = parse_token)]
     pub tokens: Vec<String>,
     /// Bearer tokens that allow searches and GET requests
     #[arg(
@@ -101,7 +101,7 @@ pub struct NodeArguments {
         value_name = "TOKEN",
         hide_env_values = true
     )]
-    #[arg(value_delimiter = ',', value_parser = NonEmptyStringValueParser::new())]
+    #[arg(value_delimiter = ',', value_parser = parse_token)]
     pub read_tokens: Vec<String>,
     /// error, warn, info or debug
     #[arg(long, env = "VLAKE_LOG_LEVEL", default_value = "info")]
@@ -131,6 +131,14 @@ pub struct NodeArguments {
 pub enum LogFormat {
     Text,
     Json,
+}
+
+/// HTTP drops the whitespace around a header's value, so no request could match an untrimmed token.
+fn parse_token(text: &str) -> Result<String, &'static str> {
+    match text.trim() {
+        "" => Err("a token must not be empty or only whitespace"),
+        token => Ok(token.to_owned()),
+    }
 }
 
 impl NodeArguments {
