@@ -162,6 +162,29 @@ def test_keyed_upsert_of_more_matrices_overwrites_no_other_row(
     assert (result.returncode, list_ids(table)) == (1, [0, 1, 2])
 
 
+def test_keyed_upsert_of_more_matrices_is_refused_if_the_node_ignores_the_load_hash(
+    create_table, url, tmp_path
+):
+    """Nodes before format version 3 ignore it."""
+    table, path = create_table(1), tmp_path / "a.npy"
+    np.save(path, np.ones((2, 1), np.float32))
+    np.save(tmp_path / "b.npy", np.ones((2, 1), np.float32))
+    arguments = ["ingest", table.name, "--upsert", "--idempotency-key=job", path]
+    with run_proxy(url, None, omitted_header="vlake-load-hash") as (proxy_url, _):
+        run_command(proxy_url, *arguments).check_returncode()
+        table.append([{"id": 2, "vector": [2.0]}])
+        result = run_command(proxy_url, *arguments, tmp_path / "b.npy")
+    assert ("pass --first-id" in result.stderr, list_ids(table)) == (True, [0, 1, 2])
+
+
+def test_get_splits_a_batch_that_has_too_many_rows(create_table, url):
+    table, expected_ids = create_table(1), np.repeat(np.arange(600), 20).tolist()
+    table.append([{"id": it, "vector": [1.0]} for it in expected_ids])
+    result = run_command(url, "get", table.name, *map(str, range(600)), "--json")
+    assert result.returncode == 0, result.stderr
+    assert [row["id"] for row in json.loads(result.stdout)["rows"]] == expected_ids
+
+
 def test_late_batch_of_an_upsert_replaces_no_row_of_a_later_one(create_table, url, tmp_path):
     table, path, late_requests = create_table(1), tmp_path / "in/1.parquet", []
     write_row(path, 1)

@@ -2,9 +2,10 @@
 
 use anyhow::Result;
 use clap::Args;
-use vlake_client::{Client, GetRequest, GetResponse, MAX_GET_ROW_COUNT, Row};
+use vlake_client::{Client, ErrorCode, GetRequest, GetResponse, MAX_GET_ROW_COUNT, Row};
 
 use super::Command;
+use super::bulk::get_error_code;
 use super::delete::IdArguments;
 use super::output::{Output, format_table};
 use super::search::format_columns;
@@ -30,15 +31,34 @@ impl Command for Get {
         let mut ids = ids.read_ids(client, &table).await?;
         let mut seen_ids = std::collections::BTreeSet::new();
         ids.retain(|id| seen_ids.insert(id.clone()));
+        let include_vectors = output.is_json;
+        let mut request = GetRequest { ids: Vec::new(), snapshot, columns, include_vectors };
         // An id may have several rows.
-        let mut batches = ids.chunks(MAX_GET_ROW_COUNT / 10).map(<[_]>::to_vec);
-        let (ids, include_vectors) = (batches.next().unwrap_or_default(), output.is_json);
-        let mut request = GetRequest { ids, snapshot, columns, include_vectors };
-        let mut total = client.get_rows(&table, &request).await?;
-        for ids in batches {
-            (request.ids, request.snapshot) = (ids, Some(total.snapshot));
-            total.rows.extend(client.get_rows(&table, &request).await?.rows);
-        }
+        let (mut remaining_ids, mut batch_size) = (&ids[..], MAX_GET_ROW_COUNT / 10);
+        let mut total = None::<GetResponse>;
+        let total = loop {
+            request.ids = remaining_ids.iter().take(batch_size).cloned().collect();
+            let response = match client.get_rows(&table, &request).await.map_err(Into::into) {
+                // The rows exceed `MAX_GET_ROW_COUNT` or the node's memory.
+                Err(error)
+                    if request.ids.len() > 1
+                        && get_error_code(&error) == Some(ErrorCode::TooLarge) =>
+                {
+                    batch_size = request.ids.len() / 2;
+                    continue;
+                }
+                result => result?,
+            };
+            request.snapshot = Some(response.snapshot);
+            remaining_ids = &remaining_ids[request.ids.len()..];
+            match &mut total {
+                Some(total) => total.rows.extend(response.rows),
+                None => total = Some(response),
+            }
+            if let Some(total) = total.take_if(|_| remaining_ids.is_empty()) {
+                break total;
+            }
+        };
         output.print(&total, |GetResponse { rows, .. }| {
             let format_row = |Row { id, file, row, columns, .. }: &Row| {
                 let cells = [format_id(id), file.to_string(), row.to_string()];

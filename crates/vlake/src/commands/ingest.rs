@@ -224,6 +224,13 @@ impl Ingest {
             // The rows may be those of this load. A key that belongs to other rows commits nothing.
             let Some(key) = &self.idempotency_key else { return Err(error) };
             ensure!(is_key_used(client, &table.name, &format_batch_key(key, 0)).await?, error);
+            if self.upsert
+                && let Some(batch) = pin!(input.stream_requests()).try_next().await?
+            {
+                let appender =
+                    LoadAppender::new(client, table, key, load_input.compute_hash(), true);
+                ensure!(!appender.is_load_hash_ignored(&batch).await?, error);
+            }
         }
         if self.upsert {
             return self.revoke_stopped_loads(client, table, load_input).await;

@@ -112,6 +112,17 @@ impl<'a> LoadAppender<'a> {
         self.send_batch(0, first_batch, Some(self.load_hash)).await
     }
 
+    /// Whether the node ignores the hash of [`Self::bind_key`], as those of earlier releases do. The key of
+    /// `first_batch` must be used already, so that this commits nothing.
+    pub async fn is_load_hash_ignored(&self, first_batch: &Batch) -> Result<bool> {
+        match self.send_batch(0, first_batch, Some(self.load_hash ^ 1)).await {
+            Err(error) if get_error_code(&error) == Some(ErrorCode::IdempotencyKeyReused) => {
+                Ok(false)
+            }
+            result => result.map(|_| true),
+        }
+    }
+
     /// As [`Self::bind_key`], but also resumes the load of an earlier release.
     pub async fn append_first_batch<Batches: Stream<Item = Result<Batch>>>(
         &self,
