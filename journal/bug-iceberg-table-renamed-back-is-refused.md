@@ -6,7 +6,7 @@
 dropped table's rows stay. 081f52b applied it.
 
 **Cause.** The [fix for a stale replica that names a dropped table](bug-stale-catalog-replica-returns-dropped-table.md) refuses a table that a sync has replaced, and an
-earlier one of the same directory.
+earlier one of the same name or directory.
 
 **Why it is open.** Such a replica gives the same answer, and the store has the same files, so a sync cannot tell the two apart. Undoing that fix would
 silently bring dropped rows back, which is worse than this refusal. The message and the manual now name this cause and its remedy: a sync of the metadata file

@@ -11,20 +11,15 @@
 [an exception](bug-stale-response-after-swap-back-returns-dropped-table.md) to recover from that.
 
 **Fix.** The syncs give the order. One that replaces a table records its UUID, its name (`catalog_identifier`) and the node's time. Every file that a replica
-can have from before the replacement is older than that time, and is refused. So is an earlier table in the synced table's directory. Any other is followed.
+can have from before the replacement is older than that time, and is refused. So is an unseen table of that name or directory that is not newer than the
+source's first synced file. For other unseen tables, [the current response undoes a stale one](bug-stale-response-of-unseen-table-blocks-follower.md).
 
 **Cost.** A fingerprint lists up to 16 replaced tables. The check compares a node's clock with a writer's. A table that is
 [renamed back](bug-iceberg-table-renamed-back-is-refused.md) needs a commit after the sync that replaced it.
 
-**Still open, and no rule can fix it.** Table O is written, then table N in another directory, and the first sync finds N under the name. The next response names O.
-
-1. O had the name before N, and the response is stale.
-2. O was staged, and has been renamed over N.
-
-The responses and all files are equal, so a sync treats both alike. The second needs no fault and is promised, so O is followed, as in 081f52b. In the first
-case each later response for N is then reported as older, until N gets a commit or its file is synced by name. The same holds for a table that had the name only
-between two syncs.
+**Still open.** The source is renamed away, another table is created and dropped under its name, and the source is renamed back. A stale response for that table
+is applied, and the source is refused until its next commit. [No rule can fix that](bug-stale-response-of-unseen-table-blocks-follower.md).
 
 **Tests.** `no_sequence_of_commits_renames_and_syncs_undoes_a_synced_rename` in `vlake-sync` checks every response after every sequence of seven events on three tables.
 `python/tests/test_sync_iceberg.py` has `test_stale_replica_of_a_catalog_brings_no_dropped_table_back`, `test_stale_replica_does_not_undo_the_rename_of_a_staged_table`
-and `test_stale_replica_brings_no_dropped_table_of_another_location_back`. The last one's case of a table that was never synced is an expected failure.
+and `test_stale_replica_brings_no_dropped_table_of_another_location_back`.

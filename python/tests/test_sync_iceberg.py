@@ -260,14 +260,7 @@ def test_stale_replica_of_a_catalog_brings_no_dropped_table_back(lake, catalog):
     assert_equal_rows(table, create_rows([1, 2]))
 
 
-UNSEEN_TABLE = pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="a staged table that is renamed to the source's name gives the same answer",
-)
-
-
-@pytest.mark.parametrize("was_synced", [pytest.param(False, marks=UNSEEN_TABLE), True])
+@pytest.mark.parametrize("was_synced", [False, True])
 def test_stale_replica_brings_no_dropped_table_of_another_location_back(lake, catalog, was_synced):
     name = f"relocated{int(was_synced)}"
     table, dropped_source = lake.create_table(name), create_source(catalog, name, create_rows([1]))
@@ -307,11 +300,70 @@ def test_stale_replica_does_not_undo_the_rename_of_a_staged_table(
     assert_equal_rows(table, create_rows([7]))
 
 
-@pytest.mark.xfail(
+def create_dropped_source(catalog, name):
+    """Return the response of a stale replica for a table that no sync has seen."""
+    location = f"{catalog.properties['warehouse']}/{name}-dropped"
+    source = create_source(catalog, name, create_rows([4]), location=location)
+    source.refresh = lambda: None
+    catalog.drop_table(f"media.{name}")
+    return source
+
+
+def test_current_response_undoes_a_stale_one_of_an_unseen_table(lake, catalog):
+    table = lake.create_table("unseen")
+    table.sync(iceberg=create_source(catalog, "unseen", create_rows([1])))
+    create_source(catalog, "unseen_staged", create_rows([7]))
+    catalog.drop_table("media.unseen")
+    dropped_source = create_dropped_source(catalog, "unseen")
+    source = catalog.rename_table("media.unseen_staged", "media.unseen")
+    table.sync(iceberg=source)
+    for _ in range(2):
+        table.sync(iceberg=dropped_source)
+        table.sync(iceberg=source)
+        assert_equal_rows(table, create_rows([7]))
+    # This commit proves which table has the name.
+    source.append(create_rows([8]))
+    table.sync(iceberg=source)
+    with pytest.raises(vlake.StaleMetadataError, match="sync the metadata file by name"):
+        table.sync(iceberg=dropped_source)
+    assert_equal_rows(table, create_rows([7, 8]))
+
+
+def test_refused_staged_table_is_followed_after_a_sync_of_its_file(lake, catalog):
+    table = lake.create_table("remedy")
+    create_source(catalog, "remedy_staged", create_rows([7]))
+    old_source = create_source(catalog, "remedy", create_rows([1]))
+    table.sync(iceberg=old_source)
+    old_source.refresh = lambda: None
+    catalog.drop_table("media.remedy")
+    source = catalog.rename_table("media.remedy_staged", "media.remedy")
+    table.sync(iceberg=source.metadata_location)
+    table.sync(iceberg=source)
+    with pytest.raises(vlake.StaleMetadataError):
+        table.sync(iceberg=old_source)
+    assert_equal_rows(table, create_rows([7]))
+
+
+AMBIGUOUS_RESPONSE = pytest.mark.xfail(
     strict=True,
     raises=vlake.StaleMetadataError,
     reason="a stale replica that names a dropped table gives the same answer",
 )
+
+
+@AMBIGUOUS_RESPONSE
+def test_current_response_undoes_a_stale_one_after_a_rename_back(lake, catalog):
+    table = lake.create_table("interim")
+    table.sync(iceberg=create_source(catalog, "interim", create_rows([1])))
+    catalog.rename_table("media.interim", "media.interim_backup")
+    dropped_source = create_dropped_source(catalog, "interim")
+    source = catalog.rename_table("media.interim_backup", "media.interim")
+    table.sync(iceberg=dropped_source)
+    table.sync(iceberg=source)
+    assert_equal_rows(table, create_rows([1]))
+
+
+@AMBIGUOUS_RESPONSE
 def test_table_that_is_renamed_back_is_followed(lake, catalog):
     table = lake.create_table("returned")
     create_source(catalog, "returned", create_rows([1]))
@@ -337,6 +389,7 @@ def test_stale_response_after_a_swap_does_not_block_the_current_one(lake, catalo
     assert_equal_rows(table, create_rows([7]))
 
 
+@AMBIGUOUS_RESPONSE
 def test_older_table_of_the_same_name_in_another_catalog_is_followed(lake, catalog, tmp_path):
     table = lake.create_table("twin")
     (tmp_path / "other").mkdir()
@@ -358,6 +411,7 @@ def test_table_that_was_synced_under_its_staging_name_is_followed(lake, catalog)
     assert_equal_rows(table, create_rows([7]))
 
 
+@AMBIGUOUS_RESPONSE
 def test_table_that_was_staged_before_the_first_sync_is_followed(lake, catalog):
     table = lake.create_table("early")
     create_source(catalog, "early_staged", create_rows([7]))
@@ -486,7 +540,6 @@ def test_follower_waits_for_a_catalog_that_is_unreachable_at_its_start(lake, cat
 
 def test_command_follower_waits_while_the_catalog_lacks_its_table(lake, catalog):
     table = lake.create_table("gap")
-    create_source(catalog, "gap_staged", create_rows([7]))
     with serve_rest_catalog(catalog) as url:
         arguments = ["--iceberg", f"{url}/tables/gap", "--catalog-credential", "vlake:secret"]
         arguments += ["--follow", "--interval-seconds", "0.02"]
@@ -496,6 +549,7 @@ def test_command_follower_waits_while_the_catalog_lacks_its_table(lake, catalog)
         with subprocess.Popen(command, stdout=pipe, stderr=pipe, text=True) as follower:
             try:
                 follower.stdout.readline()
+                create_source(catalog, "gap_staged", create_rows([7]))
                 catalog.drop_table("media.gap")
                 assert any(line.startswith("warning: no source table") for line in follower.stderr)
                 catalog.rename_table("media.gap_staged", "media.gap")
@@ -513,6 +567,24 @@ def test_python_follower_waits_while_the_catalog_lacks_its_table(lake, catalog):
     source.append(create_rows([2]))
     source.refresh = Mock(side_effect=[NoSuchTableError("media.python_gap"), None])
     assert next(versions).added_file_count == 1
+
+
+@pytest.mark.parametrize("is_staged", [False, True])
+def test_python_follower_follows_each_table_that_gets_the_name(lake, catalog, is_staged):
+    name = f"successor{int(is_staged)}"
+    table, source = lake.create_table(name), create_source(catalog, name, create_rows([1]))
+    versions = table.follow(iceberg=source, interval_seconds=0)
+    next(versions)
+    for row_id in [7, 8]:
+        catalog.drop_table(f"media.{name}")
+        create_source(catalog, f"{name}_staged" if is_staged else name, create_rows([row_id]))
+        if is_staged:
+            catalog.rename_table(f"media.{name}_staged", f"media.{name}")
+        next(versions)
+        assert_equal_rows(table, create_rows([row_id]))
+    catalog.load_table(f"media.{name}").append(create_rows([9]))
+    next(versions)
+    assert_equal_rows(table, create_rows([8, 9]))
 
 
 def test_hint_of_a_catalog_supersedes_a_numbered_metadata_file(lake, catalog):

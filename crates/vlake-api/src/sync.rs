@@ -23,8 +23,8 @@ pub struct SyncRequest {
     /// catalog has named, since another client may have asked it later.
     #[serde(default, skip_serializing_if = "is_default")]
     pub ignore_older: bool,
-    /// The name of the `iceberg` table in its catalog, as `namespace.table`. With `ignore_older`, a
-    /// table that a sync has replaced under this name is older too, until its next commit.
+    /// The name of the `iceberg` table in its catalog, as `namespace.table`. With `ignore_older`, the
+    /// file is also compared with the synced ones of other tables that had this name.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub catalog_identifier: Option<String>,
     /// A snapshot that the client has seen before it asked a catalog. The call fails if the table was

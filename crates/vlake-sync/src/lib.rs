@@ -277,8 +277,9 @@ fn format_stale_metadata_message(table: &str, location: &str) -> String {
     format!(
         "Iceberg metadata file {location:?} is older than the one that table {table:?} has synced, so \
          nothing changed. Either a stale replica of the catalog has answered, or the source was \
-         restored from that file or an earlier one was renamed back, and has had no commit since. To \
-         apply that, sync the metadata file by name: vlake sync {table} --iceberg {location:?}"
+         restored from that file or an older table was renamed to its name, and has had no commit \
+         since. To apply that, commit to the source, or sync the metadata file by name: \
+         vlake sync {table} --iceberg {location:?}"
     )
 }
 

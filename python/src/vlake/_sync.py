@@ -68,16 +68,15 @@ def sync_table(
         return transport.run_job(f"{table_path}/sync", encode_json(request | fields))
 
     def send_current_version(source: CatalogTable) -> Any:
-        source.refresh()
-        location = source.metadata_location
+        location = _load_metadata_location(source)
         try:
             return send_request(iceberg=location, ignore_older=True)
         except InvalidArgumentError:
             # The files of a version may be deleted as soon as the catalog has a newer one.
-            source.refresh()
-            if source.metadata_location == location:
+            newer_location = _load_metadata_location(source)
+            if newer_location == location:
                 raise
-        return send_request(iceberg=source.metadata_location, ignore_older=True)
+        return send_request(iceberg=newer_location, ignore_older=True)
 
     if iceberg is None or isinstance(iceberg, str | os.PathLike):
         return send_request(iceberg=_format_location(iceberg))
@@ -97,6 +96,19 @@ def is_source_absent(error: Exception) -> bool:
         return str(error).startswith(_ABSENT_SOURCE_PREFIX)
     # This package does not depend on PyIceberg, which defines that class.
     return type(error).__name__ == "NoSuchTableError"
+
+
+def _load_metadata_location(source: CatalogTable) -> str:
+    """Return the current metadata file of the table that has the name of `source` now."""
+    try:
+        source.refresh()
+    except ValueError as error:
+        # PyIceberg refuses to refresh an object whose name belongs to another table.
+        catalog, get_name = getattr(source, "catalog", None), getattr(source, "name", None)
+        if "UUID" not in str(error) or catalog is None or get_name is None:
+            raise
+        source = catalog.load_table(get_name())
+    return source.metadata_location
 
 
 def _format_location(location: str | os.PathLike[str] | None) -> str | None:

@@ -2,8 +2,10 @@
 //!
 //! The metadata files of one Iceberg table are ordered by their log and their times. Those of two tables
 //! are not, because a rename writes no file: the table that gets a name may have the earlier commits.
-//! So only the syncs order the tables of a name. A table that a sync has replaced is stale until it has a
-//! commit after that sync, and a table that no sync has seen is followed.
+//! A table that a sync has replaced is stale until it has a commit after that sync.
+//!
+//! An unseen table without a commit since the source's first sync is either staged or a dropped predecessor.
+//! It is refused if it is older than the file of that sync. Otherwise it is followed, and the source may return.
 
 use serde::{Deserialize, Serialize};
 
@@ -34,10 +36,13 @@ pub(super) struct History {
     file_hash: u64,
     latest_update_ms: i64,
     identifier_hash: Option<u64>,
-    /// The `latest_update_ms` of the table's first sync. A dropped table that had its directory has no
-    /// later time.
+    /// The highest `latest_update_ms` up to the table's first sync. A table that was dropped before this
+    /// one was created has no later time.
     #[serde(default)]
     predecessor_update_ms: i64,
+    /// The time of the table's first sync, or 0 in a fingerprint of f488cb4.
+    #[serde(default)]
+    first_synced_at_ms: i64,
     /// The most recent one first.
     #[serde(default)]
     replaced_tables: Vec<ReplacedTable>,
@@ -49,6 +54,9 @@ struct ReplacedTable {
     identifier_hash: Option<u64>,
     /// Not before any commit that the table got while it was the source, synced or not.
     replaced_at_ms: i64,
+    /// Its synced `latest_update_ms`, if a stale response may have replaced it. That version or a later one
+    /// is accepted until its successor has a commit after `replaced_at_ms`.
+    restorable_update_ms: Option<i64>,
 }
 
 impl History {
@@ -59,6 +67,7 @@ impl History {
             table_hash,
             identifier_hash: None,
             replaced_at_ms,
+            restorable_update_ms: None,
         });
     }
 
@@ -70,20 +79,17 @@ impl History {
         if file.table_hash == synced_hash {
             return file.latest_update_ms <= self.latest_update_ms;
         }
-        // A request with another name is the operator's choice of another source.
-        let has_same_name = |table: &ReplacedTable| {
-            file.identifier_hash.is_some_and(|name| {
-                self.identifier_hash == Some(name)
-                    && table.identifier_hash.is_none_or(|it| it == name)
-            })
+        let Some(table) = self.find_replaced_table(file) else {
+            return (self.has_same_name(file) || file.has_synced_location)
+                && file.latest_update_ms <= self.predecessor_update_ms;
         };
-        match self.find_replaced_table(file) {
-            Some(table) => {
-                (has_same_name(table) || file.has_synced_location)
-                    && file.latest_update_ms <= table.replaced_at_ms
-            }
-            None => file.has_synced_location && file.latest_update_ms <= self.predecessor_update_ms,
-        }
+        let had_same_name = self.has_same_name(file)
+            && table.identifier_hash.is_none_or(|it| Some(it) == file.identifier_hash);
+        let is_restorable = self.latest_update_ms <= table.replaced_at_ms
+            && table.restorable_update_ms.is_some_and(|it| it <= file.latest_update_ms);
+        (had_same_name || file.has_synced_location)
+            && file.latest_update_ms <= table.replaced_at_ms
+            && !is_restorable
     }
 
     /// Returns the history after a sync of `file`. The synced source has `synced_hash`, and no `history`
@@ -103,21 +109,37 @@ impl History {
             return Self { file_hash, latest_update_ms, identifier_hash, ..history.clone() };
         }
         let history = history.cloned().unwrap_or_default();
+        let synced_at_ms = file.observed_at_ms.max(history.latest_update_ms).max(latest_update_ms);
+        let may_be_stale =
+            history.has_same_name(file) && latest_update_ms <= history.first_synced_at_ms;
         let synced_table = synced_hash.map(|table_hash| ReplacedTable {
             table_hash,
             identifier_hash: history.identifier_hash,
-            replaced_at_ms: file.observed_at_ms.max(history.latest_update_ms).max(latest_update_ms),
+            replaced_at_ms: synced_at_ms,
+            restorable_update_ms: Some(history.latest_update_ms),
         });
         let replaced_tables = (synced_table.iter().chain(&history.replaced_tables).copied())
-            .filter(|table| table.table_hash != file.table_hash);
+            .filter(|table| table.table_hash != file.table_hash)
+            .map(|table| ReplacedTable {
+                restorable_update_ms: table.restorable_update_ms.filter(|_| may_be_stale),
+                ..table
+            });
         Self {
             file_hash,
             latest_update_ms,
             identifier_hash: identifier_hash
                 .or_else(|| history.find_replaced_table(file)?.identifier_hash),
-            predecessor_update_ms: latest_update_ms,
+            predecessor_update_ms: latest_update_ms
+                .max(history.latest_update_ms)
+                .max(history.predecessor_update_ms),
+            first_synced_at_ms: synced_at_ms,
             replaced_tables: replaced_tables.take(MAX_REPLACED_TABLE_COUNT).collect(),
         }
+    }
+
+    /// A request with another name, or with none, is the operator's choice of another source.
+    fn has_same_name(&self, file: &Observation) -> bool {
+        file.identifier_hash.is_some() && file.identifier_hash == self.identifier_hash
     }
 
     fn find_replaced_table(&self, file: &Observation) -> Option<&ReplacedTable> {
@@ -150,6 +172,12 @@ mod tests {
         applied_indices: Vec<usize>,
         /// Whether a sync has replaced the table after its last commit.
         is_replaced: [bool; TABLE_COUNT],
+        /// Of the synced table.
+        first_sync_ms: i64,
+        /// The latest synced commit at `first_sync_ms`.
+        first_sync_commit_ms: i64,
+        /// The previous source, while the synced table may be that of a stale response.
+        restorable_table: Option<usize>,
         history: Option<History>,
     }
 
@@ -185,10 +213,22 @@ mod tests {
                 .applied_indices
                 .iter()
                 .any(|it| self.responses[*it].rename_count == rename_count);
-            if is_earlier && is_rename_seen && synced.is_some_and(|it| it.commit_ms != commit_ms) {
+            let is_ambiguous =
+                self.restorable_table.is_some() && synced.is_some_and(|it| it.table != table);
+            let is_unseen_and_older = commit_ms <= self.first_sync_commit_ms
+                && self.applied_indices.iter().all(|it| self.responses[*it].table != table);
+            assert!(is_stale || !is_unseen_and_older, "response {index} is a guess in {self:?}");
+            if is_earlier
+                && is_rename_seen
+                && !is_ambiguous
+                && synced.is_some_and(|it| it.commit_ms != commit_ms)
+            {
                 assert!(is_stale, "earlier response {index} is applied in {self:?}");
             }
-            if index + 1 == self.responses.len() && !self.is_replaced[table] {
+            if index + 1 == self.responses.len()
+                && !is_unseen_and_older
+                && (!self.is_replaced[table] || self.restorable_table == Some(table))
+            {
                 assert!(!is_stale, "current response {index} is refused in {self:?}");
             }
             if is_stale || is_earlier {
@@ -199,6 +239,12 @@ mod tests {
             next.applied_indices.push(index);
             if let Some(synced) = synced.filter(|it| it.table != table) {
                 next.is_replaced[synced.table] = true;
+                next.restorable_table = Some(synced.table);
+            }
+            next.restorable_table.take_if(|_| commit_ms > self.first_sync_ms);
+            if synced.is_none_or(|it| it.table != table) {
+                let commits = next.applied_indices.iter().map(|it| self.responses[*it].commit_ms);
+                (next.first_sync_ms, next.first_sync_commit_ms) = (self.time_ms, commits.max()?);
             }
             Some(next)
         }
@@ -238,6 +284,9 @@ mod tests {
             responses: vec![Response { table: 0, commit_ms: 2, rename_count: 0 }],
             applied_indices: Vec::new(),
             is_replaced: [false; TABLE_COUNT],
+            first_sync_ms: 0,
+            first_sync_commit_ms: 0,
+            restorable_table: None,
             history: None,
         };
         model.check_sequences(EVENT_COUNT);
