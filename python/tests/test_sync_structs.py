@@ -94,3 +94,23 @@ def test_iceberg_files_get_the_fields_of_the_synced_schema(lake, tmp_path):
             versions.append((result.snapshot, source.scan().to_arrow()))
     for snapshot, expected in versions:
         assert_equal_columns(table, expected, snapshot=snapshot)
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_promoted_iceberg_float_keeps_its_value(lake, tmp_path, is_nested):
+    name, value = f"promoted{int(is_nested)}", {"f": 0.1} if is_nested else 0.1
+    types = [pa.struct({"f": it}) if is_nested else it for it in [pa.float32(), pa.float64()]]
+    old_rows, new_rows = (
+        create_rows([index]).append_column("score", pa.array([value], value_type))
+        for index, value_type in enumerate(types)
+    )
+    table = lake.create_table(name)
+    with open_catalog(tmp_path, lake.warehouse.as_uri()) as catalog:
+        source = catalog.create_table(f"media.{name}", old_rows.schema)
+        source.append(old_rows)
+        with source.update_schema() as update:
+            update.union_by_name(new_rows.schema)
+        source.append(new_rows)
+        table.sync(iceberg=source)
+        expected = source.scan().to_arrow().sort_by("id")["score"].to_pylist()
+    assert table.get([0, 1], columns=["score"])["score"].to_pylist() == expected

@@ -69,6 +69,8 @@ impl FileDecoder {
             } else if let Some(node) = schema.find_column(&column.name) {
                 for index in node.leaves.clone() {
                     leaves.add_leaf(&file.layout, &metadata, index, schema.leaves[index])?;
+                    let entries = leaves.leaves.get_mut(&index).expect("it was added");
+                    entries.widens_float32 = column.has_unknown_type;
                 }
                 let mut node = node.clone();
                 if let Some(declared_type) = read.declared_schema.columns.get(&column.name) {

@@ -8,7 +8,7 @@ use vlake_core::{Error, Result};
 use super::memory::{Account, Charge, ChargedVec};
 use super::spans::PageSpan;
 use crate::page::{Dictionary, Page, PageHeader, PageKind};
-use crate::schema::Leaf;
+use crate::schema::{Leaf, LeafType};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Entry {
@@ -21,6 +21,8 @@ pub(crate) struct Entry {
 /// The entries of the requested rows, in order.
 pub(crate) struct LeafEntries {
     leaf: Leaf,
+    /// The shortest digits of a 32-bit float are another number for a client that parses 64 bits.
+    pub(super) widens_float32: bool,
     pub(super) entries: ChargedVec<Entry>,
     pub(super) text: ChargedVec<u8>,
 }
@@ -85,7 +87,14 @@ impl SpanDecoder<'_> {
                 && *value_index < value_end
             {
                 let start = output.text.values.len();
-                output.text.write_leaf(leaf_type, value)?;
+                if output.widens_float32
+                    && let (LeafType::Float32, Ok(bytes)) = (leaf_type, value.try_into())
+                {
+                    let value = f64::from(f32::from_le_bytes(bytes));
+                    output.text.write_leaf(LeafType::Float64, &value.to_le_bytes())?;
+                } else {
+                    output.text.write_leaf(leaf_type, value)?;
+                }
                 output.entries.values[*entry_index].size_bytes = (output.text.values.len() - start)
                     .try_into()
                     .map_err(|_| Error::invalid_argument("the text of a value exceeds 4 GiB"))?;
@@ -106,6 +115,11 @@ impl LeafEntries {
     }
 
     pub(super) fn new(leaf: Leaf, account: &Arc<Account>) -> Self {
-        Self { leaf, entries: ChargedVec::new(account), text: ChargedVec::new(account) }
+        Self {
+            leaf,
+            widens_float32: false,
+            entries: ChargedVec::new(account),
+            text: ChargedVec::new(account),
+        }
     }
 }

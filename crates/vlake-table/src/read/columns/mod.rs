@@ -48,6 +48,8 @@ struct RequestedColumn {
     /// What precedes its value in a JSON object.
     prefix: String,
     is_text_partition: bool,
+    /// Whether a client cannot know which of its floats have 32 bits.
+    has_unknown_type: bool,
     /// For an attribute or the id.
     writer: Option<AttributeWriter>,
 }
@@ -103,6 +105,8 @@ impl ColumnRead {
             name: name.clone(),
             prefix: format!("{}{}:", if index == 0 { "" } else { "," }, encode_json_string(name)),
             is_text_partition: table_columns.is_text_partition(name),
+            has_unknown_type: (table_columns.get_column(name))
+                .is_some_and(|column| column.arrow_type == ArrowType::Unknown),
             writer: (snapshot.find_attribute(name))
                 .map(|attribute| AttributeWriter::new(attribute, table_columns.get_column(name))),
         });
