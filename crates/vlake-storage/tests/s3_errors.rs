@@ -1,5 +1,6 @@
 //! The S3 store against a scripted server, for the responses that a healthy server does not give.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use vlake_core::{Environment, ErrorKind};
 use vlake_storage::{
     LimitedStore, PutOutcome, S3Options, Store, Upload, check_put_if_absent, open_store,
@@ -34,8 +35,11 @@ async fn open_scripted_store(
         let headers = [("etag", "\"1\""), ("last-modified", "Fri, 01 Jan 2027 00:00:00 GMT")];
         (StatusCode::from_u16(status).unwrap(), headers, body)
     };
-    let router =
-        axum::Router::new().fallback(handler).layer(axum::extract::DefaultBodyLimit::disable());
+    open_served_store(axum::Router::new().fallback(handler)).await
+}
+
+async fn open_served_store(router: axum::Router) -> Arc<dyn Store> {
+    let router = router.layer(axum::extract::DefaultBodyLimit::disable());
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     Environment::for_test(0).spawn(async { axum::serve(listener, router).await.unwrap() });
@@ -90,6 +94,63 @@ async fn dropped_multipart_upload_is_aborted() {
         while requests.recv().await.unwrap() != "DELETE /bucket/prefix/large?uploadId=7" {}
     };
     timeout(Duration::from_secs(60), wait_for_abort).await.expect("the upload is aborted");
+}
+
+/// A MinIO whose first upload of `large` takes `part_delay` for each part. It loses a part that arrives twice.
+async fn open_minio_with_slow_parts(part_delay: Duration) -> Arc<dyn Store> {
+    const UPLOAD_COMPLETED: &str =
+        "<CompleteMultipartUploadResult><ETag>1</ETag></CompleteMultipartUploadResult>";
+    #[derive(Default)]
+    struct Uploads {
+        started_count: usize,
+        slow_id: Option<String>,
+        part_queries: BTreeSet<String>,
+        has_lost_part: bool,
+    }
+    let uploads = Arc::new(Mutex::new(Uploads::default()));
+    let respond = move |method: Method, uri: Uri| {
+        let (mut uploads, query) = (uploads.lock(), uri.query().unwrap_or_default());
+        let id = query.split('&').find_map(|pair| pair.strip_prefix("uploadId="));
+        let (status, body) = match id {
+            _ if !uri.path().ends_with("/large") => (403, String::new()),
+            None => {
+                uploads.started_count += 1;
+                (200, UPLOAD_STARTED.replace('7', &uploads.started_count.to_string()))
+            }
+            Some(id) if method == Method::PUT => {
+                uploads.has_lost_part |= !uploads.part_queries.insert(query.into());
+                return (uploads.slow_id.get_or_insert(id.into()) == id, 200, String::new());
+            }
+            _ if uploads.has_lost_part => (400, "<Error><Code>InvalidPart</Code></Error>".into()),
+            _ => (200, UPLOAD_COMPLETED.into()),
+        };
+        (false, status, body)
+    };
+    let handler = async move |method, uri, _: Bytes| {
+        let (is_slow, status, body) = respond(method, uri);
+        sleep(part_delay * u32::from(is_slow)).await;
+        (StatusCode::from_u16(status).unwrap(), [("server", "MinIO"), ("etag", "\"1\"")], body)
+    };
+    let store = open_served_store(axum::Router::new().fallback(handler)).await;
+    // The first conditional put detects the server.
+    store.put_if_absent("entry", Bytes::new()).await.unwrap_err();
+    assert!(store.has_blocking_reads());
+    store
+}
+
+#[tokio::test]
+async fn hedge_of_a_large_put_has_its_own_upload_on_minio() {
+    let store = open_minio_with_slow_parts(Duration::from_secs(3600)).await;
+    let put = store.put("large", vec![0; 9 << 20].into());
+    timeout(Duration::from_secs(30), put).await.expect("a second upload starts").unwrap();
+}
+
+#[tokio::test]
+async fn slow_part_of_a_streamed_upload_is_sent_once_to_minio() {
+    let store = open_minio_with_slow_parts(Duration::from_secs(2)).await;
+    let mut upload = Upload::new(&Environment::for_test(0), store, "large", 32 << 20);
+    upload.write(vec![0; (8 << 20) + 1].into()).await.unwrap();
+    upload.finish().await.unwrap();
 }
 
 #[tokio::test]

@@ -175,6 +175,14 @@ impl Store for LimitedStore {
     }
 
     async fn put(&self, path: &str, content: Bytes) -> Result<()> {
+        // On MinIO only a whole upload can be hedged, so a client's write is one request up to the window.
+        let max_request_size_bytes = match self.class {
+            StoreClass::Commit | StoreClass::Write => PUT_WINDOW_SIZE_BYTES,
+            _ => MAX_PUT_SIZE_BYTES,
+        };
+        if self.has_blocking_reads() && content.len() <= max_request_size_bytes {
+            return self.put_by_multipart(path, content).await;
+        }
         if content.len() > MAX_PUT_SIZE_BYTES {
             let (environment, store) = (&self.limiter.environment, Arc::new(self.clone()));
             let mut upload = Upload::new(environment, store, path, PUT_WINDOW_SIZE_BYTES);
@@ -182,9 +190,6 @@ impl Store for LimitedStore {
                 upload.write(content.slice_ref(piece)).await?;
             }
             return upload.finish().await;
-        }
-        if self.has_blocking_reads() {
-            return self.put_by_multipart(path, content).await;
         }
         self.run_on_path(path, describe_write(content.len()), move |store, path| {
             let content = content.clone();

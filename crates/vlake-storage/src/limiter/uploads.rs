@@ -5,9 +5,11 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future;
 use parking_lot::Mutex;
 use vlake_core::Result;
 
+use super::attempts::RequestShape;
 use super::{LimitedStore, MAX_PUT_SIZE_BYTES, describe_write};
 use crate::{Multipart, Part, Store};
 
@@ -39,7 +41,7 @@ impl LimitedStore {
     pub(super) async fn put_by_multipart(&self, path: &str, content: Bytes) -> Result<()> {
         let mut lost_count = 0;
         loop {
-            let upload = self.upload_single_part(path, content.clone()).await?;
+            let upload = self.upload_parts(path, content.clone()).await?;
             match self.complete_upload(upload, content.len()).await {
                 Err(error)
                     if error.get_source::<LostUpload>().is_some()
@@ -53,7 +55,7 @@ impl LimitedStore {
     }
 
     /// Each attempt has its own upload, so that a late one cannot replace the part of another.
-    async fn upload_single_part(&self, path: &str, content: Bytes) -> Result<Arc<dyn Multipart>> {
+    async fn upload_parts(&self, path: &str, content: Bytes) -> Result<Arc<dyn Multipart>> {
         let first_upload = Mutex::new(Some(self.start_upload(path).await?));
         let shape = describe_write(content.len());
         let attempt = move |store: Arc<dyn Store>, path: Arc<str>| {
@@ -63,7 +65,13 @@ impl LimitedStore {
                     Some(upload) => upload,
                     None => store.start_multipart(&path).await?,
                 };
-                upload.put_part(Part { index: 0, offset: 0, content }).await?;
+                let offsets = (0..content.len().max(1)).step_by(MAX_PUT_SIZE_BYTES);
+                let puts = offsets.enumerate().map(|(index, offset)| {
+                    let content =
+                        content.slice(offset..content.len().min(offset + MAX_PUT_SIZE_BYTES));
+                    upload.put_part(Part { index, offset: offset as u64, content })
+                });
+                future::try_join_all(puts).await?;
                 Ok(upload)
             }
         };
@@ -94,7 +102,10 @@ impl LimitedMultipart {
 #[async_trait]
 impl Multipart for LimitedMultipart {
     async fn put_part(&self, part: Part) -> Result<()> {
-        let (inner, shape) = (self.inner.clone(), describe_write(part.content.len()));
+        // MinIO deletes a stored part when another attempt arrives, even if that is then cancelled.
+        let is_hedged = !self.store.has_blocking_reads();
+        let shape = RequestShape { is_hedged, ..describe_write(part.content.len()) };
+        let inner = self.inner.clone();
         let attempt = move || {
             let (inner, part) = (inner.clone(), part.clone());
             async move { inner.put_part(part).await }
