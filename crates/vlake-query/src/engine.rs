@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tokio::time::sleep;
 use tokio_util::sync::DropGuard;
 use vlake_api::{
     BatchSearchRequest, BatchSearchResponse, GetRequest, SearchRequest, SearchResponse,
@@ -157,6 +158,18 @@ impl QueryEngine {
         seen: &Snapshot,
         generation: &Generation,
     ) -> Result<MeasuredRecall> {
-        request_calibration(&self.searcher.peers, seen, generation).await
+        // Each search reads the store for the shards of an owner that has missed the hint.
+        const HINT_INTERVAL: Duration = Duration::from_secs(3);
+        let repeat_hint = async {
+            loop {
+                sleep(HINT_INTERVAL).await;
+                self.warm_generation(seen, generation).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            recall = request_calibration(&self.searcher.peers, seen, generation) => recall,
+            never = repeat_hint => never,
+        }
     }
 }

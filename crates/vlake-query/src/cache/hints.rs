@@ -193,7 +193,12 @@ async fn receive_change(cache: Arc<Cache>, (origin, change): (Origin, Change)) -
             if head.snapshot.get_build().map(|build| build.id) != build_id {
                 return Err(Error::conflict("the build of the generation has ended"));
             }
-            let index = create_pending_index(generation);
+            // A repeated hint keeps the view, whose tombstones match those of a running calibration.
+            let is_same = |index: &Arc<IndexView>| {
+                index.get_build_id() == build_id && *index.generation == generation
+            };
+            let index = table.get_pending_generation().filter(is_same);
+            let index = index.unwrap_or_else(|| create_pending_index(generation));
             table.retain_pending_index(None, index.clone());
             // Every node routes, whether or not it holds a shard.
             index.load_model(&Context::new(&cache.resources, Priority::Background)).await?;

@@ -91,6 +91,43 @@ async fn hint_that_arrives_after_its_build_has_ended_loads_nothing() {
     assert_eq!(node.get_resident_bytes(), resident_bytes);
 }
 
+/// Returns the duration of a calibration on query nodes with 500 ms for each read of a base run.
+async fn measure_calibration(is_hint_missed: bool) -> Duration {
+    let (mut cluster, indexer) = TestCluster::create_indexed().await;
+    let generation = cluster.get_head().await.get_generation().unwrap().clone();
+    let head = cluster.rebuild_index().await;
+    indexer.node.stop().await;
+    let (directory, mut nodes) = (tempfile::tempdir().unwrap(), Vec::new());
+    for address in ["query-0", "query-1", "query-2"] {
+        let disk_cache = DiskCache::open(&directory.path().join(address), 1 << 30).unwrap();
+        let configure = |options: &mut NodeOptions| {
+            options.disk_cache = Some(disk_cache);
+            options.query.memory_bytes = measure_index_bytes(&head) as usize / 4;
+        };
+        nodes.push(cluster.start_node(address, Role::Query, configure).await);
+    }
+    for node in &nodes {
+        node.store.set_fault_hook(|request| {
+            let pause = || Fault::Hold(Box::pin(sleep(Duration::from_millis(500))));
+            request.path.ends_with(".base").then(pause)
+        });
+    }
+    let engine = cluster.writer.node.get_query_engine();
+    if !is_hint_missed {
+        engine.warm_generation(&head, &generation).await;
+    }
+    let started_at = Instant::now();
+    assert!(engine.calibrate_generation(&head, &generation).await.unwrap().meets_target);
+    started_at.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn owners_that_missed_the_hint_load_the_generation_during_its_calibration() {
+    let (warm, cold) = (measure_calibration(false).await, measure_calibration(true).await);
+    // Without a load, the reads of the searches take over 30 s.
+    assert!(cold < warm + Duration::from_secs(22), "{cold:?} without the hint, {warm:?} with it");
+}
+
 #[tokio::test(start_paused = true)]
 async fn next_generation_does_not_evict_the_current_one_from_the_disk_cache() {
     let (mut cluster, indexer) = TestCluster::create_indexed().await;
