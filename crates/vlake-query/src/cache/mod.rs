@@ -19,6 +19,7 @@ mod table;
 pub(crate) mod uncovered_files;
 mod weak_map;
 
+use std::cmp::Reverse;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -133,16 +134,12 @@ impl Cache {
         }
         /// After this, a table that does not open is left to the periodic discovery.
         const OPEN_TIMEOUT: Duration = Duration::from_secs(45);
+        let has_timed_out =
+            || self.first_open_failure_at.get_or_init(Instant::now).elapsed() >= OPEN_TIMEOUT;
         loop {
-            match self.open_all_tables().await {
-                Ok(true) => break,
-                Ok(false) => {
-                    if self.first_open_failure_at.get_or_init(Instant::now).elapsed()
-                        >= OPEN_TIMEOUT
-                    {
-                        break;
-                    }
-                }
+            match self.open_all_tables(has_timed_out).await {
+                Ok(is_complete) if is_complete || has_timed_out() => break,
+                Ok(_) => {}
                 Err(error) => tracing::warn!(%error, "could not list the tables to warm"),
             }
             sleep(self.resources.options.retry_interval).await;
@@ -156,20 +153,31 @@ impl Cache {
     async fn run_table_discovery(self: Arc<Self>) {
         loop {
             sleep(self.resources.options.table_discovery_interval).await;
-            if let Err(error) = self.open_all_tables().await {
+            if let Err(error) = self.open_all_tables(|| false).await {
                 tracing::warn!(%error, "could not list the tables");
             }
         }
     }
 
-    /// Returns false if a table is unavailable. Fails if the listing does.
-    async fn open_all_tables(self: &Arc<Self>) -> Result<bool> {
+    /// Returns false if a table is unavailable. Fails if the listing does. After each unavailable table,
+    /// `should_stop` decides whether to skip the remaining ones.
+    async fn open_all_tables(self: &Arc<Self>, should_stop: impl Fn() -> bool) -> Result<bool> {
         let mut is_complete = true;
-        for name in self.catalog.list_known_tables().await? {
+        let mut names = self.catalog.list_known_tables().await?;
+        // First those whose head the listing has read, and last those whose log it could not open.
+        names.sort_by_cached_key(|name| {
+            Reverse(self.catalog.find_open_table(name).map(|table| table.get_cached_head().is_ok()))
+        });
+        for name in names {
             // One table that is damaged or was dropped meanwhile must not keep the others cold.
             if let Err(error) = self.follow_table(&name).await {
                 tracing::warn!(table = name, %error, "could not open a table");
-                is_complete &= error.kind() != ErrorKind::Unavailable;
+                if error.kind() == ErrorKind::Unavailable {
+                    is_complete = false;
+                    if should_stop() {
+                        break;
+                    }
+                }
             }
         }
         self.planner.record_table_listing(is_complete);

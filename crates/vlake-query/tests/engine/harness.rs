@@ -131,13 +131,13 @@ impl TestCluster {
         count: u64,
         memory_bytes: usize,
         configure_store: impl Fn(&InstrumentedStore),
-    ) {
+    ) -> Vec<TestNode> {
         let nodes = (0..count).map(async |index| {
             let mut options = create_options(&format!("query-{index}"), Role::Query);
             options.query.memory_bytes = memory_bytes;
             start_node(&self.store, &self.network, 1000 + index, options, &configure_store).await
         });
-        futures::future::join_all(nodes).await;
+        futures::future::join_all(nodes).await
     }
 
     pub async fn append_rows(&mut self, rows: Range<usize>) {

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use serde_json::json;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use vlake_api::{CreateTableRequest, RowFormat, SearchRequest};
 use vlake_cluster::Role;
 use vlake_node::NodeOptions;
+use vlake_storage::Fault;
 
-use crate::harness::{DIMENSION, K, TestCluster, TestNode};
+use crate::harness::{DIMENSION, K, TABLE, TestCluster, TestNode};
 
 const TABLE_COUNT: usize = 24;
 
@@ -124,4 +125,23 @@ async fn only_one_table_keeps_an_earlier_view_with_many_tombstones() {
         is_cached.push(response.stats.storage_read_count == 0);
     }
     assert_eq!(is_cached, [false, true, false, true, false]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn unavailable_tables_delay_readiness_by_one_timeout_and_leave_no_other_table_cold() {
+    let (cluster, indexer) = TestCluster::create_indexed().await;
+    indexer.node.stop().await;
+    for index in 0..TABLE_COUNT {
+        let request = CreateTableRequest::new(format!("broken-{index}"), DIMENSION);
+        cluster.writer.node.create_table(request, None).await.unwrap();
+    }
+    let started_at = Instant::now();
+    let nodes = cluster.start_query_nodes_together(1, 64 << 20, |store| {
+        store.set_fault_hook(|request| {
+            request.path.starts_with("broken-").then_some(Fault::Throttle)
+        });
+    });
+    let nodes = nodes.await;
+    assert!(started_at.elapsed() < Duration::from_secs(90), "{:?}", started_at.elapsed());
+    assert_eq!(search_table(&cluster, &nodes[0], TABLE).await, 0);
 }
