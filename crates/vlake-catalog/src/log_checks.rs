@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::future::{self, MaybeDone};
 use tokio::time::timeout;
@@ -87,11 +88,18 @@ impl Log {
         if is_present || !self.objects.store.has_blocking_reads() {
             return Ok(is_present);
         }
-        let (path, duration) = (self.get_path(id), self.objects.options.operation_timeout);
-        match timeout(duration, self.objects.store.get_or_confirm_absence(&path)).await {
-            Ok(content) => Ok(content?.is_some()),
-            Err(_) => Err(Error::unavailable(format!("cannot read {path} within {duration:?}"))),
+        Ok(self.get_or_confirm_absence(&self.get_path(id)).await?.is_some())
+    }
+
+    /// On MinIO a miss takes a listing, which may well exceed the timeout of one request.
+    pub async fn get_or_confirm_absence(&self, path: &str) -> Result<Option<Bytes>> {
+        let (store, duration) = (&self.objects.store, self.objects.options.operation_timeout);
+        if !store.has_blocking_reads() {
+            return self.run_request(path, store.get_if_present(path)).await;
         }
+        timeout(duration, store.get_or_confirm_absence(path)).await.unwrap_or_else(|_| {
+            Err(Error::unavailable(format!("cannot read {path} within {duration:?}")))
+        })
     }
 
     /// Lists only the last directory that has an entry. Returns 0 if there is none.

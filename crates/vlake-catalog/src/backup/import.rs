@@ -131,7 +131,7 @@ impl Log {
     /// `None` unless the table is a copy. A damaged record must not make a whole copy unreadable.
     pub async fn read_backup_record(&self) -> Result<Option<BackupRecord>> {
         let path = self.get_record_path();
-        let content = self.run_request(&path, self.objects.store.get_or_confirm_absence(&path));
+        let content = self.get_or_confirm_absence(&path);
         let record = match content.await?.map(|content| RECORD_FORMAT.decode(&content)).transpose()
         {
             Err(error) if error.is_damage() => {
@@ -171,7 +171,7 @@ impl Log {
             return Ok(None);
         };
         let path = self.get_path(record.placeholder_id);
-        let content = self.run_request(&path, self.objects.store.get_or_confirm_absence(&path));
+        let content = self.get_or_confirm_absence(&path);
         self.resolve_placeholder(content.await?).await?;
         Ok(Some(record.snapshot))
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::time::{Instant, sleep};
-use vlake_catalog::{CatalogOptions, Operation};
+use vlake_catalog::{Catalog, CatalogOptions, Operation};
 use vlake_cluster::Role;
 use vlake_core::ErrorKind;
 use vlake_storage::{Fault, LatencyProfile, RequestKind, Store};
@@ -479,4 +479,20 @@ async fn read_error_of_one_log_hides_no_table_from_background_work() {
     node.store.set_fault_hook(|it| it.path.starts_with("broken/").then_some(Fault::Fail));
     assert_eq!(node.catalog.list_known_tables().await.unwrap(), ["broken", TABLE, "other"]);
     assert_eq!(get_error_kind(node.catalog.list_tables().await), Some(ErrorKind::Unavailable));
+}
+
+/// On MinIO, the miss of that record takes a listing.
+#[tokio::test(start_paused = true)]
+async fn table_opens_if_the_miss_of_its_backup_record_exceeds_the_request_timeout() {
+    let node = Fixture::new().await.start_node().await;
+    node.store.declare_blocking_reads();
+    node.store.set_fault_hook(|request| {
+        let pause = Fault::PauseBefore(Box::pin(sleep(Duration::from_millis(2200))));
+        request.path.ends_with("/backup-record").then_some(pause)
+    });
+    let (environment, options) = (node.environment.clone(), CatalogOptions::default());
+    let catalog = Catalog::new(environment, node.store.clone(), None, options);
+    let started_at = Instant::now();
+    catalog.open_table(TABLE).await.unwrap();
+    assert!(started_at.elapsed() < Duration::from_secs(3), "{:?}", started_at.elapsed());
 }
