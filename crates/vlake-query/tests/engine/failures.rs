@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 use vlake_api::{GetRequest, SearchRequest, SearchResult};
-use vlake_cluster::{Partition, Role};
-use vlake_core::{ErrorKind, RowId};
+use vlake_cluster::{Cluster, ClusterOptions, MemberState, Partition, Role};
+use vlake_core::{Environment, ErrorKind, RowId};
 use vlake_node::NodeOptions;
-use vlake_storage::{Fault, RequestKind, Store};
+use vlake_storage::{DiskCache, Fault, RequestKind, Store};
 
 use crate::harness::{K, TABLE, TestCluster, TestNode, measure_index_bytes};
 
@@ -352,4 +352,43 @@ async fn stalled_exact_search_does_not_hold_the_read_buffers_of_other_searches()
         _ = node.node.search(TABLE, request) => panic!("the exact search read no data file"),
         response = search_later => assert!(response.unwrap().stats.storage_read_count > 0),
     }
+}
+
+/// Returns the store reads of searches on one of six query nodes, none of which can hold the index.
+/// `earlier_node_count` of them serve no scan of this release.
+async fn count_reads_beside_earlier_nodes(earlier_node_count: usize) -> u64 {
+    const NODE_COUNT: usize = 6;
+    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+    let mut earlier_nodes = Vec::new();
+    for index in NODE_COUNT - earlier_node_count..NODE_COUNT {
+        let (environment, address) =
+            (Environment::for_test(100 + index as u64), format!("query-{index}"));
+        let transport = cluster.network.create_transport(&environment, &address);
+        let (store, options) = (cluster.store.clone(), ClusterOptions::default());
+        let node = Cluster::new(environment, store, transport, &address, &[Role::Query], options);
+        node.join(MemberState::Ready).await;
+        earlier_nodes.push(node);
+    }
+    let memory_bytes = measure_index_bytes(&cluster.get_head().await) as usize;
+    let (directory, mut nodes) = (tempfile::tempdir().unwrap(), Vec::new());
+    for index in 0..NODE_COUNT - earlier_node_count {
+        let address = format!("query-{index}");
+        let configure = |options: &mut NodeOptions| {
+            options.query.memory_bytes = memory_bytes;
+            options.disk_cache =
+                Some(DiskCache::open(&directory.path().join(&address), 1 << 30).unwrap());
+        };
+        nodes.push(cluster.start_node(&address, Role::Query, configure).await);
+    }
+    sleep(Duration::from_secs(10)).await;
+    cluster.count_reads(&nodes[0]).await
+}
+
+/// An open bug: see journal/bug-rolling-upgrade-refuses-searches.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a ready node reads the shards of the earlier release")]
+async fn first_upgraded_node_searches_without_store_reads() {
+    assert_eq!(count_reads_beside_earlier_nodes(0).await, 0);
+    let read_count = count_reads_beside_earlier_nodes(5).await;
+    assert_eq!(read_count, 0, "a ready node reads the shards of the earlier release");
 }
