@@ -14,4 +14,6 @@ unreadable object gives 503.
 
 **Cost.** On MinIO, one more listing when a node searches for a table's head, and six more requests for each registered file that a backup copies to it.
 
+**Regressions.** [A backup wrote partial files](bug-backup-writes-partial-foreign-file.md), and [an unneeded object failed it](bug-unneeded-object-blocks-backup.md).
+
 **Test.** `minio_objects_whose_drives_are_offline_do_not_count_as_absent_in_a_backup`.

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, future};
 use parking_lot::Mutex;
 use vlake_core::{Error, ErrorKind, MemoryBudget, Result, SnapshotId};
-use vlake_storage::{StallMonitor, Store};
+use vlake_storage::{StallMonitor, Store, is_damaged_or_unreadable};
 
 pub use self::content::{ContentCheck, CreateFileCheck};
 use self::content::{RetainedObject, stream_retained_objects};
@@ -235,7 +235,7 @@ impl Round<'_> {
     async fn copy_objects(&self) -> Result<()> {
         let copy = |it: RetainedObject| async move {
             match self.backup.run_with_memory(&it, || self.copy_object(&it)).await {
-                Err(error) if error.is_damage() => {
+                Err(error) if it.is_loss(&error) => {
                     self.losses.lock().add_object(self.head, it, error)
                 }
                 result => result,
@@ -245,12 +245,14 @@ impl Round<'_> {
         copies.try_buffer_unordered(REQUEST_CONCURRENCY).boxed().try_collect().await
     }
 
-    /// Fails with damage if the copy lacks the content, and cannot get it.
+    /// Fails with [a loss](RetainedObject::is_loss) if the copy lacks the content, and cannot get it.
     async fn copy_object(&self, object: &RetainedObject) -> Result<()> {
         let (source, destination) = (&*self.source.objects, &*self.destination.objects);
         let create_check = self.backup.create_check;
         let is_intact = match self.check_copy(object).await {
-            Err(error) if !error.is_damage() => return Err(error),
+            Err(error) if !error.is_damage() && !object.is_replaceable(&error) => {
+                return Err(error);
+            }
             Err(error) if error.kind() == ErrorKind::Corrupt => {
                 self.prepare_replacement(object, error).await.map(|()| false)?
             }
@@ -265,22 +267,17 @@ impl Round<'_> {
                     return Ok(None);
                 }
             }
-            let result = object.copy(source, destination, create_check).await;
-            if is_unconfirmed_miss(&*source.store, &result) {
-                // A range read confirms its miss, and writes nothing to the table.
-                source.store.get_range(object.get_path(), 0..1).await?;
-                return object.copy(source, destination, create_check).await.map(Some);
-            }
-            result.map(Some)
+            let start_copy = || object.copy(source, destination, create_check);
+            object.confirm_miss(&*source.store, start_copy).await.map(Some)
         };
         let size_bytes = match copy.await {
-            Err(error) if error.is_damage() && is_intact => None,
+            Err(error) if object.is_loss(&error) && is_intact => None,
             size_bytes => size_bytes?,
         };
         let Some(size_bytes) = size_bytes else { return Ok(()) };
         self.backup.report.lock().add_object(size_bytes);
         match object.check(destination, create_check).await {
-            Err(error) if error.is_damage() => Err(Error::unavailable(format!(
+            Err(error) if object.is_loss(&error) => Err(Error::unavailable(format!(
                 "the destination does not return what the backup has written: {error}"
             ))),
             result => result.map(drop),
@@ -288,8 +285,35 @@ impl Round<'_> {
     }
 }
 
-/// A check begins with a lookup of metadata, for which MinIO also misses an object whose drives are offline.
-fn is_unconfirmed_miss<T>(store: &dyn Store, result: &Result<T>) -> bool {
-    store.has_blocking_reads()
-        && result.as_ref().is_err_and(|error| error.kind() == ErrorKind::ObjectNotFound)
+impl RetainedObject {
+    /// A read begins with a lookup of metadata, for which MinIO also misses an object that too few of its
+    /// drives hold. So this fails with `ObjectNotFound` only if `store` does not list the object either.
+    async fn confirm_miss<Read: Future<Output = Result<u64>>>(
+        &self,
+        store: &dyn Store,
+        start_read: impl Fn() -> Read,
+    ) -> Result<u64> {
+        let is_miss = |error: &Error| error.kind() == ErrorKind::ObjectNotFound;
+        match start_read().await {
+            Err(error) if is_miss(&error) && store.has_blocking_reads() => {}
+            result => return result,
+        }
+        // Unlike `Store::get`, a range read confirms its miss without rewriting the object.
+        store.get_range(self.get_path(), 0..1).await?;
+        match start_read().await {
+            Err(error) if is_miss(&error) => Err(create_intermittent_miss_error(error)),
+            result => result,
+        }
+    }
+
+    /// Whether the backup treats the object as lost after `error`. An unreadable data file or index object
+    /// can stay so, whereas the read of a catalog object repairs it once its drives are online.
+    fn is_loss(&self, error: &Error) -> bool {
+        let cause = error.get_source::<Error>().unwrap_or(error);
+        error.is_damage() || self.object.size_bytes.is_some() && is_damaged_or_unreadable(cause)
+    }
+}
+
+fn create_intermittent_miss_error(damage: Error) -> Error {
+    Error::unavailable("only some reads of the store find an object").with_source(damage)
 }

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, future};
 use vlake_core::{Error, ErrorKind, FileId, Result};
 
 use super::content::{RetainedObject, copy_unchecked, stream_retained_objects};
-use super::{Round, is_unconfirmed_miss};
+use super::{Round, create_intermittent_miss_error};
 use crate::objects::REQUEST_CONCURRENCY;
 use crate::{DataFile, FileSet, Table, is_managed_path};
 
@@ -43,6 +43,11 @@ impl RetainedObject {
     fn get_registered_file(&self) -> Option<&(FileId, DataFile)> {
         self.file.as_ref().filter(|(_, file)| !is_managed_path(&file.path))
     }
+
+    /// Whether the backup may overwrite a copy that it cannot read because of `error`.
+    pub(super) fn is_replaceable(&self, error: &Error) -> bool {
+        self.get_registered_file().is_none() && self.is_loss(error)
+    }
 }
 
 impl Round<'_> {
@@ -50,14 +55,17 @@ impl Round<'_> {
     /// backup overwrite another file, and that of a managed object only repeats its copy.
     pub(super) async fn check_copy(&self, object: &RetainedObject) -> Result<u64> {
         let (objects, create_check) = (&*self.destination.objects, self.backup.create_check);
-        let result = object.check(objects, create_check).await;
-        if object.get_registered_file().is_some()
-            && is_unconfirmed_miss(&*objects.store, &result)
-            && objects.store.confirm_presence(object.get_path()).await?
-        {
-            return object.check(objects, create_check).await;
+        let start_check = || object.check(objects, create_check);
+        if object.get_registered_file().is_none() {
+            return start_check().await;
         }
-        result
+        match object.confirm_miss(&*objects.store, start_check).await {
+            Err(error) if !error.is_damage() && object.is_loss(&error) => Err(error.with_context(
+                "the destination has an unreadable file at the path of a registered file. Restore \
+                 its drives, or delete it if a backup has written it",
+            )),
+            result => result,
+        }
     }
 
     /// Refuses the destination if it has another file at the path of a new file of the head.
@@ -89,7 +97,9 @@ impl Round<'_> {
     ) -> Result<()> {
         let Some((file_id, file)) = object.get_registered_file() else { return Ok(()) };
         let destination = &*self.destination.objects;
-        let Some(found) = destination.store.head(&file.path).await? else { return Ok(()) };
+        let Some(found) = destination.store.head(&file.path).await? else {
+            return Err(create_intermittent_miss_error(damage));
+        };
         if !self.copied_files.contains(*file_id)
             || !self.may_be_damaged_copy(file, found.size_bytes).await?
             || self.is_path_in_use(&file.path).await?
@@ -97,7 +107,8 @@ impl Round<'_> {
             let is_removed = self.head.get_removed_files().contains(*file_id);
             return Err(if is_removed { damage } else { create_path_error(file) });
         }
-        object.check(&self.source.objects, self.backup.create_check).await?;
+        let start_check = || object.check(&self.source.objects, self.backup.create_check);
+        object.confirm_miss(&*self.source.objects.store, start_check).await?;
         let saved_path =
             format!("{}.replaced-{:016x}", file.path, destination.environment.generate_u64());
         tracing::warn!(%damage, saved_path, "replacing the copy of a registered file");
@@ -134,7 +145,7 @@ impl Round<'_> {
             let files = head.get_files(start..end.min(start + PAGE_FILE_COUNT)).await?;
             for (file_id, file) in (start..).zip(files).filter(|(_, file)| file.path == *path) {
                 let object = RetainedObject { object: (&file).into(), file: Some((file_id, file)) };
-                match object.check(&self.destination.objects, self.backup.create_check).await {
+                match self.check_copy(&object).await {
                     Err(error) if error.is_damage() => {}
                     result => return result.map(|_| true),
                 }

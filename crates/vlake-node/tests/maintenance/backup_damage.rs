@@ -8,7 +8,7 @@ use tokio::time::sleep;
 use vlake_api::{RowFormat, SearchRequest};
 use vlake_cluster::Role;
 use vlake_core::{ErrorKind, RowId};
-use vlake_storage::{Fault, Store};
+use vlake_storage::{Fault, RequestKind, Store};
 
 use crate::support::*;
 
@@ -78,6 +78,27 @@ async fn foreign_file_that_has_replaced_the_copy_of_a_file_is_never_lost() {
     copy.0.put(EXPORT_PATH, Bytes::from_static(b"foreign")).await.unwrap();
     assert_eq!(source.back_up(&copy).await.unwrap().damaged_paths, [EXPORT_PATH]);
     assert_eq!(copy.0.get(EXPORT_PATH).await.unwrap(), "foreign");
+}
+
+fn make_unreadable(store: &TestStore, path: &'static str) {
+    store.0.set_fault_hook(move |it| {
+        (it.kind == RequestKind::Get && it.path == path).then_some(Fault::FailAsUnreadable)
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn unreadable_file_fails_a_backup_only_if_the_head_needs_it() {
+    let (source, copy) = (create_table_with_removed_file().await, TestStore::new());
+    make_unreadable(&source.store, "exports/b.parquet");
+    let error = source.back_up(&TestStore::new()).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::Unavailable);
+    make_unreadable(&source.store, EXPORT_PATH);
+    let report = source.back_up(&copy).await.unwrap();
+    assert_eq!(report.damaged_paths, [EXPORT_PATH]);
+    assert!(report.oldest_snapshot > 2, "{report:?}");
+    source.store.0.clear_fault_hook();
+    source.back_up(&copy).await.unwrap();
+    copy.assert_restores(&source.read_history().await.unwrap()).await;
 }
 
 #[tokio::test(start_paused = true)]
