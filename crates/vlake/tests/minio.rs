@@ -1,12 +1,12 @@
 //! The log on MinIO servers whose drives the tests change. `.ci/with-minio` puts `minio` on the path.
 
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
 use vlake_catalog::{
     BackupDestination, Catalog, CatalogOptions, ContentCheck, DataFile, IdempotencyKey, Operation,
     Table, TableSettings,
@@ -18,6 +18,8 @@ struct Server {
     process: Child,
     directory: TempDir,
     endpoint: String,
+    /// Bound, but not listening. Otherwise another test can get the port, which two MinIO servers then share.
+    _port_reservation: TcpSocket,
 }
 
 fn spawn_minio(address: &str, directory: &Path, pools: &[&str]) -> Child {
@@ -35,10 +37,13 @@ fn spawn_minio(address: &str, directory: &Path, pools: &[&str]) -> Child {
 
 impl Server {
     fn start(pools: &[&str]) -> Self {
-        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_reuseaddr(true).and_then(|()| socket.bind(([127, 0, 0, 1], 0).into())).unwrap();
+        let address = socket.local_addr().unwrap().to_string();
         let directory = TempDir::new().unwrap();
         let process = spawn_minio(&address, directory.path(), pools);
-        let server = Self { process, directory, endpoint: format!("http://{address}") };
+        let endpoint = format!("http://{address}");
+        let server = Self { process, directory, endpoint, _port_reservation: socket };
         let create_bucket = Command::new("curl")
             .args([
                 "--fail",
@@ -73,6 +78,19 @@ impl Server {
         self.directory.path().join(format!("drive{number}"))
     }
 
+    /// Leaves a file at the path of each drive. At a free path, MinIO formats a new drive about 20 s
+    /// after its start, and then deletes the objects that too few drives hold.
+    fn take_drives_offline(&self, numbers: &[usize]) {
+        for drive in numbers.iter().map(|number| self.get_drive(*number)) {
+            std::fs::rename(&drive, drive.with_extension("offline")).unwrap();
+            while let Err(error) = std::fs::write(&drive, "") {
+                // MinIO has created the directory again meanwhile.
+                assert_eq!(error.kind(), std::io::ErrorKind::IsADirectory, "{error}");
+                std::fs::remove_dir_all(&drive).ok();
+            }
+        }
+    }
+
     fn open_store(&self) -> Arc<dyn Store> {
         let options = S3Options::for_endpoint(&self.endpoint, "testkey", "testsecret");
         let store = open_store("s3://lake", &options).unwrap();
@@ -105,9 +123,7 @@ impl Server {
         for (path, number) in paths.iter().flat_map(|path| [(path, 1), (path, 2)]) {
             std::fs::remove_dir_all(self.get_drive(number).join("lake").join(path)).unwrap();
         }
-        for drive in [3, 4].map(|number| self.get_drive(number)) {
-            std::fs::rename(&drive, drive.with_extension("offline")).unwrap();
-        }
+        self.take_drives_offline(&[3, 4]);
         // The quorum of a listing falls once MinIO has noticed that the drives are offline.
         let store = self.open_store();
         let wait_until_listed = async {
@@ -207,9 +223,7 @@ async fn minio_without_a_read_quorum_gives_no_fresh_head() {
     let reader = server.start_catalog().await.open_table("media").await.unwrap();
     delete_row(&writer, 1).await.unwrap();
     server.remove_last_entry(&[1]).await;
-    for drive in [2, 3, 4].map(|number| server.get_drive(number)) {
-        std::fs::rename(&drive, drive.with_extension("offline")).unwrap();
-    }
+    server.take_drives_offline(&[2, 3, 4]);
     // MinIO answers listings from one drive once it has noticed that the others are offline.
     let probe = async |index| {
         tokio::time::sleep(Duration::from_secs(index)).await;
@@ -241,6 +255,7 @@ async fn minio_entry_whose_drives_are_offline_is_neither_absent_nor_replaced() {
         assert!(matches!(kind, ErrorKind::Corrupt | ErrorKind::Unavailable), "{kind:?}");
     }
     for drive in [3, 4].map(|number| server.get_drive(number)) {
+        std::fs::remove_file(&drive).unwrap();
         std::fs::rename(drive.with_extension("offline"), drive).unwrap();
     }
     server.restart(&["drive{1...6}"]).await;
@@ -262,11 +277,14 @@ async fn minio_objects_whose_drives_are_offline_count_neither_as_absent_nor_as_l
     };
     create_table("dropped").await;
     catalog.drop_table("dropped", Some(&key)).await.unwrap();
-    create_table("dropped").await;
+    // A repeat writes the pointer of the last entry.
+    catalog.drop_table("dropped", Some(&key)).await.unwrap();
     let mut paths = Vec::from_iter(
         store.list_all("dropped/log/keys").await.unwrap().into_iter().map(|it| it.path),
     );
-    // The first repeat writes the pointer of the last creation.
+    assert_eq!(paths.len(), 2);
+    // This creation's pointer stays readable. Otherwise a repeat rewrites all pointers, and succeeds.
+    create_table("dropped").await;
     catalog.drop_table("dropped", Some(&key)).await.unwrap();
     let table = create_table("written").await;
     commit_keyed_delete(&catalog).await.unwrap();
@@ -356,6 +374,25 @@ async fn minio_objects_whose_drives_are_offline_do_not_count_as_absent_in_a_back
     );
     let kinds = <[_; 3]>::from(errors).map(|error| error.map(|error| error.kind()));
     assert_eq!(kinds, [Some(ErrorKind::Unavailable); 3]);
+}
+
+#[tokio::test]
+#[ignore = "needs the minio that .ci/run installs"]
+async fn minio_foreign_file_on_half_of_the_drives_is_not_written_by_a_backup() {
+    let server = Server::start(&["drive{1...4}"]);
+    let store = server.open_store();
+    check_put_if_absent(&*store, &Environment::for_system(1)).await.unwrap();
+    store.put("foreign", "another file".into()).await.unwrap();
+    let get_path = |number| server.get_drive(number).join("lake/foreign");
+    let read_metadata = || std::fs::read(get_path(4).join("xl.meta")).unwrap();
+    let expected = read_metadata();
+    (1..=2).for_each(|number| std::fs::remove_dir_all(get_path(number)).unwrap());
+    let table = create_table_with_file(Arc::new(MemoryStore::new()), "media", "foreign").await;
+    // MinIO answers each read at random with the content or with `NoSuchKey`.
+    for _ in 0..8 {
+        back_up_table(&table, store.clone()).await.unwrap_err();
+        assert!(read_metadata() == expected, "the backup has written the foreign file");
+    }
 }
 
 #[tokio::test]
