@@ -11,8 +11,8 @@ rows of the other. With row numbers as ids, two unrelated new files also passed 
 all its other values. An accepted call thus loses no value of such a file, whatever the caller meant. Otherwise the call gets 400, which says what to name.
 
 **Cost.** Such a call reads both sides whole, where it read only their ids. For a million rows of 64 dimensions, the CPU time of a debug build rose from 2.6 s
-to 12 s. A [later fix](bug-directory-compaction-with-converted-columns-is-refused.md) accepts dropped and converted columns. A call that changes
-vectors or values in every file must name its new files instead of a directory that still has the old ones. Naming them also avoids the reads.
+to 12 s. A call that changes
+vectors or values, or drops a column, must name its new files instead of a directory that still has the old ones. Naming them also avoids the reads.
 
 **Failed attempts.** Three fixes let the ids decide under ever narrower conditions, to accept a new embedding. Unrelated files can meet each of them.
 

@@ -349,6 +349,37 @@ def test_listing_of_large_footers_stays_within_the_memory_limit(tmp_path: Path) 
     assert int(peak_kib) <= 256 << 10
 
 
+@pytest.mark.parametrize(
+    "new_values",
+    [pa.array([2], pa.int32()), pa.array([2.5]), pa.array([None])],
+    ids=["int32", "double", "null"],
+)
+def test_replacement_keeps_an_unchanged_file_with_other_values_of_another_type(
+    create_table: CreateTable, store: Path, new_values: pa.Array
+) -> None:
+    table = create_table(2)
+    path = write_export(store, f"{table.name}-in/a.parquet", [1])
+    rows = pq.read_table(store / path)
+    pq.write_table(rows.append_column("shop", pa.array([1])), store / path)
+    table.add_files(path)
+    pq.write_table(rows.append_column("shop", new_values), (store / path).with_stem("b"))
+    with pytest.raises(vlake.InvalidArgumentError, match="may lack rows"):
+        table.add_files(f"{table.name}-in", remove=path)
+    assert table.get([1])["file"].to_pylist() == [path]
+
+
+def test_replacement_keeps_an_unchanged_file_beside_the_copy_of_another(
+    create_table: CreateTable, store: Path
+) -> None:
+    table, values = create_table(2), {"a": 1.0, "b": 2.0, "c": 1.0, "d": 4.0}
+    paths = [write_region(store, f"one-copy/{it}.parquet", "eu", values[it]) for it in values]
+    table.add_files(paths[:2])
+    with pytest.raises(vlake.InvalidArgumentError, match=f"{paths[1]}.*unchanged"):
+        table.add_files("one-copy", remove=paths[:2])
+    assert table.get([0])["file"].to_pylist() == paths[:2]
+
+
+@pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="a column is dropped")
 def test_compaction_beside_its_input_may_drop_a_pandas_index(
     create_table: CreateTable, store: Path
 ) -> None:
@@ -359,7 +390,7 @@ def test_compaction_beside_its_input_may_drop_a_pandas_index(
     assert table.add_files("indexed", remove=path).row_count == 2
 
 
-@pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="an input is unreadable")
+@pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="a column is dropped")
 def test_compaction_into_one_of_its_inputs_may_drop_a_column(
     create_table: CreateTable, store: Path
 ) -> None:
@@ -371,6 +402,7 @@ def test_compaction_into_one_of_its_inputs_may_drop_a_column(
     assert table.add_files("overwritten", remove=paths).row_count == 4
 
 
+@pytest.mark.xfail(strict=True, raises=vlake.VlakeError, reason="a column is not comparable")
 @pytest.mark.parametrize("is_large", [False, True], ids=["duration", "large_value"])
 def test_compaction_beside_its_input_is_recognized_by_its_comparable_columns(
     tmp_path: Path, is_large: bool

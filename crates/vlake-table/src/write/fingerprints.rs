@@ -132,7 +132,11 @@ impl Writer {
     }
 
     /// The columns of `file` without its vector.
-    async fn list_other_columns(&self, head: &Snapshot, file: &DataFile) -> Result<Vec<String>> {
+    pub(super) async fn list_other_columns(
+        &self,
+        head: &Snapshot,
+        file: &DataFile,
+    ) -> Result<Vec<String>> {
         let columns = self.create_reader(head).list_columns(file).await?;
         let names = columns.iter().map(|column| column.name.to_string());
         Ok(names.filter(|name| *name != head.get_settings().vector_column).collect())

@@ -1,16 +1,13 @@
 //! A replacement leaves out the unchanged removed files of an added directory, as the inputs of a
-//! compaction. An export or a rollback leaves the same directory, so the rows must confirm it, in one of two ways:
-//!
-//! - Each live row of those files has a copy of its own, with its id, its vector and all its other values.
-//! - Each live row of all removed files has an added row of its own with its id, and all those of one unchanged
-//!   file have copies in the columns that kept their types. An export would not repeat the rows of a file.
+//! compaction. An export or a rollback leaves the same directory, so the rows must confirm it: each
+//! live row needs a copy of its own, with its id, its vector and all its other values.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, future, stream};
-use vlake_catalog::{ArrowType, DataFile, DeletionVectors, Snapshot, hash_id};
-use vlake_core::{Error, ErrorKind, FileId, Priority, Result};
+use vlake_catalog::{DataFile, DeletionVectors, Snapshot, hash_id};
+use vlake_core::{Error, FileId, Priority, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Writer;
@@ -21,16 +18,6 @@ use crate::{ColumnBudgets, Reader};
 
 const CONCURRENT_READ_COUNT: usize = 8;
 const VECTOR_BATCH_SIZE_BYTES: usize = 1 << 20;
-
-/// The types that any of some files gives each column.
-type ColumnTypes = BTreeMap<String, BTreeSet<ArrowType>>;
-
-/// The removed files that have a live row with an equal added row, and those that have one without.
-#[derive(Default)]
-struct FileMatches {
-    matched: BTreeSet<FileId>,
-    unmatched: BTreeSet<FileId>,
-}
 
 impl Writer {
     /// Fails unless the added files hold the live rows of the removed files in `skipped_paths`. If an
@@ -55,21 +42,9 @@ impl Writer {
         }
         let mut files = plan.removed_files.clone();
         files.retain(|_, file| skipped_paths.contains(&*file.path) || !earlier_paths.is_empty());
-        let names = Vec::from_iter(self.list_column_types(head, &files).await?.into_keys());
-        let matches = self.match_files(head, plan, &files, deletion_vectors, Some(&names)).await;
-        let unmatched_file_id = match matches.map(|it| it.unmatched.first().copied()) {
-            Ok(None) => None,
-            Err(error) if error.kind() != ErrorKind::TooLarge => return Err(error),
-            result => {
-                let mut files = files.clone();
-                files.retain(|_, file| skipped_paths.contains(&*file.path));
-                match Box::pin(self.is_conversion(head, plan, &files, deletion_vectors)).await? {
-                    true => None,
-                    false => result?,
-                }
-            }
-        };
-        if let Some(file_id) = unmatched_file_id {
+        if let Some(file_id) =
+            self.find_unmatched_file(head, plan, &files, deletion_vectors).await?
+        {
             let path = &files[&file_id].path;
             let skipped_path = skipped_paths.get(&**path).or(earlier_paths.first());
             let skipped_path = skipped_path.expect("files has only skipped ones otherwise");
@@ -82,106 +57,61 @@ impl Writer {
         }
     }
 
-    /// The second test of the module's documentation. `files` are the unchanged ones.
-    async fn is_conversion(
-        &self,
-        head: &Snapshot,
-        plan: &ReplacementPlan,
-        files: &Files,
-        deletion_vectors: &DeletionVectors,
-    ) -> Result<bool> {
-        let matches = self.match_files(head, plan, &plan.removed_files, deletion_vectors, None);
-        if !matches.await?.unmatched.is_empty() {
-            return Ok(false);
-        }
-        let added_files: Files = (0..).zip(plan.files.clone()).collect();
-        let added_types = self.list_column_types(head, &added_files).await?;
-        let mut types = self.list_column_types(head, files).await?;
-        types.retain(|name, types| added_types.get(name).is_some_and(|it| !it.is_disjoint(types)));
-        let names = Vec::from_iter(types.into_keys());
-        let mut copied_file_ids = BTreeSet::from_iter(files.keys().copied());
-        let mut groups = vec![&names[..]];
-        while let Some(names) = groups.pop() {
-            match self.match_files(head, plan, files, deletion_vectors, Some(names)).await {
-                // This leaves out a column whose values exceed the memory by themselves.
-                Err(error) if error.kind() == ErrorKind::TooLarge && !names.is_empty() => {
-                    let (left, right) = names.split_at(names.len() / 2);
-                    groups.extend([left, right].into_iter().filter(|it| it.len() < names.len()));
-                }
-                matches => {
-                    let FileMatches { matched, unmatched } = matches?;
-                    copied_file_ids.retain(|id| matched.contains(id) && !unmatched.contains(id));
-                }
-            }
-        }
-        Ok(!copied_file_ids.is_empty())
-    }
-
-    /// Compares the live rows of `removed_files` with the added rows of `plan`. A lost file and all later
-    /// ones count as unmatched.
-    async fn match_files(
+    /// The first of `removed_files` that is lost, or has a live row that the added files of `plan` lack.
+    async fn find_unmatched_file(
         &self,
         head: &Snapshot,
         plan: &ReplacementPlan,
         removed_files: &Files,
         deletion_vectors: &DeletionVectors,
-        names: Option<&[String]>,
-    ) -> Result<FileMatches> {
+    ) -> Result<Option<FileId>> {
+        let names = self.list_column_names(head, removed_files).await?;
         let added_files: Files = (0..).zip(plan.files.clone()).collect();
         let count = self.count_partitions(added_files.values().chain(removed_files.values()));
         let [mut added, mut removed] = [(); 2].map(|()| PartitionedRows::new(self, head, count));
-        let damage = self.read_row_keys(head, &added_files, None, names, &mut added);
+        let damage = self.read_row_keys(head, &added_files, None, &names, &mut added);
         if let Some((_, error)) = damage.await? {
             return Err(error);
         }
         let vectors = Some(deletion_vectors.clone());
-        let damage = self.read_row_keys(head, removed_files, vectors, names, &mut removed);
-        let mut matches = FileMatches::default();
-        if let Some((file_id, _)) = damage.await? {
-            matches.unmatched.extend(removed_files.range(file_id..).map(|(id, _)| id));
-        }
+        let damage = self.read_row_keys(head, removed_files, vectors, &names, &mut removed);
+        let mut first_file_id = damage.await?.map(|(file_id, _)| file_id);
         for _ in 0..count {
             let mut added = added.read_partition(|_| true).await?.into_iter().peekable();
             for (key, (file_id, _), _) in removed.read_partition(|_| true).await? {
                 while added.next_if(|row| row.0 < key).is_some() {}
-                match added.next_if(|row| row.0 == key) {
-                    Some(_) => matches.matched.insert(file_id),
-                    None => matches.unmatched.insert(file_id),
-                };
+                if added.next_if(|row| row.0 == key).is_none() {
+                    first_file_id = Some(first_file_id.map_or(file_id, |first| first.min(file_id)));
+                }
             }
         }
-        Ok(matches)
+        Ok(first_file_id)
     }
 
-    /// Without the id and the vector.
-    async fn list_column_types(&self, head: &Snapshot, files: &Files) -> Result<ColumnTypes> {
-        let (reader, file_ids) = (self.create_reader(head), Vec::from_iter(files.keys().copied()));
-        let lists = stream::iter(file_ids).map(|id| reader.list_columns(&files[&id]));
-        let (mut lists, mut types) = (lists.buffered(CONCURRENT_READ_COUNT), ColumnTypes::new());
+    /// Those of any of `files`, without the id and the vector.
+    async fn list_column_names(&self, head: &Snapshot, files: &Files) -> Result<Vec<String>> {
+        let file_ids = Vec::from_iter(files.keys().copied());
+        let lists = stream::iter(file_ids).map(|id| self.list_other_columns(head, &files[&id]));
+        let (mut lists, mut names) = (lists.buffered(CONCURRENT_READ_COUNT), BTreeSet::new());
         while let Some(list) = lists.next().await {
             match list {
                 // The read of its rows reports the file.
                 Err(error) if error.is_damage() => {}
-                list => {
-                    for column in list? {
-                        types.entry(column.name.to_string()).or_default().insert(column.arrow_type);
-                    }
-                }
+                list => names.extend(list?),
             }
         }
-        types.remove(&head.get_settings().id_column);
-        types.remove(&head.get_settings().vector_column);
-        Ok(types)
+        names.remove(&head.get_settings().id_column);
+        Ok(Vec::from_iter(names))
     }
 
-    /// Hashes the id of each row, and with `names` its vector and those columns. With `deletion_vectors`, it
-    /// takes only the live rows. It stops at the first damaged file, and returns that with its error.
+    /// Hashes the id, the vector and the columns in `names` of each row. With `deletion_vectors`, it takes
+    /// only the live rows. It stops at the first damaged file, and returns that with its error.
     async fn read_row_keys(
         &self,
         head: &Snapshot,
         files: &Files,
         deletion_vectors: Option<DeletionVectors>,
-        names: Option<&[String]>,
+        names: &[String],
         output: &mut PartitionedRows<'_>,
     ) -> Result<Option<(FileId, Error)>> {
         let snapshot = head.clone();
@@ -203,7 +133,6 @@ impl Writer {
             {
                 row_count += keys.as_ref().map_or(0, Vec::len);
                 let read = async move {
-                    let Some(names) = names else { return keys };
                     self.hash_values(head, &files[&file_id], names, budgets, keys?).await
                 };
                 reads.push(async move { (file_id, read.await) });

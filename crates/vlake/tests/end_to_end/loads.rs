@@ -297,10 +297,22 @@ fn replacement_registers_a_rewritten_file_under_every_spelling() {
 
 #[test]
 fn directory_does_not_register_replaced_files_again() {
+    assert_replaced_files_are_not_registered_again(&generate_vectors(1, 3, 4)[2..]);
+}
+
+#[test]
+#[should_panic(expected = "may lack rows")]
+fn directory_replacement_may_change_a_vector_beside_its_input() {
+    assert_replaced_files_are_not_registered_again(&generate_vectors(3, 1, 4));
+}
+
+/// `old_vector` is that of id 3 before the replacement.
+fn assert_replaced_files_are_not_registered_again(old_vector: &[Vec<f32>]) {
     let server = Server::start(&[]);
     server.create_table(4);
     server.write_file("store/raw/a.parquet", encode_rows(1..3));
-    server.write_file("store/raw/b.parquet", encode_rows(3..4));
+    let last_row = create_rows(3, old_vector);
+    server.write_file("store/raw/b.parquet", encode_parquet(&last_row));
     server.run_json_command("add-files t raw");
     server.run_json_command("delete t 2");
     server.write_file("store/raw/c.parquet", encode_rows(1..4));
