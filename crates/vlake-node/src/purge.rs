@@ -51,6 +51,11 @@ impl Cursor {
         format!("{}-{}-{}", self.snapshot, self.file_id_end, self.next_file_id)
     }
 
+    /// No file that vlake wrote passes `may_have_deleted_rows` of the result, so its parts rewrite nothing.
+    fn select_registered_files(self) -> Self {
+        Self { snapshot: 0, file_id_end: 0, ..self }
+    }
+
     /// A later file can hold such rows too, if another purge copied it before the snapshot, or if a
     /// replacement has registered it.
     fn may_have_deleted_rows(self, head: &Snapshot, file_id: FileId, file: &DataFile) -> bool {
@@ -66,22 +71,51 @@ impl Node {
             Some(text) => Cursor::parse(text)?,
         };
         let mut response = PurgeResponse::default();
+        let start_snapshot = cursor.snapshot;
+        loop {
+            response.add_part(self.purge_next_part(name, start_snapshot, &mut cursor).await?);
+            if response.next_cursor.is_none() {
+                break;
+            }
+            if request.cursor.is_some() {
+                return Ok(response);
+            }
+        }
+        // The purge moves the fence past all other objects that no snapshot has.
+        Box::pin(self.open_snapshot(name, None).await?.0.delete_orphans()).await?;
+        response.snapshot =
+            self.commit_operation(name, Operation::RequestPurge, None).await?.1.snapshot;
+        // A replacement may have copied deleted rows since the last part began.
+        let mut cursor = cursor.select_registered_files();
+        loop {
+            let part = self.purge_next_part(name, start_snapshot, &mut cursor).await?;
+            response.registered_files.extend(part.registered_files);
+            if part.next_cursor.is_none() {
+                break;
+            }
+        }
+        if request.wait {
+            self.wait_for_purge(name, response.snapshot).await?;
+        }
+        Ok(response)
+    }
+
+    /// Repeats the part at `cursor` until it has no conflict, and advances `cursor` past it.
+    async fn purge_next_part(
+        &self,
+        name: &str,
+        start_snapshot: SnapshotId,
+        cursor: &mut Cursor,
+    ) -> Result<PurgeResponse> {
         loop {
             let (table, head) = self.open_snapshot(name, None).await?;
-            if !(head.get_created_snapshot()..=head.get_id()).contains(&cursor.snapshot) {
+            if !(head.get_created_snapshot()..=head.get_id()).contains(&start_snapshot) {
                 return Err(create_drop_error(name));
             }
-            match Box::pin(self.purge_part(&table, &head, cursor)).await {
+            match Box::pin(self.purge_part(&table, &head, *cursor)).await {
                 Ok((part, next_cursor)) => {
-                    response.add_part(PurgeResponse {
-                        next_cursor: next_cursor.map(Cursor::format),
-                        ..part
-                    });
-                    let Some(next_cursor) = next_cursor else { break };
-                    if request.cursor.is_some() {
-                        return Ok(response);
-                    }
-                    cursor = next_cursor;
+                    *cursor = next_cursor;
+                    return Ok(part);
                 }
                 Err(error) => match table.explain_read_error(&head, error).await {
                     error if error.kind() == ErrorKind::Conflict => {
@@ -96,14 +130,6 @@ impl Node {
                 },
             }
         }
-        // The purge moves the fence past all other objects that no snapshot has.
-        Box::pin(self.open_snapshot(name, None).await?.0.delete_orphans()).await?;
-        response.snapshot =
-            self.commit_operation(name, Operation::RequestPurge, None).await?.1.snapshot;
-        if request.wait {
-            self.wait_for_purge(name, response.snapshot).await?;
-        }
-        Ok(response)
     }
 
     async fn wait_for_purge(&self, name: &str, snapshot: SnapshotId) -> Result<()> {
@@ -148,13 +174,13 @@ impl Node {
         Ok(Cursor { snapshot: head.get_id(), file_id_end, next_file_id: 0 })
     }
 
-    /// Also returns the cursor of the next part.
+    /// Also returns the cursor at the end of the part.
     async fn purge_part(
         &self,
         table: &Table,
         head: &Snapshot,
         cursor: Cursor,
-    ) -> Result<(PurgeResponse, Option<Cursor>)> {
+    ) -> Result<(PurgeResponse, Cursor)> {
         let mut next_file_id = head.get_next_file_id();
         let file_ids = cursor.next_file_id.min(next_file_id)..next_file_id;
         let mut files = head.get_visible_files(file_ids, PART_FILE_COUNT + 1).await?;
@@ -192,8 +218,9 @@ impl Node {
                 .await?
                 .snapshot;
         }
-        let is_last = next_file_id == head.get_next_file_id();
-        Ok((part, (!is_last).then_some(Cursor { next_file_id, ..cursor })))
+        let cursor = Cursor { next_file_id, ..cursor };
+        part.next_cursor = (next_file_id != head.get_next_file_id()).then(|| cursor.format());
+        Ok((part, cursor))
     }
 
     async fn inspect_file(
