@@ -250,6 +250,60 @@ def test_filled_null_vector_returns_no_id_that_an_earlier_release_deleted(tmp_pa
         assert table.get([1, 2])["id"].to_pylist() == [1]
 
 
+@pytest.mark.parametrize("is_folded", [False, True])
+def test_filled_copy_of_an_earlier_release_returns_no_deleted_id(tmp_path, is_folded):
+    fixture = Path(__file__).parent / "fixtures/compacted-skipped-row"
+    store = shutil.copytree(fixture, tmp_path / "store", copy_function=shutil.copyfile)
+    with run_node(store, "--roles", "ingest,query" + ",index" * is_folded) as (_, url):
+        table = vlake.connect(url).open_table("media")
+        if is_folded:
+            table.request_rebuild(wait=True, timeout=60)
+        with contextlib.suppress(vlake.InvalidArgumentError):
+            table.add_files(write_file(store, "c.parquet", create_rows([1, 2])), remove="b.parquet")
+        assert table.get([1, 2])["id"].to_pylist() == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="the record is full")
+def test_compacted_upsert_beside_many_null_vectors_can_be_rewritten_in_place(create_table, store):
+    table = create_table(2)
+    rows = pa.table({"id": range(258), "vector": [[1.0, 2.0]] + [None] * 257})
+    old_path, path = (write_file(store, f"{table.name}-{it}.parquet", rows) for it in "ab")
+    table.add_files(old_path, skip_null_vectors=True)
+    table.upsert(create_rows([0]))
+    upserted_path = table.get([0])["file"][0].as_py()
+    table.add_files(path, remove=[old_path, upserted_path], skip_null_vectors=True)
+    fold_unrelated_delete(table)
+    write_file(store, path, rows.append_column("label", pa.array(["x"] * 258)))
+    table.add_files(path, remove=path, skip_null_vectors=True)
+    assert table.get([0], columns=["label"])["label"].to_pylist() == ["x"]
+
+
+@pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="one start_snapshot")
+def test_row_added_after_its_delete_can_be_filled_beside_older_rows(create_table, store):
+    table = create_table(2)
+    later_rows = pa.table({"id": [3, 100], "vector": [[1.0, 2.0], None]})
+    paths = [f"{table.name}-{it}.parquet" for it in "abcd"]
+    table.add_files(write_file(store, paths[0], ROWS_WITH_NULL_VECTOR), skip_null_vectors=True)
+    fold_unrelated_delete(table)
+    table.add_files(write_file(store, paths[1], later_rows), skip_null_vectors=True)
+    write_file(store, paths[2], pa.concat_tables([ROWS_WITH_NULL_VECTOR, later_rows]))
+    table.add_files(paths[2], remove=paths[:2], skip_null_vectors=True)
+    write_file(store, paths[3], pa.concat_tables([ROWS_WITH_NULL_VECTOR, create_rows([3, 100])]))
+    table.add_files(paths[3], remove=paths[2], skip_null_vectors=True)
+    assert table.get([100]).num_rows == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="skipped rows are not counted")
+def test_purge_lists_a_file_with_a_skipped_copy_of_a_deleted_row(create_table, store):
+    table = create_table(2)
+    old_path = write_file(store, f"{table.name}-a.parquet", create_rows([1, 2]))
+    table.add_files(old_path)
+    table.delete([2])
+    path = write_file(store, f"{table.name}-b.parquet", ROWS_WITH_NULL_VECTOR)
+    table.add_files(path, remove=old_path, skip_null_vectors=True)
+    assert len(table.purge().registered_files) == 1
+
+
 def test_filled_row_is_not_taken_for_a_deleted_row_with_its_id(create_table, store):
     table = create_table(2)
     paths = [f"{table.name}-{it}.parquet" for it in "abc"]

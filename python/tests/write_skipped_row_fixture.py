@@ -1,6 +1,8 @@
-"""Writes a store with a folded delete of a skipped row, for `test_row_matching.py`.
+"""Writes a store with a delete of a skipped row, for `test_row_matching.py`.
 
-python write_skipped_row_fixture.py DIRECTORY    # with 081f52b
+A rebuild folds the delete. With `--compact`, a replacement copies the file instead.
+
+python write_skipped_row_fixture.py DIRECTORY [--compact]    # with 081f52b
 """
 
 import shutil
@@ -13,15 +15,19 @@ from conftest import run_node
 from write_key_fixture import run_command
 
 
-def write_store(store: Path) -> None:
+def write_store(store: Path, is_compacted: bool) -> None:
     store.mkdir(parents=True)
     pq.write_table(pa.table({"id": [1, 2], "vector": [[1.0, 2.0], None]}), store / "a.parquet")
+    last_command = "rebuild media --wait"
+    if is_compacted:
+        shutil.copyfile(store / "a.parquet", store / "b.parquet")
+        last_command = "add-files media b.parquet --remove a.parquet --skip-null-vectors"
     with run_node(store) as (_, url):
         for command in [
             "create-table media --dimension 2",
             "add-files media a.parquet --skip-null-vectors",
             "delete media 2",
-            "rebuild media --wait",
+            last_command,
         ]:
             run_command(url, *command.split()).check_returncode()
     for node_directory in store.glob("_*"):
@@ -29,4 +35,4 @@ def write_store(store: Path) -> None:
 
 
 if __name__ == "__main__":
-    write_store(Path(sys.argv[1]).resolve())
+    write_store(Path(sys.argv[1]).resolve(), "--compact" in sys.argv)

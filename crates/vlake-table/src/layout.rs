@@ -114,7 +114,12 @@ impl SkippedIds {
     /// Without a record, the rows may have any id, and every delete of the table may concern them.
     pub fn from_file(file: &DataFile) -> Self {
         let default = Self { start_snapshot: 0, hashes: None, deleted_hashes: Some(Vec::new()) };
-        LAYOUT_FORMAT.decode::<(FileLayout, Self)>(&file.layout).map_or(default, |(_, ids)| ids)
+        Self::decode_record(file).unwrap_or(default)
+    }
+
+    /// Returns `None` for a file that an earlier release added.
+    pub fn decode_record(file: &DataFile) -> Option<Self> {
+        LAYOUT_FORMAT.decode::<(FileLayout, Self)>(&file.layout).ok().map(|(_, ids)| ids)
     }
 
     /// `file` has no [`LakeFile`].

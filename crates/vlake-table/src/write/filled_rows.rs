@@ -145,9 +145,12 @@ impl<'a> FilledRows<'a> {
             if file.skipped_row_count == 0 {
                 continue;
             }
-            let (mut ids, is_copy) = (SkippedIds::from_file(file), file.origins.is_some());
-            let is_hidden =
-                |id: &RowId| !is_copy && head.is_hidden_by_tombstone(id.into(), file_id, u32::MAX);
+            let (mut ids, has_origins) = (SkippedIds::from_file(file), file.origins.is_some());
+            // A replacement of format 2 stored neither origins nor a record.
+            let is_copy = has_origins || SkippedIds::decode_record(file).is_none();
+            let is_hidden = |id: &RowId| {
+                !has_origins && head.is_hidden_by_tombstone(id.into(), file_id, u32::MAX)
+            };
             let read = writer.read_skipped_rows(head, (file_id, file), is_hidden, &mut sides[0]);
             match (read.await, ids.hashes.take()) {
                 (Err(error), hashes) if error.is_damage() => {
