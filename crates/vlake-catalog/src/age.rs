@@ -144,22 +144,24 @@ impl Table {
         }
         let last_reading = self.inner.expiry_cache.get_reading(head);
         let ExpiryReading { retention, oldest_snapshot, read_at, failed_at } = last_reading;
-        if id < oldest_snapshot || last_reading.is_recent(read_at) {
+        if last_reading.is_recent(read_at) {
             return Ok(oldest_snapshot);
         }
         // Only a write tells the store's time, and a full store accepts none.
         let has_failed = last_reading.is_recent(failed_at);
-        let is_retained_after_timeout = async {
+        let is_decided_without_write =
+            async || id < oldest_snapshot || self.is_retained_by_heartbeats(id, retention).await;
+        let is_decided_after_timeout = async {
             sleep(if has_failed { Duration::ZERO } else { AGE_READ_TIMEOUT }).await;
-            self.is_retained_by_heartbeats(id, retention).await
+            is_decided_without_write().await
         };
         let error = tokio::select! {
             biased;
             result = self.refresh_expiry(head) => match result {
-                Err(error) if self.is_retained_by_heartbeats(id, retention).await => error,
+                Err(error) if is_decided_without_write().await => error,
                 result => return result,
             },
-            true = is_retained_after_timeout => Error::unavailable("reading the store's time timed out"),
+            true = is_decided_after_timeout => Error::unavailable("reading the store's time timed out"),
         };
         if !has_failed {
             tracing::warn!(table = self.get_name(), %error, "cannot read the age of snapshots");

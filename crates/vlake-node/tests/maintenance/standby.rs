@@ -154,3 +154,29 @@ async fn snapshot_expires_without_an_index_node_on_a_store_with_slow_writes() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn expiry_error_names_the_current_oldest_snapshot_without_an_index_node() {
+    let node = TestNode::start(&WRITER_ROLES).await;
+    node.append_rows(0..1).await;
+    let snapshot = Some(node.get_status().await.snapshot);
+    let request = SearchRequest { snapshot, ..SearchRequest::new(create_vector(1), 10) };
+    for id in 1..3 {
+        node.append_rows(id..id + 1).await;
+        let expected = format!("oldest_snapshot is {}", node.get_status().await.snapshot);
+        sleep(2 * RETENTION).await;
+        let error = node.node.search(TABLE, request.clone()).await.unwrap_err();
+        assert!(error.to_string().ends_with(&expected), "expected {expected}, got {error}");
+    }
+    // The last reading still proves the expiry if the store's time is unavailable.
+    let faults: [fn() -> Fault; 2] =
+        [|| Fault::Fail, || Fault::Hold(Box::pin(std::future::pending()))];
+    for create_fault in faults {
+        sleep(RETENTION).await;
+        node.store.0.set_fault_hook(move |request| {
+            matches!(request.kind, RequestKind::Put | RequestKind::PutIfAbsent).then(create_fault)
+        });
+        let error = node.node.search(TABLE, request.clone()).await.unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::SnapshotExpired);
+    }
+}
