@@ -158,7 +158,29 @@ async fn replays_that_are_larger_than_all_earlier_ones_load_their_tombstones_one
 #[tokio::test(start_paused = true)]
 async fn tables_share_the_memory_for_earlier_snapshots_with_many_tombstones() {
     const READ_LATENCY: Duration = Duration::from_millis(100);
-    let options = CatalogOptions { cache_size_bytes: 1 << 20, ..Default::default() };
+    let (durations, _) = measure_repeated_snapshot_loads(0, READ_LATENCY).await;
+    let is_cached = Vec::from_iter(durations.iter().map(Duration::is_zero));
+    let cached_large_count = is_cached[1..].iter().filter(|is_cached| **is_cached).count();
+    assert!(cached_large_count <= 1, "the cached snapshots exceed cache_size_bytes: {is_cached:?}");
+    assert_eq!(is_cached, [true, false, false, true]);
+    assert!(durations[1].abs_diff(durations[2]) >= READ_LATENCY, "the replays overlap");
+}
+
+#[tokio::test(start_paused = true)]
+async fn earlier_snapshots_of_several_tables_stay_cached_within_replay_overflow_bytes() {
+    let (durations, catalog) =
+        measure_repeated_snapshot_loads(4 << 20, Duration::from_millis(100)).await;
+    assert_eq!(durations, [Duration::ZERO; 4]);
+    assert!((2 << 20..4 << 20).contains(&catalog.measure_replay_overflow_bytes()));
+}
+
+/// Returns the duration of the second load of an earlier snapshot, for one small and three large tables.
+async fn measure_repeated_snapshot_loads(
+    replay_overflow_bytes: usize,
+    read_latency: Duration,
+) -> (Vec<Duration>, Catalog) {
+    let options =
+        CatalogOptions { cache_size_bytes: 1 << 20, replay_overflow_bytes, ..Default::default() };
     let fixture = Fixture::with_options(0, options, RETENTION).await;
     let (node, (catalog, store)) = (fixture.start_node().await, create_cold_catalog(&fixture));
     let mut snapshots = Vec::new();
@@ -170,7 +192,7 @@ async fn tables_share_the_memory_for_earlier_snapshots_with_many_tombstones() {
         retire_tombstones(&writer, &fixture.options).await;
         snapshots.push((catalog.open_table(name).await.unwrap(), id));
     }
-    store.set_fault_hook(|_| Some(Fault::Hold(sleep(READ_LATENCY).boxed())));
+    store.set_fault_hook(move |_| Some(Fault::Hold(sleep(read_latency).boxed())));
     let measure_load = async |(table, id): &(Table, SnapshotId)| {
         let started_at = Instant::now();
         table.get_snapshot(*id).await.unwrap();
@@ -179,12 +201,7 @@ async fn tables_share_the_memory_for_earlier_snapshots_with_many_tombstones() {
     for snapshot in &snapshots {
         measure_load(snapshot).await;
     }
-    let durations = futures::future::join_all(snapshots.iter().map(measure_load)).await;
-    let is_cached = Vec::from_iter(durations.iter().map(Duration::is_zero));
-    let cached_large_count = is_cached[1..].iter().filter(|is_cached| **is_cached).count();
-    assert!(cached_large_count <= 1, "the cached snapshots exceed cache_size_bytes: {is_cached:?}");
-    assert_eq!(is_cached, [true, false, false, true]);
-    assert!(durations[1].abs_diff(durations[2]) >= READ_LATENCY, "the replays overlap");
+    (futures::future::join_all(snapshots.iter().map(measure_load)).await, catalog)
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,9 @@
+# Pinned searches of several tables got 503 on a node with free memory
+
+- **Found by** an independent tester of searches (a model). [The shared bound for replays](bug-replays-of-many-tables-exceed-memory-limit.md) caused it.
+- **Symptom.** 12 clients each pinned a snapshot with 400,000 tombstones of another table. 39 of 438 searches got 503, at a peak of 342 of 1,024 MiB.
+- **Cause.** The snapshots shared only the size of the catalog cache, 26 MiB, and so evicted each other.
+- **Fix.** They may also take half of the query engine's budget, and its plan leaves that memory free.
+- **Cost.** Less of the index stays in memory while such snapshots are cached.
+- **Limit.** The first replays still wait for each other, so many at once can get 503 until they are cached. No test covers the smaller plan.
+- **Test.** `earlier_snapshots_of_several_tables_stay_cached_within_replay_overflow_bytes` in `vlake-catalog`.
