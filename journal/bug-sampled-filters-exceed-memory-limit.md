@@ -5,4 +5,4 @@
 - **Cause.** Binding copies the literal for each attribute. The recall monitor keeps the bound predicate of each sampled search, and counted only the size of the filter's text.
 - **Fix.** It counts the strings of the predicate. The peak is now 154 MiB.
 - **Cost.** A search whose predicate is larger than that of the longest plain filter is measured without its filter.
-- **Test.** `filters_that_compare_a_long_literal_with_many_attributes_stay_within_the_limit` in `vlake`.
+- **Test.** `filters_that_compare_a_long_literal_with_many_attributes_stay_within_the_limit` in `vlake`, and `literals_of_sampled_filters_stay_within_the_bound` in `vlake-query`.

@@ -125,6 +125,10 @@ impl Samples {
         if samples.recent_queries.len() > MAX_RECENT_QUERY_COUNT {
             samples.recent_queries.pop_front();
         }
+        self.evict_queries();
+    }
+
+    fn evict_queries(&mut self) {
         while self.0.values().map(TableSamples::count_queries).sum::<usize>() > MAX_QUERY_COUNT
             && let Some(largest) = self.0.values_mut().max_by_key(|it| it.count_queries())
         {
@@ -181,4 +185,43 @@ pub(super) fn register_service(monitor: &Arc<RecallMonitor>) {
         Ok(recent.rev().take(max_count).map(|query| query.vector.clone()).collect())
     };
     monitor.searcher.peers.register_handler(&LIST_QUERIES, monitor, list_queries);
+}
+
+#[cfg(test)]
+mod tests {
+    use vlake_filter::{Attribute, AttributeType, Filter};
+    use vlake_table::Selection;
+
+    use super::*;
+    use crate::search::sampler::set_query_selection;
+
+    #[test]
+    fn literals_of_sampled_filters_stay_within_the_bound() {
+        for (literal_size_bytes, attribute_count, is_filter_kept) in
+            [(255_000, 1, true), (4000, 64, true), (500, 64, true), (255_000, 64, false)]
+        {
+            let attributes = Vec::from_iter((0..attribute_count).map(|id| Attribute {
+                id,
+                name: format!("text{id}").into(),
+                value_type: Some(AttributeType::String),
+            }));
+            let names = Vec::from_iter(attributes.iter().map(|it| &*it.name)).join(",");
+            let text = format!("'{}' NOT IN ({names})", "x".repeat(literal_size_bytes));
+            let predicate = Filter::parse(&text).unwrap().bind(&attributes).unwrap();
+            let selection = Selection::new(Some(predicate), false);
+            let mut samples = Samples::default();
+            for index in 0..1000 {
+                let mut query = TestQuery::new([0.0].into(), false);
+                set_query_selection(&mut query, selection.clone(), text.len());
+                let table = samples.0.entry((String::new(), index % 3)).or_default();
+                table.recent_queries.push_back(query);
+                samples.evict_queries();
+            }
+            let queries = samples.0.values().flat_map(|table| &table.recent_queries);
+            let filter_count = queries.filter_map(|query| query.selection.get_filter()).count();
+            let size_bytes = filter_count * attributes.len() * literal_size_bytes;
+            assert!(size_bytes <= 8 << 20, "{filter_count} filters have {size_bytes} bytes");
+            assert_eq!(filter_count > 0, is_filter_kept);
+        }
+    }
 }

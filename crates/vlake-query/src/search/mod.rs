@@ -20,7 +20,7 @@ mod id_lookup;
 mod id_memory;
 mod index_search;
 mod remote_round;
-mod sampler;
+pub(crate) mod sampler;
 mod shared_scan;
 mod speculation;
 mod uncovered_scan;

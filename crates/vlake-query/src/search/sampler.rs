@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use vlake_filter::MAX_FILTER_SIZE_BYTES;
-use vlake_table::TestQuery;
+use vlake_table::{Selection, TestQuery};
 
 use super::criteria::Criteria;
 use crate::cache::TableState;
@@ -43,15 +43,9 @@ impl Sampler {
             let index = (u64::from(hash) * vectors.len() as u64) >> u32::BITS;
             let mut query = TestQuery::new(vectors[index as usize].as_ref().into(), false);
             query.is_search_by_id = is_search_by_id;
-            // A search is measured without a filter that is invalid, or that would evict the other samples.
+            // A search with an invalid filter is measured without it.
             if let Ok(goal) = table.handle.get_cached_head().and_then(|head| criteria.bind(&head)) {
-                // Each literal of the text is the start and the end of a range.
-                let string_bytes =
-                    goal.selection.get_filter().map_or(0, |it| it.measure_string_bytes());
-                let size_bytes = criteria.filter_size_bytes.max(string_bytes / 2);
-                if size_bytes <= MAX_FILTER_SIZE_BYTES {
-                    (query.selection, query.filter_size_bytes) = (goal.selection, size_bytes);
-                }
+                set_query_selection(&mut query, goal.selection, criteria.filter_size_bytes);
             }
             sender.send((table.clone(), query)).ok();
         }
@@ -62,5 +56,19 @@ impl Sampler {
         *self.sender.lock() = Some(sender);
         self.is_waiting.store(true, Ordering::Release);
         receiver.await.ok()
+    }
+}
+
+/// Leaves `query` unchanged if the filter, whose text has `text_size_bytes`, would evict the other samples.
+pub(crate) fn set_query_selection(
+    query: &mut TestQuery,
+    selection: Selection,
+    text_size_bytes: usize,
+) {
+    // Each literal of the text is the start and the end of a range.
+    let string_bytes = selection.get_filter().map_or(0, |it| it.measure_string_bytes());
+    let size_bytes = text_size_bytes.max(string_bytes / 2);
+    if size_bytes <= MAX_FILTER_SIZE_BYTES {
+        (query.selection, query.filter_size_bytes) = (selection, size_bytes);
     }
 }

@@ -170,6 +170,10 @@ fn batch_that_returns_long_attributes_of_one_file_among_many_stays_within_the_li
     let reply = server.post("/v1/tables/t/search-batch", body);
     check_resident_set(&server, LIMIT_MIB);
     assert_eq!(reply.expect_status(200)["results"][39][99]["columns"]["year"], 2020);
+    let body = json!({"vectors": vec![[1, 2, 3, 4]; 40], "k": 100, "columns": ["text"]});
+    let reply = server.post("/v1/tables/t/search-batch", body);
+    check_resident_set(&server, LIMIT_MIB);
+    reply.expect_error(413, "too_large", "memory");
 }
 
 #[test]
@@ -192,11 +196,15 @@ fn filters_that_compare_a_long_literal_with_many_attributes_stay_within_the_limi
     let mut row = json!({"id": 0, "vector": [1, 2, 3, 4]});
     names.iter().for_each(|name| row[name] = json!("a"));
     server.post("/v1/tables/t/append", json!({"rows": [row]})).expect_status(200);
-    let filter = format!("'{}' NOT IN ({})", "x".repeat(255_000), names.join(","));
-    // Each bound filter takes 32 MB.
-    for _ in 0..24 {
-        server.post("/v1/tables/t/search", json!({"vector": [1, 2, 3, 4], "filter": filter}));
-        check_resident_set(&server, 256);
+    let literal = "x".repeat(255_000);
+    // A bound filter takes 0.5 MB for each attribute. The 1,000 searches show a leak of one literal each.
+    for (attribute_count, search_count) in [(1, 488), (2, 488), (64, 24)] {
+        let filter = format!("'{literal}' NOT IN ({})", names[..attribute_count].join(","));
+        for _ in 0..search_count {
+            let ids = server.search_ids(json!({"vector": [1, 2, 3, 4], "filter": filter}));
+            check_resident_set(&server, 256);
+            assert_eq!(ids.len(), 1);
+        }
     }
 }
 
