@@ -65,13 +65,13 @@ impl Admission {
         Ok(Permit(self))
     }
 
-    /// Admits a running search whose filter needs all data files. Those take at most half of `max_running_count`,
+    /// Admits a running search that reads all data files. Those take at most half of `max_running_count`,
     /// however slowly the store serves them.
     pub fn admit_full_scan(&self) -> Result<SemaphorePermit<'_>> {
         self.full_scan_permits.try_acquire().map_err(|_| {
             let message = format!(
-                "filter must read all data files until the next rebuild, and such searches already \
-                 take half of the {} that fit this node's memory",
+                "searches with exact or a filter that the index lacks read all data files, and \
+                 already take half of the {} that fit this node's memory",
                 self.max_running_count
             );
             Error::overloaded(Resource::Store, message)

@@ -20,7 +20,7 @@ use super::brute_force::{admit_and_search_all_files, lacks_filter_values, search
 use super::criteria::{Criteria, Goal};
 use super::data_files::{locate_neighbors, read_columns, rescore_neighbors};
 use super::get::read_query_row;
-use super::id_memory::IdMemory;
+use super::id_memory::{IdMemory, SHORT_ATTRIBUTES_SIZE_BYTES};
 use super::index_search::Answer;
 use super::speculation::search_fresh_head;
 use super::view_search::search_view;
@@ -239,6 +239,7 @@ async fn search_vectors(
     let exact_results = if vectors.is_empty() {
         Vec::new()
     } else if parameters.criteria.is_exact {
+        let _scan_permit = searcher.resources.admission.admit_full_scan()?;
         search_all_files(searcher, context, view, vectors, &plan.goal).await?
     } else if context
         .run_until_deadline(lacks_filter_values(context, table, view, &plan.goal))
@@ -342,6 +343,9 @@ async fn complete_answer(
     let mut rows = Vec::new();
     if !parameters.criteria.columns.is_empty() {
         rows.extend(neighbors.iter_mut().map(|it| ((it.file_id, it.row), it.attributes.take())));
+        let encoded_rows = rows.iter_mut().filter_map(|(_, attributes)| attributes.as_mut());
+        let long_rows = encoded_rows.filter(|row| row.len() > SHORT_ATTRIBUTES_SIZE_BYTES);
+        parameters.criteria.retain_requested_attributes(snapshot, long_rows);
     }
     if neighbors.iter().any(|neighbor| snapshot.has_skipped_rows(neighbor.file_id)) {
         Box::pin(locate_neighbors(view, &mut neighbors)).await?;

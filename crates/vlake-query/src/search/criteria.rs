@@ -2,10 +2,11 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vlake_catalog::Snapshot;
 use vlake_core::Result;
-use vlake_filter::{Attribute, Filter};
+use vlake_filter::{Attribute, Filter, encode_row, read_row};
 use vlake_table::Selection;
 
 use crate::admission::Context;
@@ -62,6 +63,22 @@ impl Criteria {
         ids.peek().is_some()
             && ids.all(|id| id.is_some_and(is_available))
             && !self.omits_attributes.load(Ordering::Relaxed)
+    }
+
+    /// Removes from each of `encoded_rows` the attributes that `columns` does not name.
+    pub fn retain_requested_attributes<'a>(
+        &self,
+        snapshot: &Snapshot,
+        encoded_rows: impl Iterator<Item = &'a mut Bytes>,
+    ) {
+        let is_requested = |it: &&Attribute| self.columns.iter().any(|name| **name == *it.name);
+        let ids =
+            Vec::from_iter(snapshot.get_attributes().iter().filter(is_requested).map(|it| it.id));
+        for row in encoded_rows {
+            let mut output = Vec::new();
+            encode_row(read_row(row).filter(|(id, _)| ids.contains(id)), &mut output);
+            *row = output.into_boxed_slice().into();
+        }
     }
 
     fn bind_selection(&self, snapshot: &Snapshot) -> Result<Selection> {

@@ -23,7 +23,7 @@ const COPY_COUNT: usize = 3;
 /// The caller's estimate of a result allows for an id of this size.
 const SHORT_ID_SIZE_BYTES: usize = 256;
 /// And for attributes of this size.
-const SHORT_ATTRIBUTES_SIZE_BYTES: usize = 1 << 10;
+pub(super) const SHORT_ATTRIBUTES_SIZE_BYTES: usize = 1 << 10;
 /// Up to this much text draws on no budget. The limit on the number of searches bounds it.
 const UNRESERVED_TEXT_BYTES: usize = 512 << 10;
 const SAMPLED_FILE_COUNT: FileId = 8;
@@ -37,7 +37,7 @@ pub(super) struct IdMemory {
     reserved_bytes: usize,
     /// Of the results so far, without the first [`SHORT_ATTRIBUTES_SIZE_BYTES`] of each row.
     attribute_bytes: usize,
-    /// How much of `attribute_bytes` the reservations allow for.
+    /// The reservations allow for [`COPY_COUNT`] copies of attributes of this size.
     reserved_attribute_bytes: usize,
     reservations: Vec<Reservation>,
 }
@@ -115,7 +115,8 @@ impl IdMemory {
     pub fn try_add_attributes(&mut self, row_sizes_bytes: impl Iterator<Item = usize>) -> bool {
         let long_sizes = row_sizes_bytes.map(|it| it.saturating_sub(SHORT_ATTRIBUTES_SIZE_BYTES));
         self.attribute_bytes += long_sizes.sum::<usize>();
-        self.try_reserve_attributes(self.attribute_bytes)
+        // A result holds one copy, and the columns of the response have their own reservation.
+        self.try_reserve_attributes(self.attribute_bytes / COPY_COUNT)
     }
 
     pub async fn add_results(&mut self, results: &[SearchResult]) -> Result<()> {

@@ -100,6 +100,15 @@ async fn added_attribute_is_filtered_in_the_data_files_until_a_rebuild_has_store
 
 #[tokio::test(start_paused = true)]
 async fn filters_on_a_pending_attribute_leave_permits_for_other_searches() {
+    check_full_scans_leave_permits(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn exact_searches_leave_permits_for_other_searches() {
+    check_full_scans_leave_permits(true).await;
+}
+
+async fn check_full_scans_leave_permits(exact: bool) {
     let (mut cluster, indexer) = TestCluster::create_indexed().await;
     indexer.node.stop().await;
     set_attributes(&cluster, &["title"]).await.unwrap();
@@ -114,14 +123,45 @@ async fn filters_on_a_pending_attribute_leave_permits_for_other_searches() {
         node.node.search(TABLE, request).await.err().map(|error| error.kind())
     };
     let filtered = create_request(&cluster, "title = 'row 7'", K);
-    let filtered = SearchRequest { columns: Vec::new(), ..filtered };
+    let filtered = SearchRequest { columns: Vec::new(), exact, ..filtered };
     let (filtered_errors, unfiltered_error) = tokio::join!(
         future::join_all((0..8).map(|index| search_after_delay(index, filtered.clone()))),
-        search_after_delay(8, SearchRequest { filter: None, ..filtered.clone() }),
+        search_after_delay(8, SearchRequest { filter: None, exact: false, ..filtered.clone() }),
     );
     assert_ne!(unfiltered_error, Some(ErrorKind::Overloaded), "the unfiltered search was refused");
     assert_eq!(unfiltered_error, None);
     assert_eq!(filtered_errors, [[None; 4], [Some(ErrorKind::Overloaded); 4]].concat());
+}
+
+#[tokio::test(start_paused = true)]
+async fn batch_that_returns_few_of_many_short_attributes_needs_no_data_file() {
+    let mut cluster = TestCluster::create_empty(3600).await;
+    let names = Vec::from_iter((0..32).map(|index| format!("text{index}")));
+    set_attributes(&cluster, &Vec::from_iter(names.iter().map(String::as_str))).await.unwrap();
+    let format_value = |name: &str, id: i64| format!("{name}{id:>150}");
+    for id in 0..100 {
+        let row = names.iter().map(|name| (name.clone(), format_value(name, id))).collect();
+        append_row(&cluster, id as usize, row).await.unwrap();
+    }
+    let _indexer = cluster.start_node("indexer", Role::Index, |_| {}).await;
+    cluster.writer.node.request_rebuild(TABLE, None).await.unwrap();
+    cluster.wait_until_covered().await;
+    let configure = |options: &mut NodeOptions| options.write_memory_bytes = 4 << 20;
+    let node = cluster.start_node("query", Role::Query, configure).await;
+    let request = BatchSearchRequest {
+        columns: ["text30", "id", "text2"].map(String::from).into(),
+        ..BatchSearchRequest::new(vec![cluster.queries[0].clone(); 10], 100)
+    };
+    node.node.search_batch(TABLE, request.clone()).await.unwrap();
+    let response = node.node.search_batch(TABLE, request).await.unwrap();
+    assert_eq!(response.stats.storage_read_count, 0);
+    let results = response.results.concat();
+    assert_eq!(results.len(), 1000);
+    for (result, id) in results.iter().zip(list_ids(&results)) {
+        let [first, last] = ["text30", "text2"].map(|name| format_value(name, id));
+        let expected = format!(r#"{{"text30":"{first}","id":{id},"text2":"{last}"}}"#);
+        assert_eq!(result.columns.as_ref().unwrap().get_text(), expected);
+    }
 }
 
 /// An open bug: see journal/bug-long-attribute-columns-read-data-files.md.
