@@ -5,5 +5,6 @@
 - **Cause.** The snapshots shared only the size of the catalog cache, 26 MiB, and so evicted each other.
 - **Fix.** They may also take half of the query engine's budget, and its plan leaves that memory free.
 - **Cost.** Less of the index stays in memory while such snapshots are cached.
-- **Limit.** The first replays still wait for each other, so many at once can get 503 until they are cached. No test covers the smaller plan.
-- **Test.** `earlier_snapshots_of_several_tables_stay_cached_within_replay_overflow_bytes` in `vlake-catalog`.
+- **Test.** `earlier_snapshots_of_several_tables_stay_cached_within_replay_overflow_bytes` in `vlake-catalog`. No test covers the smaller plan.
+- **Open.** 6 of 1,302 searches still got 503. From the code: a snapshot is released after 5 s without a read, and large replays wait for each other.
+  The shared bound stays, because a node exceeded its memory limit without it.
