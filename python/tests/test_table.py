@@ -170,3 +170,10 @@ def test_slice_of_a_nested_polars_column_keeps_its_values(create_table, data_typ
     table = create_table(2)
     table.append(pl.DataFrame(columns).slice(1, 3))
     assert table.get([1, 2, 3], columns=["tags"])["tags"].to_pylist() == values[1:4]
+
+
+def test_slice_of_one_polars_row_keeps_its_null_elements(create_table):
+    values = [[{"a": 1}, {"a": 2}], [{"a": 3}, None], [{"a": 4}]]
+    table = create_table(2)
+    table.append(pl.DataFrame({"id": range(3), "vector": [[1.0, 0.0]] * 3, "items": values})[1:2])
+    assert table.get([1], columns=["items"])["items"].to_pylist() == values[1:2]

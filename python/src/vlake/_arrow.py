@@ -101,7 +101,9 @@ def _convert_column(values: Any, is_vector: bool) -> Any:
         if values.dtype != polars.Object:
             if values.dtype.is_nested() and polars.__version__.startswith("1."):
                 # Those versions apply the offset of a slice with nulls twice. A copy has none.
-                column = column.gather(np.arange(len(column)))
+                # `gather` copies only if it gets several indexes.
+                indexes = [0, 0] if len(column) == 1 else np.arange(len(column))
+                return column.gather(indexes).to_arrow()[: len(column)]
             # The C stream of an older Series has its physical type, such as int64 for a time.
             return column.to_arrow()
         # Polars exports the address of an object.
