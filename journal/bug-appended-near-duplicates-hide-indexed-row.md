@@ -8,6 +8,7 @@
   The check for near ties also tolerates the loss from one row, looks only at the tenth result for a smaller `k`, and does not see uncovered rows.
 - **Fix.** A candidate's margin includes the bias. After the uncovered rows are merged, `list_unresolved_rows` checks the request's own k-th result. The search
   rescores if a row is excluded within a bias that exceeds its deviation, or if a row's error spans five distinct, far more precise rows at the k-th.
+  A larger `k` [needs more of them](bug-large-k-rescores-unrelated-rows.md).
 - **Not built.** Subtracting the bias from the scores leaves the row in random order within its group, and gives negative distances.
 - **Cost.** Such a search reads the vectors of about `k` rows unless they are cached, and scans the uncovered files twice. Every search copies its candidates once.
 - **Limit.** Under `dot`, a row with fewer than five near-duplicates has the scores of an ordinary near tie. That costs at most half a result on average.

@@ -38,6 +38,8 @@ pub fn list_unresolved_rows(
     let Some(&Neighbor { distance: last_distance, .. }) = results.last() else { return Vec::new() };
     let exact_distances =
         results.iter().filter(|it| it.file_id >= covered_end).map(|it| it.distance);
+    // The number of unrelated rows within one deviation of the k-th grows with k.
+    let min_group_row_count = MIN_GROUP_ROW_COUNT.max(results.len() / 2);
     let has_precise_group = |deviation: f64| {
         let precise_rows =
             estimates.iter().filter(|it| PRECISE_DEVIATION_RATIO * it.deviation < deviation);
@@ -48,7 +50,7 @@ pub fn list_unresolved_rows(
             .filter(|distance| (distance - last_distance).abs() < deviation)
             .filter(|&distance| std::mem::replace(&mut previous, distance) != distance)
             .count()
-            >= MIN_GROUP_ROW_COUNT
+            >= min_group_row_count
     };
     let tied_rows = (estimates.iter())
         .filter(|it| (it.get_min_distance()..it.get_max_distance()).contains(&last_distance));

@@ -268,6 +268,23 @@ async fn indexed_row_is_ordered_among_its_appended_near_duplicates() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn unrelated_precise_rows_cause_no_rescoring_for_a_large_k() {
+    let pairs = generate_bursts(41, &generate_noise(42, (3_000, 64)), 2, 1e-3);
+    let rows = concatenate![Axis(0), generate_noise(43, (6_000, 64)), pairs];
+    let mut table = TestTable::build_with_delayed_deltas(Metric::Cosine, rows).await;
+    table.append(&generate_noise(44, (1, 64))).await;
+    table.wait_until(|status| status.uncovered_row_count == 0).await;
+    table.append(&generate_bursts(45, &generate_noise(46, (750, 64)), 2, 1e-3)).await;
+    let queries = generate_noise(47, (20, 64));
+    for is_covered in [false, true] {
+        table.wait_until(|status| is_covered == (status.uncovered_row_count == 0)).await;
+        table.measure_recall("cache warm-up", &queries, 10).await;
+        let measurement = table.measure_recall("large k", &queries, 1000).await;
+        assert!(measurement.keeps_promise() && measurement.read_share == 0.0, "{measurement}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn short_rows_under_a_model_that_was_trained_without_rows() {
     let data = Data::generate(28, ROW_COUNT);
     for metric in [Metric::L2, Metric::Dot] {
