@@ -92,6 +92,33 @@ def test_pending_write_becomes_visible_and_a_key_keeps_its_receipt(directory, ex
         check_rows(table, get_newest_rows(loaded) + loaded["pending_rows"])
 
 
+@ONLY_FORMAT_2
+@pytest.mark.parametrize(
+    "command",
+    [
+        "add-files",
+        pytest.param(
+            "ingest",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bug-upgraded-attribute-merges-partitions.md",
+            ),
+        ),
+    ],
+)
+def test_load_refuses_two_notations_of_an_inferred_integer(directory: Path, command: str) -> None:
+    export = directory / "store/notations"
+    rows = {"id": [1000, 1001], "vector": [[1.0] * DIMENSION] * 2, "year": ["07", "7"]}
+    pq.write_to_dataset(pa.table(rows), export, ["year"])
+    with run_node(directory / "store") as (_, url), vlake.connect(url) as connection:
+        path = export if command == "ingest" else export.name
+        arguments = [BINARY, command, "loaded", path, "--batch-size", "1B", "--url", url]
+        result = subprocess.run(arguments, capture_output=True, text=True)
+        assert len(connection.open_table("loaded").get(rows["id"])) == 0
+        assert 'attribute "year" has type integer' in result.stderr
+
+
 def test_unfinished_purge_ends(directory, expected):
     def is_note_stored():
         note = expected["purged"]["erased_note"]
