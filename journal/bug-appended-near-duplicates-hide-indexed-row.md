@@ -11,5 +11,6 @@
   A larger `k` [needs more of them](bug-large-k-rescores-unrelated-rows.md).
 - **Not built.** Subtracting the bias from the scores leaves the row in random order within its group, and gives negative distances.
 - **Cost.** Such a search reads the vectors of about `k` rows unless they are cached, and scans the uncovered files twice. Every search copies its candidates once.
-- **Limit.** Under `dot`, a row with fewer than five near-duplicates has the scores of an ordinary near tie. That costs at most half a result on average.
+- **Limit.** Under `dot`, a row with fewer than five near-duplicates has the scores of an ordinary near tie. That costs at most half a result on average for each such row.
+  [Copies have their own check](bug-uncovered-copies-displace-indexed-copies.md).
 - **Test.** `indexed_row_is_ordered_among_its_appended_near_duplicates` in `vlake-node`.

@@ -25,7 +25,8 @@ pub use run::{
 pub use search::{
     Calibration, Estimate, MAX_AMBIGUOUS_ROW_COUNT, MIN_EFFORT, Matches, MissingSections,
     PROMISED_K, Part, Probe, Query, Refine, Round, RoundFilter, RoundResult, RowOptions, Rows,
-    Search, Selection, StopParameters, TARGET_RECALL, Trial, WorkCounts, list_unresolved_rows,
+    Search, Selection, StopParameters, TARGET_RECALL, Trial, WorkCounts,
+    compute_max_uncovered_distance, list_unresolved_rows,
 };
 
 pub type ClusterId = u32;

@@ -16,7 +16,7 @@ const TIE_DEVIATION_COUNT: f32 = 2.0;
 const MAX_CODE_RECALL_LOSS: ByNovelty = ByNovelty(0.022, 0.033);
 /// The same for the rows that one search has found. It exceeds the loss from a pair of them, which
 /// ordinary tables have too often.
-const MAX_GROUP_RECALL_LOSS: ByNovelty = ByNovelty(0.055, 0.08);
+pub(super) const MAX_GROUP_RECALL_LOSS: ByNovelty = ByNovelty(0.055, 0.08);
 /// A normal distribution function is near the logistic one of this times its argument.
 const LOGISTIC_SLOPE: f32 = 1.7;
 
@@ -74,7 +74,7 @@ fn estimate_density_loss(query: &Query<'_>, samples: &[Sample], tie_width: f32) 
 fn estimate_group_loss(results: &[Candidate], others: &[Candidate], tie_width: f32) -> f32 {
     let compute_swap_probability = |result: &Candidate, other: &Candidate| {
         let deviation = result.deviation.hypot(other.deviation);
-        1.0 / (1.0 + (LOGISTIC_SLOPE * (result.key - other.key + tie_width) / deviation).exp())
+        compute_tail_probability((result.key - other.key + tie_width) / deviation)
     };
     let count_exits = |result: &Candidate| {
         let other = others.iter().find(|other| other.score != result.score);
@@ -88,4 +88,9 @@ fn estimate_group_loss(results: &[Candidate], others: &[Candidate], tie_width: f
     let entry_count: f32 = others.iter().filter_map(count_entries).sum();
     // A swap needs one of each. For a group in random order, this mean is exact.
     2.0 * exit_count * entry_count / (exit_count + entry_count).max(f32::MIN_POSITIVE)
+}
+
+/// The probability that an error exceeds `deviation_count` deviations in one direction.
+pub(super) fn compute_tail_probability(deviation_count: f32) -> f32 {
+    1.0 / (1.0 + (LOGISTIC_SLOPE * deviation_count).exp())
 }

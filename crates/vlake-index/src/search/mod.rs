@@ -39,7 +39,7 @@ mod unexplained;
 
 pub(crate) use self::assignment::find_nearest_clusters;
 pub use self::calibration::{Calibration, MIN_EFFORT, PROMISED_K, TARGET_RECALL, Trial};
-pub use self::estimate::{Estimate, list_unresolved_rows};
+pub use self::estimate::{Estimate, compute_max_uncovered_distance, list_unresolved_rows};
 pub use self::matches::Matches;
 pub use self::parameters::StopParameters;
 pub use self::planner::Search;

@@ -285,6 +285,33 @@ async fn unrelated_precise_rows_cause_no_rescoring_for_a_large_k() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn indexed_copies_are_ordered_against_uncovered_copies_of_a_near_duplicate() {
+    let mut failures = Vec::new();
+    for metric in METRICS {
+        let data = Data::generate(48, 4_000);
+        let originals = data.rows.slice(s![..;100, ..]).to_owned();
+        let rows = concatenate![Axis(0), data.rows, generate_bursts(0, &originals, 9, 0.0)];
+        let mut table = TestTable::build_with_delayed_deltas(metric, rows).await;
+        table.append(&data.cross_modal_queries).await;
+        table.wait_until(|status| status.uncovered_row_count == 0).await;
+        let mut duplicates = generate_bursts(49, &originals, 1, 2e-4);
+        for mut row in duplicates.rows_mut() {
+            row /= row.dot(&row).sqrt();
+        }
+        table.append(&generate_bursts(0, &duplicates, 10, 0.0)).await;
+        let nearby_queries = generate_bursts(50, &originals, 1, 0.05);
+        for (label, queries) in
+            [("originals", originals), ("duplicates", duplicates), ("nearby", nearby_queries)]
+        {
+            let measurement = table.measure_recall(label, &queries, 10).await;
+            failures.extend((!measurement.keeps_promise()).then(|| measurement.to_string()));
+        }
+        assert!(table.wait_until(|_| true).await.uncovered_row_count > 0);
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn short_rows_under_a_model_that_was_trained_without_rows() {
     let data = Data::generate(28, ROW_COUNT);
     for metric in [Metric::L2, Metric::Dot] {

@@ -41,8 +41,24 @@ pub(crate) async fn scan_uncovered_files(
     goal: &Goal,
     neighbors: &mut Vec<Neighbor>,
 ) -> Result<()> {
+    let max_distance = neighbors.get(goal.k - 1).map_or(f64::INFINITY, |last| last.distance);
+    let scan = find_uncovered_rows(searcher, context, view, file_ids, vector, goal, max_distance);
+    merge_neighbors(neighbors, scan.await?, goal.k);
+    Ok(())
+}
+
+/// The nearest `k` rows of the uncovered files `file_ids`, in order. Rows beyond `max_distance` may be missing.
+pub(super) async fn find_uncovered_rows(
+    searcher: &Arc<Searcher>,
+    context: &Context<'_>,
+    view: &Arc<View>,
+    file_ids: Range<FileId>,
+    vector: &[f32],
+    goal: &Goal,
+    max_distance: f64,
+) -> Result<Vec<Neighbor>> {
     if file_ids.is_empty() {
-        return Ok(());
+        return Ok(Vec::new());
     }
     let (k, files) = (goal.k, list_files(&searcher.cache, view).await?);
     let is_truncated = files.len() == searcher.resources.options.max_cached_file_count as usize;
@@ -51,20 +67,19 @@ pub(crate) async fn scan_uncovered_files(
         false => file_ids.end,
     };
     let files = &files[files.partition_point(|file| file.id < file_ids.start)..];
-    let max_distance = neighbors.get(k - 1).map_or(f64::INFINITY, |last| last.distance);
     let work = FileWork { searcher, context, view, vector, goal, max_distance };
-    match work.try_scan_inline(files.iter()) {
-        Some(others) => merge_neighbors(neighbors, others, k),
-        None => merge_neighbors(neighbors, Box::pin(work.distribute_files(files)).await?, k),
-    }
+    let mut neighbors = match work.try_scan_inline(files.iter()) {
+        Some(neighbors) => neighbors,
+        None => Box::pin(work.distribute_files(files)).await?,
+    };
     if listed_end < file_ids.end {
         let unlisted_ids = file_ids.start.max(listed_end)..file_ids.end;
         let vectors = Arc::new(vec![vector.to_vec()]);
         let results =
             Box::pin(search_file_range(searcher, context, view, unlisted_ids, &vectors, goal));
-        merge_neighbors(neighbors, results.await?.remove(0), k);
+        merge_neighbors(&mut neighbors, results.await?.remove(0), k);
     }
-    Ok(())
+    Ok(neighbors)
 }
 
 /// The ids of pending files are missing from `files`.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future;
 use vlake_core::Result;
-use vlake_index::list_unresolved_rows;
+use vlake_index::{compute_max_uncovered_distance, list_unresolved_rows};
 use vlake_table::{merge_neighbors, validate_vector};
 
 use super::Searcher;
@@ -13,7 +13,7 @@ use super::covered_search::{merge_rescored, search_covered_files};
 use super::criteria::Goal;
 use super::data_files::rescore_neighbors;
 use super::index_search::Answer;
-use super::uncovered_scan::scan_uncovered_files;
+use super::uncovered_scan::{find_uncovered_rows, scan_uncovered_files};
 use crate::admission::{Context, Stage};
 use crate::cache::uncovered_files::is_short_remote_scan;
 use crate::cache::{TableState, View};
@@ -38,30 +38,21 @@ pub(crate) async fn search_view(
     }
     let search_index = || search_covered_files(searcher, context, table, view, vector, goal);
     let file_ids = snapshot.get_covered_end()..snapshot.get_next_file_id();
+    let scan_files = |max_distance| {
+        find_uncovered_rows(searcher, context, view, file_ids.clone(), vector, goal, max_distance)
+    };
     // The index's k-th distance would save such a scan less than its round trip costs.
-    let mut answer = if is_short_remote_scan(&searcher.cache, snapshot) {
-        let mut others = Vec::new();
-        let scan = scan_uncovered_files(
-            searcher,
-            context,
-            view,
-            file_ids.clone(),
-            vector,
-            goal,
-            &mut others,
-        );
-        let (mut answer, ()) = Box::pin(future::try_join(search_index(), scan)).await?;
-        merge_neighbors(&mut answer.neighbors, others, k);
-        answer
+    let (mut answer, uncovered_rows) = if is_short_remote_scan(&searcher.cache, snapshot) {
+        Box::pin(future::try_join(search_index(), scan_files(f64::INFINITY))).await?
     } else {
-        let mut answer = search_index().await?;
-        let neighbors = &mut answer.neighbors;
-        scan_uncovered_files(searcher, context, view, file_ids.clone(), vector, goal, neighbors)
-            .await?;
-        answer
+        let answer = search_index().await?;
+        let last_distance = answer.neighbors.get(k - 1).map_or(f64::INFINITY, |last| last.distance);
+        let max_distance = compute_max_uncovered_distance(&answer.estimates, last_distance);
+        (answer, scan_files(max_distance).await?)
     };
     let (estimates, neighbors) = (std::mem::take(&mut answer.estimates), &mut answer.neighbors);
-    let mut unresolved_rows = list_unresolved_rows(estimates, neighbors, file_ids.start);
+    merge_neighbors(neighbors, uncovered_rows.clone(), k);
+    let mut unresolved_rows = list_unresolved_rows(estimates, neighbors, &uncovered_rows);
     if !unresolved_rows.is_empty() {
         context.stages.start_stage(Stage::Rescoring);
         Box::pin(rescore_neighbors(context, view, vector, &mut unresolved_rows)).await?;
