@@ -1,10 +1,11 @@
 //! The handle of one table name, and its reads.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::oneshot;
@@ -259,25 +260,38 @@ impl Table {
         let ids = end.saturating_sub(limit as u64).max(head.get_oldest_snapshot())..=end - 1;
         let log = &self.inner.log;
         let write_times = stream::iter(ids.clone()).map(|id| log.get_write_time(id));
-        let write_times = write_times.buffered(REQUEST_CONCURRENCY).boxed();
-        let mut reads = log.stream_entries(ids.clone()).zip(write_times).zip(stream::iter(ids));
+        let write_times = write_times.buffered(REQUEST_CONCURRENCY).boxed().try_collect::<Vec<_>>();
+        // A zip of the streams would not poll the requests of one, whose timeouts run, while it awaits the other.
+        let (operations, write_times) =
+            future::try_join(self.list_operation_names(ids.clone()), write_times).await?;
         let mut summaries = Vec::new();
-        while let Some(((loaded, written_at), id)) = reads.next().await {
+        for ((snapshot, written_at), operations) in ids.zip(write_times).zip(operations) {
+            summaries.push(SnapshotSummary { snapshot, written_at, operations });
+        }
+        summaries.reverse();
+        Ok(summaries)
+    }
+
+    async fn list_operation_names(
+        &self,
+        ids: RangeInclusive<SnapshotId>,
+    ) -> Result<Vec<Vec<&'static str>>> {
+        let mut entries = self.inner.log.stream_entries(ids.clone()).zip(stream::iter(ids));
+        let mut names = Vec::new();
+        while let Some((loaded, id)) = entries.next().await {
             let loaded = match loaded {
                 Ok(loaded) => loaded,
                 Err(error) => return Err(self.explain_missing_object(id, error).await),
             };
-            let operations = match loaded.entry.body {
+            names.push(match loaded.entry.body {
                 Body::CreateTable { .. } => vec!["create_table"],
                 Body::DropTable { .. } => vec!["drop_table"],
                 Body::Commands { .. } => {
                     loaded.commands.iter().map(|it| it.change.get_name()).collect()
                 }
-            };
-            summaries.push(SnapshotSummary { snapshot: id, written_at: written_at?, operations });
+            });
         }
-        summaries.reverse();
-        Ok(summaries)
+        Ok(names)
     }
 }
 

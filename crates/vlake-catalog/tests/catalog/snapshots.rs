@@ -276,3 +276,31 @@ async fn recent_snapshots_hold_a_bounded_size_of_replaced_tombstones() {
     }
     assert!(sizes[0] > 4 << 20 && sizes[1] <= 100 << 10, "{sizes:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn slow_side_object_causes_no_timeout_of_other_requests_in_a_listing() {
+    let fixture = Fixture::new().await;
+    let (writer, reader) = (fixture.start_node().await, fixture.start_node().await);
+    writer.delete(&Vec::from_iter(0..10_000)).await;
+    let last_id = writer.delete(&[1]).await.snapshot;
+    writer.force_checkpoint(&fixture.options).await;
+    let (store, options) = (reader.store.clone(), fixture.options.clone());
+    let catalog = vlake_catalog::Catalog::new(reader.environment.clone(), store, None, options);
+    let table = catalog.open_table(TABLE).await.unwrap();
+    let read_latency = fixture.options.request_timeout * 2;
+    reader.store.set_fault_hook(move |request| {
+        if request.kind == RequestKind::Get && request.path.ends_with(".change") {
+            return Some(Fault::Hold(Box::pin(sleep(read_latency))));
+        }
+        // A retry starts only when the request is polled after its first attempt.
+        let (attempt_count, latency_ms) =
+            if request.path.ends_with(&format!("/{last_id}")) { (2, 200) } else { (1, 10) };
+        Some(Fault::Hold(Box::pin(async move {
+            for _ in 0..attempt_count {
+                sleep(Duration::from_millis(latency_ms)).await;
+            }
+        })))
+    });
+    let summaries = table.list_snapshots(Some(last_id + 1), 10).await.unwrap();
+    assert_eq!(Vec::from_iter(summaries.iter().map(|it| it.snapshot)), [3, 2, 1]);
+}
