@@ -19,7 +19,8 @@ The objects of versions 1 and 2 have no hash. A read compares them with what the
 | Tombstone chunk | The snapshot and the file id of its last batch. The ids of its last 2 batches with those in their log entries, and of the last 64 in `verify`. |
 | Deletion vectors | The size, or the file ids of their chunk |
 
-**Cost.** 8 bytes for each object. A read of a tombstone chunk also reads one log entry, and that of an old chunk two more with their side objects.
+**Cost.** 8 bytes for each object. A read of an old tombstone chunk also reads two log entries with their side objects,
+[if the store returns them within 2 s](bug-unreadable-old-entry-blocks-table.md).
 
 **Open.** An old object is still accepted in place of one that agrees in these values, and the reference of a side object has only its path. A batch is not compared if its
 side object has been collected, or if its entry has an operation that can add the ids of earlier entries.

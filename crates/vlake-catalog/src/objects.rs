@@ -11,7 +11,7 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use rustc_hash::FxBuildHasher;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
-use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
+use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES, read_version};
 use vlake_core::{Environment, Error, Priority, Result};
 use vlake_storage::Store;
 use xxhash_rust::xxh3::xxh3_64;
@@ -171,9 +171,19 @@ impl Objects {
 
     /// Bypasses the cache, for scans that would evict what queries need.
     pub async fn read<T: StoredObject>(&self, path: &str, reference: Reference) -> Result<T> {
+        Ok(self.read_with_hash_flag(path, reference).await?.0)
+    }
+
+    /// As [`Self::read`], and also returns whether the object's format version has the hash of `path`.
+    pub async fn read_with_hash_flag<T: StoredObject>(
+        &self,
+        path: &str,
+        reference: Reference,
+    ) -> Result<(T, bool)> {
         let content = self.store.get(path).await?;
         charge_replay(content.len() * T::MEMORY_FACTOR as usize).await;
-        self.decode(path, reference, content).await
+        let has_path_hash = read_version(&content) >= Some(PATH_HASH_VERSION);
+        Ok((self.decode(path, reference, content).await?, has_path_hash))
     }
 
     async fn decode<T: StoredObject>(

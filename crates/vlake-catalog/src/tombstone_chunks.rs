@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use vlake_core::envelope::Format;
 use vlake_core::{Error, FileId, Result, SnapshotId};
@@ -18,7 +18,7 @@ use crate::tombstones::{TombstoneBatch, Tombstones};
 const CHUNK_CONCURRENCY: usize = 8;
 /// The number of an old chunk's last batches that a read compares with the log, and that `verify` does.
 const READ_COMPARED_BATCH_COUNT: usize = 2;
-pub(crate) const VERIFY_COMPARED_BATCH_COUNT: usize = 64;
+const VERIFY_COMPARED_BATCH_COUNT: usize = 64;
 
 impl StoredObject for Vec<TombstoneBatch> {
     const FORMAT: Format =
@@ -45,17 +45,29 @@ impl TombstoneChunk {
         last == Some((self.last_snapshot, self.last_file_id_end))
     }
 
-    /// A chunk of format version 2 has no hash of its path, so its last `compared_count` batches are
-    /// compared with the log. See journal/bug-replaced-deletion-vectors-return-deleted-rows.md.
-    pub async fn read_batches(
+    /// Returns the batches, and whether the chunk has the hash of its path.
+    async fn read_batches(&self, objects: &Objects) -> Result<(Vec<TombstoneBatch>, bool)> {
+        objects.read_with_hash_flag(&self.path, Reference::Tombstones(self.clone())).await
+    }
+
+    /// Compares a chunk that has no hash of its path with the log. Fails if the store cannot read the log.
+    pub async fn verify_batches(&self, log: &Log) -> Result<()> {
+        let (batches, has_path_hash) = self.read_batches(&log.objects).await?;
+        if !has_path_hash {
+            self.compare_with_log(log, &batches, VERIFY_COMPARED_BATCH_COUNT).await?;
+        }
+        Ok(())
+    }
+
+    /// Compares the last `compared_count` of `batches` with their log entries.
+    /// See journal/bug-replaced-deletion-vectors-return-deleted-rows.md.
+    async fn compare_with_log(
         &self,
         log: &Log,
+        batches: &[TombstoneBatch],
         compared_count: usize,
-    ) -> Result<Vec<TombstoneBatch>> {
-        let read = log.objects.read(&self.path, Reference::Tombstones(self.clone()));
-        let (batches, may_be_old): (Vec<TombstoneBatch>, _) =
-            future::try_join(read, self.may_lack_path_hash(log)).await?;
-        for batch in batches.iter().rev().take(if may_be_old { compared_count } else { 0 }) {
+    ) -> Result<()> {
+        for batch in batches.iter().rev().take(compared_count) {
             if contradicts_log(log, batch).await? {
                 let (path, entry_path) = (&self.path, log.get_path(batch.snapshot));
                 return Err(Error::corrupt(format!(
@@ -63,15 +75,7 @@ impl TombstoneChunk {
                 )));
             }
         }
-        Ok(batches)
-    }
-
-    /// A release before format version 3 cannot have written the checkpoint of a later entry.
-    pub async fn may_lack_path_hash(&self, log: &Log) -> Result<bool> {
-        match log.read(self.checkpoint_snapshot).await {
-            Err(error) if error.is_damage() => Ok(true),
-            entry => Ok(entry?.rules_version < 3),
-        }
+        Ok(())
     }
 }
 
@@ -159,7 +163,17 @@ pub(crate) async fn write_chunks(
 /// Returns all tombstones of `root`, a decoded checkpoint root.
 pub(crate) async fn read_chunks(log: &Log, root: &State) -> Result<Tombstones> {
     let read_chunk = move |chunk: TombstoneChunk| async move {
-        let mut batches = chunk.read_batches(log, READ_COMPARED_BATCH_COUNT).await?;
+        let (mut batches, has_path_hash) = chunk.read_batches(&log.objects).await?;
+        if !has_path_hash {
+            let comparison = chunk.compare_with_log(log, &batches, READ_COMPARED_BATCH_COUNT);
+            match log.run_request(&chunk.path, Box::pin(comparison)).await {
+                // The checkpoint does not depend on the entries before it, or on their side objects.
+                Err(error) if !error.is_damage() => {
+                    tracing::warn!(%error, "could not compare a tombstone chunk with the log");
+                }
+                result => result?,
+            }
+        }
         let retired_count = batches.len().checked_sub(chunk.live_batch_count).ok_or_else(|| {
             Error::corrupt(format!("{} has fewer batches than its checkpoint records", chunk.path))
         })?;

@@ -16,7 +16,6 @@ use crate::reachability::{Extent, Reachability};
 use crate::references::Reference;
 use crate::restore::restore_file_list;
 use crate::state::{ObjectUse, State};
-use crate::tombstone_chunks::VERIFY_COMPARED_BATCH_COUNT;
 use crate::tombstones::TombstoneBatch;
 use crate::{DataFile, DeletionVectors, ObjectKind, Snapshot, Table};
 
@@ -152,10 +151,7 @@ impl Table {
         if suspects.is_none() {
             report.object_count = object_count;
             for chunk in head.get_state().tombstone_chunks.iter() {
-                if !chunk.may_lack_path_hash(log).await? {
-                    continue;
-                }
-                match chunk.read_batches(log, VERIFY_COMPARED_BATCH_COUNT).await {
+                match chunk.verify_batches(log).await {
                     Err(error) if error.is_damage() => failures.push(((&chunk.path).into(), error)),
                     result => drop(result?),
                 }

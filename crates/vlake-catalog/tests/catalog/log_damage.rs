@@ -7,6 +7,7 @@ use tokio::time::{Instant, sleep};
 use vlake_catalog::{Catalog, CatalogOptions, Operation};
 use vlake_cluster::Role;
 use vlake_core::ErrorKind;
+use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 use vlake_storage::{Fault, LatencyProfile, RequestKind, Store};
 
 use crate::harness::*;
@@ -495,4 +496,49 @@ async fn table_opens_if_the_miss_of_its_backup_record_exceeds_the_request_timeou
     let started_at = Instant::now();
     catalog.open_table(TABLE).await.unwrap();
     assert!(started_at.elapsed() < Duration::from_secs(3), "{:?}", started_at.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn table_opens_if_entries_and_side_objects_before_its_checkpoint_are_unreadable() {
+    let fixture = Fixture::new().await;
+    let node = fixture.start_node().await;
+    node.append(&[1]).await;
+    node.delete(&Vec::from_iter(0..10_000)).await;
+    let side_object_paths = fixture.list_paths(".change").await;
+    node.force_checkpoint(&fixture.options).await;
+    let entry_paths = Vec::from_iter((2..=node.get_head().await.get_id()).map(format_entry_path));
+    node.force_checkpoint(&fixture.options).await;
+    let count_failed_reads = async |paths: &[String], is_stalled: bool| {
+        let (paths, (sender, failed_reads)) = (paths.to_vec(), std::sync::mpsc::channel());
+        node.store.set_fault_hook(move |request| {
+            let is_unreadable = paths.iter().any(|path| path == request.path);
+            (request.kind == RequestKind::Get && is_unreadable).then(|| {
+                sender.send(()).unwrap();
+                if is_stalled { Fault::Hold(std::future::pending().boxed()) } else { Fault::Fail }
+            })
+        });
+        let (environment, options) = (node.environment.clone(), fixture.options.clone());
+        let catalog = Catalog::new(environment, node.store.clone(), None, options);
+        let table = catalog.open_table(TABLE).await.unwrap();
+        assert!(Node { table, ..node.clone() }.read_ids().await.is_empty());
+        node.store.set_fault_hook(|_| None);
+        failed_reads.try_iter().count()
+    };
+    for version in [3, 2] {
+        if version == 2 {
+            for path in fixture.list_paths(".tombstones").await {
+                let content = fixture.store.get(&path).await.unwrap();
+                let (payload, trailer) = content.split_at(content.len() - TRAILER_SIZE_BYTES);
+                let format = Format { name: "", magic: *trailer.first_chunk().unwrap(), version };
+                // The last 8 bytes of the payload are the path hash of version 3.
+                let content = format.seal(payload[..payload.len() - 8].to_vec());
+                fixture.store.put(&path, content).await.unwrap();
+            }
+        }
+        for paths in [&entry_paths, &side_object_paths] {
+            for is_stalled in [false, true] {
+                assert_eq!(count_failed_reads(paths, is_stalled).await > 0, version == 2);
+            }
+        }
+    }
 }
