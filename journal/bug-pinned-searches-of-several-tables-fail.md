@@ -8,3 +8,4 @@
 - **Test.** `earlier_snapshots_of_several_tables_stay_cached_within_replay_overflow_bytes` in `vlake-catalog`. No test covers the smaller plan.
 - **Open.** 6 of 1,302 searches still got 503. From the code: a snapshot is released after 5 s without a read, and large replays wait for each other.
   The shared bound stays, because a node exceeded its memory limit without it.
+  `earlier_snapshots_of_several_tables_load_concurrently_within_the_search_timeout` in `vlake-catalog` shows it, as an expected failure.

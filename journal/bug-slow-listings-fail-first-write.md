@@ -12,5 +12,6 @@
 no longer wait more than 300 ms for its first page.
 
 **Limit.** One round of listings still precedes the commit, so it must fit into the write's deadline.
+`first_write_succeeds_if_a_listing_takes_most_of_its_deadline` in `vlake-node` shows it, as an expected failure.
 
 **Tests.** `first_commit_of_a_node_waits_for_one_round_of_slow_listings` and `test_first_append_after_a_start_succeeds_with_slow_listings`.

@@ -13,5 +13,6 @@ validation, which frees its memory and its request permits. The file is validate
 doubles with each stall of a call, so that the call ends on a slow store, and later stalls are noticed later.
 
 **Limit.** A source that answers reads of one byte, but no larger ones, is not noticed.
+`registration_whose_large_reads_stall_leaves_half_of_the_memory_for_writes` in `vlake-node` shows it, as an expected failure.
 
 **Tests.** `stalled_registration_leaves_half_of_the_memory_for_writes` and `registration_ends_although_every_read_is_slower_than_the_first_probe_timeout`.

@@ -10,7 +10,7 @@ use vlake_catalog::Operation;
 use vlake_cluster::{LocalNetwork, Role};
 use vlake_core::{Environment, RowId};
 use vlake_node::{Node, NodeOptions};
-use vlake_storage::{Fault, InstrumentedStore, Latency, LatencyProfile, MemoryStore};
+use vlake_storage::{Fault, InstrumentedStore, Latency, LatencyProfile, MemoryStore, RequestKind};
 
 const TABLE: &str = "media";
 const MAX_RESPONSE_TIME: Duration = Duration::from_secs(3);
@@ -51,6 +51,34 @@ async fn write_with_a_slow_body_ends_within_one_deadline() {
         node.delete(TABLE, node.receive_write(TABLE, body).await?, None).await
     };
     timeout(MAX_RESPONSE_TIME, write).await.expect("the write has timed out").unwrap();
+}
+
+/// An open bug: see journal/bug-slow-listings-fail-first-write.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the first write has failed: Unavailable")]
+async fn first_write_succeeds_if_a_listing_takes_most_of_its_deadline() {
+    let delete_row = async |node: &Node, id| {
+        let body = node.receive_write(TABLE, future::ok(vec![RowId::Int64(id)])).await?;
+        node.delete(TABLE, body, None).await
+    };
+    let (creator, store) = start_node().await;
+    delete_row(&creator, 1).await.unwrap();
+    creator.stop().await;
+    let environment = Environment::for_test(2);
+    let transport = LocalNetwork::new().create_transport(&environment, "node:2");
+    let options = NodeOptions::new("node:2", &[Role::Ingest], 1 << 30);
+    let node = Node::start(environment, Arc::new(store.clone()), transport, options).await.unwrap();
+    store.set_fault_hook(|request| {
+        let delay_ms = match request.kind {
+            RequestKind::List if request.path.contains("/data") => 2700,
+            RequestKind::PutIfAbsent => 300,
+            _ => return None,
+        };
+        Some(Fault::Hold(sleep(Duration::from_millis(delay_ms)).boxed()))
+    });
+    let first_result = delete_row(&node, 2).await;
+    delete_row(&node, 3).await.unwrap();
+    first_result.map_err(|error| error.kind()).expect("the first write has failed");
 }
 
 #[tokio::test(start_paused = true)]

@@ -174,6 +174,49 @@ async fn earlier_snapshots_of_several_tables_stay_cached_within_replay_overflow_
     assert!((2 << 20..4 << 20).contains(&catalog.measure_replay_overflow_bytes()));
 }
 
+/// An open bug: see journal/bug-pinned-searches-of-several-tables-fail.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the replays of 12 tables exceed the search timeout")]
+async fn earlier_snapshots_of_several_tables_load_concurrently_within_the_search_timeout() {
+    const READ_LATENCY: Duration = Duration::from_millis(250);
+    const SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
+    // The tombstones of all tables fit into `replay_overflow_bytes`.
+    let (cache_size_bytes, replay_overflow_bytes) = (1 << 20, 64 << 20);
+    let options = CatalogOptions { cache_size_bytes, replay_overflow_bytes, ..Default::default() };
+    let fixture = Fixture::with_options(0, options, RETENTION).await;
+    let (node, (catalog, store)) = (fixture.start_node().await, create_cold_catalog(&fixture));
+    let mut snapshots = Vec::new();
+    for name in (0..12).map(|index| format!("table{index}")) {
+        node.catalog.create_table(&name, create_settings(100 * RETENTION), None).await.unwrap();
+        let id = create_snapshot_with_tombstones(&node, &fixture.options, &name, 30_000).await;
+        snapshots.push((catalog.open_table(&name).await.unwrap(), id));
+    }
+    store.set_fault_hook(|_| Some(Fault::Hold(sleep(READ_LATENCY).boxed())));
+    for (table, id) in &snapshots {
+        timeout(SEARCH_TIMEOUT, table.get_snapshot(*id)).await.unwrap().unwrap();
+    }
+    // A query node watches its tables, which then release a snapshot after 5 s without a read.
+    let _receivers = Vec::from_iter(snapshots.iter().map(|(table, _)| table.watch_head()));
+    sleep(Duration::from_secs(10)).await;
+    let loads = snapshots.iter().map(|(table, id)| table.get_snapshot(*id));
+    let result = timeout(SEARCH_TIMEOUT, futures::future::try_join_all(loads)).await;
+    result.expect("the replays of 12 tables exceed the search timeout").unwrap();
+}
+
+/// Returns an earlier snapshot with `tombstone_count` tombstones, which the head has retired.
+async fn create_snapshot_with_tombstones(
+    node: &Node,
+    options: &CatalogOptions,
+    table_name: &str,
+    tombstone_count: i64,
+) -> SnapshotId {
+    let writer = Node { table: node.catalog.open_table(table_name).await.unwrap(), ..node.clone() };
+    writer.append(&[0]).await;
+    let id = writer.delete(&Vec::from_iter(1..=tombstone_count)).await.snapshot;
+    retire_tombstones(&writer, options).await;
+    id
+}
+
 /// Returns the duration of the second load of an earlier snapshot, for one small and three large tables.
 async fn measure_repeated_snapshot_loads(
     replay_overflow_bytes: usize,
@@ -186,10 +229,8 @@ async fn measure_repeated_snapshot_loads(
     let mut snapshots = Vec::new();
     for (name, tombstone_count) in [("small", 10), ("a", 30_000), ("b", 30_000), ("c", 30_000)] {
         node.catalog.create_table(name, create_settings(RETENTION), None).await.unwrap();
-        let writer = Node { table: node.catalog.open_table(name).await.unwrap(), ..node.clone() };
-        writer.append(&[0]).await;
-        let id = writer.delete(&Vec::from_iter(1..=tombstone_count)).await.snapshot;
-        retire_tombstones(&writer, &fixture.options).await;
+        let id =
+            create_snapshot_with_tombstones(&node, &fixture.options, name, tombstone_count).await;
         snapshots.push((catalog.open_table(name).await.unwrap(), id));
     }
     store.set_fault_hook(move |_| Some(Fault::Hold(sleep(read_latency).boxed())));

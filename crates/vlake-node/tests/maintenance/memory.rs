@@ -49,6 +49,25 @@ async fn concurrent_verifications_share_one_memory_budget() {
 
 #[tokio::test(start_paused = true)]
 async fn stalled_registration_leaves_half_of_the_memory_for_writes() {
+    check_write_memory_during_stalled_registration(|_| {}).await;
+}
+
+/// An open bug: see journal/bug-stalled-source-blocks-appends.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the registration holds the memory for writes")]
+async fn registration_whose_large_reads_stall_leaves_half_of_the_memory_for_writes() {
+    check_write_memory_during_stalled_registration(|store| {
+        store.clear_fault_hook();
+        store.set_transfer_hook(|kind, size_bytes| match kind {
+            RequestKind::Get if size_bytes > 4096 => future::pending().boxed(),
+            _ => future::ready(()).boxed(),
+        });
+    })
+    .await;
+}
+
+/// Every read of a data file stalls, unless `configure_store` replaces that fault.
+async fn check_write_memory_during_stalled_registration(configure_store: fn(&InstrumentedStore)) {
     let writer = TestNode::start(&[Role::Ingest]).await;
     let paths = Vec::from_iter((0..32).map(|index| format!("exports/{index}.parquet")));
     for path in &paths {
@@ -56,6 +75,7 @@ async fn stalled_registration_leaves_half_of_the_memory_for_writes() {
     }
     let paths = Vec::from_iter(paths.iter().map(String::as_str));
     let (stalled, _) = start_stalled_node(&writer.store, 4 << 20).await;
+    configure_store(&stalled.store.0);
     let (_, budget) = stalled.node.get_write_resources();
     let reservation = sleep(TIMEOUT).then(|()| timeout(TIMEOUT, budget.reserve(2 << 20)));
     tokio::select! {
