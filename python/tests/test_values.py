@@ -303,3 +303,10 @@ def test_query_with_a_masked_value_is_refused(create_table):
     for vectors in [query, [query]]:
         with pytest.raises(vlake.InvalidArgumentError, match="masked"):
             table.search(vectors)
+
+
+def test_float16_keeps_its_value_if_another_file_has_float64(create_table):
+    table, values = create_table(1), np.array([1.1, -6e-8], np.float16)
+    table.append({"id": [0, 1], "vector": [[1.0]] * 2, "score": values})
+    table.append([{"id": 2, "vector": [1.0], "score": 2.0}])
+    assert table.get([0, 1], columns=["score"])["score"].to_pylist() == values.tolist()

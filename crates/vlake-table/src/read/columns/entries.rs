@@ -88,9 +88,8 @@ impl SpanDecoder<'_> {
             {
                 let start = output.text.values.len();
                 if output.widens_float32
-                    && let (LeafType::Float32, Ok(bytes)) = (leaf_type, value.try_into())
+                    && let Some(value) = widen_float(leaf_type, value)
                 {
-                    let value = f64::from(f32::from_le_bytes(bytes));
                     output.text.write_leaf(LeafType::Float64, &value.to_le_bytes())?;
                 } else {
                     output.text.write_leaf(leaf_type, value)?;
@@ -102,6 +101,15 @@ impl SpanDecoder<'_> {
             }
             Ok(())
         })
+    }
+}
+
+/// Returns `None` unless `value` is a float16 or a float32.
+fn widen_float(leaf_type: LeafType, value: &[u8]) -> Option<f64> {
+    match leaf_type {
+        LeafType::Float16 => Some(half::f16::from_le_bytes(value.try_into().ok()?).to_f64()),
+        LeafType::Float32 => Some(f32::from_le_bytes(value.try_into().ok()?).into()),
+        _ => None,
     }
 }
 
