@@ -177,6 +177,25 @@ def test_keyed_upsert_of_more_matrices_is_refused_if_the_node_ignores_the_load_h
     assert ("pass --first-id" in result.stderr, list_ids(table)) == (True, [0, 1, 2])
 
 
+@pytest.mark.parametrize("is_node_upgraded", [False, True])
+def test_append_of_more_matrices_reuses_no_id_if_its_key_has_no_load_hash(
+    create_table, url, tmp_path, is_node_upgraded
+):
+    table, paths = create_table(1), [tmp_path / "a.npy", tmp_path / "b.npy"]
+    for path in paths:
+        np.save(path, np.ones((2, 1), np.float32))
+    arguments = ["ingest", table.name, "--idempotency-key=job", paths[0]]
+    with run_proxy(url, None, omitted_header="vlake-load-hash") as (proxy_url, _):
+        run_command(proxy_url, *arguments).check_returncode()
+        table.append([{"id": 2, "vector": [2.0]}])
+        node_url = url if is_node_upgraded else proxy_url
+        result = run_command(node_url, *arguments, paths[1])
+        assert (result.returncode, list_ids(table)) == (1, [0, 1, 2])
+        assert "--first-id" in result.stderr
+        run_command(node_url, *arguments, "--first-id=0").check_returncode()
+    assert list_ids(table) == [0, 1, 2]
+
+
 def test_get_splits_a_batch_that_has_too_many_rows(create_table, url):
     table, expected_ids = create_table(1), np.repeat(np.arange(600), 20).tolist()
     table.append([{"id": it, "vector": [1.0]} for it in expected_ids])

@@ -132,7 +132,9 @@ impl Command for Ingest {
                 let batch = batch?;
                 let response = match index {
                     // Only a key that is bound to all batches shows that the default ids are this load's.
-                    0 if self.upsert && has_default_ids => appender.bind_key(&batch).await?,
+                    0 if self.idempotency_key.is_some() && has_default_ids => {
+                        appender.bind_key(&batch).await?
+                    }
                     0 => appender.append_first_batch(&batch, || input.stream_requests()).await?,
                     _ => appender.append_batch(index, &batch).await?,
                 };
@@ -150,9 +152,11 @@ impl Command for Ingest {
                     // A new record would attribute the commits of the other load to this input.
                     let is_unused = |it: &mut LoadRecord| it.unfinished_load.is_none() && bar.position() == 0;
                     record.take_if(is_unused).map(LoadRecord::remove);
-                    "the key belongs to other rows or another --batch-size: finish that load with its \
-                     own input, or pass --upsert without the key to load each id once"
-                        .to_owned()
+                    let id_advice = if has_default_ids { " and --first-id 0" } else { "" };
+                    format!(
+                        "the key belongs to other rows or another --batch-size: finish that load with its \
+                         own input{id_advice}, or pass --upsert without the key to load each id once"
+                    )
                 }
                 _ => format!("to resume, add {resume_flags}"),
             };
@@ -224,11 +228,9 @@ impl Ingest {
             // The rows may be those of this load. A key that belongs to other rows commits nothing.
             let Some(key) = &self.idempotency_key else { return Err(error) };
             ensure!(is_key_used(client, &table.name, &format_batch_key(key, 0)).await?, error);
-            if self.upsert
-                && let Some(batch) = pin!(input.stream_requests()).try_next().await?
-            {
+            if let Some(batch) = pin!(input.stream_requests()).try_next().await? {
                 let appender =
-                    LoadAppender::new(client, table, key, load_input.compute_hash(), true);
+                    LoadAppender::new(client, table, key, load_input.compute_hash(), self.upsert);
                 ensure!(!appender.is_load_hash_ignored(&batch).await?, error);
             }
         }
