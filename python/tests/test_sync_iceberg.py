@@ -8,7 +8,7 @@ import os
 import subprocess
 import threading
 import uuid
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from types import SimpleNamespace
@@ -344,6 +344,41 @@ def test_refused_staged_table_is_followed_after_a_sync_of_its_file(lake, catalog
     assert_equal_rows(table, create_rows([7]))
 
 
+def swap_staged_source(catalog, table):
+    """Sync the source and replace it. Return a stale response and the current one."""
+    old_source = create_source(catalog, table.name, create_rows([1]))
+    create_source(catalog, f"{table.name}_staged", create_rows([7]))
+    table.sync(iceberg=old_source)
+    old_source.refresh = lambda: None
+    catalog.drop_table(f"media.{table.name}")
+    return old_source, catalog.rename_table(f"media.{table.name}_staged", f"media.{table.name}")
+
+
+def test_stale_response_after_a_sync_by_file_does_not_block_the_current_one(lake, catalog):
+    table = lake.create_table("by_file")
+    old_source, source = swap_staged_source(catalog, table)
+    table.sync(iceberg=source.metadata_location)
+    with suppress(vlake.StaleMetadataError):
+        table.sync(iceberg=old_source)
+    table.sync(iceberg=source)
+    assert_equal_rows(table, create_rows([7]))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a current response may name the same table"
+)
+@pytest.mark.parametrize("is_synced_by_file", [False, True])
+def test_stale_response_does_not_undo_the_swap_of_a_table_staged_before_the_first_sync(
+    lake, catalog, is_synced_by_file
+):
+    table = lake.create_table(f"prestaged{int(is_synced_by_file)}")
+    old_source, source = swap_staged_source(catalog, table)
+    table.sync(iceberg=source.metadata_location if is_synced_by_file else source)
+    with suppress(vlake.StaleMetadataError):
+        table.sync(iceberg=old_source)
+    assert_equal_rows(table, create_rows([7]))
+
+
 AMBIGUOUS_RESPONSE = pytest.mark.xfail(
     strict=True,
     raises=vlake.StaleMetadataError,
@@ -419,6 +454,20 @@ def test_table_that_was_staged_before_the_first_sync_is_followed(lake, catalog):
     catalog.drop_table("media.early")
     table.sync(iceberg=catalog.rename_table("media.early_staged", "media.early"))
     assert_equal_rows(table, create_rows([7]))
+
+
+@AMBIGUOUS_RESPONSE
+def test_second_staged_table_is_followed_after_a_swap(lake, catalog):
+    table, source = lake.create_table("second"), create_source(catalog, "second", create_rows([1]))
+    table.sync(iceberg=source)
+    for id in [7, 8]:
+        create_source(catalog, f"second_staged{id}", create_rows([id]))
+    source.append(create_rows([2]))
+    table.sync(iceberg=source)
+    for id in [7, 8]:
+        catalog.drop_table("media.second")
+        table.sync(iceberg=catalog.rename_table(f"media.second_staged{id}", "media.second"))
+        assert_equal_rows(table, create_rows([id]))
 
 
 def test_stale_response_after_a_swap_back_returns_no_dropped_table(lake, catalog):

@@ -110,8 +110,10 @@ impl History {
         }
         let history = history.cloned().unwrap_or_default();
         let synced_at_ms = file.observed_at_ms.max(history.latest_update_ms).max(latest_update_ms);
-        let may_be_stale =
-            history.has_same_name(file) && latest_update_ms <= history.first_synced_at_ms;
+        // A source that was synced only by its file may have any name.
+        let may_have_same_name =
+            identifier_hash.is_some_and(|hash| history.identifier_hash.is_none_or(|it| it == hash));
+        let may_be_stale = may_have_same_name && latest_update_ms <= history.first_synced_at_ms;
         let synced_table = synced_hash.map(|table_hash| ReplacedTable {
             table_hash,
             identifier_hash: history.identifier_hash,
