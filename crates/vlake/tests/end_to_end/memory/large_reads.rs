@@ -197,14 +197,11 @@ fn filters_that_compare_a_long_literal_with_many_attributes_stay_within_the_limi
     names.iter().for_each(|name| row[name] = json!("a"));
     server.post("/v1/tables/t/append", json!({"rows": [row]})).expect_status(200);
     let literal = "x".repeat(255_000);
-    // A bound filter takes 0.5 MB for each attribute. The 1,000 searches show a leak of one literal each.
-    for (attribute_count, search_count) in [(1, 488), (2, 488), (64, 24)] {
-        let filter = format!("'{literal}' NOT IN ({})", names[..attribute_count].join(","));
-        for _ in 0..search_count {
-            let ids = server.search_ids(json!({"vector": [1, 2, 3, 4], "filter": filter}));
-            check_resident_set(&server, 256);
-            assert_eq!(ids.len(), 1);
-        }
+    let filter = format!("'{literal}' NOT IN ({})", names.join(","));
+    for _ in 0..1000 {
+        let ids = server.search_ids(json!({"vector": [1, 2, 3, 4], "filter": filter}));
+        check_resident_set(&server, 256);
+        assert_eq!(ids.len(), 1);
     }
 }
 
