@@ -120,6 +120,52 @@ async fn two_lost_responses_delay_no_request_by_more_than_a_few_round_trips() {
     }
 }
 
+/// The write class of a MinIO that has a fault in request `fault_index` among the parts of `large`.
+/// Also returns the count of those requests.
+async fn open_minio_with_part_fault(
+    fault_index: usize,
+    create_fault: fn() -> Fault,
+) -> (Arc<dyn Store>, Arc<AtomicUsize>) {
+    let (fixture, sent_count) = (Fixture::new().await, Arc::new(AtomicUsize::new(0)));
+    fixture.backend.declare_blocking_reads();
+    let counter = sent_count.clone();
+    fixture.set_hook(move |request| {
+        let is_part = request.kind == RequestKind::UploadPiece && request.path == "large";
+        (is_part && counter.fetch_add(1, Ordering::Relaxed) == fault_index).then(create_fault)
+    });
+    (fixture.start_node().with_class(StoreClass::Write), sent_count)
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_response_to_an_unhedged_part_does_not_block_other_writes() {
+    for fault_index in 0..5 {
+        let (store, sent_count) =
+            open_minio_with_part_fault(fault_index, || Fault::PauseAfter(pending().boxed())).await;
+        let write_object = async |path, size_bytes| {
+            let _permit = store.admit_call(size_bytes).await?;
+            store.put(path, vec![0; size_bytes].into()).await
+        };
+        let other_writes = async {
+            for _ in 0..5 {
+                sleep(2 * SECOND).await;
+                let result = timeout(SECOND, write_object("other", 5 * MIB)).await;
+                assert!(matches!(result, Ok(Ok(()))), "fault_index {fault_index}: {result:?}");
+            }
+        };
+        let large_write = timeout(20 * SECOND, write_object("large", 40 * MIB));
+        join(large_write, other_writes).await.0.unwrap_err();
+        assert!(sent_count.load(Ordering::Relaxed) <= 5, "a part was sent twice");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "stored parts were sent again")]
+async fn throttled_part_does_not_repeat_the_other_parts_of_a_put() {
+    let (store, sent_count) = open_minio_with_part_fault(2, || Fault::Throttle).await;
+    store.put("large", vec![0; 24 * MIB].into()).await.unwrap();
+    assert_eq!(sent_count.load(Ordering::Relaxed), 4, "stored parts were sent again");
+}
+
 #[tokio::test(start_paused = true)]
 async fn only_the_conditional_put_of_a_commit_is_not_hedged() {
     let fixture = Fixture::new().await;

@@ -10,7 +10,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use vlake_core::{ErrorKind, Result};
 
 use super::StoreClass;
-use super::limits::{Limiter, Signal};
+use super::limits::{Limiter, Signal, StorePermit};
 use crate::progress::{MIN_UPLOAD_BYTES_PER_SECOND, Progress};
 
 /// The first attempt is never cancelled, because it may only be slow. Further hedges replace older ones.
@@ -79,17 +79,26 @@ impl<F: Future> Attempts<F> {
 }
 
 /// Returns the first result that is not a [`TransientFailure`], or the last failure.
+///
+/// An unhedged request releases `permit` when another would be hedged, because a lost response
+/// would block its class until the request's timeout.
 pub(super) async fn run_attempts<T, F: Future<Output = Result<T>>>(
     limiter: &Limiter,
     class: StoreClass,
     shape: RequestShape,
+    permit: Option<StorePermit>,
     create_attempt: impl Fn() -> F,
 ) -> Result<T> {
+    let (started_at, may_release_permit) = (Instant::now(), !shape.is_hedged && permit.is_some());
     let late_delay = limiter.get_late_request_delay(class, shape).unwrap_or(Duration::MAX);
-    let mut request = pin!(repeat_request(limiter, class, shape, create_attempt));
+    let mut request = pin!(repeat_request(limiter, class, shape, permit, create_attempt));
     let result = timeout(late_delay, &mut request).await;
     let signal = if result.is_ok() { Signal::Prompt } else { Signal::Congested };
-    limiter.record_signal(class, shape.direction, signal);
+    // A lost response is no congestion, and only a hedge would have ended the request in time.
+    if result.is_ok() || !may_release_permit || !limiter.latencies.lock().is_lost(shape, started_at)
+    {
+        limiter.record_signal(class, shape.direction, signal);
+    }
     match result {
         Ok(result) => result,
         Err(_) => request.await,
@@ -100,6 +109,7 @@ async fn repeat_request<T, F: Future<Output = Result<T>>>(
     limiter: &Limiter,
     class: StoreClass,
     shape: RequestShape,
+    mut permit: Option<StorePermit>,
     create_attempt: impl Fn() -> F,
 ) -> Result<T> {
     let (parameters, progress) = (class.get_parameters(), Progress::default());
@@ -121,14 +131,17 @@ async fn repeat_request<T, F: Future<Output = Result<T>>>(
                     && now < started_at + shape.get_transfer_time(MIN_UPLOAD_BYTES_PER_SECOND)
                     && class != StoreClass::Commit
                     && limiter.is_link_full();
-                if shape.is_hedged
+                if (shape.is_hedged || permit.is_some())
                     && !may_be_uploading
                     && is_silent
                     && limiter.latencies.lock().allow_hedge(shape, started_at)
                 {
-                    metrics::counter!("vlake_store_hedges_total").increment(1);
-                    hedge_count += 1;
-                    break;
+                    if shape.is_hedged {
+                        metrics::counter!("vlake_store_hedges_total").increment(1);
+                        hedge_count += 1;
+                        break;
+                    }
+                    drop(permit.take());
                 }
                 next_attempt_at = now + HEDGE_POLL_INTERVAL;
                 continue;

@@ -52,13 +52,18 @@ impl Latencies {
         group.latest_start = group.latest_start.max(Some(started_at));
     }
 
+    /// Whether a similar attempt that began after `started_at` has completed.
+    pub fn is_lost(&mut self, shape: RequestShape, started_at: Instant) -> bool {
+        self.get_group(shape).latest_start > Some(started_at)
+    }
+
     /// Returns whether to hedge the silent attempt that began at `started_at`.
     pub fn allow_hedge(&mut self, shape: RequestShape, started_at: Instant) -> bool {
-        let (probe_interval, now) = (self.get_hedge_delay(shape, 0), Instant::now());
-        let group = self.get_group(shape);
-        if group.latest_start > Some(started_at) {
+        if self.is_lost(shape, started_at) {
             return true;
         }
+        let (probe_interval, now) = (self.get_hedge_delay(shape, 0), Instant::now());
+        let group = self.get_group(shape);
         let is_probe_due = group.next_probe_at <= Some(now);
         if is_probe_due {
             group.next_probe_at = Some(now + probe_interval);

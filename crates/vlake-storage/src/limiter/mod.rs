@@ -79,15 +79,15 @@ impl LimitedStore {
     ) -> Result<T> {
         let class = self.class;
         if class == StoreClass::Commit {
-            return run_attempts(&self.limiter, class, shape, attempt).await;
+            return run_attempts(&self.limiter, class, shape, None, attempt).await;
         }
         // A task, because in a buffered stream that is not polled, the request would keep its permit
         // from the one that the stream's consumer waits for.
         let limiter = self.limiter.clone();
         let request = self.limiter.environment.spawn_scoped(async move {
             let cost = class.compute_cost(shape.reads_content, shape.size_bytes);
-            let _permit = limiter.acquire_permit(class, Stage::Request, cost).await;
-            run_attempts(&limiter, class, shape, attempt).await
+            let permit = limiter.acquire_permit(class, Stage::Request, cost).await;
+            run_attempts(&limiter, class, shape, Some(permit), attempt).await
         });
         request.await
     }
