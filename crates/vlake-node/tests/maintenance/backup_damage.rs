@@ -1,5 +1,6 @@
 //! Backups with foreign files in the destination, stale leases and incomplete logs.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -99,6 +100,39 @@ async fn unreadable_file_fails_a_backup_only_if_the_head_needs_it() {
     source.store.0.clear_fault_hook();
     source.back_up(&copy).await.unwrap();
     copy.assert_restores(&source.read_history().await.unwrap()).await;
+}
+
+/// Like a file on half of MinIO's drives, `path` is unreadable until it is written again.
+fn make_unreadable_until_put(store: &TestStore, path: &'static str) {
+    let is_written = AtomicBool::new(false);
+    store.0.set_fault_hook(move |it| {
+        let is_partial =
+            it.path == path && !is_written.fetch_or(it.kind == RequestKind::Put, Ordering::Relaxed);
+        (is_partial && it.kind == RequestKind::Get).then_some(Fault::FailAsUnreadable)
+    });
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "unreadable file at the path of a registered file")]
+async fn repeated_backup_replaces_its_unreadable_copy_of_a_registered_file() {
+    let (source, copy) = (create_table_with_removed_file().await, TestStore::new());
+    source.back_up(&copy).await.unwrap();
+    make_unreadable_until_put(&copy, "exports/b.parquet");
+    source.back_up(&copy).await.unwrap();
+    copy.assert_restores(&source.read_history().await.unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn unreadable_foreign_file_that_has_replaced_the_copy_of_a_file_is_never_lost() {
+    let (source, copy) = (create_table_with_removed_file().await, TestStore::new());
+    let path = "exports/b.parquet";
+    source.back_up(&copy).await.unwrap();
+    let expected = Bytes::from(vec![7; copy.0.get(path).await.unwrap().len()]);
+    copy.0.put(path, expected.clone()).await.unwrap();
+    make_unreadable_until_put(&copy, path);
+    assert_eq!(source.back_up(&copy).await.unwrap_err().kind(), ErrorKind::Unavailable);
+    copy.0.clear_fault_hook();
+    assert_eq!(copy.0.get(path).await.unwrap(), expected);
 }
 
 #[tokio::test(start_paused = true)]
