@@ -263,6 +263,18 @@ def test_filled_copy_of_an_earlier_release_returns_no_deleted_id(tmp_path, is_fo
         assert table.get([1, 2])["id"].to_pylist() == [1]
 
 
+@pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="081f52b has no record")
+def test_file_of_an_earlier_release_can_be_rewritten_in_place_after_an_earlier_delete(tmp_path):
+    fixture = Path(__file__).parent / "fixtures/skipped-row-after-delete"
+    store = shutil.copytree(fixture, tmp_path / "store", copy_function=shutil.copyfile)
+    with run_node(store) as (_, url):
+        table = vlake.connect(url).open_table("media")
+        rows = ROWS_WITH_NULL_VECTOR.append_column("label", pa.array(["x", "y"]))
+        path = write_file(store, "a.parquet", rows)
+        table.add_files(path, remove=path, skip_null_vectors=True)
+        assert table.get([1], columns=["label"])["label"].to_pylist() == ["x"]
+
+
 @pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="the record is full")
 def test_compacted_upsert_beside_many_null_vectors_can_be_rewritten_in_place(create_table, store):
     table = create_table(2)
