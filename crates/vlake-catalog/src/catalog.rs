@@ -110,12 +110,6 @@ impl Catalog {
         usage
     }
 
-    /// What the tombstones of replayed snapshots take beyond `cache_size_bytes`. The query engine leaves it free.
-    pub fn measure_replay_overflow_bytes(&self) -> usize {
-        let Objects { large_snapshot_caches, options, .. } = &*self.inner.objects;
-        large_snapshot_caches.measure_size_bytes().saturating_sub(options.cache_size_bytes)
-    }
-
     /// Whether the table of `head` should retire its tombstones now, so that their limit is not reached.
     /// The tables that need not do so together hold less than an eighth of the limit.
     pub fn should_retire_tombstones(&self, head: &Snapshot) -> bool {

@@ -9,9 +9,6 @@ pub struct CatalogOptions {
     /// The number of snapshots before the head that stay in memory. Fewer do while the tombstones
     /// that only they hold exceed `cache_size_bytes`, or those of all tables do.
     pub recent_snapshot_count: usize,
-    /// What the tombstones of all tables' replayed snapshots may take beyond `cache_size_bytes`. See
-    /// [`Catalog::measure_replay_overflow_bytes`](crate::Catalog::measure_replay_overflow_bytes).
-    pub replay_overflow_bytes: usize,
 
     /// The number of log entries between checkpoints.
     pub checkpoint_interval: u64,
@@ -62,7 +59,6 @@ impl Default for CatalogOptions {
         Self {
             cache_size_bytes: 256 << 20,
             recent_snapshot_count: 64,
-            replay_overflow_bytes: 0,
             checkpoint_interval: 256,
             chunk_file_count: 4096,
             chunk_key_count: 4096,

@@ -37,12 +37,6 @@ impl LargeSnapshotCaches {
         // Freeing a snapshot can take long, so it happens outside the lock.
         drop((caches, evicted));
     }
-
-    /// The caller holds the lock of no cache.
-    pub fn measure_size_bytes(&self) -> usize {
-        let caches = Vec::from_iter(self.0.lock().iter().filter_map(Weak::upgrade));
-        caches.iter().map(|cache| measure_distinct_bytes(&cache.lock())).sum()
-    }
 }
 
 /// Whether the tombstones of `snapshots` exceed `max_size_bytes`. The first sum is a cheap upper bound.

@@ -229,8 +229,7 @@ impl Table {
         drop((snapshots, evicted));
         if exceeds_share {
             let Objects { large_snapshot_caches, options, .. } = &*log.objects;
-            let capacity_bytes = options.cache_size_bytes + options.replay_overflow_bytes;
-            large_snapshot_caches.add_cache(old_snapshots, capacity_bytes);
+            large_snapshot_caches.add_cache(old_snapshots, options.cache_size_bytes);
         }
         Ok(snapshot)
     }

@@ -62,11 +62,7 @@ impl NodeOptions {
                 tombstone_limit_bytes: plan.get_tombstone_limit_bytes(),
                 ..Default::default()
             },
-            catalog: CatalogOptions {
-                cache_size_bytes: plan.catalog_bytes,
-                replay_overflow_bytes: plan.query_bytes / 2,
-                ..Default::default()
-            },
+            catalog: CatalogOptions { cache_size_bytes: plan.catalog_bytes, ..Default::default() },
             table: TableOptions::default(),
             indexer: IndexerOptions {
                 memory_bytes: plan.indexer_bytes,

@@ -155,34 +155,13 @@ async fn replays_that_are_larger_than_all_earlier_ones_load_their_tombstones_one
     );
 }
 
-#[tokio::test(start_paused = true)]
-async fn tables_share_the_memory_for_earlier_snapshots_with_many_tombstones() {
-    const READ_LATENCY: Duration = Duration::from_millis(100);
-    let (durations, _) = measure_repeated_snapshot_loads(0, READ_LATENCY).await;
-    let is_cached = Vec::from_iter(durations.iter().map(Duration::is_zero));
-    let cached_large_count = is_cached[1..].iter().filter(|is_cached| **is_cached).count();
-    assert!(cached_large_count <= 1, "the cached snapshots exceed cache_size_bytes: {is_cached:?}");
-    assert_eq!(is_cached, [true, false, false, true]);
-    assert!(durations[1].abs_diff(durations[2]) >= READ_LATENCY, "the replays overlap");
-}
-
-#[tokio::test(start_paused = true)]
-async fn earlier_snapshots_of_several_tables_stay_cached_within_replay_overflow_bytes() {
-    let (durations, catalog) =
-        measure_repeated_snapshot_loads(4 << 20, Duration::from_millis(100)).await;
-    assert_eq!(durations, [Duration::ZERO; 4]);
-    assert!((2 << 20..4 << 20).contains(&catalog.measure_replay_overflow_bytes()));
-}
-
 /// An open bug: see journal/bug-pinned-searches-of-several-tables-fail.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the replays of 12 tables exceed the search timeout")]
 async fn earlier_snapshots_of_several_tables_load_concurrently_within_the_search_timeout() {
     const READ_LATENCY: Duration = Duration::from_millis(250);
     const SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
-    // The tombstones of all tables fit into `replay_overflow_bytes`.
-    let (cache_size_bytes, replay_overflow_bytes) = (1 << 20, 64 << 20);
-    let options = CatalogOptions { cache_size_bytes, replay_overflow_bytes, ..Default::default() };
+    let options = CatalogOptions { cache_size_bytes: 1 << 20, ..Default::default() };
     let fixture = Fixture::with_options(0, options, RETENTION).await;
     let (node, (catalog, store)) = (fixture.start_node().await, create_cold_catalog(&fixture));
     let mut snapshots = Vec::new();
@@ -217,13 +196,10 @@ async fn create_snapshot_with_tombstones(
     id
 }
 
-/// Returns the duration of the second load of an earlier snapshot, for one small and three large tables.
-async fn measure_repeated_snapshot_loads(
-    replay_overflow_bytes: usize,
-    read_latency: Duration,
-) -> (Vec<Duration>, Catalog) {
-    let options =
-        CatalogOptions { cache_size_bytes: 1 << 20, replay_overflow_bytes, ..Default::default() };
+#[tokio::test(start_paused = true)]
+async fn tables_share_the_memory_for_earlier_snapshots_with_many_tombstones() {
+    const READ_LATENCY: Duration = Duration::from_millis(100);
+    let options = CatalogOptions { cache_size_bytes: 1 << 20, ..Default::default() };
     let fixture = Fixture::with_options(0, options, RETENTION).await;
     let (node, (catalog, store)) = (fixture.start_node().await, create_cold_catalog(&fixture));
     let mut snapshots = Vec::new();
@@ -233,7 +209,7 @@ async fn measure_repeated_snapshot_loads(
             create_snapshot_with_tombstones(&node, &fixture.options, name, tombstone_count).await;
         snapshots.push((catalog.open_table(name).await.unwrap(), id));
     }
-    store.set_fault_hook(move |_| Some(Fault::Hold(sleep(read_latency).boxed())));
+    store.set_fault_hook(|_| Some(Fault::Hold(sleep(READ_LATENCY).boxed())));
     let measure_load = async |(table, id): &(Table, SnapshotId)| {
         let started_at = Instant::now();
         table.get_snapshot(*id).await.unwrap();
@@ -242,7 +218,12 @@ async fn measure_repeated_snapshot_loads(
     for snapshot in &snapshots {
         measure_load(snapshot).await;
     }
-    (futures::future::join_all(snapshots.iter().map(measure_load)).await, catalog)
+    let durations = futures::future::join_all(snapshots.iter().map(measure_load)).await;
+    let is_cached = Vec::from_iter(durations.iter().map(Duration::is_zero));
+    let cached_large_count = is_cached[1..].iter().filter(|is_cached| **is_cached).count();
+    assert!(cached_large_count <= 1, "the cached snapshots exceed cache_size_bytes: {is_cached:?}");
+    assert_eq!(is_cached, [true, false, false, true]);
+    assert!(durations[1].abs_diff(durations[2]) >= READ_LATENCY, "the replays overlap");
 }
 
 #[tokio::test(start_paused = true)]

@@ -115,9 +115,7 @@ pub(super) fn plan_loads(cache: &Cache) -> Vec<Load> {
     let shares = cache.resources.options.split_memory();
     let capacity_bytes = shares.index_bytes - shares.min_section_cache_bytes;
     let tombstone_bytes = cache.catalog.measure_tombstones().size_bytes;
-    let capacity_bytes = capacity_bytes - tombstone_bytes.min(capacity_bytes / 2);
-    let replay_bytes = cache.catalog.measure_replay_overflow_bytes();
-    let capacity_bytes = (capacity_bytes - replay_bytes.min(capacity_bytes / 4 * 3)) as u64;
+    let capacity_bytes = (capacity_bytes - tombstone_bytes.min(capacity_bytes / 2)) as u64;
     let demands = list_demands(cache, &tables, capacity_bytes);
     tables.sort_by_key(|table| Reverse(table.used_at));
 
