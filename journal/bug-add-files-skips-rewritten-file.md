@@ -22,3 +22,4 @@ clients' timeouts.
 **Tests.** `test_directory_with_a_rewritten_file_of_the_same_size_is_refused`, `test_rewrite_that_keeps_the_size_and_the_timestamp_is_refused` and
 `test_directory_with_a_touched_file_adds_only_the_new_ones` in `python/tests/test_removal.py`.
 `rewrite_that_keeps_the_footer_is_detected_beyond_the_compared_size` in `crates/vlake-node/tests/listing.rs` is an expected failure.
+So is `touched_file_is_not_compared_again_after_a_restart`, because a node keeps the results of its comparisons only in memory.

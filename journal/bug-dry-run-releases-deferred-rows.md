@@ -11,3 +11,5 @@
 **Cost.** Such a dry run gets 503 until the file is visible, although the real call would flush and succeed.
 
 **Test.** `python/tests/test_dry_run.py`.
+
+**Open.** The 503 remains. `test_dry_run_accepts_the_removal_of_a_pending_file` is an expected failure.

@@ -20,3 +20,5 @@ upload for each attempt, as small puts already were. The parts of other uploads 
 
 **Tests.** `hedge_of_a_large_put_has_its_own_upload_on_minio` and `slow_part_of_a_streamed_upload_is_sent_once_to_minio`, with a scripted server.
 The race did not repeat on a real MinIO in nine runs with pauses, so the cause is from reading.
+
+**Open.** The delay remains. `lost_response_to_a_part_delays_a_large_put_by_a_few_round_trips` is an expected failure.

@@ -13,3 +13,5 @@ command of the first run was of 081f52b.
 **Cost.** One more upload of the first batch. The repeat of such a load needs `--first-id 0`, as with the command of 081f52b. The error names that flag.
 
 **Test.** `test_append_of_more_matrices_reuses_no_id_if_its_key_has_no_load_hash` in `python/tests/test_commands.py`.
+
+**Open.** The unchanged repeat is refused too. `test_keyed_matrix_whose_key_has_no_load_hash_can_be_repeated` is an expected failure.

@@ -16,3 +16,5 @@ needed a node of 6 GiB.
 **Tests.** `get_above_the_memory_limit_is_refused_and_a_smaller_one_is_complete` in `crates/vlake/tests/end_to_end/memory.rs`.
 
 **Limits.** The reservations for the results of a search and for the parsing of a body are worst-case estimates, and are still cut to their budgets.
+
+**Open.** A small node refuses a `get` that is within the limit of 10,000 ids. `test_small_node_answers_a_get_of_10000_ids` in `python/tests/test_limits.py` is an expected failure.

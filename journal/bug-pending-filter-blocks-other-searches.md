@@ -6,3 +6,4 @@
 - **Fix.** They get at most half of the permits.
 - **Cost.** They get 429 at half the concurrency.
 - **Test.** `filters_on_a_pending_attribute_leave_permits_for_other_searches` in `vlake-query`.
+- **Open.** The refusals leave permits unused. `filters_on_a_pending_attribute_may_take_the_permits_that_are_free` is an expected failure.

@@ -16,3 +16,5 @@ it matches no file that a table of the destination has ever had. That still cann
 
 **Tests.** `repeated_backup_keeps_a_foreign_file_at_the_path_of_a_removed_file`, `repeated_backup_keeps_a_file_that_an_earlier_snapshot_of_another_table_needs` and
 `foreign_file_that_has_replaced_the_copy_of_a_file_is_never_lost` in `vlake-node`.
+
+**Open.** Such a foreign file is still replaced. `repeated_backup_keeps_a_foreign_file_of_the_size_of_its_copy` is an expected failure.

@@ -16,6 +16,6 @@ A listed but unreadable object gives 503. A range read repairs nothing, so no re
 **Limits.** A lookup of metadata still trusts a miss. So `verify` can report such an object as missing, and its registration gets 400.
 [Backups confirm their misses](bug-backup-trusts-miss-on-degraded-minio.md).
 
-**Open regression.** [An unreadable index object is not rebuilt](bug-unreadable-index-on-minio-is-not-rebuilt.md).
+**Regression, since fixed.** [An unreadable index object was not rebuilt](bug-unreadable-index-on-minio-is-not-rebuilt.md).
 
 **Tests.** `minio_objects_whose_drives_are_offline_count_neither_as_absent_nor_as_lost` and `minio_head_entry_on_half_of_the_drives_is_repaired_by_a_node_that_has_read_it`.

@@ -12,3 +12,4 @@ An error for a first entry also ended the listing of the tables, for the indexer
 may be a drop, so either answer would be a guess.
 
 **Tests.** `query_node_gets_ready_beside_a_table_with_a_read_error` and `read_error_of_one_log_hides_no_table_from_background_work`.
+`tables_are_listed_beside_a_table_with_a_read_error` is an expected failure.

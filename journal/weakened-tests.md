@@ -28,6 +28,30 @@ An independent review (a model) read the history from 0.1.0 to format 2, and lis
 | B13 | The overload benchmark appends only to the loaded table | It measures a new table too. The stop of ingest that it avoided [is fixed](bug-appends-refused-while-table-grows.md), and has its own test. |
 | B14 | A late search on idle links | A read of 2 s must succeed. |
 
+## Changed since 081f52b
+
+A further review (a model that wrote none of these changes) read every change that removed a line from a test, a checker or a CI script between `081f52b` and `d565877`,
+and every line that was added inside an existing test. It also read the history of `python/tests/test_format_fixture.py`, and the tests of `9ed7c1e`, `a29fdbe`, `eb59921`, `c765dca`,
+`fc2fd4d`, `8160200` and `bb417f8`. It did not follow the history of the other tests that were added after `081f52b`. Tests that this table omits are at least as strict as before.
+
+| Test | Change | State |
+| --- | --- | --- |
+| `table_recovers_from_a_lost_file` | An export with a deleted id had to be accepted, and now gets 400. | The old form is an [expected failure](bug-export-of-lost-file-is-refused.md). |
+| `sender_finds_the_commit_of_a_committer_that_died_after_its_put` | The partition began before the request, and now begins at the put. | The old fault runs again in `sender_commits_once_if_all_messages_of_the_committer_are_lost`. |
+| The foreign objects in `test_format_fixture.py` | Any failure of the command counted as a detection. | They require the exit code 4. |
+| The rows that a search of a small table scans | The limit rose from 5,000 to 6,500. | The old limit is an [expected failure](bug-mean-query-on-topic-vectors-loses-recall.md). |
+| Probes beside commits of a writer that is cut off | The time limits rose, and lock conflicts are allowed. | The old limits are an expected failure (A2). The comparison of listings with reads is gone with the probes that it counted. |
+| `write_amplification_and_delta_count_are_bounded_at_any_size` | Seven limits look higher. | Each is lower than the old limit with its allowance for large deltas: 111 in place of 176 at 4 billion rows. |
+| `cold_start_and_commits_read_no_chunk_and_warm_path_lookups_read_nothing` | It expects 3 listings and 1 read in place of none. | These are the [checks of the log](../docs/format/catalog.md#checks-of-the-log), and the counts are exact. |
+| The purge beside searches | It allows one kind of 503. | The old test was wrong: see the last table. |
+| `write_whose_table_is_dropped_before_its_response_succeeds_only_if_it_was_visible` | The drop waits until the entry is stored. | That is the order that its assertions assume. |
+| `retry_acknowledged_from_an_unsynced_entry_survives_a_power_failure` | The node's requests fail from its put on, and not from the start. | A commit now reads before its put, so the old fault would not reach the put. |
+| The first sync in parts | The test is gone with that mechanism. | A sync of 100,001 files must be one commit. No test syncs a table that 081f52b left at the version `incomplete`. |
+| The choice among rows with one id | The unit test required a guess by order. | `row_matching.rs` tests the match by columns, and the refusal where that cannot tell. |
+| A late answer of an Iceberg catalog; objects with different keys in Python | They expect `StaleMetadataError` for an old file, and JSON text. | The changelog has both changes. |
+| The simulator | It accepts a 409, and sets no time limit after a bulk attempt. | The 409 needs its key in a dropped table. The second applies only to machines of different sizes, because any other attempt of that write is bulk itself. |
+| `.ci/with-minio` | Four drives with parity in place of two without. | No test runs on two drives any more. |
+
 ## Weaker than the promise
 
 | Item | Rule | State |

@@ -196,6 +196,16 @@ def test_append_of_more_matrices_reuses_no_id_if_its_key_has_no_load_hash(
     assert list_ids(table) == [0, 1, 2]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first run may have other files")
+def test_keyed_matrix_whose_key_has_no_load_hash_can_be_repeated(create_table, url, tmp_path):
+    table, path = create_table(1), tmp_path / "a.npy"
+    np.save(path, np.ones((2, 1), np.float32))
+    arguments = ["ingest", table.name, "--idempotency-key=job", path]
+    with run_proxy(url, None, omitted_header="vlake-load-hash") as (proxy_url, _):
+        run_command(proxy_url, *arguments).check_returncode()
+    assert (run_command(url, *arguments).returncode, list_ids(table)) == (0, [0, 1])
+
+
 def test_get_splits_a_batch_that_has_too_many_rows(create_table, url):
     table, expected_ids = create_table(1), np.repeat(np.arange(600), 20).tolist()
     table.append([{"id": it, "vector": [1.0]} for it in expected_ids])

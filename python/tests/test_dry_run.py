@@ -29,3 +29,17 @@ def test_dry_run_that_removes_a_pending_file_releases_no_write(tmp_path):
         assert b"are pending" in refusal.value.read()
         status = fetch_json(table_url)
         assert (status["snapshot"], status["row_count"]) == (expected, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=HTTPError, reason="it would have to release the file")
+def test_dry_run_accepts_the_removal_of_a_pending_file(tmp_path):
+    pq.write_table(pa.table({"id": [1], "vector": [[1.0, 2.0]]}), tmp_path / "1.parquet")
+    with (
+        run_node(tmp_path, "--roles", "query,ingest") as (_, url),
+        vlake.connect(url) as connection,
+    ):
+        connection.create_table("items", 2).add_files(["1.parquet"], defer=True)
+        body = json.dumps({"paths": [], "remove": ["1.parquet"]}).encode()
+        headers = {"Content-Type": "application/json"}
+        with urlopen(Request(f"{url}/v1/tables/items/files?dry_run=true", body, headers)) as reply:
+            assert reply.status == 200

@@ -158,17 +158,17 @@ def test_backup_restores_and_is_continued(directory, expected):
 
 
 def verify_with_foreign_objects(store, extension, source_directory=None):
-    """Overwrite the objects of one kind with one of another table, and return the exit status."""
+    """Overwrite the objects of one kind with a foreign one. Return whether `verify` fails."""
     source = min((source_directory or store / "purged").rglob(f"*.{extension}"))
     for path in (store / "loaded").rglob(f"*.{extension}"):
         shutil.copyfile(source, path)
     with run_node(store, "--roles", "query") as (_, url):
-        return subprocess.run([BINARY, "verify", "loaded", "--url", url]).returncode
+        return subprocess.run([BINARY, "verify", "loaded", "--url", url]).returncode == 4
 
 
 @ONLY_FORMAT_2
 def test_old_tombstone_chunk_with_other_ids_of_the_same_snapshots_is_damaged(directory):
-    assert verify_with_foreign_objects(directory / "store", "tombstones") != 0
+    assert verify_with_foreign_objects(directory / "store", "tombstones")
 
 
 @ONLY_FORMAT_2
@@ -180,21 +180,21 @@ def test_old_deletion_vectors_with_another_row_of_the_same_file_are_damaged(dire
     (directory / "source").mkdir()
     checksum = zlib.crc32(content).to_bytes(4, "little")
     (directory / "source/other.deletions").write_bytes(content + checksum)
-    assert verify_with_foreign_objects(directory / "store", "deletions", directory / "source") != 0
+    assert verify_with_foreign_objects(directory / "store", "deletions", directory / "source")
 
 
 def test_old_deletion_vectors_with_the_content_of_others_are_damaged(directory):
     source_directory = Path(__file__).parents[2] / "crates/vlake-node/tests/fixtures/format-1"
-    assert verify_with_foreign_objects(directory / "store", "deletions", source_directory) != 0
+    assert verify_with_foreign_objects(directory / "store", "deletions", source_directory)
 
 
 @pytest.mark.parametrize("extension", ["keys", "files", "paths", "checkpoint"])
 @ONLY_FORMAT_2
 def test_old_catalog_object_with_the_content_of_another_one_is_damaged(directory, extension):
-    assert verify_with_foreign_objects(directory / "store", extension) != 0
+    assert verify_with_foreign_objects(directory / "store", extension)
 
 
 @ONLY_FORMAT_2
 def test_old_key_chunk_with_the_content_of_another_one_of_its_table_is_damaged(directory):
     source_directory = shutil.copytree(directory / "store/loaded", directory / "source")
-    assert verify_with_foreign_objects(directory / "store", "keys", source_directory) != 0
+    assert verify_with_foreign_objects(directory / "store", "keys", source_directory)

@@ -1,10 +1,11 @@
 """The replacement of files, and the purge of deleted rows."""
 
+import io
 import math
 import os
 from datetime import datetime
 from pathlib import Path
-from urllib.request import urlopen
+from urllib.request import Request, urlopen
 
 import duckdb
 import pandas as pd
@@ -432,3 +433,30 @@ def test_export_with_a_numeric_name_is_no_iceberg_file(
     path = "10115-2024-02.parquet"
     duckdb.sql(f"copy (select 1 id, [1.0::float] vector) to '{store / path}' (field_ids 'auto')")
     assert create_table(1).add_files(path).row_count == 1
+
+
+@pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="the id may be a new row")
+@pytest.mark.parametrize("new_path", ["a.parquet", "b.parquet"])
+def test_export_of_a_lost_file_keeps_a_deleted_row_deleted(tmp_path: Path, new_path: str) -> None:
+    with run_node(tmp_path, "--roles", "query,ingest") as (_, url):
+        table = vlake.connect(url).create_table("media", 2, metric="l2")
+        table.add_files(write_export(tmp_path, "a.parquet", [1, 2, 3, 4]))
+        table.delete([2])
+        (tmp_path / "a.parquet").unlink()
+        table.add_files(write_export(tmp_path, new_path, [1, 2, 3]), remove="a.parquet")
+        assert table.search([0, 0])["id"].to_pylist() == [1, 3]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy keeps the file's metadata")
+def test_purge_erases_an_enum_value_from_the_schema(tmp_path: Path) -> None:
+    labels = pl.Series(["public", "secret"], dtype=pl.Enum(["public", "secret"]))
+    file = io.BytesIO()
+    pl.DataFrame({"id": [1, 2], "vector": [[1.0, 2.0]] * 2, "label": labels}).write_parquet(file)
+    with run_node(tmp_path) as (_, url):
+        table = vlake.connect(url).create_table("media", 2)
+        headers = {"Content-Type": "application/vnd.apache.parquet"}
+        urlopen(Request(f"{url}/v1/tables/media/append", file.getvalue(), headers)).close()
+        table.delete([2])
+        table.purge()
+        path = tmp_path / table.get([1])["file"][0].as_py()
+    assert "secret" not in str(pq.read_schema(path).field("label").metadata)

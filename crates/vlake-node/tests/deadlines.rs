@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::{FutureExt, future};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
+use vlake_api::{PurgeRequest, RowFormat};
 use vlake_catalog::Operation;
 use vlake_cluster::{LocalNetwork, Role};
 use vlake_core::{Environment, RowId};
@@ -92,4 +93,59 @@ async fn query_node_gets_ready_beside_a_table_with_a_read_error() {
     timeout(Duration::from_secs(120), node.wait_until_ready())
         .await
         .expect("the node is not ready");
+}
+
+/// An open bug: see journal/bug-unreadable-table-keeps-node-unready.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the list of tables has failed: Unavailable")]
+async fn tables_are_listed_beside_a_table_with_a_read_error() {
+    let (node, store) = start_node().await;
+    store.set_fault_hook(|request| request.path.starts_with("media/log/").then_some(Fault::Fail));
+    node.list_tables().await.map_err(|error| error.kind()).expect("the list of tables has failed");
+}
+
+/// The table has one live row and one deleted row. Requests whose path contains `pattern` never end.
+async fn start_node_with_stalled_requests(pattern: &'static str) -> Node {
+    let (node, store) = start_node().await;
+    let rows = json!({"rows": ([1, 2].map(|id| json!({"id": id, "vector": [1, 2, 3, id]})))});
+    node.append(TABLE, RowFormat::Json, rows.to_string().into(), None).await.unwrap();
+    let body = node.receive_write(TABLE, future::ok(vec![RowId::Int64(1)])).await.unwrap();
+    node.delete(TABLE, body, None).await.unwrap();
+    store.set_fault_hook(move |request| {
+        request.path.contains(pattern).then(|| Fault::Hold(future::pending().boxed()))
+    });
+    node
+}
+
+#[tokio::test(start_paused = true)]
+async fn flush_on_a_stalled_store_fails_within_the_deadline() {
+    let node = start_node_with_stalled_requests("").await;
+    timeout(MAX_RESPONSE_TIME, node.flush_writes(TABLE)).await.unwrap().unwrap_err();
+}
+
+/// An open bug: see journal/bug-calls-have-no-deadline.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the list of tables has timed out")]
+async fn list_of_tables_on_a_stalled_store_fails_within_the_deadline() {
+    let node = start_node_with_stalled_requests("").await;
+    let result = timeout(MAX_RESPONSE_TIME, node.list_tables()).await;
+    result.expect("the list of tables has timed out").unwrap_err();
+}
+
+/// An open bug: see journal/bug-calls-have-no-deadline.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the purge has timed out")]
+async fn purge_of_one_stalled_file_fails_within_the_deadline() {
+    let node = start_node_with_stalled_requests(".parquet").await;
+    let result = timeout(MAX_RESPONSE_TIME, node.purge_table(TABLE, PurgeRequest::default())).await;
+    result.expect("the purge has timed out").unwrap_err();
+}
+
+/// An open bug: see journal/bug-calls-have-no-deadline.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the backup has timed out")]
+async fn backup_of_one_stalled_file_fails_within_the_deadline() {
+    let node = start_node_with_stalled_requests(".parquet").await;
+    let backup = node.back_up_table(TABLE, Arc::new(MemoryStore::new()), |_| Ok(()));
+    timeout(MAX_RESPONSE_TIME, backup).await.expect("the backup has timed out").unwrap_err();
 }

@@ -9,7 +9,7 @@ use vlake_api::{ListStoreFilesRequest, MAX_PATH_COUNT, Registration, RowFormat};
 use vlake_cluster::{LocalNetwork, Role};
 use vlake_core::Environment;
 use vlake_node::{Node, NodeOptions};
-use vlake_storage::{InstrumentedStore, MemoryStore, RequestKind, Store};
+use vlake_storage::{Fault, InstrumentedStore, MemoryStore, RequestKind, Store};
 
 async fn start_node(objects: impl Iterator<Item = (String, Bytes)>) -> (Node, InstrumentedStore) {
     let (environment, store) = (Environment::for_test(1), MemoryStore::new());
@@ -95,4 +95,36 @@ async fn rewrite_that_keeps_the_footer_is_detected() {
 #[should_panic(expected = "the rewrite is not detected")]
 async fn rewrite_that_keeps_the_footer_is_detected_beyond_the_compared_size() {
     assert_rewrite_is_detected(0).await;
+}
+
+/// An open bug: see journal/bug-add-files-skips-rewritten-file.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the unchanged file is read again")]
+async fn touched_file_is_not_compared_again_after_a_restart() {
+    let (node, store) = start_node(std::iter::empty()).await;
+    let request = serde_json::from_value(json!({"name": "media", "dimension": 2})).unwrap();
+    node.create_table(request, None).await.unwrap();
+    let rows = json!({"rows": [{"id": 1, "vector": [1, 2]}]}).to_string();
+    node.append("media", RowFormat::Json, rows.into(), None).await.unwrap();
+    let content = store.get(&store.list_all("media/data").await.unwrap()[0].path).await.unwrap();
+    store.put("export/a.parquet", content.clone()).await.unwrap();
+    node.add_files("media", vec!["export/a.parquet".into()], None).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    store.put("export/a.parquet", content).await.unwrap();
+    let request =
+        ListStoreFilesRequest { prefix: "export".into(), after: None, table: Some("media".into()) };
+    let files = node.list_store_files(request.clone()).await.unwrap().files;
+    assert_eq!(files[0].registration, Some(Registration::Registered));
+    store.set_fault_hook(|request| {
+        let is_file_read = request.kind == RequestKind::Get && request.path == "export/a.parquet";
+        is_file_read.then_some(Fault::Fail)
+    });
+    node.list_store_files(request.clone()).await.unwrap();
+    node.stop().await;
+
+    let environment = Environment::for_test(2);
+    let transport = LocalNetwork::new().create_transport(&environment, "node:2");
+    let options = NodeOptions::new("node:2", &[Role::Ingest], 1 << 30);
+    let node = Node::start(environment, Arc::new(store), transport, options).await.unwrap();
+    node.list_store_files(request).await.expect("the unchanged file is read again");
 }

@@ -158,6 +158,15 @@ async fn lost_response_to_an_unhedged_part_does_not_block_other_writes() {
     }
 }
 
+/// An open bug: see journal/bug-hedged-part-fails-large-put-on-minio.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the put has timed out")]
+async fn lost_response_to_a_part_delays_a_large_put_by_a_few_round_trips() {
+    let (store, _) = open_minio_with_part_fault(2, || Fault::PauseAfter(pending().boxed())).await;
+    let put = store.put("large", vec![0; 40 * MIB].into());
+    timeout(10 * SECOND, put).await.expect("the put has timed out").unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "stored parts were sent again")]
 async fn throttled_part_does_not_repeat_the_other_parts_of_a_put() {

@@ -307,6 +307,22 @@ async fn sender_commits_directly_when_the_committer_pauses_before_its_put() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn sender_commits_once_if_all_messages_of_the_committer_are_lost() {
+    let fixture = Fixture::new().await;
+    let committer = fixture.start_member(&[Role::Ingest]).await;
+    let sender = fixture.start_member(&[Role::Index]).await;
+    let partition = Partition { blocks_outgoing: true, blocks_incoming: false };
+    committer.cluster.as_ref().unwrap().set_partition(partition);
+    let started_at = Instant::now();
+    assert_eq!(sender.append(&[7]).await.snapshot, 2);
+    assert!(started_at.elapsed() < MAX_BLOCKED_DURATION);
+    assert!(sender.store.get_totals(RequestKind::PutIfAbsent).request_count > 0);
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(sender.read_ids().await, [7]);
+    assert_eq!(committer.read_ids().await, [7]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn sender_finds_the_commit_of_a_committer_that_died_after_its_put() {
     let fixture = Fixture::new().await;
     let committer = fixture.start_member(&[Role::Ingest]).await;

@@ -81,6 +81,18 @@ async fn foreign_file_that_has_replaced_the_copy_of_a_file_is_never_lost() {
     assert_eq!(copy.0.get(EXPORT_PATH).await.unwrap(), "foreign");
 }
 
+/// An open bug: see journal/bug-repeated-backup-overwrites-foreign-file.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the foreign file is replaced")]
+async fn repeated_backup_keeps_a_foreign_file_of_the_size_of_its_copy() {
+    let (source, copy) = (create_table_with_removed_file().await, TestStore::new());
+    source.back_up(&copy).await.unwrap();
+    let expected = Bytes::from(vec![7; copy.0.get(EXPORT_PATH).await.unwrap().len()]);
+    copy.0.put(EXPORT_PATH, expected.clone()).await.unwrap();
+    source.back_up(&copy).await.unwrap();
+    assert!(copy.0.get(EXPORT_PATH).await.unwrap() == expected, "the foreign file is replaced");
+}
+
 fn make_unreadable(store: &TestStore, path: &'static str) {
     store.0.set_fault_hook(move |it| {
         (it.kind == RequestKind::Get && it.path == path).then_some(Fault::FailAsUnreadable)

@@ -108,7 +108,37 @@ async fn exact_searches_leave_permits_for_other_searches() {
     check_full_scans_leave_permits(true).await;
 }
 
+/// An open bug: see journal/bug-calls-have-no-deadline.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the filtered search has timed out")]
+async fn filter_on_a_pending_attribute_ends_within_the_deadline() {
+    let (mut cluster, indexer) = TestCluster::create_indexed().await;
+    indexer.node.stop().await;
+    set_attributes(&cluster, &["title"]).await.unwrap();
+    let node = cluster.start_node("query", Role::Query, |_| {}).await;
+    node.store.set_fault_hook(|request| {
+        request.path.ends_with(".parquet").then(|| Fault::Hold(future::pending().boxed()))
+    });
+    let search = node.node.search(TABLE, create_request(&cluster, "title = 'row 7'", K));
+    let result = tokio::time::timeout(Duration::from_secs(3), search).await;
+    result.expect("the filtered search has timed out").unwrap_err();
+}
+
+/// An open bug: see journal/bug-pending-filter-blocks-other-searches.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a filtered search is refused")]
+async fn filters_on_a_pending_attribute_may_take_the_permits_that_are_free() {
+    let errors = run_concurrent_full_scans(false).await;
+    assert_eq!(errors[..7], [None; 7], "a filtered search is refused");
+}
+
 async fn check_full_scans_leave_permits(exact: bool) {
+    let errors = run_concurrent_full_scans(exact).await;
+    assert_eq!(errors, [[None; 4], [Some(ErrorKind::Overloaded); 4]].concat());
+}
+
+/// Returns the errors of 8 slow scans on a node with 8 permits. A search beside them must succeed.
+async fn run_concurrent_full_scans(exact: bool) -> Vec<Option<ErrorKind>> {
     let (mut cluster, indexer) = TestCluster::create_indexed().await;
     indexer.node.stop().await;
     set_attributes(&cluster, &["title"]).await.unwrap();
@@ -130,7 +160,7 @@ async fn check_full_scans_leave_permits(exact: bool) {
     );
     assert_ne!(unfiltered_error, Some(ErrorKind::Overloaded), "the unfiltered search was refused");
     assert_eq!(unfiltered_error, None);
-    assert_eq!(filtered_errors, [[None; 4], [Some(ErrorKind::Overloaded); 4]].concat());
+    filtered_errors
 }
 
 #[tokio::test(start_paused = true)]

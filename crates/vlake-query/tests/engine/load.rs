@@ -181,6 +181,20 @@ async fn searches_above_the_concurrency_limit_are_refused() {
 
 #[tokio::test(start_paused = true)]
 async fn wide_searches_wait_for_memory_beyond_their_deadline_and_the_excess_is_refused() {
+    let duration = measure_wide_searches().await;
+    assert!(duration > Duration::from_secs(3), "{duration:?}");
+}
+
+/// An open bug: see journal/bug-calls-have-no-deadline.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the wide searches take")]
+async fn wide_searches_end_within_the_deadline() {
+    let duration = measure_wide_searches().await;
+    assert!(duration < Duration::from_secs(3), "the wide searches take {duration:?}");
+}
+
+/// Returns the duration of concurrent searches that all count as wide, of which 8 are accepted.
+async fn measure_wide_searches() -> Duration {
     let (mut cluster, _indexer) = TestCluster::create_indexed().await;
     let owner = cluster.start_node("query", Role::Query, |_| {}).await;
     let expected = cluster.search_all(&owner).await;
@@ -197,10 +211,11 @@ async fn wide_searches_wait_for_memory_beyond_their_deadline_and_the_excess_is_r
     let responses = future::join_all(cluster.queries.iter().map(search)).await;
     let kinds: Vec<_> = responses.iter().filter_map(|it| Some(it.as_ref().err()?.kind())).collect();
     assert_eq!(kinds, vec![ErrorKind::Overloaded; cluster.queries.len() - 8]);
-    assert!(started_at.elapsed() > Duration::from_secs(3), "{:?}", started_at.elapsed());
+    let duration = started_at.elapsed();
 
     let batch = BatchSearchRequest::new(cluster.queries.clone(), K);
     assert_eq!(node.node.search_batch(TABLE, batch).await.unwrap().results, expected);
+    duration
 }
 
 /// An open bug: see journal/bug-cross-modal-searches-get-429-without-cache.md.
