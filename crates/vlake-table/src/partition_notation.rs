@@ -1,4 +1,4 @@
-//! Format version 2 did not record whether an attribute's type was declared. So in a table with its files, the
+//! Format version 2 did not record whether an attribute's type was declared. So in a table that it began, the
 //! partitions `01234` and `1234` of an integer attribute may be one value or two, and a write must not guess.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -43,12 +43,14 @@ async fn check_attribute(
     for (value, text) in &new_notations {
         notations.entry(*value).or_default().insert(text.clone());
     }
-    let (mut start, mut has_old_file) = (0, false);
+    // The first file tells, also after its removal.
+    if head.get_next_file_id() == 0 || !is_before_v3(&head.get_file(0).await?) {
+        return Ok(());
+    }
+    let mut start = 0;
     while !new_notations.is_empty() {
         let page = head.get_visible_files(start..head.get_next_file_id(), PAGE_FILE_COUNT).await?;
-        has_old_file |= page.iter().any(|(_, file)| is_before_v3(file));
-        // The old files have the lowest ids.
-        let Some((last_id, _)) = page.last().filter(|_| has_old_file) else { break };
+        let Some((last_id, _)) = page.last() else { break };
         start = last_id + 1;
         for (file_id, file) in &page {
             let Some(notation) = find_notation(file, name) else { continue };
@@ -61,12 +63,12 @@ async fn check_attribute(
         }
     }
     match new_notations.iter().map(|(value, _)| &notations[value]).find(|texts| texts.len() > 1) {
-        Some(texts) if has_old_file => Err(Error::invalid_argument(format!(
+        Some(texts) => Err(Error::invalid_argument(format!(
             "attribute {name:?} has type integer, possibly inferred by an earlier release, so the \
              partitions {texts:?} would become one value; set its type to string with \
              attribute_types to keep them apart, or use one notation"
         ))),
-        _ => Ok(()),
+        None => Ok(()),
     }
 }
 

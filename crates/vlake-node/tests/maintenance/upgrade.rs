@@ -55,9 +55,7 @@ async fn integer_attribute_of_format_version_2_refuses_a_second_notation_of_a_pa
     change_files(&node, "upgraded", &["01234"], &["1234"]).await.unwrap();
 }
 
-/// See journal/bug-upgraded-attribute-merges-partitions.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the second notation was accepted")]
 async fn second_notation_is_refused_after_all_old_files_were_replaced() {
     let node = start_node_with_upgraded_table().await;
     change_files(&node, "upgraded", &["01234"], &["1234"]).await.unwrap();
