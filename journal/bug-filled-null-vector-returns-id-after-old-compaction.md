@@ -9,6 +9,6 @@ back, or there twice.
 
 **Fix.** A file without a record of its skipped ids counts as a possible copy, so every delete and upsert of the table concerns it. The call gets 400.
 
-**Cost.** For such a file, the call also gets 400 for a delete that preceded the row, or if the log before the file is incomplete.
+**Cost.** Unless the file [is provably no copy](bug-upgraded-in-place-rewrite-is-refused.md), the call also gets 400 for a delete that preceded the row, or if the log before the file is incomplete.
 
 **Test.** `test_filled_copy_of_an_earlier_release_returns_no_deleted_id` in `python/tests/test_row_matching.py`.

@@ -1,13 +1,15 @@
-# A purge does not list a concurrent deferred compaction (open)
+# A purge did not list a concurrent deferred compaction
 
 **Found by** an independent tester of the core's fixes (a model). 081f52b and f488cb4 have it too.
 
-**Symptom.** A registered file with a deleted row is compacted with `defer=true` while a purge rewrites an appended file. `registered_files` has only the
-compaction's input, although the output has the row too.
+**Symptom.** A registered file with a deleted row was compacted with `defer=true` while a purge rewrote an appended file. `registered_files` had only the
+compaction's input, although the output had the row too.
 
-**Cause.** By the tester's reading of the code, [the purge's last pass](bug-purge-omits-compaction-of-registered-file.md) uses `get_visible_files`, and only
-`start_purge` flushes pending writes.
+**Cause.** Each part inspected only visible files, and moved its cursor past the pending ones. Only `start_purge` flushes pending writes.
 
-**Why it is open.** It was found too late to try a fix. The cause suggests that the last pass flush the pending writes, or inspect their files too.
+**Fix.** A part inspects pending registered files too. Their deleted rows are known from their commit on, so the purge need not end their deferral. A released
+write has new file ids, so a later entry of `registered_files` replaces an earlier one with its path.
 
-**Test.** `test_purge_lists_a_concurrent_deferred_compaction` in `python/tests/test_purge.py` is an expected failure. It is not strict, because it depends on a race.
+**Cost.** A purge reads the ids of the files that a deferred load registers during its call.
+
+**Test.** `purge_lists_the_concurrent_compaction_of_a_registered_file` in `crates/vlake-node/tests/maintenance/purge.rs`.

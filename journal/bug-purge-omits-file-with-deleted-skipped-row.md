@@ -1,12 +1,19 @@
-# A purge does not list a registered file whose deleted row has a null vector (open)
+# A purge did not list a registered file whose deleted row had a null vector
 
 **Found by** an independent tester of replacements (a model). 081f52b and f488cb4 have it too.
 
-**Symptom.** A replacement copies a deleted row without its vector. `registered_files` lacks the new file, which keeps the row's other columns.
+**Symptom.** A replacement copied a deleted row without its vector. `registered_files` lacked the new file, which kept the row's other columns. A delete of a
+skipped row's id had the same effect.
 
-**Cause.** `purge_part` counts the deleted rows by their positions, and a skipped row has none.
+**Cause.** `purge_part` counted the deleted rows by their row numbers, and a skipped row has none.
 
-**Why it is open.** No fix was tried. `SkippedIds::deleted_hashes` would give wrong counts: it has the ids that may be such copies, overflows, and lacks the
-skipped rows that were deleted later. Remove the erased ids from registered files with skipped rows by id.
+**Fix.** `Writer::count_deleted_skipped_rows` compares the skipped ids with the tombstones, the log and `SkippedIds::deleted_hashes`, by the rule that a
+replacement uses for filled rows. It also counts the invalid rows that a sync has excluded because the source had deleted them.
 
-**Test.** `test_purge_lists_a_file_with_a_skipped_copy_of_a_deleted_row` in `python/tests/test_row_matching.py` is an expected failure.
+**Cost.** If registered files have skipped rows and a delete was folded since, each part reads up to 5,000 log entries. Where the log no longer tells, all skipped
+rows count, so the list can have a file without a deleted row. Omitting one with such a row would be worse.
+
+**Limit.** A sync does not record the source's deletes of rows with a null vector. The source's vacuum erases those.
+
+**Tests.** `test_purge_lists_a_file_with_a_skipped_copy_of_a_deleted_row`, `test_purge_counts_only_the_skipped_rows_that_are_deleted` and
+`test_purge_counts_the_skipped_rows_of_an_earlier_release` in `python/tests/test_row_matching.py`.

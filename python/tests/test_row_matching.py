@@ -263,12 +263,19 @@ def test_filled_copy_of_an_earlier_release_returns_no_deleted_id(tmp_path, is_fo
         assert table.get([1, 2])["id"].to_pylist() == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="081f52b has no record")
-def test_file_of_an_earlier_release_can_be_rewritten_in_place_after_an_earlier_delete(tmp_path):
+@pytest.mark.parametrize("steps", [set(), {"removal"}, {"fold"}, {"removal", "fold"}])
+def test_file_of_an_earlier_release_can_be_rewritten_in_place_after_an_earlier_delete(
+    tmp_path, steps
+):
     fixture = Path(__file__).parent / "fixtures/skipped-row-after-delete"
     store = shutil.copytree(fixture, tmp_path / "store", copy_function=shutil.copyfile)
     with run_node(store) as (_, url):
         table = vlake.connect(url).open_table("media")
+        if "removal" in steps:
+            # Then only the log tells that the file is no copy of the removed one.
+            table.add_files([], remove="b.parquet")
+        if "fold" in steps:
+            fold_unrelated_delete(table)
         rows = ROWS_WITH_NULL_VECTOR.append_column("label", pa.array(["x", "y"]))
         path = write_file(store, "a.parquet", rows)
         table.add_files(path, remove=path, skip_null_vectors=True)
@@ -305,7 +312,6 @@ def test_row_added_after_its_delete_can_be_filled_beside_older_rows(create_table
     assert table.get([100]).num_rows == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="skipped rows are not counted")
 def test_purge_lists_a_file_with_a_skipped_copy_of_a_deleted_row(create_table, store):
     table = create_table(2)
     old_path = write_file(store, f"{table.name}-a.parquet", create_rows([1, 2]))
@@ -313,7 +319,44 @@ def test_purge_lists_a_file_with_a_skipped_copy_of_a_deleted_row(create_table, s
     table.delete([2])
     path = write_file(store, f"{table.name}-b.parquet", ROWS_WITH_NULL_VECTOR)
     table.add_files(path, remove=old_path, skip_null_vectors=True)
-    assert len(table.purge().registered_files) == 1
+    assert table.purge().registered_files == {path: 1}
+
+
+@pytest.mark.parametrize("skipped_row_count", [3, 300], ids=["recorded", "unrecorded"])
+@pytest.mark.parametrize("steps", [set(), {"compaction"}, {"rebuild"}, {"compaction", "rebuild"}])
+def test_purge_counts_only_the_skipped_rows_that_are_deleted(
+    table_for_steps, tmp_path, steps, skipped_row_count
+):
+    table, vectors = table_for_steps, [[1.0, 2.0]] + [None] * skipped_row_count
+    table.append(create_rows(range(1000, 1300)))
+    table.delete([1, 5001])
+    for path, first_id in [("a.parquet", 0), ("other.parquet", 5000)]:
+        rows = pa.table({"id": range(first_id, first_id + len(vectors)), "vector": vectors})
+        table.add_files(write_file(tmp_path, path, rows), skip_null_vectors=True)
+    table.delete([2, 1000])
+    table.upsert(create_rows([3]))
+    path = "a.parquet"
+    if "compaction" in steps:
+        path = shutil.copyfile(tmp_path / path, tmp_path / "b.parquet").name
+        table.add_files(path, remove="a.parquet", skip_null_vectors=True)
+    if "rebuild" in steps:
+        table.request_rebuild(wait=True, timeout=60)
+    assert table.purge().registered_files == {path: 2}
+
+
+@pytest.mark.parametrize(
+    ("fixture", "expected"),
+    [
+        ("skipped-row", {"a.parquet": 1}),
+        ("compacted-skipped-row", {"b.parquet": 1}),
+        ("skipped-row-after-delete", {}),
+    ],
+)
+def test_purge_counts_the_skipped_rows_of_an_earlier_release(tmp_path, fixture, expected):
+    source = Path(__file__).parent / "fixtures" / fixture
+    store = shutil.copytree(source, tmp_path / "store", copy_function=shutil.copyfile)
+    with run_node(store) as (_, url):
+        assert vlake.connect(url).open_table("media").purge().registered_files == expected
 
 
 def test_filled_row_is_not_taken_for_a_deleted_row_with_its_id(create_table, store):
@@ -352,10 +395,7 @@ def test_expired_side_object_refuses_only_rows_that_it_may_have_deleted(
         if is_delete_expired:
             table.delete(range(10**9, 10**9 + 5000))
         fold_unrelated_delete(table)
-        # After a checkpoint, no node needs the side objects to open the table.
-        while not any(tmp_path.rglob("*.checkpoint")):
-            table.delete([500])
-        wait_until(lambda: has_checkpoint(tmp_path))
+        commit_until_checkpoint(table, tmp_path)
     side_objects = list(tmp_path.rglob("*.change"))
     assert len(side_objects) == 1 + is_delete_expired
     for path in side_objects:
@@ -368,6 +408,31 @@ def test_expired_side_object_refuses_only_rows_that_it_may_have_deleted(
         with refusal if is_delete_expired else contextlib.nullcontext():
             table.add_files(write_file(tmp_path, "b.parquet", create_rows([1001])), remove=paths[1])
         assert table.get([3, 1001]).num_rows == 2 - is_delete_expired
+        assert (paths[2] in table.purge().registered_files) == is_delete_expired
+
+
+@pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="081f52b has no record")
+def test_file_of_an_earlier_release_can_be_rewritten_in_place_after_an_expired_delete(tmp_path):
+    fixture = Path(__file__).parent / "fixtures/skipped-row-after-delete"
+    store = shutil.copytree(fixture, tmp_path / "store", copy_function=shutil.copyfile)
+    with run_node(store) as (_, url):
+        table = vlake.connect(url).open_table("media")
+        table.delete(range(10**9, 10**9 + 5000))
+        fold_unrelated_delete(table)
+        commit_until_checkpoint(table, store)
+    for path in list(store.rglob("*.change")):
+        path.unlink()
+    with run_node(store) as (_, url):
+        rows = ROWS_WITH_NULL_VECTOR.append_column("label", pa.array(["x", "y"]))
+        path = write_file(store, "a.parquet", rows)
+        vlake.connect(url).open_table("media").add_files(path, remove=path, skip_null_vectors=True)
+
+
+def commit_until_checkpoint(table, store):
+    """After a checkpoint, no node needs the side objects to open the table."""
+    while not any(store.rglob("*.checkpoint")):
+        table.delete([500])
+    wait_until(lambda: has_checkpoint(store))
 
 
 def has_checkpoint(store):

@@ -286,6 +286,7 @@ def test_deleted_row_may_be_invalid_until_a_restore_brings_it_back(lake):
         table.sync(delta=directory)
         table.request_rebuild(wait=True)
         assert_equal_rows(table, read_delta(directory)[1])
+    assert sorted(table.purge().registered_files.values()) == [1, 5]
     set_delta_deletion_vectors(directory, [2, 3, 6])
     with pytest.raises(vlake.InvalidArgumentError, match="row 1: vector value 0 is NaN"):
         table.sync(delta=directory)

@@ -1,5 +1,7 @@
 //! The erasure of deleted rows.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -33,8 +35,15 @@ impl PurgeResponse {
     pub fn add_part(&mut self, part: Self) {
         self.rewritten_file_count += part.rewritten_file_count;
         self.erased_row_count += part.erased_row_count;
-        self.registered_files.extend(part.registered_files);
+        self.add_registered_files(part.registered_files);
         (self.snapshot, self.next_cursor) = (part.snapshot, part.next_cursor);
+    }
+
+    /// `files` replace the entries with their paths. A pending file is listed again if its write is released.
+    pub fn add_registered_files(&mut self, files: Vec<UnpurgedFile>) {
+        let paths = BTreeSet::from_iter(files.iter().map(|file| &file.path));
+        self.registered_files.retain(|file| !paths.contains(&file.path));
+        self.registered_files.extend(files);
     }
 }
 

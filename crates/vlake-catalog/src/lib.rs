@@ -85,8 +85,8 @@ pub use origins::RowOrigins;
 pub use paths::{ObjectKind, canonicalize_registered_path, is_managed_path};
 pub use pending::{BacklogLimits, FileSet, PendingWrite, PendingWrites, WriteRoute};
 pub use replacement::{
-    CarriedDeletes, IdFilter, IdHash, RemovedFile, Replacement, SourceChange, SourceVersion,
-    hash_id,
+    CarriedDeletes, DeleteBatch, IdFilter, IdHash, RemovedFile, Replacement, SourceChange,
+    SourceVersion, hash_id,
 };
 pub use snapshot::Snapshot;
 pub use table::{SnapshotSummary, Table};

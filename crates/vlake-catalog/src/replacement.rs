@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use vlake_core::{Error, FileId, Result, RowId, RowIdRef, SnapshotId};
 use xxhash_rust::xxh3::xxh3_128;
 
+pub use self::delete_history::DeleteBatch;
 use crate::apply::require;
 use crate::state::State;
 use crate::tombstones::TombstoneBatch;

@@ -189,8 +189,27 @@ impl Snapshot {
         file_ids: Range<FileId>,
         limit: usize,
     ) -> Result<Vec<(FileId, DataFile)>> {
+        self.get_first_files(self.list_visible_ranges(file_ids), limit).await
+    }
+
+    /// As [`Self::get_visible_files`], with the files of pending writes.
+    pub async fn get_visible_or_pending_files(
+        &self,
+        file_ids: Range<FileId>,
+        limit: usize,
+    ) -> Result<Vec<(FileId, DataFile)>> {
+        let gaps = self.get_pending_writes().get_void_files().list_gaps(file_ids);
+        let ranges = Vec::from_iter(gaps.flat_map(|it| self.get_removed_files().list_gaps(it)));
+        self.get_first_files(ranges, limit).await
+    }
+
+    async fn get_first_files(
+        &self,
+        ranges: Vec<Range<FileId>>,
+        limit: usize,
+    ) -> Result<Vec<(FileId, DataFile)>> {
         let mut files = Vec::new();
-        for Range { start, end } in self.list_visible_ranges(file_ids) {
+        for Range { start, end } in ranges {
             let count = (limit - files.len()).min((end - start) as usize) as FileId;
             files.extend((start..).zip(self.get_files(start..start + count).await?));
             if files.len() == limit {

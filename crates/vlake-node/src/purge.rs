@@ -4,6 +4,7 @@
 //! rest: a rebuild, the expiry of the earlier snapshots, and the eviction from the caches. See
 //! journal/purge.md.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -57,10 +58,11 @@ impl Cursor {
     }
 
     /// A later file can hold such rows too, if another purge copied it before the snapshot, or if a
-    /// replacement has registered it.
+    /// replacement has registered it. A registered file is only listed, so it may be pending.
     fn may_have_deleted_rows(self, head: &Snapshot, file_id: FileId, file: &DataFile) -> bool {
-        file_id < self.file_id_end
-            || head.find_staging_snapshot(&file.path).is_none_or(|seen| seen < self.snapshot)
+        head.find_staging_snapshot(&file.path).is_none_or(|seen| {
+            head.is_file_visible(file_id) && (file_id < self.file_id_end || seen < self.snapshot)
+        })
     }
 }
 
@@ -89,7 +91,7 @@ impl Node {
         let mut cursor = cursor.select_registered_files();
         loop {
             let part = self.purge_next_part(name, start_snapshot, &mut cursor).await?;
-            response.registered_files.extend(part.registered_files);
+            response.add_registered_files(part.registered_files);
             if part.next_cursor.is_none() {
                 break;
             }
@@ -183,7 +185,7 @@ impl Node {
     ) -> Result<(PurgeResponse, Cursor)> {
         let mut next_file_id = head.get_next_file_id();
         let file_ids = cursor.next_file_id.min(next_file_id)..next_file_id;
-        let mut files = head.get_visible_files(file_ids, PART_FILE_COUNT + 1).await?;
+        let mut files = head.get_visible_or_pending_files(file_ids, PART_FILE_COUNT + 1).await?;
         next_file_id = files.get(PART_FILE_COUNT).map_or(next_file_id, |(file_id, _)| *file_id);
         files.retain(|(id, file)| {
             *id < next_file_id && cursor.may_have_deleted_rows(head, *id, file)
@@ -193,6 +195,7 @@ impl Node {
 
         let mut part = PurgeResponse { snapshot: head.get_id(), ..PurgeResponse::default() };
         let (mut purged_files, mut size_bytes) = (Vec::new(), 0);
+        let (mut registered_files, mut deleted_row_counts) = (BTreeMap::new(), Vec::new());
         while let Some(file) = files.try_next().await? {
             if size_bytes >= PART_SIZE_BYTES {
                 next_file_id = file.id;
@@ -200,8 +203,8 @@ impl Node {
             }
             let (path, deleted_row_count) = (&file.record.path, file.deleted_rows.len());
             if head.find_staging_snapshot(path).is_none() {
-                let file = UnpurgedFile { path: path.to_string(), deleted_row_count };
-                part.registered_files.extend((deleted_row_count > 0).then_some(file));
+                deleted_row_counts.push(deleted_row_count);
+                registered_files.insert(file.id, file.record);
             } else if deleted_row_count > 0 || file.record.skipped_row_count > 0 {
                 size_bytes += file.record.size_bytes;
                 part.rewritten_file_count += 1;
@@ -210,8 +213,15 @@ impl Node {
             }
         }
         drop(files);
+        let Shared { writer, index_gate, .. } = &*self.shared;
+        let skipped_row_counts =
+            Box::pin(writer.count_deleted_skipped_rows(head, &registered_files)).await?;
+        for ((file_id, file), row_count) in registered_files.into_iter().zip(deleted_row_counts) {
+            let deleted_row_count = row_count + skipped_row_counts.get(&file_id).unwrap_or(&0);
+            let file = UnpurgedFile { path: file.path.to_string(), deleted_row_count };
+            part.registered_files.extend((deleted_row_count > 0).then_some(file));
+        }
         if !purged_files.is_empty() {
-            let Shared { writer, index_gate, .. } = &*self.shared;
             let receipt = writer.rewrite_files(table, head, purged_files, index_gate).await?;
             part.snapshot = index_gate
                 .wait_for_acknowledgement(table, receipt, false, Instant::now())

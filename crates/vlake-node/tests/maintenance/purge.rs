@@ -9,7 +9,7 @@ use vlake_api::{PurgePhase, PurgeRequest, RowFormat, SearchRequest};
 use vlake_cluster::Role;
 use vlake_core::RowId;
 use vlake_storage::Fault;
-use vlake_table::WriteOptions;
+use vlake_table::{FileChange, WriteOptions};
 
 use crate::support::*;
 
@@ -242,25 +242,32 @@ async fn purge_lists_the_registered_file_of_a_concurrent_compaction() {
     node.append_rows(0..10).await;
     node.delete_rows(7..8).await;
     let head = node.node.get_catalog().open_table(TABLE).await.unwrap().get_cached_head().unwrap();
-    let files = purge_during_compaction(&node, &head.get_file(0).await.unwrap().path).await;
+    let files = purge_during_compaction(&node, &head.get_file(0).await.unwrap().path, false).await;
     assert_eq!(files, [("exports/compacted.parquet".into(), 1)]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn purge_lists_the_concurrent_compaction_of_a_registered_file() {
-    let node = TestNode::start(&[Role::Ingest]).await;
-    let paths = ["exports/input.parquet", "exports/compacted.parquet"];
-    for path in paths {
-        node.write_export(path, 0..10).await;
+    for is_deferred in [false, true] {
+        let node = TestNode::start(&[Role::Ingest]).await;
+        let paths = ["exports/input.parquet", "exports/compacted.parquet"];
+        for path in paths {
+            node.write_export(path, 0..10).await;
+        }
+        node.change_files(&paths[..1], &[]).await;
+        node.append_rows(10..20).await;
+        node.delete_rows(9..11).await;
+        let files = purge_during_compaction(&node, paths[0], is_deferred).await;
+        assert_eq!(files, paths.map(|it| (it.to_owned(), 1)), "is_deferred {is_deferred}");
     }
-    node.change_files(&paths[..1], &[]).await;
-    node.append_rows(10..20).await;
-    node.delete_rows(9..11).await;
-    assert_eq!(purge_during_compaction(&node, paths[0]).await, paths.map(|it| (it.to_owned(), 1)));
 }
 
 /// Replaces `old_path` while the purge reads its data files. Returns its `registered_files`.
-async fn purge_during_compaction(node: &TestNode, old_path: &str) -> Vec<(String, u64)> {
+async fn purge_during_compaction(
+    node: &TestNode,
+    old_path: &str,
+    is_deferred: bool,
+) -> Vec<(String, u64)> {
     let purger = node.store.create_handle().start_node_with(&[Role::Ingest], 3, true).await;
     let resumption = sleep(Duration::from_secs(10)).boxed().shared();
     purger.store.0.set_fault_hook(move |request| {
@@ -268,7 +275,10 @@ async fn purge_during_compaction(node: &TestNode, old_path: &str) -> Vec<(String
     });
     let compact = async {
         sleep(Duration::from_secs(1)).await;
-        node.change_files(&["exports/compacted.parquet"], &[old_path]).await;
+        let change =
+            FileChange::from_paths(vec!["exports/compacted.parquet".into()], vec![old_path.into()]);
+        let options = WriteOptions { is_deferred, ..WriteOptions::default() };
+        node.node.change_files(TABLE, change, options).await.unwrap();
     };
     let (response, ()) =
         tokio::join!(purger.node.purge_table(TABLE, PurgeRequest::default()), compact);

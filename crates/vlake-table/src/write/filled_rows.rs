@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashSet;
-use vlake_catalog::{DataFile, IdHash, Snapshot, hash_id};
+use vlake_catalog::{DataFile, DeleteBatch, IdHash, Snapshot, hash_id};
 use vlake_core::{Error, FileId, Priority, Result, RowId, RowIdRef, SnapshotId};
 
 use super::Writer;
@@ -21,20 +21,15 @@ use super::deleted_rows::find_rows;
 use super::file_change::MIN_CONCURRENT_FILE_COUNT;
 use super::hashed_rows::{Files, HashedRow, PartitionedRows};
 use super::row_matching::{Location, Match};
+use super::skipped_row_history::SkippedRowHistory;
 use crate::layout::SkippedIds;
 
 /// A record holds one hash for this many bytes of its file, within the two bounds below.
 const FILE_BYTES_PER_HASH: u64 = 16 << 10;
 const MIN_HASH_CAPACITY: u64 = 256;
 const MAX_HASH_CAPACITY: u64 = 4096;
-
-/// A removed file with skipped rows.
-struct RemovedFile {
-    path: Arc<str>,
-    ids: SkippedIds,
-    /// Whether its rows may be older than its file id.
-    is_copy: bool,
-}
+/// Bounds the time of one call. The ids of earlier log entries count as unknown.
+const MAX_READ_ENTRY_COUNT: u64 = 50_000;
 
 /// An added row, and the file whose skipped row it may fill. `None` stands for each of `unknown_file_ids`.
 type FilledRow = (IdHash, Location, Option<FileId>);
@@ -44,7 +39,8 @@ pub(super) struct FilledRows<'a> {
     head: &'a Snapshot,
     added_files: &'a Files,
     removed_paths: Vec<Arc<str>>,
-    removed_files: Arc<BTreeMap<FileId, RemovedFile>>,
+    /// The removed files with skipped rows.
+    removed_files: Arc<BTreeMap<FileId, SkippedRowHistory>>,
     /// The recorded skipped ids of the removed files that cannot be read, sorted.
     recorded_hashes: Vec<(u64, FileId)>,
     /// The removed files whose skipped ids are neither readable nor recorded.
@@ -139,17 +135,13 @@ impl<'a> FilledRows<'a> {
         partition_count: u64,
     ) -> Result<Self> {
         let mut sides = [(); 2].map(|()| PartitionedRows::new(writer, head, partition_count));
-        let (mut removed_files, mut recorded_hashes) = (BTreeMap::new(), Vec::new());
+        let mut removed_files = writer.read_skipped_row_histories(head, removed).await?;
+        let mut recorded_hashes = Vec::new();
         let (mut unreadable_file_ids, mut unknown_file_ids) = (FxHashSet::default(), Vec::new());
-        for (&file_id, file) in removed {
-            if file.skipped_row_count == 0 {
-                continue;
-            }
-            let (mut ids, has_origins) = (SkippedIds::from_file(file), file.origins.is_some());
-            // A replacement of format 2 stored neither origins nor a record.
-            let is_copy = has_origins || SkippedIds::decode_record(file).is_none();
+        for (&file_id, SkippedRowHistory { ids, .. }) in &mut removed_files {
+            let file = &removed[&file_id];
             let is_hidden = |id: &RowId| {
-                !has_origins && head.is_hidden_by_tombstone(id.into(), file_id, u32::MAX)
+                file.origins.is_none() && head.is_hidden_by_tombstone(id.into(), file_id, u32::MAX)
             };
             let read = writer.read_skipped_rows(head, (file_id, file), is_hidden, &mut sides[0]);
             match (read.await, ids.hashes.take()) {
@@ -160,7 +152,6 @@ impl<'a> FilledRows<'a> {
                 }
                 (result, _) => result?,
             }
-            removed_files.insert(file_id, RemovedFile { path: file.path.clone(), ids, is_copy });
         }
         sides[0].finish_input().await?;
         for (&index, file) in added_files {
@@ -329,17 +320,13 @@ impl<'a> FilledRows<'a> {
             Arc::new(rows)
         };
         let rows = self.writer.environment.get_compute().run(Priority::Background, sort_rows).await;
-        self.check_batches(&rows, head.list_live_deletes(), false).await?;
-        let start_snapshot = (self.removed_files.iter())
-            .filter(|(id, file)| file_ids.contains(id) && file.has_retired_deletes(head, **id))
-            .map(|(_, file)| file.ids.start_snapshot)
-            .min();
-        let Some(start_snapshot) = start_snapshot else { return Ok(()) };
+        let files = file_ids.iter().map(|file_id| &self.removed_files[file_id]);
+        let start_snapshot = SkippedRowHistory::find_log_start(head, files);
         let table = self.writer.catalog.open_table(head.get_table_name()).await?;
         let mut batches =
-            table.stream_retired_deletes(head, start_snapshot, &self.removed_paths).await?;
-        while let Some(batch) = batches.try_next().await? {
-            self.check_batches(&rows, vec![batch], true).await?;
+            table.stream_deletes(head, start_snapshot, &self.removed_paths, MAX_READ_ENTRY_COUNT);
+        while let Some(batches) = batches.try_next().await? {
+            self.check_batches(&rows, batches).await?;
         }
         Ok(())
     }
@@ -348,28 +335,22 @@ impl<'a> FilledRows<'a> {
     async fn check_batches(
         &self,
         rows: &Arc<Vec<FilledRow>>,
-        batches: Vec<(SnapshotId, Option<Arc<[RowId]>>)>,
-        is_retired: bool,
+        batches: Vec<DeleteBatch>,
     ) -> Result<()> {
         let (head, rows) = (self.head.clone(), rows.clone());
-        let has_ids = batches.iter().all(|(_, ids)| ids.is_some());
+        let has_ids = batches.iter().all(|batch| batch.ids.is_some());
         let (files, unknown_file_ids) = (self.removed_files.clone(), self.unknown_file_ids.clone());
-        let find_conflict = move |(snapshot, ids): (SnapshotId, Option<Arc<[RowId]>>)| {
+        let find_conflict = move |batch: DeleteBatch| {
             let find_file = |(_, location, file_id): &FilledRow, id: Option<&RowId>| {
-                let is_concerned = |file_id: &&FileId| match (&files[*file_id], id) {
-                    (file, Some(id)) if !is_retired && !file.is_copy => {
-                        head.is_hidden_by_tombstone(id.into(), **file_id, u32::MAX)
-                    }
-                    (file, _) => {
-                        file.ids.start_snapshot < snapshot
-                            && (!is_retired || file.has_retired_deletes(&head, **file_id))
-                    }
-                };
+                let is_concerned =
+                    |file_id: &&FileId| files[*file_id].may_hide_row(&head, &batch, id);
                 let file_ids =
                     if file_id.is_some() { file_id.as_slice() } else { &unknown_file_ids };
                 Some((*location, *file_ids.iter().find(is_concerned)?))
             };
-            let Some(ids) = ids else { return rows.iter().find_map(|row| find_file(row, None)) };
+            let Some(ids) = &batch.ids else {
+                return rows.iter().find_map(|row| find_file(row, None));
+            };
             ids.iter().find_map(|id| {
                 let hash = hash_id(id.into());
                 let rows = &rows[rows.partition_point(|row| row.0 < hash)..];
@@ -405,14 +386,5 @@ impl<'a> FilledRows<'a> {
             RowIdRef::from(&ids[0]),
             self.removed_files[&file_id].path
         )))
-    }
-}
-
-impl RemovedFile {
-    /// Whether a retired tombstone may have had the id of one of its skipped rows.
-    fn has_retired_deletes(&self, head: &Snapshot, file_id: FileId) -> bool {
-        let first_file_id = if self.is_copy { 0 } else { file_id };
-        self.ids.start_snapshot < head.get_last_retired_snapshot()
-            && first_file_id < head.get_retired_tombstone_file_id_end()
     }
 }

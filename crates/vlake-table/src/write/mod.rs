@@ -22,6 +22,7 @@ mod replacement;
 mod rewrite;
 mod row_matching;
 mod skipped_files;
+mod skipped_row_history;
 mod split;
 mod validate;
 mod vector_chunk;
