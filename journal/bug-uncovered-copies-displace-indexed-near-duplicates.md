@@ -1,15 +1,13 @@
-# Uncovered copies displace indexed near-duplicates (open)
+# Uncovered copies displaced indexed near-duplicates
 
-**Found by** an independent tester of the core's fixes (a model). 081f52b and f488cb4 have it too.
-
-**Symptom.** Under `dot`, 10 indexed rows differ from the query by 1e-6 to 1e-4, relatively, and 10 copies of a near-duplicate are appended. Recall@10 is 0.6 to 0.7
-until a delta covers them, and then 1.0.
-
-**Cause.** By the tester's reading of the code, [the check for copies](bug-uncovered-copies-displace-indexed-copies.md) is incomplete. `list_copy_groups` needs equal
-estimates, but rows with almost equal codes share their error too. `has_precise_group` counts the uncovered copies once.
-
-**Why it is open.** It was found too late to try a fix. The cause suggests grouping rows with almost equal codes, or counting each uncovered copy. Both would
-rescore more searches.
-
-**Test.** `test_indexed_near_duplicates_are_ordered_against_uncovered_copies` in `python/tests/test_recall.py` is an expected failure. It is not strict, because it
-depends on the training.
+- **Found by** an independent tester of the core's fixes (a model). 081f52b and f488cb4 have it too.
+- **Symptom.** Under `dot`, 10 indexed rows differed from the query by 1e-6 to 1e-4, relatively, and 10 copies of a near-duplicate were appended. Recall@10 was 0.6 to 0.7
+  until a delta covered them.
+- **Cause.** [The check for copies](bug-uncovered-copies-displace-indexed-copies.md) needed equal estimates, but rows with almost equal codes share their error too.
+- **Fix.** `list_unresolved_rows` also estimates the loss as if all candidates shared one error: it pairs the j-th last indexed result with the j-th excluded uncovered row,
+  and the reverse. That needs no threshold for which rows are near-duplicates. The uncovered scan extends by the results' error whenever two of them can lie beyond the k-th distance.
+- **Cost.** A search also rescores if, by chance, at least two indexed and two uncovered rows lie within about a deviation of each other at the k-th distance.
+  Searches without uncovered rows read nothing more.
+- **Limit.** One indexed row alone is not rescored, as for [any near tie](bug-appended-near-duplicates-hide-indexed-row.md).
+- **Tests.** `indexed_near_duplicates_are_ordered_against_uncovered_copies` in `vlake-node` has 0.54 without the fix, and at least 0.997 under `dot` with it.
+  `python/tests/test_recall.py` has the tester's case.

@@ -11,8 +11,6 @@ def normalize_rows(rows):
     return (rows / np.linalg.norm(rows, axis=1, keepdims=True)).astype("f4")
 
 
-# The failure is not strict, because the training of the index is random.
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="similar codes share their error")
 def test_indexed_near_duplicates_are_ordered_against_uncovered_copies(tmp_path):
     rng = np.random.default_rng(0)
     centers = rng.normal(size=(50, 128))[rng.integers(0, 50, 10_000)]

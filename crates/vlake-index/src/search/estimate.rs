@@ -10,7 +10,7 @@ use super::calibration::PROMISED_K;
 const PRECISE_DEVIATION_RATIO: f64 = 8.0;
 /// This many precise rows within one deviation of an imprecise one are near-duplicates. Fewer coincide by chance.
 const MIN_GROUP_ROW_COUNT: usize = 5;
-/// Scales the deviation of copies, so that `k` of them are rescored up to [`ROW_DEVIATION_COUNT`] deviations.
+/// Scales a deviation that rows share, so that `k` of them are rescored up to [`ROW_DEVIATION_COUNT`] deviations.
 /// Without it, they would lose all results to their near-duplicates in 5% of the searches.
 const COPY_DEVIATION_FACTOR: f32 = 2.0;
 
@@ -39,28 +39,32 @@ fn list_copy_groups(estimates: &[Estimate]) -> impl Iterator<Item = &[Estimate]>
 }
 
 /// The distance up to which [`list_unresolved_rows`] needs the uncovered rows. It exceeds `last_distance`, that
-/// of the index's k-th result, if copies among the results can be farther.
+/// of the index's k-th result, if several results can be farther. The loss from one row causes no rescoring.
 pub fn compute_max_uncovered_distance(estimates: &[Estimate], last_distance: f64) -> f64 {
-    list_copy_groups(estimates)
-        .filter(|copies| copies[0].neighbor.distance <= last_distance)
-        .map(|copies| copies[0].get_max_distance())
-        .fold(last_distance, f64::max)
+    let max_distances = (estimates.iter())
+        .filter(|it| it.neighbor.distance <= last_distance)
+        .map(Estimate::get_max_distance)
+        .filter(|distance| *distance > last_distance);
+    match max_distances.clone().nth(1) {
+        Some(_) => max_distances.fold(last_distance, f64::max),
+        None => last_distance,
+    }
 }
 
-/// The expected number of `results` that the error of `copies` swaps with `uncovered_rows`. Copies share one
-/// error, so they enter or leave the results together.
-fn estimate_copy_loss(
-    copies: &[Estimate],
+/// The expected number of `results` that are swapped with `uncovered_rows` if the sorted `estimates` share one
+/// error. Copies and near-duplicates do, so they enter or leave the results together.
+fn estimate_shared_error_loss(
+    estimates: &[Estimate],
     results: &[Neighbor],
     uncovered_rows: &[Neighbor],
 ) -> f32 {
-    let (estimate, last) = (&copies[0], &results[results.len() - 1]);
-    let is_result = |row: &Neighbor| row.compare_distance(last).is_le();
-    let result_count = copies.iter().filter(|it| is_result(&it.neighbor)).count();
+    let is_result = |row: &Neighbor| row.compare_distance(&results[results.len() - 1]).is_le();
     let (included, excluded) = uncovered_rows.split_at(uncovered_rows.partition_point(is_result));
-    (included.iter().rev().take(copies.len() - result_count))
-        .chain(excluded.iter().take(result_count))
-        .map(|row| (row.distance - estimate.neighbor.distance).abs() / estimate.deviation)
+    let entries = estimates.iter().filter(|it| !is_result(&it.neighbor)).zip(included.iter().rev());
+    let exits = estimates.iter().rev().filter(|it| is_result(&it.neighbor)).zip(excluded);
+    (entries.chain(exits))
+        .filter(|(estimate, _)| estimate.deviation > 0.0)
+        .map(|(it, row)| (row.distance - it.neighbor.distance).abs() / it.deviation)
         .map(|deviation_count| {
             compute_tail_probability(deviation_count as f32 / COPY_DEVIATION_FACTOR)
         })
@@ -99,9 +103,11 @@ pub fn list_unresolved_rows(
     let is_excluded_by_bias =
         |it: &Estimate| it.neighbor.distance > last_distance && it.bias > it.deviation;
     let max_loss = MAX_GROUP_RECALL_LOSS.0 * results.len().max(PROMISED_K) as f32;
+    // Estimates do not show which rows are near-duplicates, so all of them count as one further group.
+    let exceeds_max_loss = (list_copy_groups(&estimates).chain([&estimates[..]]))
+        .any(|group| estimate_shared_error_loss(group, results, uncovered_rows) > max_loss);
     if !tied_rows.clone().any(is_excluded_by_bias)
-        && !list_copy_groups(&estimates)
-            .any(|copies| estimate_copy_loss(copies, results, uncovered_rows) > max_loss)
+        && !exceeds_max_loss
         && !has_precise_group(tied_rows.map(|it| it.deviation).fold(0.0, f64::max))
     {
         return Vec::new();

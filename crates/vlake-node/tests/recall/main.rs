@@ -286,11 +286,24 @@ async fn unrelated_precise_rows_cause_no_rescoring_for_a_large_k() {
 
 #[tokio::test(start_paused = true)]
 async fn indexed_copies_are_ordered_against_uncovered_copies_of_a_near_duplicate() {
+    check_recall_beside_uncovered_copies(0.0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn indexed_near_duplicates_are_ordered_against_uncovered_copies() {
+    for spread in [2e-7, 2e-6, 2e-5] {
+        check_recall_beside_uncovered_copies(spread).await;
+    }
+}
+
+/// The indexed groups have ten rows, whose values differ by up to `indexed_spread`.
+async fn check_recall_beside_uncovered_copies(indexed_spread: f32) {
     let mut failures = Vec::new();
     for metric in METRICS {
         let data = Data::generate(48, 4_000);
         let originals = data.rows.slice(s![..;100, ..]).to_owned();
-        let rows = concatenate![Axis(0), data.rows, generate_bursts(0, &originals, 9, 0.0)];
+        let groups = generate_bursts(0, &originals, 9, indexed_spread);
+        let rows = concatenate![Axis(0), data.rows, groups];
         let mut table = TestTable::build_with_delayed_deltas(metric, rows).await;
         table.append(&data.cross_modal_queries).await;
         table.wait_until(|status| status.uncovered_row_count == 0).await;
