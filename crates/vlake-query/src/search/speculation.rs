@@ -11,8 +11,7 @@ use vlake_core::Result;
 use super::Searcher;
 use super::criteria::Criteria;
 use super::index_search::Answer;
-use super::uncovered_scan::scan_uncovered_files;
-use super::view_search::search_view;
+use super::view_search::{find_candidates, search_view};
 use crate::admission::{Context, Stage};
 use crate::cache::{TableState, View};
 
@@ -46,7 +45,7 @@ pub(crate) async fn search_fresh_head(
         // It is dropped with this iteration: it may hold locks that the next search needs.
         let goal = criteria.bind(&cached.snapshot);
         let search = async {
-            search_view(
+            find_candidates(
                 searcher,
                 context,
                 table,
@@ -75,26 +74,17 @@ pub(crate) async fn search_fresh_head(
             break (view, None);
         }
         speculation.as_mut().await;
-        break (
-            view,
-            speculation.take_output().map(|answer| (cached.clone(), goal.clone(), answer)),
-        );
+        break (view, speculation.take_output().map(|found| (cached.clone(), goal.clone(), found)));
     };
     let is_repeated = !may_restart || reusable.is_none();
     context.stages.start_stage(Stage::UncoveredFiles);
     let answer = match reusable {
-        Some((scanned, Ok(goal), Ok(mut answer))) => {
+        Some((scanned, Ok(goal), Ok(mut candidates))) => {
             let new_files = scanned.snapshot.get_next_file_id()..view.snapshot.get_next_file_id();
-            let scan = scan_uncovered_files(
-                searcher,
-                context,
-                &view,
-                new_files,
-                vector,
-                &goal,
-                &mut answer.neighbors,
-            );
-            scan.await.map(|()| answer)
+            match candidates.scan_files(searcher, context, &view, new_files, vector, &goal).await {
+                Ok(()) => candidates.select_results(searcher, context, &view, vector, &goal).await,
+                Err(error) => Err(error),
+            }
         }
         Some((scanned, _, Err(error))) if Arc::ptr_eq(&scanned, &view) => Err(error),
         // An error on an older snapshot may mean only that it has expired.

@@ -1,9 +1,10 @@
 //! One search on one snapshot: the index for the covered files, and an exact scan for the rest.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future;
-use vlake_core::Result;
+use vlake_core::{FileId, Neighbor, Result};
 use vlake_index::{compute_max_uncovered_distance, list_unresolved_rows};
 use vlake_table::{merge_neighbors, validate_vector};
 
@@ -18,6 +19,13 @@ use crate::admission::{Context, Stage};
 use crate::cache::uncovered_files::is_short_remote_scan;
 use crate::cache::{TableState, View};
 
+/// The rows that a search has found, before those of the index are ordered against the uncovered ones.
+pub(super) struct Candidates {
+    index_answer: Answer,
+    /// At most `k`, nearest first.
+    uncovered_rows: Vec<Neighbor>,
+}
+
 pub(crate) async fn search_view(
     searcher: &Arc<Searcher>,
     context: &Context<'_>,
@@ -26,7 +34,19 @@ pub(crate) async fn search_view(
     vector: &[f32],
     goal: &Goal,
 ) -> Result<Answer> {
-    let (snapshot, k) = (&view.snapshot, goal.k);
+    let candidates = find_candidates(searcher, context, table, view, vector, goal).await?;
+    candidates.select_results(searcher, context, view, vector, goal).await
+}
+
+pub(super) async fn find_candidates(
+    searcher: &Arc<Searcher>,
+    context: &Context<'_>,
+    table: &Arc<TableState>,
+    view: &Arc<View>,
+    vector: &[f32],
+    goal: &Goal,
+) -> Result<Candidates> {
+    let snapshot = &view.snapshot;
     validate_vector(snapshot.get_settings(), vector)?;
     if lacks_filter_values(context, table, view, goal).await? {
         let vectors = Arc::new(vec![vector.to_vec()]);
@@ -34,35 +54,73 @@ pub(crate) async fn search_view(
         let neighbors = Box::pin(scan).await?.remove(0);
         let scanned_row_count =
             snapshot.get_row_count().saturating_sub(snapshot.get_uncovered_row_count());
-        return Ok(Answer { neighbors, scanned_row_count, ..Answer::default() });
+        let index_answer = Answer { neighbors, scanned_row_count, ..Answer::default() };
+        return Ok(Candidates { index_answer, uncovered_rows: Vec::new() });
     }
     let search_index = || search_covered_files(searcher, context, table, view, vector, goal);
     let file_ids = snapshot.get_covered_end()..snapshot.get_next_file_id();
-    let scan_files = |max_distance| {
-        find_uncovered_rows(searcher, context, view, file_ids.clone(), vector, goal, max_distance)
-    };
     // The index's k-th distance would save such a scan less than its round trip costs.
-    let (mut answer, uncovered_rows) = if is_short_remote_scan(&searcher.cache, snapshot) {
-        Box::pin(future::try_join(search_index(), scan_files(f64::INFINITY))).await?
-    } else {
-        let answer = search_index().await?;
-        let last_distance = answer.neighbors.get(k - 1).map_or(f64::INFINITY, |last| last.distance);
-        let max_distance = compute_max_uncovered_distance(&answer.estimates, last_distance);
-        (answer, scan_files(max_distance).await?)
-    };
-    let (estimates, neighbors) = (std::mem::take(&mut answer.estimates), &mut answer.neighbors);
-    merge_neighbors(neighbors, uncovered_rows.clone(), k);
-    let mut unresolved_rows = list_unresolved_rows(estimates, neighbors, &uncovered_rows);
-    if !unresolved_rows.is_empty() {
-        context.stages.start_stage(Stage::Rescoring);
-        Box::pin(rescore_neighbors(context, view, vector, &mut unresolved_rows)).await?;
-        // The estimates may have displaced uncovered rows, so their scan is repeated.
-        neighbors.retain(|row| row.file_id < file_ids.start);
-        merge_rescored(neighbors, unresolved_rows);
-        neighbors.truncate(k);
-        context.stages.start_stage(Stage::UncoveredFiles);
-        Box::pin(scan_uncovered_files(searcher, context, view, file_ids, vector, goal, neighbors))
-            .await?;
+    if is_short_remote_scan(&searcher.cache, snapshot) {
+        let scan =
+            find_uncovered_rows(searcher, context, view, file_ids, vector, goal, f64::INFINITY);
+        let (index_answer, uncovered_rows) =
+            Box::pin(future::try_join(search_index(), scan)).await?;
+        return Ok(Candidates { index_answer, uncovered_rows });
     }
-    Ok(answer)
+    let mut candidates =
+        Candidates { index_answer: search_index().await?, uncovered_rows: Vec::new() };
+    candidates.scan_files(searcher, context, view, file_ids, vector, goal).await?;
+    Ok(candidates)
+}
+
+impl Candidates {
+    /// Adds the rows of the uncovered files `file_ids`.
+    pub async fn scan_files(
+        &mut self,
+        searcher: &Arc<Searcher>,
+        context: &Context<'_>,
+        view: &Arc<View>,
+        file_ids: Range<FileId>,
+        vector: &[f32],
+        goal: &Goal,
+    ) -> Result<()> {
+        let get_last_distance =
+            |rows: &[Neighbor]| rows.get(goal.k - 1).map_or(f64::INFINITY, |last| last.distance);
+        let Answer { neighbors, estimates, .. } = &self.index_answer;
+        let max_distance = compute_max_uncovered_distance(estimates, get_last_distance(neighbors))
+            .min(get_last_distance(&self.uncovered_rows));
+        let scan =
+            find_uncovered_rows(searcher, context, view, file_ids, vector, goal, max_distance);
+        merge_neighbors(&mut self.uncovered_rows, scan.await?, goal.k);
+        Ok(())
+    }
+
+    /// The candidates must include those of all uncovered files of `view`.
+    pub async fn select_results(
+        self,
+        searcher: &Arc<Searcher>,
+        context: &Context<'_>,
+        view: &Arc<View>,
+        vector: &[f32],
+        goal: &Goal,
+    ) -> Result<Answer> {
+        let Self { index_answer: mut answer, uncovered_rows } = self;
+        let (estimates, neighbors) = (std::mem::take(&mut answer.estimates), &mut answer.neighbors);
+        merge_neighbors(neighbors, uncovered_rows.clone(), goal.k);
+        let mut unresolved_rows = list_unresolved_rows(estimates, neighbors, &uncovered_rows);
+        if !unresolved_rows.is_empty() {
+            context.stages.start_stage(Stage::Rescoring);
+            Box::pin(rescore_neighbors(context, view, vector, &mut unresolved_rows)).await?;
+            // The estimates may have displaced uncovered rows, so their scan is repeated.
+            let file_ids = view.snapshot.get_covered_end()..view.snapshot.get_next_file_id();
+            neighbors.retain(|row| row.file_id < file_ids.start);
+            merge_rescored(neighbors, unresolved_rows);
+            neighbors.truncate(goal.k);
+            context.stages.start_stage(Stage::UncoveredFiles);
+            let scan =
+                scan_uncovered_files(searcher, context, view, file_ids, vector, goal, neighbors);
+            Box::pin(scan).await?;
+        }
+        Ok(answer)
+    }
 }

@@ -49,6 +49,31 @@ async fn search_on_a_stale_head_sees_appends_and_deletes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn search_on_a_stale_head_orders_an_indexed_row_among_its_appended_near_duplicates() {
+    const DUPLICATE_COUNT: usize = 12;
+    let mut cluster = TestCluster::create_mixed().await;
+    let node = cluster
+        .start_node("query", Role::Query, |options| options.catalog.poll_interval *= 1000)
+        .await;
+    node.node.get_cluster().set_partition(ISOLATED);
+    node.store.set_latency(Some(LatencyProfile::S3));
+    for original_id in 1..7 {
+        let original = cluster.rows.row(original_id).to_owned();
+        let first_id = 5000 + original_id * DUPLICATE_COUNT;
+        let duplicate_ids = first_id..first_id + DUPLICATE_COUNT;
+        for id in duplicate_ids.clone() {
+            let duplicate = &cluster.rows.row(id) * 1e-3 + &original;
+            cluster.rows.row_mut(id).assign(&duplicate);
+        }
+        cluster.append_rows(duplicate_ids).await;
+        assert_stale(&node, &cluster).await;
+        let response = node.search(&original.to_vec()).await;
+        assert_eq!(list_ids(&response.results)[0], original_id as i64);
+        assert_eq!(response.results, node.search(&original.to_vec()).await.results);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn search_overlaps_the_freshness_probe() {
     let mut cluster = TestCluster::create_mixed().await;
     let _nodes = cluster.start_query_nodes(1, 64 << 20).await;
