@@ -36,6 +36,8 @@ pub(super) struct RetainedObject {
     pub object: ObjectUse,
     /// `None` unless it is a data file.
     pub file: Option<(FileId, DataFile)>,
+    /// `None` unless it is a file index.
+    pub indexed_file_id: Option<FileId>,
 }
 
 /// Leaves out the files of read-only sources.
@@ -43,13 +45,16 @@ pub(super) fn stream_retained_objects(
     reachability: &Reachability,
 ) -> BoxStream<'_, Result<RetainedObject>> {
     let objects = reachability.list_objects().into_iter();
-    let objects = objects.map(|object| Ok(RetainedObject { object, file: None }));
+    let objects = objects.map(|object| Ok(RetainedObject::new(object)));
     let list_objects = |(file_id, file): (FileId, DataFile)| {
         let index = file.index.as_ref().filter(|_| reachability.is_file_index_retained(file_id));
-        let index = index.map(|index| RetainedObject { object: index.into(), file: None });
+        let index = index.map(|index| RetainedObject {
+            indexed_file_id: Some(file_id),
+            ..RetainedObject::new(index.into())
+        });
         let is_copied =
             reachability.is_file_retained(file_id) && split_source_path(&file.path).is_none();
-        let data = RetainedObject { object: (&file).into(), file: Some((file_id, file)) };
+        let data = RetainedObject::from_file(file_id, file);
         index.into_iter().chain(is_copied.then_some(data)).map(Ok)
     };
     let files = reachability.stream_files(None);
@@ -77,6 +82,14 @@ pub(super) async fn copy_unchecked(
 }
 
 impl RetainedObject {
+    pub fn new(object: ObjectUse) -> Self {
+        Self { object, file: None, indexed_file_id: None }
+    }
+
+    pub fn from_file(file_id: FileId, file: DataFile) -> Self {
+        Self { object: (&file).into(), file: Some((file_id, file)), indexed_file_id: None }
+    }
+
     pub fn get_path(&self) -> &Arc<str> {
         &self.object.path
     }

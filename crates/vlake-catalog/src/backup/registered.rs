@@ -144,7 +144,7 @@ impl Round<'_> {
         for start in (0..end).step_by(PAGE_FILE_COUNT as usize) {
             let files = head.get_files(start..end.min(start + PAGE_FILE_COUNT)).await?;
             for (file_id, file) in (start..).zip(files).filter(|(_, file)| file.path == *path) {
-                let object = RetainedObject { object: (&file).into(), file: Some((file_id, file)) };
+                let object = RetainedObject::from_file(file_id, file);
                 match self.check_copy(&object).await {
                     Err(error) if error.is_damage() => {}
                     result => return result.map(|_| true),

@@ -55,7 +55,7 @@ impl Table {
         object: &ObjectRef,
         create_check: CreateFileCheck,
     ) -> Result<()> {
-        let object = RetainedObject { object: object.into(), file: None };
+        let object = RetainedObject::new(object.into());
         object.check(&self.inner.log.objects, create_check).await.map(drop)
     }
 
@@ -77,9 +77,14 @@ impl Table {
         let reachability = Reachability::compute(log, &head, Extent::Head).await?;
         let current_objects = head.get_state().list_objects().into_iter();
         let current_paths: BTreeSet<_> = current_objects.map(|it| it.path).collect();
-        let is_selected = |it: &RetainedObject| match &it.file {
-            Some((file_id, _)) => copied_head.get_removed_files().contains(*file_id),
-            None => {
+        let is_selected = |it: &RetainedObject| match (&it.file, it.indexed_file_id) {
+            (Some((file_id, _)), _) => copied_head.get_removed_files().contains(*file_id),
+            (None, Some(file_id)) => {
+                file_id < head.get_state().file_index_start
+                    || head.get_removed_files().contains(file_id)
+                    || head.get_pending_writes().get_void_files().contains(file_id)
+            }
+            (None, None) => {
                 it.object.size_bytes.is_some()
                     && reachability.objects.contains_key(it.get_path())
                     && !current_paths.contains(it.get_path())

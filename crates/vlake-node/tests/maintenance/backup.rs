@@ -191,6 +191,32 @@ async fn verify_finds_and_the_next_backup_repairs_each_damaged_or_missing_object
 }
 
 #[tokio::test(start_paused = true)]
+async fn verify_of_a_copy_names_each_damaged_file_index_of_its_snapshots_once() {
+    let (source, copy) = (TestNode::start(&Role::ALL).await, TestStore::new());
+    source.append_rows(0..200).await;
+    source.rebuild_index().await;
+    let source = freeze_table(source).await;
+    source.append_rows(200..400).await;
+    let table = source.node.get_catalog().open_table(TABLE).await.unwrap();
+    let removed_file = table.get_fresh_head().await.unwrap().get_file(1).await.unwrap();
+    source.change_files(&[], &[&removed_file.path]).await;
+    source.append_rows(400..600).await;
+    source.back_up(&copy).await.unwrap();
+    // Of a covered file, of a removed one, and of one that the head reads through its index.
+    let paths = copy.list_paths(".file-index").await;
+    assert_eq!(paths.len(), 3);
+    for path in paths {
+        copy.flip_bit(&path).await;
+        let node = copy.start_node(&[Role::Query], 5).await.node;
+        let problems = node.verify_table(TABLE).await.unwrap().problems;
+        node.stop().await;
+        assert!(matches!(&problems[..], [it] if it.contains(&path)), "{path}: {problems:?}");
+        assert_eq!(source.back_up(&copy).await.unwrap().copied_object_count, 1, "{path}");
+    }
+    copy.assert_restores(&source.read_history().await.unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn damaged_object_of_the_table_is_never_copied() {
     let source = freeze_table(create_indexed_table().await).await;
     let history = source.read_history().await.unwrap();
