@@ -172,6 +172,19 @@ def test_slice_of_a_nested_polars_column_keeps_its_values(create_table, data_typ
     assert table.get([1, 2, 3], columns=["tags"])["tags"].to_pylist() == values[1:4]
 
 
+def test_polars_list_of_enums_may_be_nested(create_table):
+    tags_type = pl.List(pl.Enum(["b", "a"]))
+    columns = {
+        "groups": [[["a"], None], None, [["b", None]]],
+        "item": [{"tags": ["b"]}, {"tags": None}, {"tags": ["a", "b"]}],
+    }
+    frame = pl.DataFrame({"id": range(3), "vector": [[1.0, 0.0]] * 3, **columns})
+    table = create_table(2)
+    table.append(frame.cast({"groups": pl.List(tags_type), "item": pl.Struct({"tags": tags_type})}))
+    rows = table.get([0, 1, 2], columns=list(columns))
+    assert {name: rows[name].to_pylist() for name in columns} == columns
+
+
 def test_slice_of_one_polars_row_keeps_its_null_elements(create_table):
     values = [[{"a": 1}, {"a": 2}], [{"a": 3}, None], [{"a": 4}]]
     table = create_table(2)

@@ -100,10 +100,11 @@ def _convert_column(values: Any, is_vector: bool) -> Any:
     if polars is not None and isinstance(values, polars.Series):
         if values.dtype != polars.Object:
             if values.dtype.is_nested() and polars.__version__.startswith("1."):
-                # Those versions apply the offset of a slice with nulls twice. A copy has none.
-                # `gather` copies only if it gets several indexes.
-                indexes = [0, 0] if len(column) == 1 else np.arange(len(column))
-                return column.gather(indexes).to_arrow()[: len(column)]
+                try:
+                    return _copy_polars_column(column)
+                except polars.exceptions.PanicException:
+                    # Polars 1.31 cannot export a list of enums that is in a list or in a struct.
+                    return _copy_polars_column(column.cast(_replace_enums(column.dtype)))
             # The C stream of an older Series has its physical type, such as int64 for a time.
             return column.to_arrow()
         # Polars exports the address of an object.
@@ -137,6 +138,25 @@ def _convert_column(values: Any, is_vector: bool) -> Any:
         # Searches compute with float32, so Python floats are not stored at twice that size.
         return _convert_vectors(column, None if _holds_arrays(column) else pa.list_(pa.float32()))
     return convert_values(column)
+
+
+def _copy_polars_column(column: Any) -> Any:
+    """Polars 1.x applies the offset of a nested slice with nulls twice. A copy has none."""
+    # `gather` copies only if it gets several indexes.
+    indexes = [0, 0] if len(column) == 1 else np.arange(len(column))
+    return column.gather(indexes).to_arrow()[: len(column)]
+
+
+def _replace_enums(data_type: Any) -> Any:
+    """Return the Polars type `data_type` with `String` in place of each `Enum`."""
+    polars = sys.modules["polars"]
+    if isinstance(data_type, polars.Struct):
+        return polars.Struct({it.name: _replace_enums(it.dtype) for it in data_type.fields})
+    if isinstance(data_type, polars.Array):
+        return polars.Array(_replace_enums(data_type.inner), data_type.size)
+    if isinstance(data_type, polars.List):
+        return polars.List(_replace_enums(data_type.inner))
+    return polars.String if isinstance(data_type, polars.Enum) else data_type
 
 
 def _convert_vectors(vectors: list[Any], data_type: Any, *, is_nan_null: bool = False) -> Any:
