@@ -5,8 +5,8 @@
 **Symptom.** B and C are staged, and a later commit of source A is synced. B gets the name and is followed. C then gets it, and fails with `StaleMetadataError`.
 f488cb4 does the same, and 081f52b follows it.
 
-**Cause.** `predecessor_update_ms` includes A's last commit, so C counts as a dropped predecessor. This is a variant of the
-[refused staged table](bug-staged-iceberg-table-is-refused.md). No separate fix was tried.
+**Cause.** C has no commit after B's first sync. If C had the name before B, a stale replica gives the same response, and the files are equal. This is a variant of the
+[refused staged table](bug-staged-iceberg-table-is-refused.md).
 
 **Remedy.** Commit to C, or sync its metadata file by name.
 

@@ -8,14 +8,16 @@
 
 **Cause.** Every unseen table was followed, and the source was then recorded as replaced.
 
-**Fix.** An unseen table is refused again if it is not newer than the source's first synced file. If it is newer, but its last commit precedes the time of that
-sync, it is followed and the source stays restorable. A synced commit after the replacement ends that state.
+**Failed attempt.** An unseen table that was newer than the source's first synced file was followed, and the source stayed restorable. That applied stale responses for
+[both tables](bug-stale-response-returns-replaced-table.md).
 
-**Cost.** An older staged table is refused. While a table is restorable, a stale response for it is applied too, until the next current one.
+**Fix.** By [the rule for other tables](bug-stale-catalog-replica-returns-dropped-table.md), an unseen table needs a commit after the source's first sync.
+
+**Cost.** A table that was staged before that sync [is refused](bug-staged-iceberg-table-is-refused.md).
 
 **Still open, and no rule can fix it.** Source A is renamed away, X is created and dropped under its name, and A is renamed back. The responses A, X (stale), A
 equal A, X, A (stale) after an ordinary replacement by X, and so do all files. The last A must be refused there, so it is refused here, until A has a commit or
-its file is synced by name. f488cb4 does the same. A source that f488cb4 synced first has no time of that sync, and is never restorable.
+its file is synced by name. f488cb4 does the same.
 
-**Tests.** `test_stale_replica_brings_no_dropped_table_of_another_location_back` and `test_current_response_undoes_a_stale_one_of_an_unseen_table` in
+**Tests.** `test_stale_replica_brings_no_dropped_table_of_another_location_back` and `test_stale_response_of_an_unseen_table_that_is_newer_than_the_source_is_refused` in
 `python/tests/test_sync_iceberg.py`. `test_current_response_undoes_a_stale_one_after_a_rename_back` is an expected failure.

@@ -1,4 +1,4 @@
-# After a sync by metadata file, one stale response kept a table on the dropped source (partly open)
+# After a sync by metadata file, one stale response brought the dropped source back
 
 **Found by** an independent tester of the fixes of the clients (a model).
 
@@ -6,14 +6,12 @@
 
 **Regression** of remembering replaced tables. f488cb4 and 081f52b recover with the next current response.
 
-**Cause.** A sync by file records no name. The response for A counted as the operator's choice of another source, so B was not restorable.
+**Cause.** A sync by file records no name. The response for A counted as the operator's choice of another source.
 
-**Fix.** A source without a recorded name may have that of the response, so it stays restorable.
+**Failed attempt.** Letting the next current response undo the stale one returned A's rows meanwhile.
 
-**Cost.** Until the synced table has a commit, a stale response for either table is applied, and the next current one undoes it.
+**Fix.** A source without a recorded name may have that of the response, so [the rule for other tables](bug-stale-catalog-replica-returns-dropped-table.md) refuses A.
 
-**Still open.** The stale response returns A's rows meanwhile. Its requests and files equal those of an operator who tries B by its file and returns to the
-catalog's A, which a refusal would break. A current response before the stale one prevents it.
+**Cost.** An operator who tries B by its file and returns to the catalog's A sends the same requests. That needs a commit to A, or a sync of its file by name.
 
-**Tests.** `test_stale_response_after_a_sync_by_file_does_not_block_the_current_one` in `python/tests/test_sync_iceberg.py`.
-`test_stale_response_does_not_undo_the_swap_of_a_table_staged_before_the_first_sync[True]` is an expected failure.
+**Test.** `test_stale_response_does_not_undo_the_swap_of_a_table_staged_before_the_first_sync[file]` in `python/tests/test_sync_iceberg.py`.

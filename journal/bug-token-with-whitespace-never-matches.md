@@ -6,8 +6,9 @@
 
 **Cause.** Only the token of the request was trimmed.
 
-**Fix.** The node and both clients trim their tokens.
+**Fix.** The node and both clients trim their tokens. `vlake sync` also trims the token and the credential of an Iceberg REST catalog, which a later reading found.
 
 **Cost.** A node refuses to start with a token that is only whitespace, as with an empty one.
 
-**Test.** `test_whitespace_around_a_token_is_ignored` in `python/tests/test_connection.py`.
+**Tests.** `test_whitespace_around_a_secret_of_a_catalog_is_ignored` in `python/tests/test_sync_iceberg.py`, and
+`test_whitespace_around_a_token_is_ignored` in `python/tests/test_connection.py`.

@@ -8,7 +8,7 @@ import os
 import subprocess
 import threading
 import uuid
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from types import SimpleNamespace
@@ -309,7 +309,7 @@ def create_dropped_source(catalog, name):
     return source
 
 
-def test_current_response_undoes_a_stale_one_of_an_unseen_table(lake, catalog):
+def test_stale_response_of_an_unseen_table_that_is_newer_than_the_source_is_refused(lake, catalog):
     table = lake.create_table("unseen")
     table.sync(iceberg=create_source(catalog, "unseen", create_rows([1])))
     create_source(catalog, "unseen_staged", create_rows([7]))
@@ -318,10 +318,10 @@ def test_current_response_undoes_a_stale_one_of_an_unseen_table(lake, catalog):
     source = catalog.rename_table("media.unseen_staged", "media.unseen")
     table.sync(iceberg=source)
     for _ in range(2):
-        table.sync(iceberg=dropped_source)
-        table.sync(iceberg=source)
+        with pytest.raises(vlake.StaleMetadataError):
+            table.sync(iceberg=dropped_source)
         assert_equal_rows(table, create_rows([7]))
-    # This commit proves which table has the name.
+        table.sync(iceberg=source)
     source.append(create_rows([8]))
     table.sync(iceberg=source)
     with pytest.raises(vlake.StaleMetadataError, match="sync the metadata file by name"):
@@ -344,38 +344,38 @@ def test_refused_staged_table_is_followed_after_a_sync_of_its_file(lake, catalog
     assert_equal_rows(table, create_rows([7]))
 
 
-def swap_staged_source(catalog, table):
-    """Sync the source and replace it. Return a stale response and the current one."""
-    old_source = create_source(catalog, table.name, create_rows([1]))
-    create_source(catalog, f"{table.name}_staged", create_rows([7]))
+@pytest.mark.parametrize("remedy", ["commit", "file"])
+def test_stale_response_does_not_undo_the_swap_of_a_table_staged_before_the_first_sync(
+    lake, catalog, remedy
+):
+    name = f"prestaged_{remedy}"
+    table, old_source = lake.create_table(name), create_source(catalog, name, create_rows([1]))
+    create_source(catalog, f"{name}_staged", create_rows([7]))
     table.sync(iceberg=old_source)
     old_source.refresh = lambda: None
-    catalog.drop_table(f"media.{table.name}")
-    return old_source, catalog.rename_table(f"media.{table.name}_staged", f"media.{table.name}")
+    catalog.drop_table(f"media.{name}")
+    source = catalog.rename_table(f"media.{name}_staged", f"media.{name}")
+    # A stale replica that names a dropped predecessor gives the same response.
+    with pytest.raises(vlake.StaleMetadataError, match="sync the metadata file by name"):
+        table.sync(iceberg=source)
+    if remedy == "commit":
+        source.transaction().set_properties(owner="media").commit_transaction()
+    table.sync(iceberg=source.metadata_location if remedy == "file" else source)
+    for _ in range(2):
+        with pytest.raises(vlake.StaleMetadataError):
+            table.sync(iceberg=old_source)
+        assert_equal_rows(table, create_rows([7]))
+        table.sync(iceberg=source)
 
 
-def test_stale_response_after_a_sync_by_file_does_not_block_the_current_one(lake, catalog):
-    table = lake.create_table("by_file")
-    old_source, source = swap_staged_source(catalog, table)
-    table.sync(iceberg=source.metadata_location)
-    with suppress(vlake.StaleMetadataError):
-        table.sync(iceberg=old_source)
-    table.sync(iceberg=source)
-    assert_equal_rows(table, create_rows([7]))
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a current response may name the same table"
-)
-@pytest.mark.parametrize("is_synced_by_file", [False, True])
-def test_stale_response_does_not_undo_the_swap_of_a_table_staged_before_the_first_sync(
-    lake, catalog, is_synced_by_file
-):
-    table = lake.create_table(f"prestaged{int(is_synced_by_file)}")
-    old_source, source = swap_staged_source(catalog, table)
-    table.sync(iceberg=source.metadata_location if is_synced_by_file else source)
-    with suppress(vlake.StaleMetadataError):
-        table.sync(iceberg=old_source)
+def test_table_that_is_created_again_in_its_directory_is_followed_despite_clock_skew(lake, catalog):
+    table, old_source = lake.create_table("skew"), create_source(catalog, "skew", create_rows([1]))
+    old_source.refresh = lambda: None
+    catalog.drop_table("media.skew")
+    source = create_source(catalog, "skew", create_rows([7]))
+    # On the node's clock, both tables precede the first sync.
+    for it in [old_source, source]:
+        table.sync(iceberg=it)
     assert_equal_rows(table, create_rows([7]))
 
 
@@ -571,6 +571,22 @@ def test_table_that_is_registered_again_from_an_earlier_file_is_followed(
             lake.run_command("sync", name, "--iceberg", location).check_returncode()
         assert sync_through_catalog() == ""
         assert_equal_rows(table, create_rows([1] if has_newer_commit else [0, 1]))
+
+
+@pytest.mark.parametrize("option", ["token", "credential"])
+def test_whitespace_around_a_secret_of_a_catalog_is_ignored(lake, catalog, option):
+    table = lake.create_table(f"padded_{option}")
+    create_source(catalog, table.name, create_rows([1]))
+    with serve_rest_catalog(catalog) as url:
+        token_url = url.replace("main/namespaces/media", "oauth/tokens")
+        with urlopen(token_url, b"client_secret=secret") as response:
+            secrets = {"token": json.load(response)["access_token"], "credential": "vlake:secret"}
+        arguments = [f"--catalog-{option}", f" {secrets[option]}\n"]
+        result = lake.run_command(
+            "sync", table.name, "--iceberg", f"{url}/tables/{table.name}", *arguments
+        )
+    assert result.returncode == 0, result.stderr
+    assert_equal_rows(table, create_rows([1]))
 
 
 def test_follower_waits_for_a_catalog_that_is_unreachable_at_its_start(lake, catalog):

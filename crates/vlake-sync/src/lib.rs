@@ -275,10 +275,10 @@ fn create_contention_error(table: &str) -> Error {
 
 fn format_stale_metadata_message(table: &str, location: &str) -> String {
     format!(
-        "Iceberg metadata file {location:?} is older than the one that table {table:?} has synced, so \
-         nothing changed. Either a stale replica of the catalog has answered, or the source was \
-         restored from that file or an older table was renamed to its name, and has had no commit \
-         since. To apply that, commit to the source, or sync the metadata file by name: \
+        "Iceberg metadata file {location:?} is older than a sync of table {table:?}, so nothing \
+         changed. Either a stale replica of the catalog has answered, or the source was restored \
+         from that file or replaced by the table of that file, and has had no commit since. To \
+         apply that, commit to the source, or sync the metadata file by name: \
          vlake sync {table} --iceberg {location:?}"
     )
 }

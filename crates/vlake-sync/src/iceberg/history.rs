@@ -2,14 +2,13 @@
 //!
 //! The metadata files of one Iceberg table are ordered by their log and their times. Those of two tables
 //! are not, because a rename writes no file: the table that gets a name may have the earlier commits.
-//! A table that a sync has replaced is stale until it has a commit after that sync.
-//!
-//! An unseen table without a commit since the source's first sync is either staged or a dropped predecessor.
-//! It is refused if it is older than the file of that sync. Otherwise it is followed, and the source may return.
+//! So another table of the source's name needs a commit after the source's first sync, which proves that
+//! its response is later than the one of that sync. Without that commit, a staged table and a dropped
+//! predecessor give the same response, and both are refused.
 
 use serde::{Deserialize, Serialize};
 
-/// A replica that lags by more replacements of the source is not recognized.
+/// A table that was replaced earlier counts as one that no sync has seen.
 const MAX_REPLACED_TABLE_COUNT: usize = 16;
 
 /// What a sync knows about the metadata file that it is asked to apply.
@@ -27,6 +26,13 @@ pub(super) struct Observation {
     pub has_synced_location: bool,
     /// On the node's clock, and after the catalog's response.
     pub observed_at_ms: i64,
+}
+
+impl Observation {
+    /// `identifier_hash` is `None` for a table that was synced only by its file, which may have any name.
+    fn may_have_name(&self, identifier_hash: Option<u64>) -> bool {
+        self.identifier_hash.is_some_and(|hash| identifier_hash.is_none_or(|it| it == hash))
+    }
 }
 
 /// The part of a fingerprint that orders later observations.
@@ -52,11 +58,8 @@ pub(super) struct History {
 struct ReplacedTable {
     table_hash: u64,
     identifier_hash: Option<u64>,
-    /// Not before any commit that the table got while it was the source, synced or not.
+    /// Only nodes of earlier builds read it. They ignore a history that lacks it.
     replaced_at_ms: i64,
-    /// Its synced `latest_update_ms`, if a stale response may have replaced it. That version or a later one
-    /// is accepted until its successor has a commit after `replaced_at_ms`.
-    restorable_update_ms: Option<i64>,
 }
 
 impl History {
@@ -67,7 +70,6 @@ impl History {
             table_hash,
             identifier_hash: None,
             replaced_at_ms,
-            restorable_update_ms: None,
         });
     }
 
@@ -79,17 +81,16 @@ impl History {
         if file.table_hash == synced_hash {
             return file.latest_update_ms <= self.latest_update_ms;
         }
-        let Some(table) = self.find_replaced_table(file) else {
-            return (self.has_same_name(file) || file.has_synced_location)
-                && file.latest_update_ms <= self.predecessor_update_ms;
-        };
-        let had_same_name = self.has_same_name(file)
-            && table.identifier_hash.is_none_or(|it| Some(it) == file.identifier_hash);
-        let is_restorable = self.latest_update_ms <= table.replaced_at_ms
-            && table.restorable_update_ms.is_some_and(|it| it <= file.latest_update_ms);
-        (had_same_name || file.has_synced_location)
-            && file.latest_update_ms <= table.replaced_at_ms
-            && !is_restorable
+        let replaced_table = self.find_replaced_table(file);
+        if file.has_synced_location && replaced_table.is_none() {
+            // A table that was created again in its directory needs no comparison with a node's clock.
+            return file.latest_update_ms <= self.predecessor_update_ms;
+        }
+        // A request with another name, or with none, is the operator's choice of another source.
+        let may_have_had_name = file.may_have_name(self.identifier_hash)
+            && replaced_table.is_none_or(|it| file.may_have_name(it.identifier_hash));
+        (may_have_had_name || file.has_synced_location)
+            && file.latest_update_ms <= self.first_synced_at_ms.max(self.predecessor_update_ms)
     }
 
     /// Returns the history after a sync of `file`. The synced source has `synced_hash`, and no `history`
@@ -110,22 +111,13 @@ impl History {
         }
         let history = history.cloned().unwrap_or_default();
         let synced_at_ms = file.observed_at_ms.max(history.latest_update_ms).max(latest_update_ms);
-        // A source that was synced only by its file may have any name.
-        let may_have_same_name =
-            identifier_hash.is_some_and(|hash| history.identifier_hash.is_none_or(|it| it == hash));
-        let may_be_stale = may_have_same_name && latest_update_ms <= history.first_synced_at_ms;
         let synced_table = synced_hash.map(|table_hash| ReplacedTable {
             table_hash,
             identifier_hash: history.identifier_hash,
             replaced_at_ms: synced_at_ms,
-            restorable_update_ms: Some(history.latest_update_ms),
         });
         let replaced_tables = (synced_table.iter().chain(&history.replaced_tables).copied())
-            .filter(|table| table.table_hash != file.table_hash)
-            .map(|table| ReplacedTable {
-                restorable_update_ms: table.restorable_update_ms.filter(|_| may_be_stale),
-                ..table
-            });
+            .filter(|table| table.table_hash != file.table_hash);
         Self {
             file_hash,
             latest_update_ms,
@@ -137,11 +129,6 @@ impl History {
             first_synced_at_ms: synced_at_ms,
             replaced_tables: replaced_tables.take(MAX_REPLACED_TABLE_COUNT).collect(),
         }
-    }
-
-    /// A request with another name, or with none, is the operator's choice of another source.
-    fn has_same_name(&self, file: &Observation) -> bool {
-        file.identifier_hash.is_some() && file.identifier_hash == self.identifier_hash
     }
 
     fn find_replaced_table(&self, file: &Observation) -> Option<&ReplacedTable> {
@@ -172,14 +159,10 @@ mod tests {
         responses: Vec<Response>,
         /// The index of each response that a sync has applied.
         applied_indices: Vec<usize>,
-        /// Whether a sync has replaced the table after its last commit.
-        is_replaced: [bool; TABLE_COUNT],
         /// Of the synced table.
         first_sync_ms: i64,
-        /// The latest synced commit at `first_sync_ms`.
-        first_sync_commit_ms: i64,
-        /// The previous source, while the synced table may be that of a stale response.
-        restorable_table: Option<usize>,
+        /// The index of the response that was applied at `first_sync_ms`.
+        first_sync_index: usize,
         history: Option<History>,
     }
 
@@ -215,22 +198,16 @@ mod tests {
                 .applied_indices
                 .iter()
                 .any(|it| self.responses[*it].rename_count == rename_count);
-            let is_ambiguous =
-                self.restorable_table.is_some() && synced.is_some_and(|it| it.table != table);
-            let is_unseen_and_older = commit_ms <= self.first_sync_commit_ms
-                && self.applied_indices.iter().all(|it| self.responses[*it].table != table);
-            assert!(is_stale || !is_unseen_and_older, "response {index} is a guess in {self:?}");
             if is_earlier
-                && is_rename_seen
-                && !is_ambiguous
+                && (is_rename_seen || index < self.first_sync_index)
                 && synced.is_some_and(|it| it.commit_ms != commit_ms)
             {
                 assert!(is_stale, "earlier response {index} is applied in {self:?}");
             }
-            if index + 1 == self.responses.len()
-                && !is_unseen_and_older
-                && (!self.is_replaced[table] || self.restorable_table == Some(table))
-            {
+            let is_other_table = synced.is_none_or(|it| it.table != table);
+            if is_other_table && commit_ms <= self.first_sync_ms {
+                assert!(is_stale, "response {index} is a guess in {self:?}");
+            } else if index + 1 == self.responses.len() {
                 assert!(!is_stale, "current response {index} is refused in {self:?}");
             }
             if is_stale || is_earlier {
@@ -239,14 +216,8 @@ mod tests {
             let mut next = self.clone();
             next.history = Some(History::record_sync(self.history.as_ref(), synced_hash, &file));
             next.applied_indices.push(index);
-            if let Some(synced) = synced.filter(|it| it.table != table) {
-                next.is_replaced[synced.table] = true;
-                next.restorable_table = Some(synced.table);
-            }
-            next.restorable_table.take_if(|_| commit_ms > self.first_sync_ms);
-            if synced.is_none_or(|it| it.table != table) {
-                let commits = next.applied_indices.iter().map(|it| self.responses[*it].commit_ms);
-                (next.first_sync_ms, next.first_sync_commit_ms) = (self.time_ms, commits.max()?);
+            if is_other_table {
+                (next.first_sync_ms, next.first_sync_index) = (self.time_ms, index);
             }
             Some(next)
         }
@@ -263,8 +234,7 @@ mod tests {
             }
             for table in 0..TABLE_COUNT {
                 let mut committed = self.clone();
-                (committed.last_commit_ms[table], committed.is_replaced[table]) =
-                    (self.time_ms, false);
+                committed.last_commit_ms[table] = self.time_ms;
                 if self.responses.last().is_some_and(|it| it.table == table) {
                     committed.publish_table(table);
                 } else {
@@ -285,10 +255,8 @@ mod tests {
             last_commit_ms: [2, 1, 3],
             responses: vec![Response { table: 0, commit_ms: 2, rename_count: 0 }],
             applied_indices: Vec::new(),
-            is_replaced: [false; TABLE_COUNT],
             first_sync_ms: 0,
-            first_sync_commit_ms: 0,
-            restorable_table: None,
+            first_sync_index: 0,
             history: None,
         };
         model.check_sequences(EVENT_COUNT);

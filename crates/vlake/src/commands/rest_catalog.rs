@@ -95,7 +95,7 @@ impl CatalogTable {
     async fn fetch_table(&self) -> Result<Value, ClientError> {
         let request = self.http.get(&self.url).query(&[("snapshots", "refs")]);
         match &self.arguments.catalog_token {
-            Some(token) => fetch_json(request.bearer_auth(token)).await,
+            Some(token) => fetch_json(request.bearer_auth(token.trim())).await,
             None => fetch_json(request).await,
         }
     }
@@ -103,6 +103,7 @@ impl CatalogTable {
     async fn fetch_token(&self, credential: &str) -> Result<String> {
         let (catalog_url, _) = self.url.split_once("/v1/").expect("the URL was checked");
         let default_url = format!("{catalog_url}/v1/oauth/tokens");
+        let credential = credential.trim();
         let (client_id, client_secret) = credential.split_once(':').unwrap_or(("", credential));
         let form = [
             ("grant_type", "client_credentials"),
