@@ -168,11 +168,26 @@ async fn lost_response_to_a_part_delays_a_large_put_by_a_few_round_trips() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "stored parts were sent again")]
 async fn throttled_part_does_not_repeat_the_other_parts_of_a_put() {
-    let (store, sent_count) = open_minio_with_part_fault(2, || Fault::Throttle).await;
-    store.put("large", vec![0; 24 * MIB].into()).await.unwrap();
-    assert_eq!(sent_count.load(Ordering::Relaxed), 4, "stored parts were sent again");
+    let (fixture, parts) = (Fixture::new().await, Arc::new(Mutex::new(Vec::new())));
+    fixture.backend.declare_blocking_reads();
+    let sent_parts = parts.clone();
+    fixture.set_hook(move |request| {
+        let content = request.content.filter(|_| request.kind == RequestKind::UploadPiece)?;
+        let mut parts = sent_parts.lock();
+        let is_throttled = parts.len() % 4 == 2;
+        parts.push((content.len(), is_throttled));
+        is_throttled.then_some(Fault::Throttle)
+    });
+    let store = fixture.start_node().with_class(StoreClass::Write);
+    for _ in 0..6 {
+        store.put("large", vec![0; 24 * MIB].into()).await.unwrap();
+    }
+    let (throttled, stored): (Vec<(usize, bool)>, Vec<_>) =
+        parts.lock().iter().partition(|it| it.1);
+    assert!(!throttled.is_empty());
+    let stored_size_bytes: usize = stored.iter().map(|it| it.0).sum();
+    assert_eq!(stored_size_bytes, 6 * 24 * MIB, "stored parts were sent again");
 }
 
 #[tokio::test(start_paused = true)]

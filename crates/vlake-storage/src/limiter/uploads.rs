@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future;
 use parking_lot::Mutex;
 use vlake_core::Result;
 
@@ -54,7 +53,8 @@ impl LimitedStore {
         }
     }
 
-    /// Each attempt has its own upload, so that a late one cannot replace the part of another.
+    /// Each attempt has its own upload, so that a late one cannot replace the part of another. It
+    /// sends one part, because the failure of any of several would discard the others.
     async fn upload_parts(&self, path: &str, content: Bytes) -> Result<Arc<dyn Multipart>> {
         let first_upload = Mutex::new(Some(self.start_upload(path).await?));
         let shape = describe_write(content.len());
@@ -65,13 +65,7 @@ impl LimitedStore {
                     Some(upload) => upload,
                     None => store.start_multipart(&path).await?,
                 };
-                let offsets = (0..content.len().max(1)).step_by(MAX_PUT_SIZE_BYTES);
-                let puts = offsets.enumerate().map(|(index, offset)| {
-                    let content =
-                        content.slice(offset..content.len().min(offset + MAX_PUT_SIZE_BYTES));
-                    upload.put_part(Part { index, offset: offset as u64, content })
-                });
-                future::try_join_all(puts).await?;
+                upload.put_part(Part { index: 0, offset: 0, content }).await?;
                 Ok(upload)
             }
         };
