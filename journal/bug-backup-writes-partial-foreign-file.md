@@ -10,6 +10,6 @@ and trusted the later misses.
 
 **Fix.** A read of one byte confirms the miss. A file that the destination lists never counts as absent, so the backup leaves it alone, and gets 503 if the head needs that path.
 
-**Cost.** An unreadable file may be the backup's own copy, which nothing proves. The operator must delete it, as the error says.
+**Cost.** An unreadable file may be the backup's own copy. Unless [its ETag proves that](bug-partial-copy-blocks-backups.md), the operator must delete it, as the error says.
 
 **Test.** `minio_foreign_file_on_half_of_the_drives_is_not_written_by_a_backup`.

@@ -18,6 +18,7 @@ mod sources;
 mod stall;
 mod store;
 mod upload;
+mod upload_tag;
 
 pub use disk_cache::{CacheKey, CacheReader, DiskCache};
 pub use fault::{Fault, Latency, LatencyProfile};
@@ -34,6 +35,7 @@ pub use store::{
     validate_path,
 };
 pub use upload::Upload;
+pub use upload_tag::is_listed_as_upload;
 
 /// Runs file I/O off the runtime's threads. The job completes even if the future is dropped.
 async fn run_blocking<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {

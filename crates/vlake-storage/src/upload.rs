@@ -137,7 +137,7 @@ impl Upload {
 }
 
 /// `None` beyond the last part.
-fn compute_part_size_bytes(min_size_bytes: usize, part_index: usize) -> Option<usize> {
+pub(crate) fn compute_part_size_bytes(min_size_bytes: usize, part_index: usize) -> Option<usize> {
     if min_size_bytes == 0 || part_index < EQUAL_PART_COUNT {
         return Some(min_size_bytes);
     }

@@ -340,10 +340,20 @@ async fn back_up_table(table: &Table, store: Arc<dyn Store>) -> Result<()> {
 }
 
 async fn create_table_with_file(store: Arc<dyn Store>, name: &str, path: &str) -> Table {
-    store.put(path, "rows".into()).await.unwrap();
+    create_table_with_content(store, name, path, b"rows").await
+}
+
+async fn create_table_with_content(
+    store: Arc<dyn Store>,
+    name: &str,
+    path: &str,
+    content: &[u8],
+) -> Table {
+    let size_bytes = content.len() as u64;
+    store.put(path, content.to_vec().into()).await.unwrap();
     let catalog = Catalog::new(Environment::for_system(1), store, None, CatalogOptions::default());
     let table = catalog.create_table(name, TableSettings::new(8), None).await.unwrap();
-    let file = DataFile { path: path.into(), size_bytes: 4, row_count: 1, ..DataFile::default() };
+    let file = DataFile { path: path.into(), size_bytes, row_count: 1, ..DataFile::default() };
     let operation = Operation::RegisterFiles { files: vec![file] };
     table.commit(&table.get_cached_head().unwrap(), operation).await.unwrap();
     table
@@ -391,6 +401,57 @@ async fn minio_foreign_file_on_half_of_the_drives_is_not_written_by_a_backup() {
     // MinIO answers each read at random with the content or with `NoSuchKey`.
     for _ in 0..8 {
         back_up_table(&table, store.clone()).await.unwrap_err();
+        assert!(read_metadata() == expected, "the backup has written the foreign file");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs the minio that .ci/run installs"]
+async fn minio_unreadable_file_is_replaced_by_a_backup_only_if_it_is_its_copy() {
+    let server = Server::start(&["drive{1...4}"]);
+    let store = server.open_store();
+    check_put_if_absent(&*store, &Environment::for_system(1)).await.unwrap();
+    let get_path = |number, path: &str| server.get_drive(number).join("lake").join(path);
+    let remove_half = |path: &str| {
+        (1..=2).for_each(|number| std::fs::remove_dir_all(get_path(number, path)).unwrap());
+    };
+    // One part, one full part, and several parts.
+    for (path, size_bytes) in [("a", 4), ("files/b", 8 << 20), ("files/c.parquet", (16 << 20) + 1)]
+    {
+        let content = Vec::from_iter((0..size_bytes).map(|index| (index % 251) as u8));
+        let name = format!("media{size_bytes}");
+        let table =
+            create_table_with_content(Arc::new(MemoryStore::new()), &name, path, &content).await;
+        back_up_table(&table, store.clone()).await.unwrap();
+        for is_first_backup in [false, true] {
+            if is_first_backup {
+                for object in store.list_all(&name).await.unwrap() {
+                    store.delete(&object.path).await.unwrap();
+                }
+            }
+            remove_half(path);
+            // A backup leaves the file alone if all its reads succeed, which MinIO decides at random.
+            for _ in 0..100 {
+                back_up_table(&table, store.clone()).await.unwrap();
+                if get_path(1, path).exists() {
+                    break;
+                }
+            }
+            assert!(get_path(1, path).exists(), "{path} was not copied again");
+            assert!(store.get(path).await.unwrap() == content, "{path} has other content");
+        }
+    }
+
+    let table = create_table_with_file(Arc::new(MemoryStore::new()), "media", "foreign").await;
+    back_up_table(&table, store.clone()).await.unwrap();
+    // The owner's file has the size and the part count of the copy that it replaces.
+    store.put("foreign", "mine".into()).await.unwrap();
+    let read_metadata = || std::fs::read(get_path(4, "foreign").join("xl.meta")).unwrap();
+    let expected = read_metadata();
+    remove_half("foreign");
+    for _ in 0..8 {
+        // `UncheckedContent` accepts the file if all reads succeed.
+        back_up_table(&table, store.clone()).await.ok();
         assert!(read_metadata() == expected, "the backup has written the foreign file");
     }
 }

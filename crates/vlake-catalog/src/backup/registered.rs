@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future};
 use vlake_core::{Error, ErrorKind, FileId, Result};
+use vlake_storage::is_listed_as_upload;
 
 use super::content::{RetainedObject, copy_unchecked, stream_retained_objects};
 use super::{Round, create_intermittent_miss_error};
@@ -52,19 +53,28 @@ impl RetainedObject {
 
 impl Round<'_> {
     /// As [`RetainedObject::check`] in the destination. A false miss of a registered file would let the
-    /// backup overwrite another file, and that of a managed object only repeats its copy.
+    /// backup overwrite another file, and that of a managed object only repeats its copy. An unreadable
+    /// file counts as absent if its ETag is that of a backup's copy.
     pub(super) async fn check_copy(&self, object: &RetainedObject) -> Result<u64> {
         let (objects, create_check) = (&*self.destination.objects, self.backup.create_check);
         let start_check = || object.check(objects, create_check);
-        if object.get_registered_file().is_none() {
-            return start_check().await;
-        }
-        match object.confirm_miss(&*objects.store, start_check).await {
-            Err(error) if !error.is_damage() && object.is_loss(&error) => Err(error.with_context(
+        let Some((_, file)) = object.get_registered_file() else { return start_check().await };
+        let error = match object.confirm_miss(&*objects.store, start_check).await {
+            Err(error) if !error.is_damage() && object.is_loss(&error) => error,
+            result => return result,
+        };
+        let (source, destination) = (&*self.source.objects.store, &*objects.store);
+        let DataFile { path, size_bytes, .. } = file;
+        match is_listed_as_upload(&objects.environment, source, destination, path, *size_bytes)
+            .await
+        {
+            // A new copy has the same content, so it destroys nothing.
+            Ok(true) => Err(Error::new(ErrorKind::ObjectNotFound, error.to_string())),
+            Err(error) if !object.is_loss(&error) => Err(error),
+            _ => Err(error.with_context(
                 "the destination has an unreadable file at the path of a registered file. Restore \
                  its drives, or delete it if a backup has written it",
             )),
-            result => result,
         }
     }
 

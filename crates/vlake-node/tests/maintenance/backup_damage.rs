@@ -125,16 +125,6 @@ fn make_unreadable_until_put(store: &TestStore, path: &'static str) {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "unreadable file at the path of a registered file")]
-async fn repeated_backup_replaces_its_unreadable_copy_of_a_registered_file() {
-    let (source, copy) = (create_table_with_removed_file().await, TestStore::new());
-    source.back_up(&copy).await.unwrap();
-    make_unreadable_until_put(&copy, "exports/b.parquet");
-    source.back_up(&copy).await.unwrap();
-    copy.assert_restores(&source.read_history().await.unwrap()).await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn unreadable_foreign_file_that_has_replaced_the_copy_of_a_file_is_never_lost() {
     let (source, copy) = (create_table_with_removed_file().await, TestStore::new());
     let path = "exports/b.parquet";

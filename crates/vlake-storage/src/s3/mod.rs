@@ -342,6 +342,11 @@ fn describe_object(
     // A listing has milliseconds and a response header has not. Both must give one value.
     let modified_at = Duration::from_secs(modified_at.timestamp().max(0) as u64);
     let e_tag = e_tag.map(|it| it.trim_matches('"')).filter(|it| !it.is_empty());
-    let version_tag = e_tag.map_or(modified_at.as_secs(), |it| xxh3_64(it.as_bytes()));
+    let version_tag = e_tag.map_or(modified_at.as_secs(), hash_etag);
     ObjectMetadata { path: path.to_owned(), size_bytes, modified_at, version_tag }
+}
+
+/// Returns the `version_tag` of an object. `etag` has no quotes.
+pub(crate) fn hash_etag(etag: &str) -> u64 {
+    xxh3_64(etag.as_bytes())
 }
