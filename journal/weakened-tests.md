@@ -52,6 +52,10 @@ and every line that was added inside an existing test. It also read the history 
 | The simulator | It accepts a 409, and sets no time limit after a bulk attempt. | The 409 needs its key in a dropped table. The second applies only to machines of different sizes, because any other attempt of that write is bulk itself. |
 | `.ci/with-minio` | Four drives with parity in place of two without. | No test runs on two drives any more. |
 
+It also read the removed lines of the tests from `d565877` to `3de18435`. Three expected failures were replaced: that of a deferred compaction during a purge by a deterministic test,
+that of an unreadable copy in a backup by a test on MinIO, and that of a repeated part by one that counts bytes. A table that was staged before a source's first sync must now be refused
+in `test_stale_response_does_not_undo_the_swap_of_a_table_staged_before_the_first_sync`, which had required its sync to succeed.
+
 ## Weaker than the promise
 
 | Item | Rule | State |
