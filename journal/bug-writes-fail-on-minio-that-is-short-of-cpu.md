@@ -1,13 +1,30 @@
-# Writes get 503 when MinIO is short of CPU (open)
+# Writes get 503 when MinIO's writes are slow (partly fixed)
 
-**Found by** the history check on MinIO, in a CI run on 12 cores that other jobs shared: one write of 1,107 missed its deadline on a healthy node.
+**Found by** the history check on MinIO, in two CI runs: one write of 1,107, and four calls of about 1,000 writes, missed their deadline on a healthy node.
 
 **Symptom.** On 6 cores for MinIO, four nodes and the clients, MinIO alone took 3 cores, and the median write took up to 0.8 s.
 The check then reported 25 calls with f488cb4, and 9 with 7bc512d, in one run each. No answer was wrong, and no row was lost.
 
-**Cause.** Not isolated. A commit on MinIO takes several requests in sequence, and each check for a new snapshot a listing. Admission
-does not refuse with 429 before their sum exceeds the deadline. It is probably the open case of [write admission](write-admission-by-the-committer.md).
+**Causes.** A trace of every request at the check's proxy showed three. The first two took 2 s of the deadline even with MinIO's drives in memory.
 
-**Fix.** None was tried.
+1. A sender waited twice as long for a committer that had written any entry since the call began. A committer that is cut off under load
+   has nearly always finished one more entry, so its senders waited 1.9 s, which left 1 s for their own commit.
+2. A late put of a log entry was hedged once. A put on MinIO takes five requests, so both attempts were sometimes lost, and the committer
+   then waited for the timeout of 2 s, also after another node had written that entry.
+3. With the four drives on one virtual disk, a writing request took 20 to 180 ms on average in place of 7 ms, and at times 0.6 s, while reads stayed at 4 ms.
+   An append takes six of them in sequence. One log put took 1.05 s.
 
-**Test.** `guarantees_hold_under_faults_on_minio` shows it under `taskset -c 0-5`. It has no expected failure of its own.
+**Fix.** Each entry of the committer restarts a sender's delay, up to the earlier total. A put is hedged a second time, at three times the first delay.
+
+| Drives | Slowest call before, s | After, s |
+| --- | --- | --- |
+| In memory | 2.05 | 1.41 |
+| On the disk, beside compilations | 3.27, with two 503s | 2.13 |
+
+**Cost.** A store that suddenly becomes slow gets a third attempt of a put.
+
+**Open.** The third cause. Admission does not refuse with 429 before the sum of a write's requests exceeds the deadline, and a sender
+whose own puts are slow waits for a committer that has failed. Fewer requests would bring back [the loss of files](bug-hedged-put-destroys-acknowledged-file-on-minio.md).
+
+**Tests.** `last_entry_of_a_committer_that_loses_the_store_does_not_double_the_wait` and `lost_put_and_lost_hedge_cost_a_fraction_of_the_deadline`
+took 1.93 and 2.01 s without the fix. `sender_commits_in_time_without_its_committer_if_a_put_takes_a_second` is expected to fail.

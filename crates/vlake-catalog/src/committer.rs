@@ -527,8 +527,8 @@ impl Table {
         Ok(is_won)
     }
 
-    /// Sends the put a second time if it is late, because its request or its reply may be lost. Both
-    /// have the same content, so either result is as good. Reports the duration to the write window.
+    /// Sends the put twice more while it is late, because a request or a reply may be lost. All have
+    /// the same content, so any result is as good. Reports the duration to the write window.
     async fn put_with_hedge(&self, entry: &Entry, usual_duration: Duration) -> Result<bool> {
         let (log, window, started_at) =
             (&self.inner.log, &self.inner.committer.window, Instant::now());
@@ -536,8 +536,9 @@ impl Table {
             let window = window.lock();
             (window.get_put_duration_limit(), window.is_unloaded())
         };
-        let hedge = async {
-            sleep(limit.max(usual_duration * HEDGE_PUT_COUNT)).await;
+        let hedge_delay = limit.max(usual_duration * HEDGE_PUT_COUNT);
+        let put_after = async |delay| {
+            sleep(delay).await;
             log.put(entry).await
         };
         let report_congestion = async {
@@ -551,7 +552,8 @@ impl Table {
             tokio::select! {
                 biased;
                 result = log.put(entry) => result,
-                result = hedge => result,
+                result = put_after(hedge_delay) => result,
+                result = put_after(hedge_delay * 3) => result,
                 never = report_congestion => never,
             }
         };

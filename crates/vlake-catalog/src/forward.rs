@@ -53,8 +53,8 @@ impl Schedule {
     }
 
     /// Returns after `hedge_delay`, once the time since the start exceeds three of this node's puts and
-    /// a pause. A committer on the same store needs at most two puts and a pause. If `committer` has
-    /// written an entry meanwhile, it is probably working, and gets a second `hedge_delay`.
+    /// a pause. A committer on the same store needs at most two puts and a pause. Each entry that
+    /// `committer` writes meanwhile restarts `hedge_delay`, up to twice that delay in total.
     async fn wait_until_hedge_is_due(&self, table: &Table, peers: &Peers, committer: &Address) {
         let (options, hedge_at) = (table.get_options(), self.started_at + self.hedge_delay);
         sleep_until(hedge_at - self.hedge_delay / 3).await;
@@ -67,9 +67,12 @@ impl Schedule {
         };
         sleep_until(hedge_at.max(self.started_at + options.compute_answer_time(put_duration)))
             .await;
-        let (_, entries) = table.inner.head.list_entries(self.first_snapshot);
-        if entries.iter().any(|entry| peers.find_writer(entry.writer).as_ref() == Some(committer)) {
-            sleep_until(hedge_at + self.hedge_delay).await;
+        let is_committer = |writer| peers.find_writer(writer).as_ref() == Some(committer);
+        while let Some(time) = table.inner.head.find_install_time(self.first_snapshot, is_committer)
+            && let due_at = time.min(hedge_at) + self.hedge_delay
+            && Instant::now() < due_at
+        {
+            sleep_until(due_at).await;
         }
     }
 }

@@ -151,6 +151,17 @@ impl HeadCache {
         (history.head.id, entries.filter(|entry| entry.snapshot > after).cloned().collect())
     }
 
+    /// When this node applied the last entry after `after` whose writer matches, if that is in memory.
+    pub fn find_install_time(
+        &self,
+        after: SnapshotId,
+        is_match: impl Fn(u32) -> bool,
+    ) -> Option<Instant> {
+        let history = self.history.read();
+        let mut later = history.recent.iter().rev().take_while(|it| it.entry.snapshot > after);
+        later.find(|it| is_match(it.entry.writer)).map(|it| it.installed_at)
+    }
+
     /// The number of other processes that have written one of the last entries.
     pub fn count_competitors(&self) -> usize {
         let history = self.history.read();

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -445,6 +446,61 @@ async fn lost_request_or_reply_of_a_log_put_costs_a_fraction_of_the_deadline() {
         sleep(Duration::from_millis(1)).await;
         assert_eq!(watcher.table.get_cached_head().unwrap().get_id(), 2);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_put_and_lost_hedge_cost_a_fraction_of_the_deadline() {
+    for create_fault in [Fault::PauseBefore, Fault::PauseAfter] {
+        let fixture = Fixture::new().await;
+        let committer = fixture.start_member(&[Role::Ingest]).await;
+        let put_count = AtomicUsize::new(0);
+        committer.store.set_fault_hook(move |request| {
+            let is_lost = is_log_put(&request) && put_count.fetch_add(1, Ordering::Relaxed) < 2;
+            is_lost.then(|| create_fault(pending().boxed()))
+        });
+        let started_at = Instant::now();
+        assert_eq!(committer.delete(&[1]).await.snapshot, 2);
+        assert!(started_at.elapsed() < Deadline::CALL_TIMEOUT / 3, "{:?}", started_at.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn last_entry_of_a_committer_that_loses_the_store_does_not_double_the_wait() {
+    let fixture = Fixture::new().await;
+    let committer = fixture.start_member(&[Role::Ingest]).await;
+    let sender = fixture.start_member(&[Role::Index]).await;
+    let (injection, resume) = committer.pause_once(is_log_put);
+    let cut_off_committer = async {
+        sleep(Duration::from_millis(100)).await;
+        assert!(injection.is_triggered());
+        committer.store.set_fault_hook(|request| {
+            is_log_put(&request).then(|| Fault::PauseBefore(pending().boxed()))
+        });
+        drop(resume);
+    };
+    let measure_delete = async {
+        sleep(Duration::from_millis(50)).await;
+        let started_at = Instant::now();
+        (sender.delete(&[2]).await.snapshot, started_at.elapsed())
+    };
+    let (_, (), (snapshot, duration)) =
+        futures::join!(committer.delete(&[1]), cut_off_committer, measure_delete);
+    assert_eq!(snapshot, 3);
+    assert!(duration < Deadline::CALL_TIMEOUT / 2, "{duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the commit took")]
+async fn sender_commits_in_time_without_its_committer_if_a_put_takes_a_second() {
+    let fixture = Fixture::new().await;
+    let committer = fixture.start_member(&[Role::Ingest]).await;
+    let sender = fixture.start_member(&[Role::Index]).await;
+    serialize_puts_for(std::slice::from_ref(&sender), Duration::from_secs(1));
+    committer.store.set_fault_hook(|_| Some(Fault::PauseBefore(pending().boxed())));
+    let started_at = Instant::now();
+    sender.delete(&[1]).await;
+    let duration = started_at.elapsed();
+    assert!(duration < MAX_BLOCKED_DURATION, "the commit took {duration:?}");
 }
 
 #[tokio::test(start_paused = true)]
