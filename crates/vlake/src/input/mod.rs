@@ -2,13 +2,13 @@
 
 mod commit_checks;
 mod dataset;
+mod file_reader;
 mod json_lines;
 mod npy;
 mod parquet;
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read, Seek};
-use std::os::unix::fs::FileExt;
+use std::io::{self, BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -25,6 +25,7 @@ use vlake_table::{
 
 pub use self::commit_checks::{AttributeTypes, check_distinct_ids};
 pub use self::dataset::{open_dataset, retype_partitions};
+use self::file_reader::FileReader;
 pub use self::npy::IdSource;
 
 /// The bytes from which the format of a file is told.
@@ -70,14 +71,13 @@ impl Source {
         Ok(Self::TemporaryFile(copy_to_temporary_file(File::open(path)?)?.into()))
     }
 
-    /// Returns the file, positioned at its start.
-    fn open_file(&self) -> Result<File> {
-        let mut file = match self {
-            Self::Path(path) => File::open(path)?,
-            Self::TemporaryFile(file) => file.try_clone()?,
+    /// Returns a reader at the start of the file. Several may be in use at once.
+    fn open_file(&self) -> Result<FileReader> {
+        let file = match self {
+            Self::Path(path) => File::open(path)?.into(),
+            Self::TemporaryFile(file) => file.clone(),
         };
-        file.rewind()?;
-        Ok(file)
+        Ok(FileReader { file, offset: 0 })
     }
 }
 
@@ -109,7 +109,7 @@ impl InputFile {
         let add_context = || format!("cannot read {name}");
         let source = Source::new(path).with_context(add_context)?;
         let mut head = [0; HEAD_SIZE_BYTES];
-        let size_bytes = source.open_file().and_then(|file| Ok(file.read_at(&mut head, 0)?));
+        let size_bytes = source.open_file().and_then(|mut file| Ok(file.read(&mut head)?));
         let format = detect_format(&name, &head[..size_bytes.with_context(add_context)?])?;
         Ok(Self { name, format, source, constants: Vec::new() })
     }
@@ -332,4 +332,25 @@ fn copy_to_temporary_file(mut reader: impl Read) -> io::Result<File> {
     let mut file = tempfile::tempfile()?;
     io::copy(&mut reader, &mut file)?;
     Ok(file)
+}
+
+#[test]
+fn concurrent_readers_of_a_pipe_return_all_its_rows() {
+    // Larger than the buffer of a reader.
+    let text: String =
+        (0..100_000).map(|id| format!("{{\"id\": {id}, \"vector\": [1]}}\n")).collect();
+    let source = Source::TemporaryFile(copy_to_temporary_file(text.as_bytes()).unwrap().into());
+    let file =
+        InputFile { name: "-".into(), format: FileFormat::Text, source, constants: Vec::new() };
+    let rules = InputRules::new(vlake_catalog::TableSettings::new(1));
+    let mut ids = [0, 0].map(|next_id| IdSource::Consecutive { next_id });
+    let [first, second] =
+        ids.each_mut().map(|ids| file.read_batches(&rules, ids, 1 << 16).unwrap());
+    let mut row_count = 0;
+    for (first, second) in first.zip(second) {
+        let (first, second) = (first.unwrap(), second.unwrap());
+        assert!(first.content == second.content, "the batches after row {row_count} differ");
+        row_count += file.validate_batch(&first, &rules).unwrap().0.accepted;
+    }
+    assert_eq!(row_count, 100_000);
 }

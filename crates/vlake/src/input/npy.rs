@@ -1,7 +1,6 @@
 //! NumPy input: a matrix of numbers with one vector in each row.
 
 use std::fs::File;
-use std::io::Seek;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -19,7 +18,7 @@ use npyz::{NpyHeader, Order};
 use vlake_api::{IdType, RowId};
 use vlake_catalog::TableSettings;
 
-use super::{Batch, Batches, format_id};
+use super::{Batch, Batches, FileReader, format_id};
 
 /// The ids of the rows of `.npy` files, which hold none.
 #[derive(Clone)]
@@ -63,7 +62,7 @@ impl IdSource {
 }
 
 struct Matrix {
-    file: File,
+    file: Arc<File>,
     data_offset: u64,
     row_count: usize,
     dimension: usize,
@@ -73,8 +72,8 @@ struct Matrix {
 }
 
 impl Matrix {
-    fn open(mut file: File) -> Result<Self> {
-        let header = NpyHeader::from_reader(&mut file)?;
+    fn open(mut reader: FileReader) -> Result<Self> {
+        let header = NpyHeader::from_reader(&mut reader)?;
         let data_type = match header.dtype().descr().trim_matches('\'') {
             "<f2" => DataType::Float16,
             "<f4" => DataType::Float32,
@@ -97,7 +96,7 @@ impl Matrix {
             [row_count, dimension] if dimension > 0 => (row_count as usize, dimension as usize),
             ref shape => bail!("shape {shape:?} is not (rows, dimension)"),
         };
-        let data_offset = file.stream_position()?;
+        let FileReader { file, offset: data_offset } = reader;
         let size_bytes = file.metadata()?.len() - data_offset;
         let expected = row_count.saturating_mul(dimension).saturating_mul(value_size_bytes);
         ensure!(
@@ -149,7 +148,7 @@ impl Matrix {
 }
 
 pub fn read_batches<'a>(
-    file: File,
+    file: FileReader,
     settings: &'a TableSettings,
     ids: &'a mut IdSource,
     size_bytes: usize,
@@ -176,7 +175,7 @@ pub fn read_batches<'a>(
     })))
 }
 
-pub fn read_vectors(file: File) -> Result<Vec<Vec<f32>>> {
+pub fn read_vectors(file: FileReader) -> Result<Vec<Vec<f32>>> {
     let matrix = Matrix::open(file)?;
     let values = arrow_cast::cast(&matrix.read_rows(0..matrix.row_count)?, &DataType::Float32)?;
     let values = values.as_primitive::<Float32Type>().values();

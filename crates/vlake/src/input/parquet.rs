@@ -1,7 +1,5 @@
 //! Query vectors in a Parquet file.
 
-use std::fs::File;
-
 use anyhow::{Context, Result};
 use arrow_array::cast::AsArray;
 use arrow_array::types::Float32Type;
@@ -9,7 +7,9 @@ use arrow_schema::DataType;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
 
-pub fn read_vectors(file: File, vector_column: &str) -> Result<Vec<Vec<f32>>> {
+use super::FileReader;
+
+pub fn read_vectors(file: FileReader, vector_column: &str) -> Result<Vec<Vec<f32>>> {
     // The Arrow schema may have a type that the library lacks.
     let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
     let builder = ParquetRecordBatchReaderBuilder::try_new_with_options(file, options)?;
