@@ -1,6 +1,6 @@
 //! Exit codes.
 
-use std::io;
+use std::io::{self, Write};
 use std::process::ExitCode;
 
 use vlake_client::ClientError;
@@ -23,7 +23,8 @@ pub fn report_result(result: anyhow::Result<()>) -> ExitCode {
     if error.downcast_ref::<io::Error>().is_some_and(|io| io.kind() == io::ErrorKind::BrokenPipe) {
         return ExitCode::SUCCESS;
     }
-    eprintln!("error: {error:#}");
+    // `eprintln!` panics if standard error is closed, which would change the exit code.
+    writeln!(io::stderr(), "error: {error:#}").ok();
     match error.downcast_ref::<ClientError>() {
         Some(error) if error.is_retryable() => ExitCode::from(3),
         _ if error.is::<CheckFailure>() => ExitCode::from(4),

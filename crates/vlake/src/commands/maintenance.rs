@@ -88,17 +88,18 @@ impl Command for Verify {
         };
         let report = client.verify_table_with_progress(&self.table, show_progress).await?;
         drop(bar);
-        output.print(&report, |report| {
+        // The exit code reports damage even if standard output is closed.
+        let result = output.print(&report, |report| {
             let (count, snapshot) = (report.checked_object_count, report.snapshot);
             let problems: String = report.problems.iter().map(|text| format!("{text}\n")).collect();
             let problem_count = report.problems.len();
             format!("{problems}checked {count} objects up to snapshot {snapshot}: {problem_count} problems")
-        })?;
+        });
         ensure!(
             report.problems.is_empty(),
             CheckFailure(format!("table {} is damaged", self.table))
         );
-        Ok(())
+        result
     }
 }
 

@@ -105,18 +105,19 @@ impl Command for Recall {
             recall: recall_sum / queries.len() as f64,
             mean_scanned_row_count: actual.stats.scanned_row_count as f64 / queries.len() as f64,
         };
-        output.print(&report, |report| {
+        // The exit code reports a low recall even if standard output is closed.
+        let result = output.print(&report, |report| {
             format!(
                 "recall@{k} is {:.4} over {} queries on snapshot {}; a query scans {:.0} rows",
                 report.recall, report.query_count, report.snapshot, report.mean_scanned_row_count
             )
-        })?;
+        });
         let (recall, min_recall) = (report.recall, self.min_recall);
         ensure!(
             recall >= min_recall,
             CheckFailure(format!("recall {recall:.4} is below {min_recall}"))
         );
-        Ok(())
+        result
     }
 }
 

@@ -258,6 +258,23 @@ fn recall_and_verify_report_through_their_exit_codes() {
 }
 
 #[test]
+fn failed_check_has_its_exit_code_if_the_output_is_closed() {
+    let server = Server::start(&[]);
+    server.create_table(4);
+    server.append_parquet(&create_rows(0, &generate_vectors(5, 100, 4))).expect_status(200);
+    let get_exit_code = |line| {
+        let (_, pipe) = std::io::pipe().unwrap();
+        let mut command = server.create_client_command(line);
+        command.stdout(pipe.try_clone().unwrap()).stderr(pipe).status().unwrap().code()
+    };
+    assert_eq!(["verify t", "recall t"].map(get_exit_code), [Some(0); 2]);
+    assert_eq!(get_exit_code("recall t --min-recall 1.01"), Some(4));
+    fs::remove_file(find_file(&server.get_directory().join("store/t"), "parquet").unwrap())
+        .unwrap();
+    assert_eq!(get_exit_code("verify t"), Some(4));
+}
+
+#[test]
 fn verify_reports_each_missing_object_once() {
     let server = Server::start(&["--small-thresholds"]);
     server.create_table(4);
