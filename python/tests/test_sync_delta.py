@@ -481,3 +481,23 @@ def test_overwrite_gives_a_column_its_new_type(lake):
         write_deltalake(directory, rows, mode="overwrite", schema_mode="overwrite")
         table.sync(delta=directory)
         assert table.get([1], columns=["day"])["day"].to_pylist() == [day]
+
+
+def test_rewrite_of_files_with_different_types_gives_a_column_its_type(lake):
+    directory, table = lake.warehouse / "mixed_types", lake.create_table("mixed_types")
+    price = decimal.Decimal("1.50")
+
+    def write_price(row_id, precision, location, **options):
+        prices = pa.array([price], pa.decimal128(precision, 2))
+        write_deltalake(location, create_rows([row_id]).append_column("price", prices), **options)
+
+    write_price(1, 20, directory)
+    # A file keeps its narrower type when the column is widened.
+    write_price(2, 9, directory / "narrow")
+    [path] = (directory / "narrow").glob("*.parquet")
+    action = {"path": f"narrow/{path.name}", "size": path.stat().st_size, "partitionValues": {}}
+    commit_delta_actions(directory, [{"add": action | {"modificationTime": 0, "dataChange": True}}])
+    assert table.sync(delta=directory).added_file_count == 2
+    write_price(3, 20, directory, mode="overwrite")
+    table.sync(delta=directory)
+    assert table.get([3], columns=["price"])["price"].to_pylist() == [price]

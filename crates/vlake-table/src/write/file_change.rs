@@ -298,10 +298,8 @@ fn select_replaced_columns(
     let partition_names: BTreeSet<&str> = values.map(|(name, _)| &**name).collect();
     let has_other_type = |column: &Column| {
         let recorded_type = recorded_columns.get_column(&column.name).map(|it| &it.arrow_type);
-        matches!(
-            (recorded_type, &column.arrow_type),
-            (Some(ArrowType::Described(recorded)), ArrowType::Described(new)) if recorded != new
-        )
+        matches!(column.arrow_type, ArrowType::Described(_))
+            && recorded_type.is_some_and(|it| *it != ArrowType::Null && *it != column.arrow_type)
     };
     (columns.iterate_names().filter_map(|name| columns.get_column(name)))
         .filter(|column| partition_names.contains(&*column.name) || has_other_type(column))
