@@ -310,3 +310,11 @@ def test_float16_keeps_its_value_if_another_file_has_float64(create_table):
     table.append({"id": [0, 1], "vector": [[1.0]] * 2, "score": values})
     table.append([{"id": 2, "vector": [1.0], "score": 2.0}])
     assert table.get([0, 1], columns=["score"])["score"].to_pylist() == values.tolist()
+
+
+@pytest.mark.parametrize("index", [[2, 0, 1], [5, 6, 7], ["x", "y", "z"]])
+def test_vector_that_is_a_series_is_stored_by_position(create_table, index):
+    table, vector = create_table(3), pd.Series([1.0, 2.0, 3.0], index)
+    table.append({"id": [1], "vector": [vector]})
+    table.append([{"id": 2, "vector": vector}])
+    assert table.get([1, 2])["vector"].to_pylist() == [[1.0, 2.0, 3.0]] * 2

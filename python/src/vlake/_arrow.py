@@ -165,6 +165,11 @@ def _convert_vectors(vectors: list[Any], data_type: Any, *, is_nan_null: bool = 
         if issubclass(kind, bytes | bytearray | set | frozenset):
             row = list(map(type, vectors)).index(kind)
             raise ValueError(f"row {row} is a {kind.__name__}, but must be a sequence of numbers")
+    if (pandas := sys.modules.get("pandas")) is not None:
+        # PyArrow reads the elements of a Series by their labels.
+        vectors = [
+            it.reset_index(drop=True) if isinstance(it, pandas.Series) else it for it in vectors
+        ]
     array = pa.array(vectors, data_type, from_pandas=is_nan_null)
     if not (pa.types.is_list(array.type) and pa.types.is_integer(array.type.value_type)):
         return array
