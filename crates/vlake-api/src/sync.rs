@@ -28,7 +28,7 @@ pub struct SyncRequest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub catalog_identifier: Option<String>,
     /// A snapshot that the client has seen before it asked a catalog. The call fails if the table was
-    /// detached or dropped after it. With `ignore_older`, every sync after it counts as later.
+    /// detached or dropped after it. Every sync after it counts as later: see `is_superseded`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub seen_snapshot: Option<u64>,
 }
@@ -53,7 +53,8 @@ pub struct SyncResponse {
     pub removed_file_count: u64,
     /// Rows that were deleted from files that stay.
     pub deleted_row_count: u64,
-    /// True if `ignore_older` has prevented the sync, because another followed `seen_snapshot`.
+    /// True if the call has changed nothing, because another sync has followed `seen_snapshot`. A repeat
+    /// with this response's `snapshot` as `seen_snapshot` applies the source.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_superseded: bool,
     /// Present if `ignore_older` has prevented the sync, because `iceberg` is older than the synced

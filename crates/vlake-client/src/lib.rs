@@ -307,7 +307,7 @@ impl Client {
 
     pub async fn detach_source(&self, table: &str) -> Result<TableStatus> {
         let segments = ["v1", "tables", table, "sync"];
-        self.connection.fetch_json(self.connection.create_request(Method::DELETE, &segments)).await
+        self.connection.write(self.connection.create_request(Method::DELETE, &segments), None).await
     }
 
     pub async fn list_snapshots(

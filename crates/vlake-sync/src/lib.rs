@@ -3,7 +3,8 @@
 //! A sync lists the version's files and deleted positions (`delta`, `iceberg`), compares them with the
 //! table's (`plan`), and commits the difference together with the version. That commit names the snapshot
 //! that it was planned on, and conflicts with every later write. So of concurrent syncs one commits, and
-//! the others plan again, unless the table was detached or dropped.
+//! the others of the same Delta directory plan again, unless the table was detached or dropped. Any other
+//! sync could undo a later one, so only a client that still waits for it repeats it.
 
 mod delta;
 mod iceberg;
@@ -34,6 +35,8 @@ use crate::reader::{LakeReader, convert_damage, create_incomplete_source_error};
 const MAX_ATTEMPT_COUNT: usize = 10;
 /// The end of the message with which a registration refuses a missing data file.
 const MISSING_FILE_SUFFIX: &str = "does not exist in the store";
+/// Binds the idempotency key of a detachment, whose commit depends on the source that the table has.
+const DETACH_REQUEST_HASH: u128 = u128::from_be_bytes(*b"detach_source\0\0\0");
 
 /// Held while a table is being synced. Has the latest sync, if that failed.
 type Turn = tokio::sync::Mutex<Option<FailedSync>>;
@@ -100,13 +103,19 @@ impl Synchronizer {
 
     /// Ends the following of a source, and the syncs that are running on any node. The table keeps its
     /// rows, and accepts writes again.
-    pub async fn detach_source(&self, table: &str) -> Result<TableStatus> {
+    pub async fn detach_source(
+        &self,
+        table: &str,
+        idempotency_key: Option<String>,
+    ) -> Result<TableStatus> {
+        let options =
+            WriteOptions { request_hash: Some(DETACH_REQUEST_HASH), ..idempotency_key.into() };
         for _ in 0..MAX_ATTEMPT_COUNT {
             // A table without a source may have a first sync running, which this commit ends too.
             let expected = self.open_settled_head(table).await?.get_source().cloned();
             let source = Some(SourceChange { expected, new: None, planned_snapshot: None });
             let change = FileChange { source, ..FileChange::default() };
-            match self.node.change_files(table, change, WriteOptions::default()).await {
+            match self.node.change_files(table, change, options.clone()).await {
                 Ok(_) => return self.node.get_table_status(table).await,
                 Err(error) if error.kind() == ErrorKind::Conflict => {}
                 Err(error) => return Err(error),
@@ -134,19 +143,23 @@ impl Synchronizer {
     ) -> Result<SyncResponse> {
         let mut failure: Option<FailedAttempt> = None;
         let mut preferred_base = Base::Proven;
+        // Every sync after it counts as later. Without `seen_snapshot` it is the head of the first attempt,
+        // which includes the syncs that arrived earlier at this node.
+        let mut start_snapshot = request.seen_snapshot.map(|_| seen_snapshot);
         // A fingerprint can have this time, and the attempts compare their fingerprints.
         let started_at_ms = self.node.get_environment().get_unix_time().as_millis() as i64;
         for _ in 0..MAX_ATTEMPT_COUNT {
             let head = self.open_settled_head(table).await?;
             check_attachment(&head, seen_snapshot)?;
-            if let Some(version) = head.get_source()
-                && request.ignore_older
-                && request.iceberg.is_some()
+            let start_snapshot = *start_snapshot.get_or_insert(head.get_id());
+            let later_version =
+                head.get_source().filter(|_| !head.is_unchanged_since(start_snapshot));
+            let is_of_catalog = request.ignore_older && request.iceberg.is_some();
+            if let Some(version) = later_version
+                && is_of_catalog
                 && request.seen_snapshot.is_some()
-                && !head.is_unchanged_since(seen_snapshot)
             {
-                let response = describe_change(&head, version, &FileChange::default());
-                return Ok(SyncResponse { is_superseded: true, ..response });
+                return report_superseded_sync(request, &head, version);
             }
             let (store, budget) = self.node.get_write_resources();
             let reader = LakeReader::new(store, self.store_location.clone(), budget);
@@ -168,6 +181,13 @@ impl Synchronizer {
                     return Ok(SyncResponse { stale_metadata_message, ..response });
                 }
                 Ok(ListingOutcome::Changed(listing)) => {
+                    // The age of a catalog's file is checked, and a Delta directory gives its newest version.
+                    if let Some(version) = later_version
+                        && !is_of_catalog
+                        && (request.delta.is_none() || listing.version.location != version.location)
+                    {
+                        return report_superseded_sync(request, &head, version);
+                    }
                     let version = Some(listing.version.clone());
                     if let Some(previous) = previous.filter(|it| {
                         it.version == version && it.error.kind() != ErrorKind::Conflict
@@ -261,6 +281,23 @@ fn check_attachment(head: &Snapshot, seen_snapshot: SnapshotId) -> Result<()> {
         )));
     }
     Ok(())
+}
+
+/// Another sync has brought `head` to `version`. A client that sends no `seen_snapshot` may not know
+/// `is_superseded`, so it gets an error after which it repeats the call.
+fn report_superseded_sync(
+    request: &SyncRequest,
+    head: &Snapshot,
+    version: &SourceVersion,
+) -> Result<SyncResponse> {
+    if request.seen_snapshot.is_none() {
+        return Err(Error::unavailable(format!(
+            "another sync has changed table {:?} during this one: repeat it",
+            head.get_table_name()
+        )));
+    }
+    let response = describe_change(head, version, &FileChange::default());
+    Ok(SyncResponse { is_superseded: true, ..response })
 }
 
 fn is_of_format_2(version: &SourceVersion) -> bool {

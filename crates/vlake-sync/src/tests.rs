@@ -165,7 +165,7 @@ async fn detachment_ends_a_running_sync() {
             fixture.sync_table().await.unwrap();
         }
         fixture.append_files(2, 1..2).await;
-        let detach = fixture.synchronizer.detach_source("items").map(|it| drop(it.unwrap()));
+        let detach = fixture.synchronizer.detach_source("items", None).map(|it| drop(it.unwrap()));
         let error = fixture.interrupt_sync("source/1.parquet", detach).await.unwrap_err();
         assert!(error.to_string().contains("was detached"), "{error}");
         assert_eq!(fixture.get_version_and_file_count().await, (None, (!is_first_sync).into()));
@@ -215,6 +215,27 @@ async fn sync_that_loses_against_an_older_version_plans_again() {
     let response = fixture.interrupt_sync("source/1.parquet", sync_older_version).await.unwrap();
     assert_eq!(response.added_file_count, 1);
     assert_eq!(fixture.get_version_and_file_count().await, (Some("2".into()), 2));
+}
+
+#[tokio::test]
+async fn running_sync_does_not_undo_the_sync_of_another_source() {
+    for has_seen_snapshot in [false, true] {
+        let mut fixture = Fixture::start(|options| options).await;
+        let node = fixture.synchronizer.node.clone();
+        let snapshot = node.get_table_status("items").await.unwrap().snapshot;
+        fixture.request.seen_snapshot = has_seen_snapshot.then_some(snapshot);
+        let path = format!("_delta_log/{:020}.json", 0);
+        let content = fixture.store.get(&format!("source/{path}")).await.unwrap();
+        fixture.store.put(&format!("other/{path}"), content).await.unwrap();
+        fixture.append_files(1, 0..1).await;
+        let request = SyncRequest { delta: Some("other".into()), ..SyncRequest::default() };
+        let sync_other =
+            fixture.synchronizer.sync_table("items", request).map(|it| _ = it.unwrap());
+        let result = fixture.interrupt_sync("source/0.parquet", sync_other).await;
+        assert_eq!(fixture.get_version_and_file_count().await, (Some("0".into()), 0));
+        let expected = if has_seen_snapshot { Ok(true) } else { Err(ErrorKind::Unavailable) };
+        assert_eq!(result.map(|it| it.is_superseded).map_err(|error| error.kind()), expected);
+    }
 }
 
 #[tokio::test]

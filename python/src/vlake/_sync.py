@@ -4,10 +4,11 @@ import os
 from dataclasses import dataclass
 from typing import Any, Protocol
 
-from vlake._errors import InvalidArgumentError
+from vlake._errors import InvalidArgumentError, UnavailableError
 from vlake._transport import Transport, encode_json
 
 _ABSENT_SOURCE_PREFIX = "no source table: "
+_MAX_SUPERSEDED_COUNT = 20
 
 
 class CatalogTable(Protocol):
@@ -56,7 +57,7 @@ def sync_table(
     """Return the response of the sync call.
 
     `seen_snapshot` precedes the request to the catalog. By it the node recognizes a late answer,
-    and a table that was detached or dropped meanwhile.
+    an attempt that a later sync has superseded, and a table that was detached or dropped meanwhile.
     """
     request: dict[str, object] = {
         "delta": _format_location(delta),
@@ -79,7 +80,14 @@ def sync_table(
         return send_request(iceberg=newer_location, ignore_older=True)
 
     if iceberg is None or isinstance(iceberg, str | os.PathLike):
-        return send_request(iceberg=_format_location(iceberg))
+        for _ in range(_MAX_SUPERSEDED_COUNT):
+            response = send_request(iceberg=_format_location(iceberg))
+            if not response.get("is_superseded"):
+                return response
+            request["seen_snapshot"] = response["snapshot"]
+        raise UnavailableError(
+            f"another sync has changed the table during each of {_MAX_SUPERSEDED_COUNT} attempts"
+        )
     if callable(get_name := getattr(iceberg, "name", None)):
         request["catalog_identifier"] = ".".join(get_name())
     response = send_current_version(iceberg)

@@ -5,7 +5,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::{ArgGroup, Args};
 use tokio::time::sleep;
-use vlake_client::{ABSENT_SOURCE_PREFIX, Client, ClientError, SyncRequest, SyncResponse};
+use vlake_client::{
+    ABSENT_SOURCE_PREFIX, Client, ClientError, ErrorCode, SyncRequest, SyncResponse,
+};
 
 use super::Command;
 use super::bulk::show_index_progress;
@@ -14,6 +16,8 @@ use super::rest_catalog::{CatalogArguments, CatalogTable};
 
 /// How often a failed sync is repeated because the catalog has a newer version.
 const MAX_FAILURE_COUNT: usize = 3;
+/// How many responses with `is_superseded` make a sync fail.
+const MAX_SUPERSEDED_COUNT: usize = 20;
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("source").required(true)))]
@@ -113,7 +117,7 @@ async fn sync_newest_version(
     if request.seen_snapshot.is_none() {
         request.seen_snapshot = Some(client.get_table_status(table).await?.snapshot);
     }
-    let (mut failure, mut failure_count, mut was_superseded) = (None, 0, false);
+    let (mut failure, mut failure_count, mut superseded_count) = (None, 0, 0);
     loop {
         if let Some(catalog) = &mut catalog {
             let location = Some(catalog.fetch_metadata_location().await?);
@@ -131,9 +135,11 @@ async fn sync_newest_version(
             Ok(response) => {
                 request.seen_snapshot = Some(response.snapshot);
                 // A second sync that comes in between has asked the catalog after this call began.
-                if !response.is_superseded || std::mem::replace(&mut was_superseded, true) {
+                if !response.is_superseded || catalog.is_some() && superseded_count > 0 {
                     return Ok(response);
                 }
+                superseded_count += 1;
+                ensure!(superseded_count < MAX_SUPERSEDED_COUNT, create_contention_error(table));
             }
             Err(error) if catalog.is_some() && failure_count < MAX_FAILURE_COUNT => {
                 (failure, failure_count) = (Some(error), failure_count + 1)
@@ -141,6 +147,13 @@ async fn sync_newest_version(
             Err(error) => return Err(error),
         }
     }
+}
+
+fn create_contention_error(table: &str) -> ClientError {
+    let message = format!(
+        "another sync has changed table {table:?} during each of {MAX_SUPERSEDED_COUNT} attempts"
+    );
+    ClientError::Api { status: 503, code: ErrorCode::Unavailable, message, retry_after: None }
 }
 
 fn print_new_warning(message: String, printed_warning: &mut Option<String>) {

@@ -429,15 +429,16 @@ async fn sync_table(
 
 /// Ends the following of a Delta or an Iceberg table. The table keeps its rows, and accepts writes again.
 #[utoipa::path(
-    delete, path = "/v1/tables/{table}/sync", params(TablePath),
+    delete, path = "/v1/tables/{table}/sync", params(TablePath, KeyHeader),
     responses((status = 200, description = "OK", body = TableStatus), Errors),
 )]
 async fn detach_source(
     services: Context,
     TableName(table): TableName,
+    IdempotencyKey(key): IdempotencyKey,
     _: EmptyBody,
 ) -> ApiResult<Json<TableStatus>> {
-    Ok(Json(services.synchronizer.detach_source(&table).await?))
+    Ok(Json(services.synchronizer.detach_source(&table, key).await?))
 }
 
 /// Copies the table to another store, or what an earlier copy there lacks.

@@ -1,0 +1,131 @@
+"""An attempt of a sync or a detachment that reaches a node after a later call changes nothing."""
+
+import dataclasses
+import json
+import threading
+from contextlib import closing
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
+from urllib.parse import urlsplit
+
+import pytest
+from deltalake import write_deltalake
+from lake_support import create_rows, open_catalog, run_lake, search_rows
+
+import vlake
+
+
+@pytest.fixture
+def lake(tmp_path):
+    (tmp_path / "warehouse").mkdir()
+    with run_lake(tmp_path / "store", tmp_path / "warehouse") as lake:
+        yield lake
+
+
+def send_request(lake, request):
+    with closing(HTTPConnection(urlsplit(lake.url).netloc)) as connection:
+        connection.request(*request)
+        response = connection.getresponse()
+        return response.status, response.read()
+
+
+@pytest.fixture
+def proxy(lake):
+    """Record each request to the sync route, and call `before_sync` before forwarding it."""
+    state = SimpleNamespace(requests=[], before_sync=lambda: None)
+
+    class Handler(BaseHTTPRequestHandler):
+        def forward_request(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            request = (self.command, self.path, body, dict(self.headers))
+            if self.path.endswith("/sync"):
+                state.requests.append(request)
+                state.before_sync()
+            status, content = send_request(lake, request)
+            self.send_response(status)
+            self.send_header("Content-Length", str(len(content)))
+            self.end_headers()
+            self.wfile.write(content)
+
+        do_GET = do_POST = do_DELETE = forward_request  # noqa: N815
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        url = f"http://127.0.0.1:{server.server_port}"
+        with vlake.connect(url) as connection:
+            state.lake = dataclasses.replace(lake, url=url, connection=connection)
+            yield state
+        server.shutdown()
+
+
+def create_versions(lake, source_format):
+    """Return the locations of the ids 1 and 2, and of the id 1 alone."""
+    if source_format == "delta":
+        write_deltalake(lake.warehouse / "old", create_rows([1, 2]))
+        write_deltalake(lake.warehouse / "new", create_rows([1]))
+        return lake.warehouse / "old", lake.warehouse / "new"
+    catalog = open_catalog(lake.warehouse.parent, lake.warehouse.as_uri())
+    source = catalog.create_table("media.items", create_rows([1]).schema)
+    source.append(create_rows([1, 2]))
+    old_location = source.metadata_location
+    source.delete("id = 2")
+    return old_location, source.metadata_location
+
+
+def sync_source(lake, client, source_format, location):
+    if client == "python":
+        lake.connection.open_table("items").sync(**{source_format: location})
+    else:
+        result = lake.run_command("sync", "items", f"--{source_format}", location)
+        assert result.returncode == 0, result.stderr
+
+
+def list_ids(table):
+    return [row["id"] for row in search_rows(table)]
+
+
+@pytest.mark.parametrize("client", ["python", "command"])
+@pytest.mark.parametrize("source_format", ["delta", "iceberg"])
+def test_late_attempt_does_not_undo_a_later_sync(lake, proxy, client, source_format):
+    table = lake.create_table("items")
+    for location in create_versions(lake, source_format):
+        sync_source(proxy.lake, client, source_format, location)
+    status, content = send_request(lake, proxy.requests[0])
+    assert list_ids(table) == [1]
+    assert (status, json.loads(content)["is_superseded"]) == (200, True)
+
+
+@pytest.mark.parametrize("client", ["python", "command"])
+@pytest.mark.parametrize("source_format", ["delta", "iceberg"])
+def test_running_call_repeats_its_superseded_attempt(lake, proxy, client, source_format):
+    table = lake.create_table("items")
+    old_location, new_location = create_versions(lake, source_format)
+    proxy.before_sync = lambda: table.sync(**{source_format: old_location})
+    sync_source(proxy.lake, client, source_format, new_location)
+    assert list_ids(table) == [1]
+
+
+def test_call_that_is_always_superseded_fails(lake, proxy):
+    table = lake.create_table("items")
+    old_location, new_location = create_versions(lake, "delta")
+    proxy.before_sync = lambda: [table.sync(delta=it) for it in (new_location, old_location)]
+    with pytest.raises(vlake.UnavailableError, match="another sync"):
+        sync_source(proxy.lake, "python", "delta", new_location)
+    assert proxy.lake.run_command("sync", "items", "--delta", new_location).returncode == 3
+
+
+@pytest.mark.parametrize("client", ["python", "command"])
+def test_late_detachment_does_not_undo_a_later_sync(lake, proxy, client):
+    table = lake.create_table("items")
+    old_location, new_location = create_versions(lake, "delta")
+    table.sync(delta=old_location)
+    if client == "python":
+        proxy.lake.connection.open_table("items").detach_source()
+    else:
+        assert proxy.lake.run_command("sync", "items", "--detach").returncode == 0
+    assert table.get_status().source is None
+    source = table.sync(delta=new_location).source
+    assert send_request(lake, proxy.requests[0])[0] == 200
+    assert table.get_status().source == source
+    assert table.detach_source().source is None
