@@ -194,3 +194,12 @@ def test_call_is_repeated_after_a_timeout_that_exceeds_retry_timeout(create_tabl
         vlake.connect(url, timeout=2, retry_timeout=1.5).open_table("paused")
         assert len(paths) > 1
         node.shutdown()
+
+
+def test_key_that_is_too_long_for_the_parts_commits_nothing(create_table, commit_faults):
+    table, rows = create_table(2), create_rows(3000)
+    with pytest.raises(vlake.InvalidArgumentError) as error:
+        table.append(rows, idempotency_key="k" * 255)
+    assert table.get_status().row_count == 0
+    assert "allows 254" in str(error.value)
+    assert table.append(rows, idempotency_key="k" * 254).row_count == 3000

@@ -24,6 +24,7 @@ from vlake._transport import Transport, encode_json
 _PART_SIZE_BYTES = 16 << 20
 _REGISTRATION_SIZE_BYTES = 256 << 20
 _REGISTRATION_FILE_COUNT = 1000
+_MAX_KEY_SIZE_BYTES = 256
 _KEY_REUSED = "idempotency_key_reused"
 
 Response = dict[str, Any]
@@ -53,6 +54,12 @@ class TableWriter:
             parts = list(split_table(rows, _PART_SIZE_BYTES))
             if len(parts) == 1:
                 raise
+        max_key_size_bytes = _MAX_KEY_SIZE_BYTES - len(f"/{len(parts) - 1}")
+        if len(key) > max_key_size_bytes:
+            raise InvalidArgumentError(
+                f"idempotency_key has {len(key)} bytes, but a write of {len(parts)} parts allows "
+                f"{max_key_size_bytes}"
+            )
         with _explain_resumption("stopped before the first part", key, UnavailableError):
             self._validate_parts(call, parts, id_column)
         responses = []
