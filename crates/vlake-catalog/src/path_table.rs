@@ -19,7 +19,7 @@ use crate::objects::{FORMAT_VERSION, StoredObject, measure_encoded_size};
 pub(crate) const BLOCK_PATH_COUNT: usize = 32;
 
 /// A record of version 2 lacks this many last fields of `DataFile`. Each is `None`, which takes one byte.
-const V3_RECORD_FIELD_COUNT: usize = 3;
+const V3_RECORD_FIELD_COUNT: usize = 4;
 
 /// The prefix length, the suffix length and the bytes between them.
 type Difference<'a> = (usize, usize, &'a [u8]);
@@ -155,5 +155,23 @@ impl PathTable {
             input = rest;
         }
         String::from_utf8(path).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn record_block_of_version_2_matches_the_records_that_it_decodes() {
+        // The path "a", 9 bytes, 1 row, no skipped row, an empty layout, and three absent fields.
+        let content = [1, b'a', 9, 1, 0, 0, 0, 0, 0].repeat(2);
+        let (byte_range, checksum) = (0..content.len() as u32, xxh3_64(&content) as u32);
+        let block = RecordBlock { byte_range, checksum, format_version: 2 };
+        let mut files = block.decode(&content).unwrap();
+        assert_eq!(files.len(), 2);
+        assert!(block.has_files(&files));
+        files[1].size_bytes += 1;
+        assert!(!block.has_files(&files));
     }
 }
