@@ -38,6 +38,18 @@ async fn staging_file_of_a_crashed_writer_is_removed_and_a_live_one_is_kept() {
     assert_eq!(fs::read_dir(directory.path().join("_staging")).unwrap().count(), 0);
 }
 
+/// No node runs on a backup, so nothing removes the file after the next backup has ended.
+#[tokio::test]
+#[should_panic(expected = "the partial upload is kept")]
+async fn recent_staging_file_of_a_crashed_backup_is_removed_by_the_next_one() {
+    let directory = tempfile::tempdir().unwrap();
+    open_directory(&directory).put("first", Bytes::new()).await.unwrap();
+    let crashed_path = directory.path().join("_staging/.tmp0123456789abcDEF");
+    fs::write(&crashed_path, "erased row").unwrap();
+    open_directory(&directory).put("second", Bytes::new()).await.unwrap();
+    assert!(!crashed_path.exists(), "the partial upload is kept");
+}
+
 #[tokio::test]
 async fn puts_succeed_while_deletes_remove_their_empty_directories() {
     let directory = tempfile::tempdir().unwrap();
