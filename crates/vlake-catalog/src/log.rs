@@ -129,15 +129,12 @@ impl Log {
         path: &str,
         content: Option<Bytes>,
     ) -> Result<Option<Entry>> {
-        // A backup stores a lost entry as an empty object, and a node's first probe reads this one.
-        if id == 1 && content.as_ref().is_some_and(Bytes::is_empty) && self.contains(2).await? {
-            return Ok(None);
+        let content = self.resolve_placeholder(content).await?;
+        match content.map(|content| decode_entry(id, &content)).transpose() {
+            // A node's first probe reads this entry, which a backup stores as an empty object if it is lost.
+            Err(error) if id == 1 && error.is_damage() && self.contains(2).await? => Ok(None),
+            entry => entry.map_err(|error| error.with_context(path)),
         }
-        self.resolve_placeholder(content)
-            .await?
-            .map(|content| decode_entry(id, &content))
-            .transpose()
-            .map_err(|error| error.with_context(path))
     }
 
     /// Reads an entry that is known to exist.

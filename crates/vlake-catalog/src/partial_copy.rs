@@ -18,6 +18,7 @@ use vlake_core::envelope::Format;
 use vlake_core::{Error, Result, SnapshotId};
 use vlake_storage::ObjectMetadata;
 
+use crate::Table;
 use crate::age::parse_marker;
 use crate::log::Log;
 use crate::objects::REQUEST_CONCURRENCY;
@@ -64,6 +65,22 @@ enum Pages {
     /// The first page, and those that begin with the names of the entries after the head.
     AfterHead,
     All,
+}
+
+impl Table {
+    /// Fails with `Corrupt` if a marker proves that the log has lost the entry after `head_id`.
+    pub async fn check_log_end(&self, head_id: SnapshotId) -> Result<()> {
+        let log = &self.inner.log;
+        let marker_id = log.find_later_marker(head_id, Pages::All).await?;
+        // A marker is written after its entry, so the entry must be read after the marker.
+        if marker_id <= head_id
+            || log.objects.store.confirm_presence(&log.get_path(head_id + 1)).await?
+        {
+            return Ok(());
+        }
+        let evidence = log.describe_later_marker(marker_id, head_id);
+        Err(Error::corrupt(format!("table {:?} is incomplete: {evidence}", log.table)))
+    }
 }
 
 impl Log {
@@ -117,11 +134,7 @@ impl Log {
         )
         .await?;
         if marker_id > head_id {
-            return Ok(Some(format!(
-                "it had entry {marker_id}, but its log ends with entry {head_id}. To go on without the \
-                 later entries, delete the directory {}",
-                paths::format_marker_directory(&self.table)
-            )));
+            return Ok(Some(self.describe_later_marker(marker_id, head_id)));
         }
         if object_id <= head_id || self.has_orphan_record(head_id, object_id).await? {
             let is_refused = has_data_file == Some(false)
@@ -158,6 +171,24 @@ impl Log {
         Ok(None)
     }
 
+    fn describe_later_marker(&self, marker_id: SnapshotId, head_id: SnapshotId) -> String {
+        format!(
+            "it had entry {marker_id}, but its log ends with entry {head_id}. To go on without the \
+             later entries, delete the directory {}",
+            paths::format_marker_directory(&self.table)
+        )
+    }
+
+    /// Returns the last entry after `head_id` that has a marker, or 0.
+    async fn find_later_marker(&self, head_id: SnapshotId, pages: Pages) -> Result<SnapshotId> {
+        let directory = paths::format_marker_directory(&self.table);
+        let find_marker = |object: &ObjectMetadata| parse_marker(&self.table, object);
+        let id = self.find_last_named_entry(&directory, &[""], head_id, pages, find_marker).await?;
+        let path = paths::format_marker_path(&self.table, id);
+        let is_evidence = id > head_id && self.is_own_marker(&path).await?;
+        Ok(if is_evidence { id } else { 0 })
+    }
+
     /// Returns `None` if `paths` is empty. Takes one request if the first one exists.
     async fn contains_any_object(&self, paths: &[Arc<str>]) -> Result<Option<bool>> {
         let Some((first, others)) = paths.split_first() else { return Ok(None) };
@@ -190,22 +221,12 @@ impl Log {
             let Some(bucket) = buckets.first().filter(is_later) else { return Ok(id) };
             Ok(self.find_last_named_entry(bucket, &[""], head_id, pages, find_scope).await?.max(id))
         };
-        let (object_directory, marker_directory) =
-            (namespace.get_object_directory(), paths::format_marker_directory(&self.table));
+        let object_directory = namespace.get_object_directory();
         let groups = ["builds/", "scratch/", "staged/"];
-        let find_marker = |object: &ObjectMetadata| parse_marker(&self.table, object);
-        let find_in_markers = async {
-            let id = self
-                .find_last_named_entry(&marker_directory, &[""], head_id, pages, find_marker)
-                .await?;
-            let path = paths::format_marker_path(&self.table, id);
-            let is_evidence = id > head_id && self.is_own_marker(&path).await?;
-            Ok(if is_evidence { id } else { 0 })
-        };
         let (data_id, object_id, marker_id) = future::try_join3(
             find_in_data_files,
             self.find_last_named_entry(&object_directory, &groups, head_id, pages, find_scope),
-            find_in_markers,
+            self.find_later_marker(head_id, pages),
         )
         .await?;
         Ok(NamedEntries { marker_id, object_id: data_id.max(object_id) })

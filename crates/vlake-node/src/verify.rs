@@ -143,6 +143,12 @@ impl Verification<'_> {
         (self.response.snapshot, self.damaged_paths) = (report.snapshot, report.damaged_paths);
         (self.response.checked_object_count, self.response.problems) =
             (report.object_count, report.problems);
+        if let Ok(head) = self.table.get_cached_head() {
+            match self.table.check_log_end(head.get_id()).await {
+                Err(error) if error.is_damage() => self.response.problems.push(error.to_string()),
+                result => result?,
+            }
+        }
         // A damaged log may have no readable snapshot.
         let is_readable = self.response.problems.is_empty() || self.table.get_cached_head().is_ok();
         if is_readable

@@ -164,6 +164,7 @@ impl Backup {
         is_last: bool,
     ) -> Result<()> {
         let (source, destination) = (&table.inner.log, &copy.inner.log);
+        table.check_log_end(head.get_id()).await?;
         // A damaged copy may not open until this backup has repaired it.
         let copied_head = match copy.get_fresh_head().await {
             Err(error) if error.is_damage() || error.kind() == ErrorKind::TableNotFound => None,

@@ -1,7 +1,8 @@
 //! Damage to the parts of the log that the newest snapshot does not need.
 
-use vlake_api::PurgeRequest;
+use vlake_api::{PurgeRequest, SearchRequest};
 use vlake_cluster::Role;
+use vlake_core::{ErrorKind, RowId};
 use vlake_storage::Store;
 
 use crate::support::*;
@@ -54,6 +55,58 @@ async fn verify_reports_a_damaged_creation_that_has_expired() {
     node.store.flip_bit(&path).await;
     let problems = node.node.verify_table(TABLE).await.unwrap().problems;
     assert!(problems.iter().any(|it| it.contains(&path)), "{problems:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_first_entry_does_not_keep_a_node_from_opening_the_table() {
+    let store = create_table_with_checkpoints().await.store;
+    let path = format!("{TABLE}/log/0/000/1");
+    store.flip_bit(&path).await;
+    let node = store.start_node(&[Role::Query, Role::Ingest], 5).await;
+    let response = node.node.search(TABLE, SearchRequest::new(create_vector(1), 1)).await;
+    assert_eq!(response.unwrap().results[0].id, RowId::Int64(1));
+    node.append_rows(70..71).await;
+    assert_eq!(node.back_up(&TestStore::new()).await.unwrap().damaged_paths, [path.as_str()]);
+    let problems = node.node.verify_table(TABLE).await.unwrap().problems;
+    assert!(problems.iter().any(|it| it.contains(&path)), "{problems:?}");
+}
+
+/// Returns a new node on a table whose last entry, the delete of id 1, is lost and has a marker.
+async fn start_node_without_last_entry() -> TestNode {
+    let node = TestNode::start(&Role::ALL).await;
+    node.append_rows(0..3).await;
+    tokio::time::sleep(RETENTION / 10).await;
+    node.delete_rows(1..2).await;
+    let snapshot = node.get_status().await.snapshot;
+    tokio::time::sleep(RETENTION / 10).await;
+    assert_eq!(node.get_status().await.snapshot, snapshot);
+    node.node.stop().await;
+    node.store.0.get(&format!("{TABLE}/markers/{snapshot}")).await.unwrap();
+    node.store.0.delete(&format!("{TABLE}/log/0/000/{snapshot}")).await.unwrap();
+    node.store.start_node(&[Role::Query, Role::Ingest], 5).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_last_entry_with_a_marker_fails_verify_and_backups() {
+    let node = start_node_without_last_entry().await;
+    let problems = node.node.verify_table(TABLE).await.unwrap().problems;
+    assert!(matches!(&problems[..], [it] if it.contains("its log ends with")), "{problems:?}");
+    assert_eq!(node.back_up(&TestStore::new()).await.unwrap_err().kind(), ErrorKind::Corrupt);
+    // The remedy that the message names.
+    for marker in node.store.0.list_all(&format!("{TABLE}/markers")).await.unwrap() {
+        node.store.0.delete(&marker.path).await.unwrap();
+    }
+    assert_eq!(node.node.verify_table(TABLE).await.unwrap().problems, [""; 0]);
+    node.back_up(&TestStore::new()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the deleted row has returned")]
+async fn lost_last_entry_with_a_marker_gives_no_stale_answer() {
+    let node = start_node_without_last_entry().await;
+    let response = node.node.search(TABLE, SearchRequest::new(create_vector(1), 1)).await;
+    let has_row = response.is_ok_and(|it| it.results[0].id == RowId::Int64(1));
+    assert!(!has_row, "the deleted row has returned");
 }
 
 #[tokio::test(start_paused = true)]
