@@ -110,6 +110,13 @@ impl Catalog {
         usage
     }
 
+    /// Lets replayed snapshots with many tombstones take `spare_bytes` beyond `cache_size_bytes` until the next
+    /// call, which evicts what no longer fits. Returns the accepted bytes: none without such a snapshot.
+    pub fn offer_spare_memory(&self, spare_bytes: usize) -> usize {
+        let Objects { large_snapshot_caches, options, .. } = &*self.inner.objects;
+        large_snapshot_caches.offer_spare_memory(spare_bytes, options.cache_size_bytes)
+    }
+
     /// Whether the table of `head` should retire its tombstones now, so that their limit is not reached.
     /// The tables that need not do so together hold less than an eighth of the limit.
     pub fn should_retire_tombstones(&self, head: &Snapshot) -> bool {

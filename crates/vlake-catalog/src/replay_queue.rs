@@ -24,6 +24,14 @@ struct ReplayUsage {
     overrun_guard: OnceCell<OwnedMutexGuard<()>>,
 }
 
+impl ReplayUsage {
+    fn new(reserved_bytes: usize, overrun_lock: &Arc<AsyncMutex<()>>) -> Arc<Self> {
+        let (loaded_bytes, overrun_guard) = Default::default();
+        let overrun_lock = overrun_lock.clone();
+        Arc::new(Self { reserved_bytes, loaded_bytes, overrun_lock, overrun_guard })
+    }
+}
+
 /// Counts an object that takes `size_bytes` when decoded against the task's replay, if it runs one. Beyond its
 /// reservation, that replay waits until no other one exceeds its own.
 pub(crate) async fn charge_replay(size_bytes: usize) {
@@ -45,6 +53,8 @@ pub(crate) struct ReplayLimits {
     large_replay_budget: MemoryBudget,
     /// See [`charge_replay`].
     overrun_lock: Arc<AsyncMutex<()>>,
+    /// The same for [`Self::run_inspection`], so that no search waits for it.
+    inspection_lock: Arc<AsyncMutex<()>>,
 }
 
 impl ReplayLimits {
@@ -52,7 +62,16 @@ impl ReplayLimits {
         Self {
             large_replay_budget: MemoryBudget::new(capacity_bytes),
             overrun_lock: Arc::default(),
+            inspection_lock: Arc::default(),
         }
+    }
+
+    /// Runs a step of a listing or a verification. Of all tables' steps, one at a time may load more than a
+    /// small replay does. `step` must not refresh a head, whose other readers would then wait too.
+    pub async fn run_inspection<T>(&self, step: impl Future<Output = T>) -> T {
+        let size_bytes =
+            self.large_replay_budget.get_capacity_bytes() / MAX_CONCURRENT_REPLAY_COUNT;
+        REPLAY_USAGE.scope(ReplayUsage::new(size_bytes, &self.inspection_lock), step).await
     }
 }
 
@@ -102,12 +121,7 @@ impl ReplayQueue {
             false => None,
         };
         let _guard = max_size_bytes.is_none().then_some(guard);
-        let usage = Arc::new(ReplayUsage {
-            reserved_bytes: size_bytes,
-            loaded_bytes: AtomicUsize::new(0),
-            overrun_lock: self.shared_limits.overrun_lock.clone(),
-            overrun_guard: OnceCell::new(),
-        });
+        let usage = ReplayUsage::new(size_bytes, &self.shared_limits.overrun_lock);
         let result = REPLAY_USAGE.scope(usage, replay).await;
         if let Some(Ok(snapshot)) = &result {
             let mut max_size_bytes = self.max_size_bytes.lock();

@@ -33,6 +33,8 @@ const OLD_SNAPSHOT_COUNT: usize = 16;
 
 /// Longer than the calls in flight, which may name a snapshot that has just been superseded.
 const HISTORY_RELEASE_DELAY: Duration = Duration::from_secs(5);
+/// The same for replayed snapshots while they have spare memory. A client pauses between its pinned searches.
+const SPARE_MEMORY_RELEASE_DELAY: Duration = Duration::from_secs(60);
 
 /// The log of one table name, across drops. Cheap to clone. Calls fail with `TableNotFound` while
 /// the table is dropped; a table created again has another uuid.
@@ -135,10 +137,14 @@ impl Table {
         let kept_count = objects.compute_snapshot_share();
         self.inner.head.release_snapshots(kept_count, HISTORY_RELEASE_DELAY);
         let mut old_snapshots = self.inner.old_snapshots.lock();
-        let exceeds_share = kept_count < objects.options.recent_snapshot_count
-            || exceeds_size(&old_snapshots, objects.compute_table_share_bytes());
-        if exceeds_share && self.inner.old_snapshot_read_at.lock().elapsed() > HISTORY_RELEASE_DELAY
-        {
+        let exceeds_size_share = exceeds_size(&old_snapshots, objects.compute_table_share_bytes());
+        let exceeds_share =
+            exceeds_size_share || kept_count < objects.options.recent_snapshot_count;
+        let has_spare_memory =
+            exceeds_size_share && objects.large_snapshot_caches.has_spare_memory();
+        let delay =
+            if has_spare_memory { SPARE_MEMORY_RELEASE_DELAY } else { HISTORY_RELEASE_DELAY };
+        if exceeds_share && self.inner.old_snapshot_read_at.lock().elapsed() > delay {
             let evicted = std::mem::take(&mut *old_snapshots);
             drop((old_snapshots, evicted));
         }
@@ -275,13 +281,8 @@ impl Table {
         &self,
         ids: RangeInclusive<SnapshotId>,
     ) -> Result<Vec<Vec<&'static str>>> {
-        let mut entries = self.inner.log.stream_entries(ids.clone()).zip(stream::iter(ids));
-        let mut names = Vec::new();
-        while let Some((loaded, id)) = entries.next().await {
-            let loaded = match loaded {
-                Ok(loaded) => loaded,
-                Err(error) => return Err(self.explain_missing_object(id, error).await),
-            };
+        let (log, mut names) = (&self.inner.log, Vec::new());
+        let listing = log.stream_entries(ids.clone()).try_for_each(|loaded| {
             names.push(match loaded.entry.body {
                 Body::CreateTable { .. } => vec!["create_table"],
                 Body::DropTable { .. } => vec!["drop_table"],
@@ -289,8 +290,14 @@ impl Table {
                     loaded.commands.iter().map(|it| it.change.get_name()).collect()
                 }
             });
+            future::ok(())
+        });
+        match log.objects.replay_limits.run_inspection(listing).await {
+            Ok(()) => Ok(names),
+            Err(error) => {
+                Err(self.explain_missing_object(ids.start() + names.len() as u64, error).await)
+            }
         }
-        Ok(names)
     }
 }
 

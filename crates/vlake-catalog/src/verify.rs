@@ -14,6 +14,7 @@ use crate::path_table::PathTable;
 use crate::paths::find_file_object_kind;
 use crate::reachability::{Extent, Reachability};
 use crate::references::Reference;
+use crate::replay_queue::wait_for_replay_memory;
 use crate::restore::restore_file_list;
 use crate::state::{ObjectUse, State};
 use crate::tombstones::TombstoneBatch;
@@ -122,7 +123,9 @@ impl Table {
         report: &mut VerifyReport,
     ) -> Result<Failures> {
         let log = &self.inner.log;
-        let reachability = Reachability::compute(log, head, Extent::Head).await?;
+        let limits = &log.objects.replay_limits;
+        let reachability =
+            limits.run_inspection(Reachability::compute(log, head, Extent::Head)).await?;
         let objects = reachability.list_objects().into_iter().map(|object| (object, true));
         let first_batch = stream::iter([Ok(objects.collect::<Vec<_>>())]);
         let file_objects = reachability.stream_file_objects(None).map_ok(|mut batch| {
@@ -151,7 +154,7 @@ impl Table {
         if suspects.is_none() {
             report.object_count = object_count;
             for chunk in head.get_state().tombstone_chunks.iter() {
-                match chunk.verify_batches(log).await {
+                match limits.run_inspection(chunk.verify_batches(log)).await {
                     Err(error) if error.is_damage() => failures.push(((&chunk.path).into(), error)),
                     result => drop(result?),
                 }
@@ -169,10 +172,13 @@ pub(crate) async fn check_objects(objects: &Objects, uses: Vec<ObjectUse>) -> Re
             true => objects.store.head(&object.path).await.ok().flatten(),
             false => None,
         };
-        let reservation =
-            metadata.map(|it| budget.reserve((it.size_bytes * Change::MEMORY_FACTOR) as usize));
-        let _reservation = OptionFuture::from(reservation).await;
-        match check_object(objects, &object).await {
+        let size_bytes = metadata.map(|it| (it.size_bytes * Change::MEMORY_FACTOR) as usize);
+        let _reservation = OptionFuture::from(size_bytes.map(|it| budget.reserve(it))).await;
+        let check = async {
+            wait_for_replay_memory(size_bytes.unwrap_or(0)).await;
+            check_object(objects, &object).await
+        };
+        match objects.replay_limits.run_inspection(check).await {
             Err(error) if error.is_damage() => Ok(vec![(object, error)]),
             result => result.map(|()| Vec::new()),
         }

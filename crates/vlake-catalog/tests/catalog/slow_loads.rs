@@ -197,6 +197,30 @@ async fn create_snapshot_with_tombstones(
 }
 
 #[tokio::test(start_paused = true)]
+async fn earlier_snapshots_use_spare_memory_until_it_is_withdrawn() {
+    const SPARE_BYTES: usize = 8 << 20;
+    let options = CatalogOptions { cache_size_bytes: 1 << 20, ..Default::default() };
+    let fixture = Fixture::with_options(0, options, RETENTION).await;
+    let (node, (catalog, store)) = (fixture.start_node().await, create_cold_catalog(&fixture));
+    assert_eq!(catalog.offer_spare_memory(SPARE_BYTES), 0);
+    let mut snapshots = Vec::new();
+    for name in ["a", "b", "c"] {
+        node.catalog.create_table(name, create_settings(RETENTION), None).await.unwrap();
+        let id = create_snapshot_with_tombstones(&node, &fixture.options, name, 30_000).await;
+        let table = catalog.open_table(name).await.unwrap();
+        table.get_snapshot(id).await.unwrap();
+        assert_eq!(catalog.offer_spare_memory(SPARE_BYTES), SPARE_BYTES);
+        snapshots.push((table, id));
+    }
+    store.set_fault_hook(|_| Some(Fault::Hold(futures::future::pending().boxed())));
+    let is_cached =
+        |(table, id): &(Table, SnapshotId)| table.get_snapshot(*id).now_or_never().is_some();
+    assert_eq!(Vec::from_iter(snapshots.iter().map(is_cached)), [true, true, true]);
+    assert_eq!(catalog.offer_spare_memory(0), 0);
+    assert_eq!(Vec::from_iter(snapshots.iter().map(is_cached)), [false, false, true]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn tables_share_the_memory_for_earlier_snapshots_with_many_tombstones() {
     const READ_LATENCY: Duration = Duration::from_millis(100);
     let options = CatalogOptions { cache_size_bytes: 1 << 20, ..Default::default() };
@@ -271,6 +295,69 @@ async fn first_replays_of_many_tables_read_large_deletes_one_at_a_time() {
     let replays = snapshots.iter().map(|(table, id)| table.get_snapshot(*id));
     let replays = futures::future::try_join_all(replays).map(Result::unwrap);
     check_sequential_side_object_reads(&store, replays).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn listings_and_verifications_of_many_tables_read_large_deletes_one_at_a_time() {
+    let fixture = create_fixture_with_small_cache().await;
+    let (node, (catalog, store)) = (fixture.start_node().await, create_cold_catalog(&fixture));
+    let mut tables = Vec::new();
+    for name in (0..4).map(|index| format!("table{index}")) {
+        node.catalog.create_table(&name, create_settings(RETENTION), None).await.unwrap();
+        let writer = Node { table: node.catalog.open_table(&name).await.unwrap(), ..node.clone() };
+        writer.append(&[0]).await;
+        writer.delete(&Vec::from_iter(1..2000)).await;
+        retire_tombstones(&writer, &fixture.options).await;
+        tables.push(catalog.open_table(&name).await.unwrap());
+    }
+    let inspections = tables.iter().map(async |table| {
+        let (snapshots, report) = tokio::join!(table.list_snapshots(None, 1000), table.verify());
+        assert_eq!(snapshots.unwrap().last().unwrap().operations, ["create_table"]);
+        assert!(report.unwrap().problems.is_empty());
+    });
+    check_sequential_side_object_reads(&store, futures::future::join_all(inspections)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_listing_of_large_deletes_blocks_no_replay_and_no_inspection_of_a_small_table() {
+    let fixture = create_fixture_with_small_cache().await;
+    let (node, (catalog, store)) = (fixture.start_node().await, create_cold_catalog(&fixture));
+    let mut snapshots = Vec::new();
+    for (name, tombstone_count) in [("stalled", 2000), ("large", 2000), ("small", 1)] {
+        node.catalog.create_table(name, create_settings(RETENTION), None).await.unwrap();
+        let id =
+            create_snapshot_with_tombstones(&node, &fixture.options, name, tombstone_count).await;
+        snapshots.push((catalog.open_table(name).await.unwrap(), id));
+    }
+    store.set_fault_hook(|request| {
+        let is_stalled = request.path.starts_with("stalled/") && request.path.ends_with(".change");
+        (is_stalled && request.kind == RequestKind::Get)
+            .then(|| Fault::Hold(futures::future::pending().boxed()))
+    });
+    let other_calls = async {
+        sleep(Duration::from_millis(100)).await;
+        snapshots[1].0.get_snapshot(snapshots[1].1).await.unwrap();
+        snapshots[2].0.list_snapshots(None, 1000).await.unwrap();
+    };
+    tokio::select! {
+        result = snapshots[0].0.list_snapshots(None, 1000) => panic!("the listing returned {result:?}"),
+        result = timeout(Duration::from_secs(1), other_calls) => result.unwrap(),
+    }
+}
+
+/// An open bug: see journal/bug-start-with-large-deletes-exceeds-memory-limit.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the reads overlap")]
+async fn opening_of_many_tables_reads_large_deletes_one_at_a_time() {
+    let fixture = create_fixture_with_small_cache().await;
+    let (node, (catalog, store)) = (fixture.start_node().await, create_cold_catalog(&fixture));
+    let names = Vec::from_iter((0..8).map(|index| format!("table{index}")));
+    for name in &names {
+        node.catalog.create_table(name, create_settings(RETENTION), None).await.unwrap();
+        create_snapshot_with_tombstones(&node, &fixture.options, name, 2000).await;
+    }
+    let opens = futures::future::try_join_all(names.iter().map(|name| catalog.open_table(name)));
+    check_sequential_side_object_reads(&store, opens.map(Result::unwrap)).await;
 }
 
 async fn create_fixture_with_small_cache() -> Fixture {

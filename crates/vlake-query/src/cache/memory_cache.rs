@@ -74,6 +74,10 @@ impl MemoryCache {
         self.0.capacity()
     }
 
+    pub fn get_size_bytes(&self) -> u64 {
+        self.0.weight()
+    }
+
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.0.set_capacity(capacity_bytes);
     }

@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep};
 use vlake_api::{CreateTableRequest, RowFormat, SearchRequest};
 use vlake_cluster::Role;
 use vlake_node::NodeOptions;
-use vlake_storage::Fault;
+use vlake_storage::{Fault, LatencyProfile};
 
 use crate::harness::{DIMENSION, K, TABLE, TestCluster, TestNode};
 
@@ -125,6 +125,44 @@ async fn only_one_table_keeps_an_earlier_view_with_many_tombstones() {
         is_cached.push(response.stats.storage_read_count == 0);
     }
     assert_eq!(is_cached, [false, true, false, true, false]);
+}
+
+/// The second node's memory holds only a part of the indexes, so it has none to spare.
+#[tokio::test(start_paused = true)]
+async fn earlier_snapshots_with_many_tombstones_take_only_the_memory_that_the_indexes_leave() {
+    let mut cluster = TestCluster::create_empty(3600).await;
+    let (names, writer) = (create_tables(&cluster, 500).await, cluster.writer.node.clone());
+    let mut snapshots = Vec::new();
+    for name in &names[..4] {
+        let ids = (1000..3000).map(vlake_core::RowId::Int64).collect();
+        snapshots.push((name, writer.delete(name, ids, None).await.unwrap().snapshot));
+    }
+    let _indexer = cluster.start_node("indexer", Role::Index, |_| {}).await;
+    sleep(Duration::from_secs(60)).await;
+    for (memory_bytes, has_spare_memory) in [(64 << 20, true), (1 << 20, false)] {
+        let configure = |options: &mut NodeOptions| {
+            options.query.memory_bytes = memory_bytes;
+            options.catalog.cache_size_bytes = 16 << 10;
+        };
+        let node =
+            cluster.start_node(&format!("query-{memory_bytes}"), Role::Query, configure).await;
+        sleep(Duration::from_secs(10)).await;
+        let resident_bytes = node.get_resident_bytes();
+        node.store.set_latency(Some(LatencyProfile::S3));
+        let mut durations = Vec::new();
+        for pause_seconds in [0, 4, 10] {
+            sleep(Duration::from_secs(pause_seconds)).await;
+            let started_at = Instant::now();
+            for (name, id) in &snapshots {
+                let table = node.node.get_catalog().open_table(name).await.unwrap();
+                assert_eq!(table.get_snapshot(*id).await.unwrap().get_tombstone_count(), 2000);
+            }
+            durations.push(started_at.elapsed());
+        }
+        assert_eq!(durations[2].is_zero(), has_spare_memory, "{durations:?}");
+        assert_eq!(node.get_resident_bytes(), resident_bytes);
+        node.node.stop().await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

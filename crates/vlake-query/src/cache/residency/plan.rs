@@ -11,7 +11,8 @@
 //! 3. all other shards, if every table's whole index fits, so that no query needs a peer;
 //! 4. what is loaded already for other shards and for superseded snapshots.
 //!
-//! The section cache gets the rest, and serves whatever is not resident.
+//! The section cache gets the rest, and serves whatever is not resident. What it does not need is offered to
+//! the catalog's replayed snapshots.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -148,7 +149,9 @@ pub(super) fn plan_loads(cache: &Cache) -> Vec<Load> {
     for index in tables.iter().flat_map(|table| table.state.list_indexes()) {
         index.slots.iter().for_each(|slot| plan.keep_loaded(slot, WHOLE_SHARD));
     }
-    let free_bytes = plan.grants.free_bytes;
+    let spare_bytes = plan.compute_spare_bytes(&demands, cache.loader.sections.get_size_bytes());
+    let free_bytes =
+        plan.grants.free_bytes - cache.catalog.offer_spare_memory(spare_bytes as usize) as u64;
     cache.loader.set_section_capacity(shares.min_section_cache_bytes as u64 + free_bytes);
     plan.release_memory(cache, &tables);
     if cache.loader.take_file_shortage() {
@@ -247,6 +250,18 @@ impl Plan {
         let grant = grant.intersect(allocation.get_loaded());
         if allocation.granted.level > Level::Absent {
             self.grants.extend_grant(slot, grant, false);
+        }
+    }
+
+    /// The free memory that the index does not need: none unless the current shards are granted whole. The
+    /// section cache may double before the next plan, and an eighth stays for the loans to new deltas.
+    fn compute_spare_bytes(&mut self, demands: &[Demand], section_size_bytes: u64) -> u64 {
+        let mut current_demands = demands.iter().filter(|demand| !demand.index.is_pending);
+        match current_demands
+            .all(|it| self.grants.get_allocation(it.get_slot()).granted == WHOLE_SHARD)
+        {
+            true => (self.grants.free_bytes / 8 * 7).saturating_sub(2 * section_size_bytes),
+            false => 0,
         }
     }
 
