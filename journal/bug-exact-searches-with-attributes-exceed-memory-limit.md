@@ -6,5 +6,5 @@
 - **Fix.** The searches of a pass share the attributes of a row. The peak is now 188 MiB.
 - **Cost.** One hash lookup for each candidate that returns attributes.
 - **Test.** `searches_of_one_pass_share_the_attributes_of_a_row` in `vlake-table`.
-- **Open.** With values of 60 kB, the index searches of [the earlier fix](bug-attribute-columns-exceed-memory-limit.md), with 100 clients and k = 100, took 540 MiB.
-  The cause is not established, and the case has no test of its own.
+
+Index searches with values of 60 kB had [another cause](bug-cold-searches-with-attributes-exceed-memory-limit.md).

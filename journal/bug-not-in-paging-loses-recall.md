@@ -18,8 +18,9 @@ The monitor keeps filters of any length, and counts their size against its memor
 **Failed attempts.** At the full weight of a deleted row, page 100 scanned 790,000 of a million rows, for the same recall of 1. Without the condition on the surrounding clusters, a filter that excludes half of the topics scanned six times the rows.
 
 **Cost.** 1,000 excluded ids make a search scan about five times the cells, also if they are not near the query.
-The tester's 25,600 searches therefore take about two minutes on four cores. If they take longer, the node closes the script's idle connection, as it does after 120 s,
-and the script's last status call fails with exit code 2. The recall on page 100 was 1 in three such runs and in one that passed.
+The cost of a page grows more slowly than its filter: pages 10, 50 and 100 scanned 100,000, 220,000 and 400,000 rows, in 9, 18 and 18 ms of CPU time for each search. The lookup of the excluded ids
+took about a sixth of that. The tester's 25,600 searches therefore take about two minutes on four cores. If they take longer, the node closes the script's idle connection, as it does after 120 s,
+and the script's last status call fails with exit code 2. The recall on page 100 was 1 in three such runs, in one that passed, and in one without that call.
 
 **Tests.** `recall_holds_on_the_last_of_many_pages_that_exclude_the_earlier_results` in `vlake-index` has 0.955 without the fix and 1 with it.
 `monitor_samples_whole_batches_searches_by_id_and_long_filters` is in `vlake-query`.

@@ -272,6 +272,12 @@ impl RoundResult {
         self.work += other.work;
     }
 
+    /// Drops the candidates that others exclude from the answer of `round`. Each can hold long attributes.
+    pub fn prune_candidates(&mut self, round: &Round) {
+        let Round { candidate_count, keeps_equal_codes, .. } = *round;
+        select_candidates(&mut self.candidates, candidate_count, f32::MIN, keeps_equal_codes);
+    }
+
     /// Shortens the result for a reply, without a change of the answer. It drops each sample that has
     /// `sample_count` others with a higher key and at least its bound.
     pub fn prune_samples(&mut self, sample_count: usize) {

@@ -6,7 +6,8 @@
 
 use std::sync::Arc;
 
-use futures::future;
+use futures::stream::FuturesOrdered;
+use futures::{TryStreamExt, future};
 use vlake_core::{Error, ReadMode, Result, RowIdRef};
 use vlake_index::{
     MissingSections, Part, Refine, RefineSection, Round, RoundResult, Rows, ScanSection,
@@ -274,12 +275,12 @@ impl Executor {
             None => batches.push(create_batch(&[], overlays)),
         }
         let scans = batches.into_iter().map(|batch| batch.load_and_scan(context, selection));
-        let scans = future::try_join_all(scans.collect::<Vec<_>>());
+        let scans = merge_scans(&round, scans.collect());
 
-        let mut overlay_scans = Vec::new();
+        let mut overlay_scans = FuturesOrdered::new();
         for probe_index in incomplete_overlays {
             let cluster = round.probes[probe_index].cluster;
-            overlay_scans.push(async move {
+            overlay_scans.push_back(async move {
                 let size_bytes = index.estimate_overlay_size_bytes(model);
                 let _reservation = context.reserve_read_buffers(size_bytes).await?;
                 let overlay = index.load_cluster_overlay(context, cluster).await?;
@@ -287,8 +288,22 @@ impl Executor {
                 batch.load_and_scan(context, selection).await
             });
         }
-        let results = future::try_join(scans, future::try_join_all(overlay_scans)).await?;
-        results.0.into_iter().chain(results.1).for_each(|result| merged.merge(result));
+        let results = future::try_join(scans, merge_scans(&round, overlay_scans)).await?;
+        merged.merge(results.0);
+        merged.merge(results.1);
         Ok(merged)
     }
+}
+
+/// Prunes after each scan, so that the memory of the candidates does not grow with the number of batches.
+async fn merge_scans(
+    round: &Round,
+    mut scans: FuturesOrdered<impl Future<Output = Result<RoundResult>>>,
+) -> Result<RoundResult> {
+    let mut merged = RoundResult::default();
+    while let Some(result) = scans.try_next().await? {
+        merged.merge(result);
+        merged.prune_candidates(round);
+    }
+    Ok(merged)
 }

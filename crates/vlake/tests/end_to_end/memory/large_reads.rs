@@ -176,6 +176,46 @@ fn batch_that_returns_long_attributes_of_one_file_among_many_stays_within_the_li
     reply.expect_error(413, "too_large", "memory");
 }
 
+/// The index exceeds the node's memory, so the search scans it in many batches.
+#[test]
+fn cold_search_that_returns_attributes_of_rows_with_long_values_stays_within_the_limit() {
+    let writer = start_writer_with_attributes();
+    for _ in 0..18 {
+        append_rows_with_text(&writer, 250, 60_000);
+    }
+    writer.start_peer(&["--roles", "index"]).build_index();
+    let server = start_reader(&writer);
+    let request = json!({"vector": [1, 2, 3, 4], "k": 8, "columns": ["year"]});
+    let path = "/v1/tables/t/search";
+    let response = send_until_admitted(|| server.create_request(Method::POST, path).json(&request));
+    check_resident_set(&server, LIMIT_MIB);
+    let response: serde_json::Value = response.json().unwrap();
+    assert_eq!(response["results"][7]["columns"]["year"], 2020);
+}
+
+/// An open bug: see journal/bug-long-values-of-few-files-exceed-memory-limit.md.
+#[test]
+#[should_panic(expected = "the peak is")]
+fn batch_that_returns_long_ids_of_one_file_among_many_stays_within_the_limit() {
+    let writer = Server::start(&["--roles", "ingest"]);
+    create_string_table(&writer);
+    for file_index in 0..16 {
+        let short_row = json!({"rows": [{"id": "a", "vector": [1, 2, 3, 4]}]});
+        let reply = match file_index {
+            1 => writer.append_parquet(&create_rows_with_long_ids(0..1000)),
+            _ => writer.post("/v1/tables/t/append", short_row),
+        };
+        reply.expect_status(200);
+    }
+    let server = start_reader(&writer);
+    // One pass holds the results of all vectors, which have 384 MB of ids.
+    let request = json!({"vectors": vec![[1, 2, 3, 4]; 24], "k": 1000, "exact": true});
+    wait_until("the batch is admitted", || {
+        !matches!(server.post("/v1/tables/t/search-batch", request.clone()).status, 429 | 503)
+    });
+    check_resident_set(&server, LIMIT_MIB);
+}
+
 #[test]
 fn filter_that_compares_a_long_literal_with_many_elements_stays_within_the_limit() {
     let writer = Server::start(&["--roles", "ingest"]);
