@@ -354,7 +354,9 @@ async fn opening_of_many_tables_reads_large_deletes_one_at_a_time() {
     let names = Vec::from_iter((0..8).map(|index| format!("table{index}")));
     for name in &names {
         node.catalog.create_table(name, create_settings(RETENTION), None).await.unwrap();
-        create_snapshot_with_tombstones(&node, &fixture.options, name, 2000).await;
+        let writer = Node { table: node.catalog.open_table(name).await.unwrap(), ..node.clone() };
+        writer.append(&[0]).await;
+        writer.delete(&Vec::from_iter(1..2000)).await;
     }
     let opens = futures::future::try_join_all(names.iter().map(|name| catalog.open_table(name)));
     check_sequential_side_object_reads(&store, opens.map(Result::unwrap)).await;
