@@ -234,7 +234,10 @@ def test_table_with_an_empty_chunk_is_appended(create_table):
     assert read_values(table).to_pylist() == ["a", "b"]
 
 
-@pytest.mark.parametrize("values", [[1.5, True], [{"a": 1}, {"b": 2}], [[1.5], [False]]])
+@pytest.mark.parametrize(
+    "values",
+    [[1.5, True], [{"a": 1}, {"b": 2}], [[1.5], [False]], [1.5, 2**127 + 1], [1.5, -(10**50)]],
+)
 def test_mixed_json_values_are_returned_as_json_text(create_table, url, values):
     table = create_table(2)
     body = json.dumps({"rows": CONTAINERS["dicts"](values)}).encode()

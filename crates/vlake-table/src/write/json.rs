@@ -173,7 +173,9 @@ impl JsonRows {
 
 fn build_column(name: &str, cells: &Cells<'_>, row_count: usize) -> (Field, ArrayRef) {
     let is_inexact_integer = |(_, cell): &(usize, &str)| {
-        cell.parse::<i128>().is_ok_and(|value| value.unsigned_abs() > MAX_EXACT_INTEGER.into())
+        let digits = cell.trim_start_matches('-');
+        digits.bytes().all(|byte| byte.is_ascii_digit())
+            && !digits.parse::<u64>().is_ok_and(|value| value <= MAX_EXACT_INTEGER)
     };
     let array = parse_cells::<_, StringArray>(cells, row_count, parse_string)
         .or_else(|_| {
