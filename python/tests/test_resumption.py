@@ -14,6 +14,7 @@ import numpy as np
 import polars as pl
 import pyarrow as pa
 import pytest
+from conftest import run_node
 
 import vlake
 from vlake import _writes
@@ -203,3 +204,18 @@ def test_key_that_is_too_long_for_the_parts_commits_nothing(create_table, commit
     assert table.get_status().row_count == 0
     assert "allows 254" in str(error.value)
     assert table.append(rows, idempotency_key="k" * 254).row_count == 3000
+
+
+@pytest.mark.parametrize("row_count", [5000, 20_000])
+def test_small_node_gets_smaller_parts_and_a_repeat_adds_no_row(tmp_path, row_count):
+    vectors = np.random.default_rng(0).random((row_count, 768), np.float32)
+    rows = {"id": np.arange(row_count), "vector": vectors}
+    with (
+        run_node(tmp_path, "--memory-limit", "128MiB") as (_, url),
+        vlake.connect(url) as connection,
+    ):
+        table = connection.create_table("items", 768)
+        for _ in range(2):
+            assert table.append(rows, idempotency_key="job", defer=True).row_count == row_count
+        status = table.get_status()
+        assert status.row_count + status.pending_row_count == row_count

@@ -22,6 +22,8 @@ from vlake._ipc import ARROW_STREAM_TYPE, encode_table, inline_values, split_tab
 from vlake._transport import Transport, encode_json
 
 _PART_SIZE_BYTES = 16 << 20
+# A small node gets parts of `_PART_SIZE_BYTES` divided by the first of these that it takes.
+_PART_SIZE_DIVISORS = (1, 2, 4, 8, 16)
 _REGISTRATION_SIZE_BYTES = 256 << 20
 _REGISTRATION_FILE_COUNT = 1000
 _MAX_KEY_SIZE_BYTES = 256
@@ -51,7 +53,11 @@ class TableWriter:
             # The key may be that of the first part, from an earlier call with these rows.
             if error.code not in (TooLargeError.code, _KEY_REUSED):
                 raise
-            parts = list(split_table(rows, _PART_SIZE_BYTES))
+            min_size_bytes = _PART_SIZE_BYTES // _PART_SIZE_DIVISORS[-1]
+            if next(split_table(rows, min_size_bytes)).num_rows == rows.num_rows:
+                raise
+            with _explain_resumption("stopped before the first part", key, UnavailableError):
+                parts = self._split_rows(call, rows, id_column)
             if len(parts) == 1:
                 raise
         max_key_size_bytes = _MAX_KEY_SIZE_BYTES - len(f"/{len(parts) - 1}")
@@ -60,8 +66,6 @@ class TableWriter:
                 f"idempotency_key has {len(key)} bytes, but a write of {len(parts)} parts allows "
                 f"{max_key_size_bytes}"
             )
-        with _explain_resumption("stopped before the first part", key, UnavailableError):
-            self._validate_parts(call, parts, id_column)
         responses = []
         for index, part in enumerate(parts):
             with _explain_resumption(f"stopped after {index} of {len(parts)} parts", key):
@@ -111,6 +115,18 @@ class TableWriter:
     def flush(self) -> Response:
         """Wait until all deferred rows are visible."""
         return TableWriter(self._transport, self._path)._send_json("flush", None, None)
+
+    def _split_rows(self, call: str, rows: pa.Table, id_column: str) -> list[pa.Table]:
+        """Return the largest parts that the node has validated."""
+        for divisor in _PART_SIZE_DIVISORS:
+            parts = list(split_table(rows, _PART_SIZE_BYTES // divisor))
+            try:
+                self._validate_parts(call, parts, id_column)
+                break
+            except TooLargeError:
+                if divisor == _PART_SIZE_DIVISORS[-1]:
+                    raise
+        return parts
 
     def _validate_parts(self, call: str, parts: list[pa.Table], id_column: str) -> None:
         first_row = 0
