@@ -9,7 +9,7 @@ import subprocess
 import sys
 import threading
 import urllib.request
-from http.server import BaseHTTPRequestHandler, HTTPServer
+from http.server import BaseHTTPRequestHandler, HTTPServer, ThreadingHTTPServer
 from pathlib import Path
 
 import numpy as np
@@ -175,7 +175,7 @@ def test_backup_is_repeated_after_timeouts_but_not_after_a_refusal(
             self.end_headers()
             self.wfile.write(json.dumps(body).encode())
 
-    with HTTPServer(("127.0.0.1", 0), SlowNode) as node:
+    with ThreadingHTTPServer(("127.0.0.1", 0), SlowNode) as node:
         threading.Thread(target=node.serve_forever, daemon=True).start()
         url = f"http://127.0.0.1:{node.server_port}"
         table = vlake.connect(url, timeout=1, retry_timeout=0).open_table("slow")

@@ -1,4 +1,4 @@
-"""An attempt of a sync or a detachment that reaches a node after a later call changes nothing."""
+"""Attempts of a sync, a detachment or a backup that are delayed beyond their repeat."""
 
 import dataclasses
 import json
@@ -32,17 +32,19 @@ def send_request(lake, request):
 
 @pytest.fixture
 def proxy(lake):
-    """Record each request to the sync route, and call `before_sync` before forwarding it."""
-    state = SimpleNamespace(requests=[], before_sync=lambda: None)
+    """Record each sync, detachment and backup, and call two hooks around its forwarding."""
+    state = SimpleNamespace(requests=[], before_request=lambda: None, before_response=lambda: None)
 
     class Handler(BaseHTTPRequestHandler):
         def forward_request(self):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             request = (self.command, self.path, body, dict(self.headers))
-            if self.path.endswith("/sync"):
+            if is_recorded := self.path.endswith(("/sync", "/backup")):
                 state.requests.append(request)
-                state.before_sync()
+                state.before_request()
             status, content = send_request(lake, request)
+            if is_recorded:
+                state.before_response()
             self.send_response(status)
             self.send_header("Content-Length", str(len(content)))
             self.end_headers()
@@ -101,7 +103,7 @@ def test_late_attempt_does_not_undo_a_later_sync(lake, proxy, client, source_for
 def test_running_call_repeats_its_superseded_attempt(lake, proxy, client, source_format):
     table = lake.create_table("items")
     old_location, new_location = create_versions(lake, source_format)
-    proxy.before_sync = lambda: table.sync(**{source_format: old_location})
+    proxy.before_request = lambda: table.sync(**{source_format: old_location})
     sync_source(proxy.lake, client, source_format, new_location)
     assert list_ids(table) == [1]
 
@@ -109,7 +111,7 @@ def test_running_call_repeats_its_superseded_attempt(lake, proxy, client, source
 def test_call_that_is_always_superseded_fails(lake, proxy):
     table = lake.create_table("items")
     old_location, new_location = create_versions(lake, "delta")
-    proxy.before_sync = lambda: [table.sync(delta=it) for it in (new_location, old_location)]
+    proxy.before_request = lambda: [table.sync(delta=it) for it in (new_location, old_location)]
     with pytest.raises(vlake.UnavailableError, match="another sync"):
         sync_source(proxy.lake, "python", "delta", new_location)
     assert proxy.lake.run_command("sync", "items", "--delta", new_location).returncode == 3
@@ -129,3 +131,30 @@ def test_late_detachment_does_not_undo_a_later_sync(lake, proxy, client):
     assert send_request(lake, proxy.requests[0])[0] == 200
     assert table.get_status().source == source
     assert table.detach_source().source is None
+
+
+@pytest.mark.parametrize("call", ["sync", "backup"])
+def test_call_that_outlasts_the_timeout_reports_its_work(lake, proxy, tmp_path, call):
+    lake.create_table("items")
+    location, _ = create_versions(lake, "delta")
+    # The first attempt does the work, and gets its response only with that of its repeat.
+    has_first_response, has_second_response = threading.Event(), threading.Event()
+
+    def wait_for_first_attempt():
+        if len(proxy.requests) > 1:
+            has_first_response.wait(120)
+
+    def delay_first_response():
+        if has_first_response.is_set():
+            has_second_response.set()
+        has_first_response.set()
+        has_second_response.wait(120)
+
+    proxy.before_request, proxy.before_response = wait_for_first_attempt, delay_first_response
+    with vlake.connect(proxy.lake.url, timeout=5) as connection:
+        table = connection.open_table("items")
+        if call == "sync":
+            assert table.sync(delta=location).added_file_count == 1
+        else:
+            assert table.backup(tmp_path / "copy").copied_object_count > 0
+    assert len(proxy.requests) > 1

@@ -5,11 +5,52 @@ This uses `http.client` directly: urllib3 on top of it doubles the CPU time of a
 
 import contextlib
 import http.client
+import selectors
 import ssl
+import time
+from collections.abc import Iterator
 from typing import Any
 from urllib.parse import urlsplit
 
 _CONNECT_TIMEOUT_SECONDS = 2.0
+
+
+class StalledAttempts:
+    """The connections of a call's attempts that have timed out, and may still get a response."""
+
+    def __init__(self) -> None:
+        self._connections: list[http.client.HTTPConnection] = []
+
+    def wait_for_response(self, connection: http.client.HTTPConnection, timeout: float) -> None:
+        """Take `connection` and raise `TimeoutError` if it gets no data within `timeout`."""
+        if not _wait_until_readable(connection, timeout):
+            self._connections.append(connection)
+            raise TimeoutError("timed out")
+
+    def __contains__(self, connection: http.client.HTTPConnection) -> bool:
+        return connection in self._connections
+
+    def read_bodies(self, timeout: float) -> Iterator[bytes]:
+        """Yield the bodies of the successful responses that arrive within `timeout`."""
+        deadline = time.monotonic() + timeout
+        for connection in self._connections:
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                if _wait_until_readable(connection, deadline - time.monotonic()):
+                    with connection.getresponse() as response:
+                        if response.status < 300:
+                            yield response.read()
+
+    def close(self) -> None:
+        """Close all connections."""
+        while self._connections:
+            self._connections.pop().close()
+
+
+def _wait_until_readable(connection: http.client.HTTPConnection, timeout: float) -> bool:
+    """Unlike a read that times out, this leaves `connection` usable."""
+    with selectors.DefaultSelector() as selector:
+        selector.register(connection.sock, selectors.EVENT_READ)
+        return bool(selector.select(timeout))
 
 
 class ConnectionPool:
@@ -31,9 +72,15 @@ class ConnectionPool:
             self._idle_connections.pop().close()
 
     def send_request(
-        self, method: str, path: str, body: Any, headers: dict[str, str]
+        self,
+        method: str,
+        path: str,
+        body: Any,
+        headers: dict[str, str],
+        stalled_attempts: StalledAttempts | None = None,
     ) -> tuple[int, bytes]:
         """Return the status and the body of the response. The request may be sent twice."""
+        request = (method, path, body, headers, stalled_attempts)
         try:
             connection = self._idle_connections.pop()
         except IndexError:
@@ -41,8 +88,8 @@ class ConnectionPool:
         else:
             # The node may have closed the connection while it was idle.
             with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
-                return self._exchange(connection, method, path, body, headers)
-        return self._exchange(self._open_connection(), method, path, body, headers)
+                return self._exchange(connection, *request)
+        return self._exchange(self._open_connection(), *request)
 
     def _open_connection(self) -> http.client.HTTPConnection:
         timeout = min(self._timeout, _CONNECT_TIMEOUT_SECONDS)
@@ -63,15 +110,19 @@ class ConnectionPool:
         path: str,
         body: Any,
         headers: dict[str, str],
+        stalled_attempts: StalledAttempts | None,
     ) -> tuple[int, bytes]:
         try:
             # A node that refuses a request answers without reading all of its body.
             with contextlib.suppress(ConnectionError):
                 connection.request(method, self._path_prefix + path, body, headers)
+            if stalled_attempts is not None:
+                stalled_attempts.wait_for_response(connection, self._timeout)
             response = connection.getresponse()
             content = response.read()
         except BaseException:
-            connection.close()
+            if stalled_attempts is None or connection not in stalled_attempts:
+                connection.close()
             raise
         if not response.will_close:
             self._idle_connections.append(connection)

@@ -66,7 +66,7 @@ def sync_table(
     }
 
     def send_request(**fields: object) -> Any:
-        return transport.run_job(f"{table_path}/sync", encode_json(request | fields))
+        return transport.run_job(f"{table_path}/sync", encode_json(request | fields), "is_changed")
 
     def send_current_version(source: CatalogTable) -> Any:
         location = _load_metadata_location(source)

@@ -264,9 +264,10 @@ class Table:
         """
         to = os.fspath(to)
         request = {"to": to if ":/" in to else os.path.abspath(os.path.expanduser(to))}
-        return _parse_record(
-            BackupResult, self._transport.run_job(f"{self._path}/backup", encode_json(request))
+        response = self._transport.run_job(
+            f"{self._path}/backup", encode_json(request), "copied_object_count"
         )
+        return _parse_record(BackupResult, response)
 
     def sync(
         self,

@@ -24,7 +24,7 @@ from vlake._errors import (
     VlakeError,
     create_error,
 )
-from vlake._http import ConnectionPool
+from vlake._http import ConnectionPool, StalledAttempts
 from vlake._upload_window import UploadWindow
 
 MAX_BODY_SIZE_BYTES = 256 << 20
@@ -37,6 +37,8 @@ _MIN_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_SECONDS = 2.0
 # A node that failed is tried after all others for this long.
 _AVOIDANCE_SECONDS = 10.0
+# How long a repeat that has found nothing to do waits for the attempts that have timed out.
+_MAX_STALLED_WAIT_SECONDS = 10.0
 
 
 def check_body_size(size_bytes: int) -> None:
@@ -103,6 +105,7 @@ class Transport:
         method: str = "POST",
         content_type: str = "application/json",
         seen_snapshot: int | None = None,
+        stalled_attempts: StalledAttempts | None = None,
     ) -> Any:
         """Send a write. All attempts carry one idempotency key, so it is applied at most once."""
         check_body_size(0 if body is None else len(body))
@@ -112,20 +115,42 @@ class Transport:
         headers = {"Content-Type": content_type, "Idempotency-Key": key}
         if seen_snapshot is not None:
             headers["Vlake-Seen-Snapshot"] = str(seen_snapshot)
-        return self._call(method, path, body, headers)
+        return self._call(method, path, body, headers, stalled_attempts)
 
-    def run_job(self, path: str, body: bytes) -> Any:
-        """Send a call that goes on in the node after a timeout, and for which a repeat waits."""
+    def run_job(self, path: str, body: bytes, work_field: str) -> Any:
+        """Send a call that goes on in the node after a timeout, and for which a repeat waits.
+
+        Return the response of the attempt that did the work: the one whose `work_field` is true.
+        """
+        with contextlib.closing(StalledAttempts()) as stalled_attempts:
+            response = self._repeat_job(path, body, stalled_attempts)
+            if response[work_field]:
+                return response
+            timeout = min(self._timeout, _MAX_STALLED_WAIT_SECONDS)
+            for content in stalled_attempts.read_bodies(timeout):
+                with contextlib.suppress(ValueError):
+                    if (earlier_response := _parse_json(content))[work_field]:
+                        return earlier_response
+            return response
+
+    def _repeat_job(self, path: str, body: bytes, stalled_attempts: StalledAttempts) -> Any:
         while True:
             try:
-                return self.write(path, body)
+                return self.write(path, body, stalled_attempts=stalled_attempts)
             except UnavailableError as error:
                 if not isinstance(error.__cause__, TimeoutError):
                     raise
             # This fails if the timeouts were those of nodes that are gone.
             self.read("/v1/cluster")
 
-    def _call(self, method: str, path: str, body: Any, headers: dict[str, str]) -> Any:
+    def _call(
+        self,
+        method: str,
+        path: str,
+        body: Any,
+        headers: dict[str, str],
+        stalled_attempts: StalledAttempts | None = None,
+    ) -> Any:
         if self._is_closed:
             raise VlakeError("the connection is closed")
         if self._process_id != os.getpid():
@@ -139,7 +164,7 @@ class Transport:
         def send_request(node: _Node, queued_at: float) -> tuple[int, bytes]:
             nonlocal deadline
             deadline += time.monotonic() - queued_at
-            return node.pool.send_request(method, path, body, headers)
+            return node.pool.send_request(method, path, body, headers, stalled_attempts)
 
         while True:
             for node in self._order_nodes():
