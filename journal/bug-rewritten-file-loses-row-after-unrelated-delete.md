@@ -8,9 +8,8 @@
 although a tombstone covers all older files.
 
 **Fix.** The call is refused if an added row has such an id. The message names the id and two ways on: a new path, or a removal and a
-registration in two calls. The id index could tell the answer for the files that it covers, but would make the outcome depend on the
-progress of indexing.
+registration in two calls. For the files that it covers, [the id index tells the answer](bug-export-of-lost-file-is-refused.md).
 
-**Cost.** The replacement of a lost file by an export that still has a deleted id is refused too. It used to be right by chance.
+**Cost.** The replacement of any other lost file by an export that still has a deleted id is refused too. It used to be right by chance.
 
 **Tests.** `file_that_is_rewritten_in_place_loses_no_row_to_a_delete_in_another_file` and `table_recovers_from_a_lost_file`, end to end.

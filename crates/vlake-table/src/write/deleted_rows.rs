@@ -144,12 +144,14 @@ impl<'a> Comparison<'a> {
         filled_rows: &mut FilledRows<'_>,
     ) -> Result<Vec<(Location, Match)>> {
         let (compute, [removed, added, others]) = (self.writer.environment.get_compute(), sides);
-        let removed = removed.read_partition(|row| !self.lost_files.contains_key(&row.1.0)).await?;
+        let mut removed =
+            removed.read_partition(|row| !self.lost_files.contains_key(&row.1.0)).await?;
+        let added = added.read_partition(|_| true).await?;
+        let has_unknown_ids = !filled_rows.unknown_file_ids.is_empty();
+        Box::pin(self.add_lost_rows(&mut removed, &added, has_unknown_ids)).await?;
         for (_, (file_id, row), _) in removed.iter().filter(|(_, _, is_deleted)| *is_deleted) {
             self.deleted_rows.entry(*file_id).or_default().insert(*row);
         }
-        let added = added.read_partition(|_| true).await?;
-        self.check_lost_rows(&removed, &added).await?;
         filled_rows.read_partition(&removed, &added).await?;
         let filled_ids = filled_rows.list_filled_ids(&removed);
         let filling_rows = filled_rows.select_candidates(&added);
@@ -311,13 +313,34 @@ impl<'a> Comparison<'a> {
         Ok(())
     }
 
-    /// Fails if only a lost file could tell whether one of the `added` rows is deleted.
-    async fn check_lost_rows(&self, removed: &[HashedRow], added: &[HashedRow]) -> Result<()> {
+    /// Adds the rows of `lost_files` that decide whether one of the `added` rows is deleted to `removed`, and
+    /// fails if the id index cannot tell them. It has no skipped rows, whose ids `has_unknown_ids` concerns.
+    async fn add_lost_rows(
+        &self,
+        removed: &mut Vec<HashedRow>,
+        added: &[HashedRow],
+        has_unknown_ids: bool,
+    ) -> Result<()> {
         let Some(first_path) = self.lost_files.values().next() else { return Ok(()) };
         let is_ambiguous = |row: &&HashedRow| row.2 || find_rows(removed, row.0).any(|it| it.2);
-        let Some((index, row)) = added.iter().filter(is_ambiguous).map(|row| row.1).min() else {
+        let rows = Vec::from_iter(added.iter().filter(is_ambiguous));
+        let mut locations = Vec::from_iter(rows.iter().map(|row| row.1));
+        locations.sort_unstable();
+        let Some(&first_location) = locations.first() else { return Ok(()) };
+        // Only the content of a lost row could tell its copy from another added row with its id.
+        let repeated_location = rows.windows(2).find(|it| it[0].0 == it[1].0).map(|it| it[0].1);
+        if !has_unknown_ids
+            && repeated_location.is_none()
+            && let Some(lost_rows) = (self.writer)
+                .find_lost_rows(self.head, &self.lost_files, self.added_files, &locations)
+                .await?
+        {
+            removed.extend(lost_rows);
+            // The stable sort only merges the new rows into the sorted ones.
+            removed.sort();
             return Ok(());
-        };
+        }
+        let (index, row) = repeated_location.unwrap_or(first_location);
         let reader = self.writer.create_reader(self.head);
         let id = reader.read_ids(&self.added_files[&index], vec![row]).await?.remove(0);
         let path = find_hiding_file(self.head, &self.lost_files, &id).unwrap_or(first_path);

@@ -16,6 +16,7 @@ mod hashed_rows;
 mod input;
 mod json;
 mod leaf_buffer;
+mod lost_rows;
 mod parquet;
 mod prepare;
 mod replacement;

@@ -154,7 +154,7 @@ impl Writer {
             if plan.repeated_comparison_count > MAX_REPEATED_COMPARISON_COUNT {
                 return Err(create_contention_error());
             }
-            // The comparison fails unless the match was a false positive.
+            // The comparison fails unless the match was a false positive, or the id index covers the lost files.
             plan.replacement.deleted_added_rows.clear();
             return self.carry_deletes(head, plan, deletion_vectors).await.map(|()| true);
         }
@@ -165,7 +165,7 @@ impl Writer {
         Ok(true)
     }
 
-    async fn read_ids(
+    pub(super) async fn read_ids(
         &self,
         head: &Snapshot,
         file: &DataFile,

@@ -137,6 +137,58 @@ fn table_recovers_from_a_lost_file() {
     assert_ids(&server, 0..0);
 }
 
+/// Returns a node whose id index covers the ids 0..100 in `a`, 100..200 in `b`, and one id each up to 230.
+fn create_table_with_id_index() -> (Server, Vec<Vec<f32>>) {
+    let (server, vectors) = create_table();
+    let names = Vec::from_iter((200..230).map(|id| format!("single-{id}")));
+    for (name, id) in names.iter().zip(200..) {
+        write_export(&server, name, &vectors, id..id + 1);
+    }
+    change_files(&server, &Vec::from_iter(names.iter().map(String::as_str)), &[])
+        .expect_status(200);
+    server.build_index();
+    wait_until("the id index has a run", || {
+        let snapshots = server.get("/v1/tables/t/snapshots?limit=1000").expect_status(200);
+        snapshots.to_string().contains("add_id_run")
+    });
+    (server, vectors)
+}
+
+#[test]
+fn id_index_tells_the_deleted_rows_of_a_lost_file_from_the_new_rows_of_its_export() {
+    for name in ["b", "export"] {
+        let (server, vectors) = create_table_with_id_index();
+        // Only `a` has the id 99, and no file has the id 240.
+        delete_ids(&server, &[99, 106, 240]);
+        let row = json!({"id": 107, "vector": vectors[299]});
+        server.post("/v1/tables/t/upsert", json!({"rows": [row]})).expect_status(200);
+        delete_export(&server, "b");
+        write_export(&server, name, &vectors, 99..150);
+        write_export(&server, "new", &vectors, 240..241);
+        write_export(&server, "duplicate", &vectors, 106..107);
+        let reply = change_files(&server, &[name, "duplicate"], &["b"]);
+        reply.expect_error(400, "invalid_argument", "id 106");
+        change_files(&server, &[name, "new"], &["b"]).expect_status(200);
+        for _ in 0..2 {
+            assert_ids(&server, (0..150).chain(200..230).chain([240]).filter(|id| *id != 106));
+            assert_eq!(server.search_ids(json!({"vector": vectors[299], "k": 1})), [107]);
+            server.build_index();
+        }
+        server.run_json_command("verify t");
+    }
+}
+
+#[test]
+fn id_index_does_not_decide_for_a_lost_file_after_its_end() {
+    let (server, vectors) = create_table_with_id_index();
+    write_export(&server, "c", &vectors, 230..260);
+    change_files(&server, &["c"], &[]).expect_status(200);
+    delete_ids(&server, &[235]);
+    delete_export(&server, "c");
+    write_export(&server, "export", &vectors, 230..250);
+    change_files(&server, &["export"], &["c"]).expect_error(400, "invalid_argument", "id 235");
+}
+
 #[test]
 fn path_can_be_registered_again_with_other_content() {
     let (server, vectors) = create_table();
