@@ -6,10 +6,9 @@
 
 **Cause.** `change_files` flushes after a conflict and tries again, and did so for a dry run too.
 
-**Fix.** A dry run returns the conflict.
+**Fix.** A dry run does not flush. It plans the removal of a pending file like that of a visible one. The first fix returned the conflict as a 503, although the real call
+succeeds, which an independent review of the changed tests (a model) found.
 
-**Cost.** Such a dry run gets 503 until the file is visible, although the real call would flush and succeed.
+**Cost.** None.
 
-**Test.** `python/tests/test_dry_run.py`.
-
-**Open.** The 503 remains. `test_dry_run_accepts_the_removal_of_a_pending_file` is an expected failure.
+**Tests.** `python/tests/test_dry_run.py`.

@@ -24,22 +24,32 @@ def test_dry_run_that_removes_a_pending_file_releases_no_write(tmp_path):
         expected = fetch_json(table_url)["snapshot"]
         body = json.dumps({"paths": ["2.parquet"], "remove": ["1.parquet"]}).encode()
         headers = {"Content-Type": "application/json"}
-        with pytest.raises(HTTPError, match="503") as refusal:
-            urlopen(Request(f"{table_url}/files?dry_run=true", body, headers))
-        assert b"are pending" in refusal.value.read()
+        with urlopen(Request(f"{table_url}/files?dry_run=true", body, headers)) as reply:
+            assert json.load(reply) == {"snapshot": expected, "row_count": 1}
         status = fetch_json(table_url)
         assert (status["snapshot"], status["row_count"]) == (expected, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=HTTPError, reason="it would have to release the file")
-def test_dry_run_accepts_the_removal_of_a_pending_file(tmp_path):
-    pq.write_table(pa.table({"id": [1], "vector": [[1.0, 2.0]]}), tmp_path / "1.parquet")
-    with (
-        run_node(tmp_path, "--roles", "query,ingest") as (_, url),
-        vlake.connect(url) as connection,
-    ):
-        connection.create_table("items", 2).add_files(["1.parquet"], defer=True)
-        body = json.dumps({"paths": [], "remove": ["1.parquet"]}).encode()
-        headers = {"Content-Type": "application/json"}
-        with urlopen(Request(f"{url}/v1/tables/items/files?dry_run=true", body, headers)) as reply:
-            assert reply.status == 200
+def test_dry_run_that_removes_a_pending_file_validates_like_the_call(tmp_path):
+    (tmp_path / "lake").mkdir()
+    for id in (1, 2):
+        rows = pa.table({"id": [0, 1, id + 1], "vector": [[1.0, 2.0]] * 3})
+        pq.write_table(rows, tmp_path / f"lake/{id}.parquet")
+    with run_node(tmp_path, "--roles", "query,ingest") as (_, url):
+        table, table_url = vlake.connect(url).create_table("items", 2), f"{url}/v1/tables/items"
+        table.add_files(["lake/1.parquet"], defer=True)
+        table.delete([0])
+
+        def validate_replacement(*paths):
+            body = json.dumps({"paths": paths, "remove": ["lake/1.parquet"]}).encode()
+            headers = {"Content-Type": "application/json"}
+            with urlopen(Request(f"{table_url}/files?dry_run=true", body, headers)) as reply:
+                return json.load(reply)["row_count"]
+
+        assert validate_replacement() == 0
+        assert validate_replacement("lake/1.parquet") == validate_replacement("lake/2.parquet") == 3
+        # The new file of the directory lacks the id 2.
+        for path in ["lake", "lake/absent.parquet"]:
+            with pytest.raises(HTTPError, match="400"):
+                validate_replacement(path)
+        assert fetch_json(table_url)["pending_row_count"] == 3

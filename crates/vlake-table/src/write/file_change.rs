@@ -41,6 +41,9 @@ pub struct FileChange {
     /// One of `skipped_paths` whose directory has no file of the table, and so is no compaction's output.
     #[serde(skip)]
     pub unused_directory_file: Option<String>,
+    /// A dry run commits nothing, so it may plan the change of a pending file.
+    #[serde(skip)]
+    pub is_dry_run: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -105,11 +108,11 @@ impl Writer {
             return Ok(PreparedWrite::Operation(Operation::RegisterFiles { files }));
         }
         let removed: BTreeMap<_, _> =
-            self.find_files(head, &change.remove).await?.into_iter().collect();
+            self.find_files(head, &change.remove, change.is_dry_run).await?.into_iter().collect();
         let mut replacement =
             Replacement { source: change.source.clone(), ..Replacement::default() };
         let paths: Vec<_> = change.delete_positions.iter().map(|(path, _)| path.clone()).collect();
-        let changed_files = self.find_files(head, &paths).await?;
+        let changed_files = self.find_files(head, &paths, change.is_dry_run).await?;
         for ((file_id, file), (_, positions)) in changed_files.iter().zip(&change.delete_positions)
         {
             *replacement.deleted_rows.entry(*file_id).or_default() |= find_rows(file, positions)?;
@@ -148,11 +151,12 @@ impl Writer {
         Ok(PreparedWrite::Replacement(plan))
     }
 
-    /// Fails with `Conflict` if one of the files is pending.
+    /// Fails with `Conflict` if one of the files is pending, unless `is_dry_run`.
     async fn find_files(
         &self,
         head: &Snapshot,
         paths: &[String],
+        is_dry_run: bool,
     ) -> Result<Vec<(FileId, DataFile)>> {
         let mut canonical_paths = Vec::with_capacity(paths.len());
         for path in paths {
@@ -167,7 +171,7 @@ impl Writer {
         let reads = stream::iter(canonical_paths.into_iter().zip(file_ids)).map(
             |(path, file_id)| async move {
                 match file_id {
-                    Some(file_id) if head.is_file_visible(file_id) => {
+                    Some(file_id) if is_dry_run || head.is_file_visible(file_id) => {
                         Ok((file_id, head.get_file(file_id).await?))
                     }
                     Some(_) => {

@@ -56,9 +56,12 @@ impl Writer {
     pub async fn validate_write(
         &self,
         head: &Snapshot,
-        write: Write,
+        mut write: Write,
         skips_null_vectors: bool,
     ) -> Result<u64> {
+        if let Write::ChangeFiles(change) = &mut write {
+            change.is_dry_run = true;
+        }
         let timer = CallTimer::new(Deadline::NONE);
         Ok(self.prepare_write(&timer, head, write, skips_null_vectors).await?.count_rows())
     }
