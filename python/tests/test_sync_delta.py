@@ -388,6 +388,20 @@ def test_null_vectors_are_refused_or_skipped_and_deletes_keep_their_positions(la
         assert_equal_rows(table, create_rows(expected_ids))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sync does not record the delete")
+def test_purge_lists_a_file_whose_null_vector_row_the_source_has_deleted(lake):
+    directory, table = lake.warehouse / "purged-nulls", lake.create_table("purged-nulls")
+    rows = create_rows(range(3))
+    vectors = pa.array([None, *rows["vector"].to_pylist()[1:]], rows["vector"].type)
+    write_deltalake(
+        directory, rows.set_column(1, "vector", vectors), configuration=DELETION_VECTORS
+    )
+    table.sync(delta=directory, skip_null_vectors=True)
+    set_delta_deletion_vectors(directory, [0])
+    table.sync(delta=directory, skip_null_vectors=True)
+    assert len(table.purge().registered_files) == 1
+
+
 def test_following_table_refuses_other_writes_until_it_is_detached(lake):
     directory, table = lake.warehouse / "owned", lake.create_table("owned")
     write_deltalake(directory, create_rows(range(5)))
