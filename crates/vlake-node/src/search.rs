@@ -8,7 +8,7 @@ use vlake_api::{
     BatchSearchRequest, BatchSearchResponse, GetRequest, GetResponse, MAX_GET_ROW_COUNT, MAX_K,
     SearchRequest, SearchResponse, SearchStats,
 };
-use vlake_core::{Deadline, Error, ErrorKind, Reservation, Result};
+use vlake_core::{Deadline, Error, ErrorKind, Reservation, Result, RowId};
 use vlake_filter::MAX_FILTER_SIZE_BYTES;
 use vlake_query::{FoundRows, GetOutput};
 
@@ -76,16 +76,54 @@ impl Node {
     }
 
     /// Also returns the memory of the rows, for a caller that holds them while it waits, and their positions.
-    pub async fn get_reserved_rows(
+    /// If the vectors exceed the node's memory, the response has only the first page of the [`FoundRows`].
+    pub async fn get_first_row_page(
         &self,
         table: &str,
         request: GetRequest,
     ) -> Result<(GetResponse, Vec<Reservation>, FoundRows)> {
+        let row_size_bytes = self.estimate_row_size_bytes(table, &request).await?;
+        if !request.include_vectors
+            || request.ids.len() * row_size_bytes <= self.get_max_row_memory_bytes()
+        {
+            return self.get_reserved_rows(table, request).await;
+        }
+        let id_sizes = request.ids.iter().map(|id| match id {
+            RowId::Int64(_) => 0,
+            RowId::String(text) => text.len(),
+        });
+        let row_size_bytes = row_size_bytes + id_sizes.max().unwrap_or(0);
+        // The columns of all rows give `column_types`, and fail while the response can still have an error status.
+        let request = GetRequest { include_vectors: false, ..request };
+        let (mut response, reservations, mut found_rows) =
+            self.get_reserved_rows(table, request).await?;
+        drop((std::mem::take(&mut response.rows), reservations));
+
+        let page_size_bytes = self.shared.result_budget.get_capacity_bytes() / 2;
+        let row_count = (page_size_bytes / row_size_bytes).max(1).min(found_rows.get_row_count());
+        let deadline = self.shared.query_engine.start_call().limit_to(MAX_MEMORY_WAIT);
+        let reservations = self.reserve_rows(row_count * row_size_bytes, deadline).await?;
+        found_rows.include_vectors();
+        if row_count > 0 {
+            response.rows = Box::pin(found_rows.read_rows(0..row_count)).await?;
+        }
+        Ok((response, reservations, found_rows))
+    }
+
+    async fn estimate_row_size_bytes(&self, table: &str, request: &GetRequest) -> Result<usize> {
         let handle = run_call("opening the table", self.shared.catalog.open_table(table)).await?;
         // The query engine reports a table that is dropped.
         let dimension = handle.get_cached_head().map_or(0, |head| head.get_settings().dimension);
-        let size_bytes =
-            request.ids.len().min(MAX_GET_ROW_COUNT) * request.estimate_row_size_bytes(dimension);
+        Ok(request.estimate_row_size_bytes(dimension))
+    }
+
+    async fn get_reserved_rows(
+        &self,
+        table: &str,
+        request: GetRequest,
+    ) -> Result<(GetResponse, Vec<Reservation>, FoundRows)> {
+        let row_size_bytes = self.estimate_row_size_bytes(table, &request).await?;
+        let size_bytes = request.ids.len().min(MAX_GET_ROW_COUNT) * row_size_bytes;
         let deadline = self.shared.query_engine.start_call();
         let mut reservations =
             self.reserve_rows(size_bytes, deadline.limit_to(MAX_MEMORY_WAIT)).await?;
@@ -100,7 +138,13 @@ impl Node {
         self.shared.result_budget.has_waiter() || self.shared.write_budget.has_waiter()
     }
 
-    /// What exceeds the budget of results comes from that of decoding, which keeps a quarter.
+    /// The budget of decoding keeps a quarter.
+    fn get_max_row_memory_bytes(&self) -> usize {
+        let Shared { result_budget, write_budget, .. } = &*self.shared;
+        result_budget.get_capacity_bytes() + write_budget.get_capacity_bytes() / 4 * 3
+    }
+
+    /// What exceeds the budget of results comes from that of decoding.
     pub(crate) async fn reserve_rows(
         &self,
         size_bytes: usize,
@@ -111,8 +155,7 @@ impl Node {
         }
         let Shared { result_budget, write_budget, .. } = &*self.shared;
         let result_bytes = size_bytes.min(result_budget.get_capacity_bytes());
-        let max_bytes =
-            result_budget.get_capacity_bytes() + write_budget.get_capacity_bytes() / 4 * 3;
+        let max_bytes = self.get_max_row_memory_bytes();
         if size_bytes > max_bytes {
             let message = format!(
                 "the rows need {size_bytes} bytes of memory, and this node's --memory-limit leaves \

@@ -36,6 +36,15 @@ pub struct FoundRows {
 }
 
 impl FoundRows {
+    pub fn get_row_count(&self) -> usize {
+        self.positions.len()
+    }
+
+    /// Makes [`Self::read_rows`] return the vectors, which the response may lack.
+    pub fn include_vectors(&mut self) {
+        self.request.include_vectors = true;
+    }
+
     /// The rows `indexes` of the response. The caller accounts for their memory.
     pub async fn read_rows(&self, indexes: Range<usize>) -> Result<Vec<Row>> {
         let Self { searcher, table_name, request, positions } = self;

@@ -12,6 +12,7 @@ use reqwest::Method;
 use reqwest::blocking::{Body, RequestBuilder, Response};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
+use vlake_api::MAX_GET_ROW_COUNT;
 
 use crate::support::*;
 
@@ -228,16 +229,23 @@ fn start_small_reader(row_count: usize) -> [Server; 2] {
 }
 
 #[test]
-fn get_above_the_memory_limit_is_refused_and_a_smaller_one_is_complete() {
-    let [_writer, server] = start_small_reader(1000);
-    let get_rows =
-        |count: usize| server.post("/v1/tables/t/get", json!({"ids": Vec::from_iter(0..count)}));
-    get_rows(10_000).expect_error(413, "too_large", "--memory-limit");
-    let rows = get_rows(1000).expect_status(200)["rows"].take();
-    let parse_vector = |row: &serde_json::Value| serde_json::from_value(row["vector"].clone());
-    let vectors: Result<Vec<Vec<f32>>, _> =
-        rows.as_array().unwrap().iter().map(parse_vector).collect();
-    assert!(vectors.unwrap() == generate_vectors(0, 1000, WIDE_DIMENSION));
+fn get_above_the_memory_limit_is_complete_and_stays_within_the_limit() {
+    const ROW_COUNT: usize = 1000;
+    let [writer, server] = start_small_reader(ROW_COUNT);
+    let expected_vectors = generate_vectors(0, ROW_COUNT, WIDE_DIMENSION);
+    for start in (ROW_COUNT..MAX_GET_ROW_COUNT).step_by(ROW_COUNT) {
+        writer.append_parquet(&create_rows(start as i64, &expected_vectors)).expect_status(200);
+    }
+    for ids in [0..MAX_GET_ROW_COUNT, 0..ROW_COUNT, 9990..19_990, 10_000..20_000] {
+        let request = json!({"ids": Vec::from_iter(ids.clone().rev())});
+        let rows = server.post("/v1/tables/t/get", request).expect_status(200)["rows"].take();
+        let expected_ids = (ids.start..ids.end.min(MAX_GET_ROW_COUNT)).rev();
+        assert_eq!(rows.as_array().unwrap().len(), expected_ids.len());
+        for (row, id) in rows.as_array().unwrap().iter().zip(expected_ids) {
+            let vector: Vec<f32> = serde_json::from_value(row["vector"].clone()).unwrap();
+            assert!(row["id"] == id && vector == expected_vectors[id % ROW_COUNT], "id is {id}");
+        }
+    }
     check_resident_set(&server, LIMIT_MIB);
 }
 

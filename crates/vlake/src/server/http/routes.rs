@@ -300,11 +300,12 @@ async fn get_rows(
     JsonBody(request): JsonBody<GetRequest>,
 ) -> ApiResult<Response> {
     let (mut answer, reservations, found_rows) =
-        services.node.get_reserved_rows(&table, request).await?;
+        services.node.get_first_row_page(&table, request).await?;
     let values = answer.rows.iter().filter_map(|row| row.columns.as_ref());
     let has_large_values =
         values.map(|it| it.get_text().len()).sum::<usize>() > SMALL_BODY_SIZE_BYTES;
-    if reservations.is_empty() && !has_large_values {
+    let row_count = found_rows.get_row_count();
+    if reservations.is_empty() && !has_large_values && answer.rows.len() == row_count {
         return Ok(encode_response(answer, |_| &[]));
     }
     let (rows, found_rows) = (std::mem::take(&mut answer.rows), Arc::new(found_rows));
@@ -312,7 +313,7 @@ async fn get_rows(
         let found_rows = found_rows.clone();
         async move { found_rows.read_rows(indexes).await }.boxed()
     };
-    Ok(stream_rows(services.0, &answer, (rows, reservations), Box::new(read_page)))
+    Ok(stream_rows(services.0, &answer, (rows, reservations), row_count, Box::new(read_page)))
 }
 
 /// Finds the nearest rows to a vector, or to the row with an id.
@@ -482,7 +483,7 @@ async fn sample_rows(
     Parameters(request): Parameters<SampleRequest>,
 ) -> ApiResult<Response> {
     let (mut sample, reservations) = services.node.sample_reserved_rows(&table, request).await?;
-    let rows = std::mem::take(&mut sample.rows);
+    let (row_count, rows) = (sample.rows.len(), std::mem::take(&mut sample.rows));
     let (node, snapshot) = (services.node.clone(), Some(sample.snapshot));
     // The rows are independent draws, so new ones can take the place of those that were freed.
     let read_page = move |indexes: Range<usize>| {
@@ -490,7 +491,7 @@ async fn sample_rows(
         let request = SampleRequest { snapshot, limit: Some(indexes.len()) };
         async move { Ok(node.sample_rows(&table, request).await?.rows) }.boxed()
     };
-    Ok(stream_rows(services.0, &sample, (rows, reservations), Box::new(read_page)))
+    Ok(stream_rows(services.0, &sample, (rows, reservations), row_count, Box::new(read_page)))
 }
 
 /// Lists the Parquet files under a prefix of the store.

@@ -1,7 +1,8 @@
 //! Encodes a response with many vectors while it is sent, because their text is 3 to 4 times their size.
 //!
 //! If the client is slow and another request waits for the memory of the rows, they are freed. The rest
-//! of them is then read again from the same snapshot, one page at a time.
+//! of them is then read again from the same snapshot, one page at a time. So is the rest of a response
+//! that exceeds the node's memory.
 
 use std::ops::Range;
 use std::pin::pin;
@@ -42,11 +43,13 @@ const MAX_ATTEMPT_COUNT: usize = 10;
 /// Returns the rows of the response that have these indexes.
 type ReadPage<T> = Box<dyn Fn(Range<usize>) -> BoxFuture<'static, Result<Vec<T>>> + Send>;
 
-/// Sends `envelope` with `rows` in its empty field `rows`. `reservations` have their memory.
+/// Sends `envelope` with `row_count` rows in its empty field `rows`. `rows` are the first ones, and
+/// `reservations` have their memory.
 pub fn stream_rows<T: Serialize + Send + 'static>(
     services: Arc<Services>,
     envelope: &impl Serialize,
     (rows, reservations): (Vec<T>, Vec<Reservation>),
+    row_count: usize,
     read_page: ReadPage<T>,
 ) -> Response {
     let text = serde_json::to_string(envelope).expect("a response serializes");
@@ -62,7 +65,7 @@ pub fn stream_rows<T: Serialize + Send + 'static>(
         sent_bytes: 0,
         wait_duration: Duration::ZERO,
     };
-    let task = tokio::spawn(row_sender.send_rows(head, tail, read_page));
+    let task = tokio::spawn(row_sender.send_rows(head, tail, row_count, read_page));
     // An error closes the connection, so a client cannot take a part for the whole.
     let body = Body::from_stream(receiver.chain(stream::once(async { task.await? })));
     ([(CONTENT_TYPE, "application/json")], body).into_response()
@@ -87,13 +90,17 @@ impl<T: Serialize> RowSender<T> {
         mut self,
         mut chunk: Vec<u8>,
         tail: String,
+        row_count: usize,
         read_page: ReadPage<T>,
     ) -> io::Result<Bytes> {
-        let row_count = self.rows.len();
+        let reserved_row_count = self.rows.len();
         for index in 0..row_count {
             if self.rows.len() == 0 {
-                let page_row_count = (PAGE_SIZE_BYTES * index / self.sent_bytes).max(1);
-                let indexes = index..row_count.min(index + page_row_count);
+                let page_row_count = match self.slow_reader_permit {
+                    None => reserved_row_count,
+                    Some(_) => PAGE_SIZE_BYTES * index / self.sent_bytes,
+                };
+                let indexes = index..row_count.min(index + page_row_count.max(1));
                 let mut attempt_count = 1;
                 self.rows = loop {
                     match read_page(indexes.clone()).await {
