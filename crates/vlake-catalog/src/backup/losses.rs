@@ -1,6 +1,6 @@
 //! The objects that neither a table nor its copy has intact, and the snapshots that need them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -10,9 +10,10 @@ use super::content::RetainedObject;
 use crate::Snapshot;
 use crate::command::Payload;
 use crate::log::{Body, Log};
-use crate::objects::REQUEST_CONCURRENCY;
+use crate::objects::{REQUEST_CONCURRENCY, StoredObject};
 use crate::reachability::{Extent, Reachability, drop_tombstones};
 use crate::state::State;
+use crate::tombstones::TombstoneBatch;
 
 /// A report names at most this many objects.
 const MAX_REPORTED_COUNT: usize = 1000;
@@ -95,7 +96,7 @@ impl Losses {
         let mut entries = log.stream_entries(first_id + 1..=head.get_id());
         loop {
             if checkpoint.as_ref() != Some(&state.checkpoint) {
-                root_error = self.check_checkpoint(log, &state).await?;
+                root_error = self.check_checkpoint(log, &state, head).await?;
                 checkpoint = Some(state.checkpoint.clone());
             }
             // The table has replayed a lost side object from its cache, which the copy cannot do.
@@ -115,16 +116,55 @@ impl Losses {
         }
     }
 
-    /// A replay from the previous checkpoint can take the place of a lost root or tombstone chunk.
-    async fn check_checkpoint(&self, log: &Log, state: &State) -> Result<Option<Error>> {
+    /// Returns the error with which the copy would fail to load the checkpoint of `state`. A replay can
+    /// take the place of a lost root or tombstone chunk.
+    async fn check_checkpoint(
+        &self,
+        log: &Log,
+        state: &State,
+        head: &Snapshot,
+    ) -> Result<Option<Error>> {
         let chunks = state.tombstone_chunks.iter().map(|chunk| &chunk.path);
-        if !state.checkpoint.root.iter().chain(chunks).any(|it| self.objects.contains_key(it)) {
-            return Ok(None);
-        }
-        match log.load_start(state.id, None).await {
+        let mut paths = state.checkpoint.root.iter().chain(chunks);
+        let Some(loss) = paths.find_map(|path| self.objects.get(path)) else { return Ok(None) };
+        let can_replay = async {
+            log.load_start(state.id, None).await?;
+            self.has_replay_inputs(log, state, head).await
+        };
+        match can_replay.await {
             Err(error) if error.is_damage() => Ok(Some(error)),
-            result => result.map(|_| None),
+            can_replay => Ok((!can_replay?).then(|| loss.clone())),
         }
+    }
+
+    /// Whether the copy keeps all that a replay of the checkpoint of `state` reads. The table's own replay
+    /// also uses cached side objects, and expired objects that GC has not deleted yet.
+    async fn has_replay_inputs(&self, log: &Log, state: &State, head: &Snapshot) -> Result<bool> {
+        let paths = state.recovery_objects.iter().map(|(_, path)| path);
+        let (lost_paths, copied_paths): (BTreeSet<_>, BTreeSet<_>) =
+            paths.partition(|path| self.objects.contains_key(*path));
+        let Some(parent) = log.find_checkpoint(state.checkpoint.snapshot).await? else {
+            return Ok(false);
+        };
+        let has_parent = parent.root.iter().all(|root| copied_paths.contains(root))
+            && !lost_paths.iter().any(|path| path.ends_with(<Vec<TombstoneBatch>>::EXTENSION));
+        // `Log::load_checkpoint` replays only the checkpoint of the head from the table's creation.
+        if !has_parent && state.checkpoint != head.get_state().checkpoint {
+            return Ok(false);
+        }
+        let start_id = if has_parent { parent.snapshot } else { state.identity.created_snapshot };
+        let entries = stream::iter(start_id + 1..=state.checkpoint.snapshot).map(|id| log.read(id));
+        let mut entries = entries.buffered(REQUEST_CONCURRENCY).boxed();
+        while let Some(entry) = entries.try_next().await? {
+            let Body::Commands { commands, .. } = entry.body else { continue };
+            for command in commands {
+                if matches!(&command.payload, Payload::SideObject(it) if !copied_paths.contains(it))
+                {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
     }
 
     /// Readers do without the other kinds: id runs, file indexes, path tables and recovery objects.

@@ -257,6 +257,67 @@ async fn backup_starts_after_a_lost_object_of_the_log_that_only_earlier_snapshot
     }
 }
 
+/// Returns a node, a copy that lacks its last commits, and the history of that copy. Those commits are
+/// a delete of `deleted_id_count` ids and `append_count` appends.
+async fn create_table_after_backup(
+    deleted_id_count: i64,
+    append_count: i64,
+) -> (TestNode, TestStore, History) {
+    let (source, copy) = (TestNode::start(&WRITER_ROLES).await, TestStore::new());
+    source.append_rows(0..10).await;
+    source.back_up(&copy).await.unwrap();
+    let history = source.read_history().await.unwrap();
+    source.delete_rows(5..5 + deleted_id_count).await;
+    for id in 10_000..10_000 + append_count {
+        source.append_rows(id..id + 1).await;
+    }
+    sleep(Duration::from_secs(1)).await;
+    (source, copy, history)
+}
+
+async fn delete_objects(store: &TestStore, pattern: &str) {
+    let paths = store.list_paths(pattern).await;
+    assert!(!paths.is_empty(), "no path contains {pattern}");
+    for path in paths {
+        store.0.delete(&path).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_tombstone_chunk_whose_side_object_has_expired_keeps_the_earlier_backup() {
+    let (source, copy, history) = create_table_after_backup(2000, 60).await;
+    source.expire_history().await;
+    delete_objects(&source.store, ".tombstones").await;
+    assert!(source.back_up(&copy).await.unwrap_err().is_damage());
+    copy.assert_restores(&history).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_tombstone_chunk_whose_side_object_is_only_cached_keeps_the_earlier_backup() {
+    let (source, copy, history) = create_table_after_backup(2000, 20).await;
+    // The replay of this backup caches the side object of the delete, which snapshot 2 has staged.
+    source.back_up(&TestStore::new()).await.unwrap();
+    delete_objects(&source.store, ".tombstones").await;
+    delete_objects(&source.store, "/staged/2-").await;
+    let result = source.back_up(&copy).await;
+    copy.assert_restores(&history).await;
+    assert!(result.unwrap_err().is_damage());
+}
+
+/// The replay starts at the parent checkpoint in the first case, and at the creation in the second.
+#[tokio::test(start_paused = true)]
+async fn backup_succeeds_if_the_copy_can_replay_a_lost_tombstone_chunk() {
+    for (deleted_id_count, append_count) in [(2000, 20), (20, 40)] {
+        let (source, copy, _) = create_table_after_backup(deleted_id_count, append_count).await;
+        let mut history = source.read_history().await.unwrap();
+        delete_objects(&source.store, ".tombstones").await;
+        let report = source.back_up(&copy).await.unwrap();
+        let restored = copy.start_node(&[Role::Query], 6).await;
+        let expected = history.split_off(&report.oldest_snapshot);
+        assert_eq!(restored.read_history().await.unwrap(), expected);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn backup_whose_lease_has_lapsed_reports_no_loss() {
     let (source, copy) = (TestNode::start(&WRITER_ROLES).await, TestStore::new());
