@@ -32,6 +32,8 @@ impl Node {
             let destination = Arc::new(LimitedStore::new(destination, environment.clone()));
             let destination = destination.with_class(StoreClass::Write);
             check_put_if_absent(&*destination, environment).await?;
+            // A crashed backup may have staged rows that a purge has erased since.
+            destination.remove_abandoned_uploads().await?;
             let destination =
                 BackupDestination { store: destination, check_path: Box::new(check_path) };
             table.back_up(destination, Reader::create_file_check, write_budget.clone()).await

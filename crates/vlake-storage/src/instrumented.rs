@@ -276,6 +276,10 @@ impl Store for InstrumentedStore {
         self.shared.inner.get_min_part_size_bytes()
     }
 
+    async fn remove_abandoned_uploads(&self) -> Result<()> {
+        self.shared.inner.remove_abandoned_uploads().await
+    }
+
     async fn abort_uploads(&self, path: &str) -> Result<()> {
         self.shared.inner.abort_uploads(path).await
     }

@@ -149,6 +149,10 @@ impl Store for SourcedStore {
         }
     }
 
+    async fn remove_abandoned_uploads(&self) -> Result<()> {
+        self.store.remove_abandoned_uploads().await
+    }
+
     async fn abort_uploads(&self, path: &str) -> Result<()> {
         self.store.abort_uploads(path).await
     }

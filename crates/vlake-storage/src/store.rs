@@ -76,6 +76,12 @@ pub trait Store: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Removes what crashed writers have staged, whatever its age. It can fail a write of a release that
+    /// does not lock its staging files, so it is only for the destination of a backup.
+    async fn remove_abandoned_uploads(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Starts a put in several parts. Callers use it through [`Upload`](crate::Upload).
     async fn start_multipart(&self, path: &str) -> Result<Arc<dyn Multipart>>;
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tempfile::TempDir;
 use vlake_core::{Environment, ErrorKind};
-use vlake_storage::{S3Options, Store, Upload, open_store};
+use vlake_storage::{Part, S3Options, Store, Upload, open_store};
 
 fn open_directory(directory: &TempDir) -> Arc<dyn Store> {
     open_store(directory.path().to_str().unwrap(), &S3Options::default()).unwrap()
@@ -38,16 +38,24 @@ async fn staging_file_of_a_crashed_writer_is_removed_and_a_live_one_is_kept() {
     assert_eq!(fs::read_dir(directory.path().join("_staging")).unwrap().count(), 0);
 }
 
-/// No node runs on a backup, so nothing removes the file after the next backup has ended.
 #[tokio::test]
-#[should_panic(expected = "the partial upload is kept")]
-async fn recent_staging_file_of_a_crashed_backup_is_removed_by_the_next_one() {
+async fn removal_of_abandoned_uploads_takes_only_the_staging_files_of_crashed_writers() {
     let directory = tempfile::tempdir().unwrap();
-    open_directory(&directory).put("first", Bytes::new()).await.unwrap();
-    let crashed_path = directory.path().join("_staging/.tmp0123456789abcDEF");
-    fs::write(&crashed_path, "erased row").unwrap();
-    open_directory(&directory).put("second", Bytes::new()).await.unwrap();
-    assert!(!crashed_path.exists(), "the partial upload is kept");
+    let store = open_directory(&directory);
+    let live_upload = store.start_multipart("live").await.unwrap();
+    let part = Part { index: 0, offset: 0, content: "content".into() };
+    live_upload.put_part(part).await.unwrap();
+    // The writer of the empty file may not have locked it yet.
+    let files = [(".tmp0123456789abcDEF", "row"), (".tmp0123456789abcXYZ", ""), ("a.csv", "row")];
+    let paths = files.map(|(name, content)| {
+        let path = directory.path().join("_staging").join(name);
+        fs::write(&path, content).unwrap();
+        path
+    });
+    open_directory(&directory).remove_abandoned_uploads().await.unwrap();
+    assert_eq!(paths.map(|path| path.exists()), [false, true, true]);
+    live_upload.complete().await.unwrap();
+    assert_eq!(store.get("live").await.unwrap(), "content");
 }
 
 #[tokio::test]

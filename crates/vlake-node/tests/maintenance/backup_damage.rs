@@ -9,7 +9,7 @@ use tokio::time::sleep;
 use vlake_api::{RowFormat, SearchRequest};
 use vlake_cluster::Role;
 use vlake_core::{ErrorKind, RowId};
-use vlake_storage::{Fault, RequestKind, Store};
+use vlake_storage::{Fault, RequestKind, S3Options, Store, open_store};
 
 use crate::support::*;
 
@@ -316,6 +316,17 @@ async fn backup_succeeds_if_the_copy_can_replay_a_lost_tombstone_chunk() {
         let expected = history.split_off(&report.oldest_snapshot);
         assert_eq!(restored.read_history().await.unwrap(), expected);
     }
+}
+
+#[tokio::test]
+async fn backup_removes_the_recent_staging_file_of_a_crashed_backup() {
+    let (source, directory) = (TestNode::start(&WRITER_ROLES).await, tempfile::tempdir().unwrap());
+    let destination =
+        open_store(directory.path().to_str().unwrap(), &S3Options::default()).unwrap();
+    let staging_path = directory.path().join("_staging/.tmp0123456789abcDEF");
+    std::fs::write(&staging_path, "erased row").unwrap();
+    source.node.back_up_table(TABLE, destination, |_| Ok(())).await.unwrap();
+    assert!(!staging_path.exists());
 }
 
 #[tokio::test(start_paused = true)]

@@ -18,7 +18,7 @@ use tempfile::NamedTempFile;
 use tokio::sync::Mutex;
 use vlake_core::{Error, Result};
 
-use self::root::{Root, describe_object, ignore_absence, open_file, read_range};
+use self::root::{Root, STAGING_DIRECTORY, describe_object, ignore_absence, open_file, read_range};
 use crate::progress::Progress;
 use crate::store::{LIST_PAGE_SIZE, create_not_found_error, create_range_error, validate_prefix};
 use crate::{
@@ -128,6 +128,10 @@ impl Store for DirectoryStore {
 
     async fn put_if_absent(&self, path: &str, content: Bytes) -> Result<PutOutcome> {
         self.write(path, content, false).await
+    }
+
+    async fn remove_abandoned_uploads(&self) -> Result<()> {
+        self.run_below(STAGING_DIRECTORY, |root, _| root.remove_unlocked_files()).await
     }
 
     async fn start_multipart(&self, path: &str) -> Result<Arc<dyn Multipart>> {

@@ -128,6 +128,8 @@ impl Root {
             .rand_bytes(STAGING_FILE_ID_LENGTH)
             .permissions(fs::Permissions::from_mode(0o666))
             .tempfile_in(&self.staging_path)?;
+        // For `remove_unlocked_files`. If the file system has no locks, that removes nothing.
+        file.as_file().try_lock().ok();
         let now = get_modification_time(&file.as_file().metadata()?);
         let mut cleaned_at = self.cleaned_at.lock();
         if now.abs_diff(*cleaned_at) >= CLEANUP_INTERVAL {
@@ -146,6 +148,22 @@ impl Root {
             {
                 // Another process may remove it first.
                 fs::remove_file(entry.path()).ok();
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the staging files whose writers have exited. A writer locks its file before the first write,
+    /// so an empty file proves nothing. The removal is durable, because the files may hold erased rows.
+    pub fn remove_unlocked_files(&self) -> io::Result<()> {
+        for entry in fs::read_dir(&self.staging_path)? {
+            let entry = entry?;
+            if entry.file_name().to_str().is_some_and(is_staging_file_name)
+                && let Ok(Some((file, 1..))) = open_file(&entry.path())
+                && file.try_lock_shared().is_ok()
+            {
+                ignore_absence(fs::remove_file(entry.path()))?;
+                sync_file(&File::open(&self.staging_path)?)?;
             }
         }
         Ok(())

@@ -217,6 +217,10 @@ impl Store for LimitedStore {
         self.inner.get_min_part_size_bytes()
     }
 
+    async fn remove_abandoned_uploads(&self) -> Result<()> {
+        self.inner.remove_abandoned_uploads().await
+    }
+
     async fn abort_uploads(&self, path: &str) -> Result<()> {
         let shape = RequestShape { is_hedged: false, ..describe_lookup(0) };
         self.run_on_path(path, shape, |store, path| async move { store.abort_uploads(&path).await })
