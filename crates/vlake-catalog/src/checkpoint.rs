@@ -152,7 +152,7 @@ impl Table {
             paths.any(|path| path.ends_with(State::EXTENSION) && damaged_paths.contains(path))
         };
         let mut head = self.get_cached_head()?;
-        if !has_damaged_root(&head) || self.is_standby_copy(&head).await? {
+        if !has_damaged_root(&head) || self.should_defer_commits(&head).await? {
             return Ok(());
         }
         while has_damaged_root(&head) {

@@ -181,7 +181,7 @@ impl Verification<'_> {
                 error if is_damaged_or_unreadable(&error) => {
                     let path = run.object.path.clone();
                     self.report_damage(path.clone(), &error);
-                    if self.table.is_standby_copy(head).await? {
+                    if self.table.should_defer_commits(head).await? {
                         continue;
                     }
                     // An index node writes it again. This conflicts if the run has left the table.

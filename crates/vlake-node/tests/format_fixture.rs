@@ -341,3 +341,27 @@ async fn query_node_commits_nothing_to_a_table_of_an_earlier_release() {
     sleep(Duration::from_secs(700)).await;
     assert_eq!(list_entries().await, expected);
 }
+
+/// The table may be a backup, which has no backup record before format version 3.
+#[tokio::test(start_paused = true)]
+async fn verify_on_a_query_node_commits_nothing_to_a_table_of_an_earlier_release() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../python/tests/fixtures/format-2");
+    let mut changed_extensions = Vec::new();
+    for extension in [".base", ".ids", ".checkpoint"] {
+        let store = copy_directory(root.join("store")).await;
+        let node = start_node(store.clone(), &[Role::Query]).await;
+        let snapshot = node.get_table_status("loaded").await.unwrap().snapshot;
+        for object in store.list_all("loaded").await.unwrap() {
+            if object.path.ends_with(extension) {
+                store.delete(&object.path).await.unwrap();
+            }
+        }
+        let problems = node.verify_table("loaded").await.unwrap().problems;
+        assert!(problems.iter().any(|it| it.contains(extension)), "{extension}: {problems:?}");
+        if node.get_table_status("loaded").await.unwrap().snapshot != snapshot {
+            changed_extensions.push(extension);
+        }
+        node.stop().await;
+    }
+    assert_eq!(changed_extensions, [""; 0]);
+}
