@@ -16,6 +16,6 @@ An idempotency key would not have sufficed: a repeat that finds nothing to chang
 
 **Cost.** A sync that loses against a concurrent one needs another request, and the clients fail after 20.
 
-**Limit.** A call that has not returned may apply its source again, if its first response is lost and another client syncs meanwhile.
+**Limit.** A call that has not returned may [apply its source again](bug-repeated-sync-applies-source-twice.md), if its first response is lost and another client syncs meanwhile.
 
 **Tests.** `python/tests/test_superseded_syncs.py`. `running_sync_does_not_undo_the_sync_of_another_source` in `vlake-sync`.

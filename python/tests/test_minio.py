@@ -1,4 +1,4 @@
-"""Stores on MinIO that also hold other programs' objects, or whose listings are slow."""
+"""Stores on MinIO that also hold other programs' objects, or that are slow or unreachable."""
 
 import threading
 import time
@@ -8,8 +8,9 @@ from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import unquote, urlsplit
 
+import numpy as np
 import pytest
-from conftest import run_node
+from conftest import fetch_json, run_node, wait_until
 from lake_support import S3_ENDPOINT, S3_VARIABLES
 from pyarrow.fs import S3FileSystem
 
@@ -31,14 +32,14 @@ def test_table_is_listed_after_an_object_with_its_name_is_stored(monkeypatch):
 
 
 @contextmanager
-def delay_listings(prefix, delay_seconds):
-    """Yield the endpoint of a proxy to MinIO that delays the listings of `prefix`."""
+def run_proxy(before_request):
+    """Yield the endpoint of a proxy to MinIO, which drops a request if the hook returns true."""
 
     class Handler(BaseHTTPRequestHandler):
         def forward_request(self):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            if f"prefix={prefix}" in unquote(self.path):
-                time.sleep(delay_seconds)
+            if before_request(unquote(self.path)):
+                return
             with (
                 closing(HTTPConnection(urlsplit(S3_ENDPOINT).netloc)) as connection,
                 suppress(ConnectionError),
@@ -65,6 +66,10 @@ def delay_listings(prefix, delay_seconds):
             server.shutdown()
 
 
+def delay_listings(prefix, delay_seconds):
+    return run_proxy(lambda path: time.sleep(delay_seconds if f"prefix={prefix}" in path else 0))
+
+
 @pytest.mark.skipif(S3_ENDPOINT is None, reason="needs .ci/with-minio")
 def test_first_append_after_a_start_succeeds_with_slow_listings(monkeypatch):
     for variable, value in S3_VARIABLES.items():
@@ -79,3 +84,46 @@ def test_first_append_after_a_start_succeeds_with_slow_listings(monkeypatch):
         with run_node(f"s3://lake/{prefix}", "--roles", "ingest") as (_, url):
             table = vlake.connect(url, retry_timeout=0).open_table("items")
             assert table.append(rows).row_count == 1
+
+
+@pytest.mark.skipif(S3_ENDPOINT is None, reason="needs .ci/with-minio")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a purge asks only the members")
+def test_purge_erases_the_cache_of_a_node_that_is_cut_off_from_the_store(monkeypatch, tmp_path):
+    for variable, value in S3_VARIABLES.items():
+        monkeypatch.setenv(variable, value)
+    store, is_cut_off = f"s3://lake/{uuid.uuid4()}", threading.Event()
+    ids = [uuid.uuid5(uuid.NAMESPACE_OID, str(row)).hex for row in range(3000)]
+    vectors = np.random.default_rng(0).random((len(ids), 16), np.float32)
+
+    def has_cached_index_entry():
+        for path in tmp_path.rglob("*"):
+            with suppress(OSError):
+                if ids[0].encode() in path.read_bytes():
+                    return True
+        return False
+
+    def warm_cache():
+        with suppress(vlake.UnavailableError):
+            peer_table.search(vectors[0])
+        return has_cached_index_entry()
+
+    with (
+        run_node(store, "--small-thresholds", "--roles", "index,ingest") as (_, url),
+        run_proxy(lambda _: is_cut_off.is_set()) as endpoint,
+    ):
+        table = vlake.connect(url).create_table("items", 16, metric="l2", id_type="string")
+        table.append({"id": ids, "vector": vectors})
+        table.request_rebuild(wait=True)
+        monkeypatch.setenv("AWS_ENDPOINT_URL", endpoint)
+        flags = ["--roles", "query", "--index-cache-limit", "64KiB", "--cache-dir", str(tmp_path)]
+        with run_node(store, *flags) as (peer, peer_url):
+            peer_table = vlake.connect(peer_url).open_table("items")
+            wait_until(warm_cache)
+            is_cut_off.set()
+            table.delete(ids[:1])
+            table.set_retention(0)
+            table.purge()
+            wait_until(lambda: fetch_json(f"{url}/v1/tables/items/purge")["phase"] == "done")
+            if peer.poll() is not None:
+                pytest.fail("the node has exited")
+            assert not has_cached_index_entry()

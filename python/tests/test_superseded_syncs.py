@@ -108,6 +108,27 @@ def test_running_call_repeats_its_superseded_attempt(lake, proxy, client, source
     assert list_ids(table) == [1]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the repeat counts as a new call")
+@pytest.mark.parametrize("client", ["python", "command"])
+def test_call_whose_response_is_lost_does_not_apply_its_source_twice(lake, proxy, client):
+    table = lake.create_table("items")
+    old_location, new_location = create_versions(lake, "delta")
+    observed_ids = []
+
+    def sync_and_drop_first_response():
+        if not observed_ids:
+            observed_ids.append(list_ids(table))
+            table.sync(delta=new_location)
+            observed_ids.append(list_ids(table))
+            raise ConnectionAbortedError
+
+    proxy.before_response = sync_and_drop_first_response
+    sync_source(proxy.lake, client, "delta", old_location)
+    if observed_ids != [[1, 2], [1]]:
+        pytest.fail(f"the two syncs have given the ids {observed_ids}")
+    assert list_ids(table) == [1]
+
+
 def test_call_that_is_always_superseded_fails(lake, proxy):
     table = lake.create_table("items")
     old_location, new_location = create_versions(lake, "delta")

@@ -2,6 +2,7 @@
 
 import json
 import uuid
+from contextlib import suppress
 from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
 from urllib.request import Request, urlopen
@@ -321,3 +322,24 @@ def test_vector_that_is_a_series_is_stored_by_position(create_table, index):
     table.append({"id": [1], "vector": [vector]})
     table.append([{"id": 2, "vector": vector}])
     assert table.get([1, 2])["vector"].to_pylist() == [[1.0, 2.0, 3.0]] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="results have the storage type")
+@pytest.mark.parametrize("extension", ["period", "bool8"])
+def test_value_of_an_extension_type_is_returned_unchanged_or_refused(create_table, extension):
+    if extension == "period":
+        values = pa.array(pd.period_range("2024-05", periods=2, freq="M"))
+    else:
+        values = pa.bool8().wrap_array(pa.array([1, 0], pa.int8()))
+    table = create_table(2)
+    with suppress(vlake.InvalidArgumentError):
+        table.append(ROWS | {"value": values})
+        assert read_values(table).type in (values.type, pa.bool_())
+
+
+def test_duplicate_key_of_a_map_has_its_last_value(create_table):
+    """The Parquet format defines it so."""
+    entries = [[("a", 1), ("b", 2), ("a", 3)], [("a", 1), ("a", None)]]
+    table = create_table(2)
+    table.append(ROWS | {"value": pa.array(entries, pa.map_(pa.string(), pa.int64()))})
+    assert list(map(dict, read_values(table).to_pylist())) == [{"a": 3, "b": 2}, {"a": None}]
