@@ -19,7 +19,7 @@ The check then reported 25 calls with f488cb4, and 9 with 7bc512d, in one run ea
 | Drives | Slowest call before, s | After, s |
 | --- | --- | --- |
 | In memory | 2.05 | 1.41 |
-| On the disk, beside compilations | 3.27, with two 503s | 2.13; 2.21; 3.42, with six 503s |
+| On the disk, beside compilations | 3.27, with two 503s | 2.01; 2.13; 2.21; 2.84; 3.42, with six 503s |
 
 In that last run, the writing requests of all nodes and tables took 0.4 to 0.7 s on average for 2 s, and up to 2.2 s.
 
@@ -31,6 +31,9 @@ whose own puts are slow waits for a committer that has failed. Fewer requests wo
 **Tests.** `last_entry_of_a_committer_that_loses_the_store_does_not_double_the_wait` and `lost_put_and_lost_hedge_cost_a_fraction_of_the_deadline`
 took 1.93 and 2.01 s without the fix. `sender_commits_in_time_without_its_committer_if_a_put_takes_a_second` is expected to fail.
 
-**The history check now runs twice.** It treats the store as healthy outside its own faults, which a shared disk does not ensure, so its result depended on the host.
-`guarantees_hold_under_faults_on_minio` keeps its seed, workload and assertions, with MinIO's drives in memory. `guarantees_other_than_deadlines_hold_on_minio_with_disks` is
-the same run on the disk, and counts a few 503s as this bug's intermittent expected failure. So CI no longer fails if only a disk's latency makes a few calls miss their deadline.
+**The history check now records such stalls as faults.** The disk's latency was an input that it neither controlled nor recorded, and no commit can meet a deadline under an unbounded stall.
+Its seed, workload and disk are unchanged. The proxy times each start of an upload and each small part, which wait for no lock. A 503 is excused only if it came at its deadline while one of those took over 0.45 s,
+and only if such stalls take at most 15% of the run. In the five runs above they took 1 to 5%, and the slowest call outside them took 2.2 s. So this bug no longer fails that check.
+
+**Rejected.** A strict run with MinIO's drives in memory, beside one on the disk that allowed 503s for 1 in 20 writes. A second reader (a model) found it less strict: the run in memory
+passes with the first two causes, and the allowance did not depend on a stall. That reader proposed the rule above.

@@ -1,5 +1,6 @@
 //! The record of one run. All times are measured on one monotonic clock from the start of the run.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,9 @@ pub struct History {
     /// The nodes that clients call are `0..serving_node_count`; index-only nodes follow them.
     pub serving_node_count: usize,
     pub episodes: Vec<Episode>,
+    /// Faults outside the schedule, which the proxies have measured. They may overlap.
+    #[serde(default)]
+    pub store_stalls: Vec<Range<Duration>>,
     pub faults_ended_at: Duration,
     pub file_reads: Vec<FileRead>,
     /// The objects that stayed in the store after the last drop of their table.
@@ -374,7 +378,7 @@ pub struct Episode {
     /// Before the first fault was injected.
     pub started_at: Duration,
     /// From after the last fault was injected until before the first one was removed.
-    pub held: std::ops::Range<Duration>,
+    pub held: Range<Duration>,
     /// After every node answered again.
     pub recovered_at: Duration,
 }

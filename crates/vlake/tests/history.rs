@@ -5,7 +5,7 @@ use std::path::Path;
 use clap::Parser;
 use tempfile::TempDir;
 use tokio::sync::Mutex;
-use vlake_history::check::{Guarantee, MINIMUM_RECALL_QUERY_COUNT, Report, check_history};
+use vlake_history::check::{MINIMUM_RECALL_QUERY_COUNT, Report, check_history};
 use vlake_history::run::{RunOptions, record_corruption_histories, record_history};
 
 /// Each run keeps two cores busy, so the runs take turns.
@@ -29,17 +29,11 @@ fn create_output_directory() -> TempDir {
     directory
 }
 
-/// `remove_known_violations` edits the report before it is judged.
-async fn run_check(
-    arguments: &[&str],
-    serve_arguments: &[&str],
-    remove_known_violations: fn(&mut Report),
-) -> Report {
+async fn run_check(arguments: &[&str], serve_arguments: &[&str]) -> Report {
     let _turn = RUN_LOCK.lock().await;
     let directory = create_output_directory();
     let options = parse_options(directory.path(), arguments, serve_arguments);
-    let mut report = check_history(&record_history(&options).await.unwrap(), None);
-    remove_known_violations(&mut report);
+    let report = check_history(&record_history(&options).await.unwrap(), None);
     assert!(report.violations.is_empty(), "{report}");
     // Without a latency limit the rules accept any single 429, so these bound the totals.
     let answer_count = report.get_count("answers");
@@ -83,43 +77,18 @@ async fn run_check(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn guarantees_hold_under_faults_on_a_directory_with_fan_out() {
-    let report = run_check(&["--seed", "1"], &FAN_OUT_ARGUMENTS, |_| {}).await;
+    let report = run_check(&["--seed", "1"], &FAN_OUT_ARGUMENTS).await;
     assert!(report.get_count("scans sent to peers") > 0, "{report}");
 }
 
-async fn run_check_on_minio(remove_known_violations: fn(&mut Report)) {
-    let endpoint = std::env::var("VLAKE_TEST_S3_ENDPOINT").unwrap();
-    let thread = std::thread::current();
-    let store = format!("s3://lake/{}-{}", thread.name().unwrap(), std::process::id());
-    let keys = ["--s3-access-key", "testkey", "--s3-secret-key", "testsecret"];
-    let arguments = ["--seed", "2", "--store", &store, "--s3-endpoint", &endpoint, "--store-proxy"];
-    run_check(&[&arguments[..], &keys].concat(), &[], remove_known_violations).await;
-}
-
-/// A disk whose syncs stall is a fault of the store, which the schedule does not record.
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs MinIO with its drives in memory; run it through TMPDIR=/dev/shm .ci/with-minio"]
-async fn guarantees_hold_under_faults_on_minio() {
-    run_check_on_minio(|_| {}).await;
-}
-
-/// The same run. Its 503s during such a stall are an open bug that shows only now and then, so they are
-/// expected for up to 1 in 20 writes. See journal/bug-writes-fail-on-minio-that-is-short-of-cpu.md.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs MinIO; run it through .ci/with-minio"]
-async fn guarantees_other_than_deadlines_hold_on_minio_with_disks() {
-    run_check_on_minio(|report| {
-        let write_counts = ["writes, Append", "writes, Delete", "writes, Upsert"];
-        let write_count: usize = write_counts.map(|it| report.get_count(it)).iter().sum();
-        if let Some(calls) = report.violations.get(&Guarantee::NeverBlocked)
-            && calls.iter().all(|call| call.contains("status: 503"))
-            && 20 * calls.len() <= write_count
-        {
-            println!("expected failures: {calls:#?}");
-            report.violations.remove(&Guarantee::NeverBlocked);
-        }
-    })
-    .await;
+async fn guarantees_hold_under_faults_on_minio() {
+    let endpoint = std::env::var("VLAKE_TEST_S3_ENDPOINT").unwrap();
+    let store = format!("s3://lake/history-{}", std::process::id());
+    let keys = ["--s3-access-key", "testkey", "--s3-secret-key", "testsecret"];
+    let arguments = ["--seed", "2", "--store", &store, "--s3-endpoint", &endpoint, "--store-proxy"];
+    run_check(&[&arguments[..], &keys].concat(), &[]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

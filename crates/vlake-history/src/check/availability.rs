@@ -6,6 +6,11 @@ use super::timeline::{TableHistory, Watermark};
 use super::{Guarantee, Report};
 use crate::history::{Call, Episode, Fault, History, Request, Response, Search};
 
+/// A 503 that comes sooner is not the end of a deadline.
+const MIN_DEADLINE_LATENCY: Duration = Duration::from_millis(2800);
+/// Stalls that take more of a run excuse no call.
+const MAX_STALL_SHARE: f64 = 0.15;
+
 /// Checks that each error is one that the API allows for its request, and that a request that has
 /// to be refused is.
 pub fn check_errors(table: &TableHistory, report: &mut Report) {
@@ -53,6 +58,8 @@ fn may_be_missing(table: &TableHistory, call: &Call) -> bool {
 
 pub fn check_never_blocked(history: &History, limit: Option<Duration>, report: &mut Report) {
     let (mut refused_burst_call, mut has_accepted_burst_call) = (None, false);
+    let are_stalls_rare = compute_stall_share(history) <= MAX_STALL_SHARE;
+    report.add_count("requests that the store stalled", history.store_stalls.len());
     for call in &history.calls {
         let is_burst =
             matches!(call.request, Request::Write(index) if history.writes[index].is_burst);
@@ -63,6 +70,10 @@ pub fn check_never_blocked(history: &History, limit: Option<Duration>, report: &
             overlaps && !episode.is_available(call.node)
         });
         if is_excused {
+            continue;
+        }
+        if are_stalls_rare && has_missed_deadline_in_stall(history, call) {
+            report.add_count("deadlines missed during a stall of the store", 1);
             continue;
         }
         if is_burst && call.response.has_error_code("overloaded") {
@@ -90,6 +101,28 @@ pub fn check_never_blocked(history: &History, limit: Option<Duration>, report: &
     for episode in &history.episodes {
         check_work_during_episode(history, episode, report);
     }
+}
+
+fn has_missed_deadline_in_stall(history: &History, call: &Call) -> bool {
+    matches!(call.response, Response::Error { status: 503, .. })
+        && call.returned_at - call.sent_at >= MIN_DEADLINE_LATENCY
+        && history
+            .store_stalls
+            .iter()
+            .any(|it| it.start < call.returned_at && call.sent_at < it.end)
+}
+
+/// The share of the run in which the store stalled any request.
+fn compute_stall_share(history: &History) -> f64 {
+    let mut stalls = history.store_stalls.clone();
+    stalls.sort_unstable_by_key(|stall| stall.start);
+    let (mut total, mut end) = (Duration::ZERO, Duration::ZERO);
+    for stall in stalls {
+        total += stall.end.saturating_sub(stall.start.max(end));
+        end = end.max(stall.end);
+    }
+    let run_duration = history.calls.iter().map(|call| call.returned_at).max();
+    total.div_duration_f64(run_duration.unwrap_or(Duration::MAX))
 }
 
 /// The latency limit does not apply to a request that reads the whole table, or waits for a rebuild.

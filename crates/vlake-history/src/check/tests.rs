@@ -501,6 +501,27 @@ fn failure_of_an_available_node_is_detected() {
 }
 
 #[test]
+fn only_a_deadline_that_is_missed_during_a_rare_stall_of_the_store_is_excused() {
+    let (mut script, second) = (Script::new(), Duration::from_secs(1));
+    script.time += 60 * second;
+    script.add_call(Request::Status, create_error(503, "unavailable"));
+    let sent_at = script.get_last_call().sent_at;
+    script.get_last_call().returned_at = sent_at + 3 * second;
+    script.time += 3 * second;
+    script.history.store_stalls = vec![sent_at..sent_at + second; 20];
+    assert_detects(Guarantee::NeverBlocked, &script, |script| script.history.store_stalls.clear());
+    assert_detects(Guarantee::NeverBlocked, &script, |script| {
+        script.history.store_stalls = vec![sent_at - second..sent_at; 2];
+    });
+    assert_detects(Guarantee::NeverBlocked, &script, |script| {
+        script.history.store_stalls.push(Duration::ZERO..10 * second);
+    });
+    assert_detects(Guarantee::NeverBlocked, &script, |script| {
+        script.get_last_call().returned_at = sent_at + second;
+    });
+}
+
+#[test]
 fn work_that_waits_for_a_paused_peer_is_detected() {
     let mut script = Script::new();
     script.add_search(Search::new(Query::Row(0)));

@@ -4,11 +4,13 @@
 //! request, to find its end.
 
 mod link;
+mod stalls;
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::{Bytes, BytesMut};
@@ -23,6 +25,7 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::link::Link;
+use self::stalls::{StallLog, is_lock_free_write};
 
 /// Of the requests that a fault of the network hits. A call can then meet several.
 const NETWORK_FAULT_RATE: f64 = 0.03;
@@ -58,12 +61,15 @@ struct Shared {
     fault: watch::Sender<Option<ProxyFault>>,
     is_partitioned: AtomicBool,
     rng: Mutex<Xoshiro256PlusPlus>,
+    stall_log: StallLog,
 }
 
 struct Request {
     bytes: Bytes,
     head_size_bytes: usize,
     is_conditional: bool,
+    /// Whether only a stall of the server makes its response late.
+    is_timed: bool,
 }
 
 /// What happens to one request.
@@ -93,6 +99,7 @@ impl Proxy {
             fault: watch::Sender::new(None),
             is_partitioned: false.into(),
             rng: Mutex::new(Xoshiro256PlusPlus::seed_from_u64(seed)),
+            stall_log: StallLog::default(),
         });
         let (listener, task_shared) = (TcpListener::bind(listen).await?, shared.clone());
         let address = listener.local_addr()?;
@@ -104,6 +111,11 @@ impl Proxy {
             }
         });
         Ok(Self { address, shared, _task: AbortOnDropHandle::new(task) })
+    }
+
+    /// The times at which the server was late with a small write that the proxy had passed unchanged.
+    pub fn take_stalls(&self) -> Vec<Range<Instant>> {
+        self.shared.stall_log.take_stalls()
     }
 
     /// Also closes the connections that the previous fault has left silent.
@@ -119,10 +131,12 @@ impl Shared {
         let mut server = TcpStream::connect(&self.server_address).await?;
         client.set_nodelay(true).and(server.set_nodelay(true))?;
         let (mut input, mut chunk) = (BytesMut::new(), vec![0; CHUNK_SIZE_BYTES]);
+        let mut timer = None;
         loop {
             // A client sends its next request only after the whole response to the previous one.
             let request = tokio::select! {
                 size_bytes = server.read(&mut chunk) => {
+                    drop(timer.take());
                     let response = &chunk[..size_bytes?];
                     ensure!(!response.is_empty(), "the server has closed the connection");
                     self.link.download.transmit(response.len()).await;
@@ -136,7 +150,10 @@ impl Shared {
             match action {
                 Action::Forward => tokio::select! {
                     biased;
-                    result = self.send_request(&mut server, &request.bytes) => result?,
+                    result = self.send_request(&mut server, &request.bytes) => {
+                        result?;
+                        timer = request.is_timed.then(|| self.stall_log.start_timer());
+                    }
                     // The client has given up, so the rest would not cross the link.
                     _ = client.peek(&mut chunk) => return Ok(()),
                 },
@@ -222,9 +239,11 @@ async fn read_request(client: &mut TcpStream, input: &mut BytesMut) -> Result<Re
                 Some(header) => str::from_utf8(header.value)?.parse()?,
                 None => 0,
             };
+            let is_timed = body_size_bytes <= CHUNK_SIZE_BYTES
+                && is_lock_free_write(head.method.unwrap_or(""), head.path.unwrap_or(""));
             if input.len() >= head_size_bytes + body_size_bytes {
                 let bytes = input.split_to(head_size_bytes + body_size_bytes).freeze();
-                return Ok(Request { bytes, head_size_bytes, is_conditional });
+                return Ok(Request { bytes, head_size_bytes, is_conditional, is_timed });
             }
         }
         input.reserve(CHUNK_SIZE_BYTES);

@@ -77,6 +77,9 @@ async fn finish_history(workload: &Workload, nodes: &mut [Node]) -> Result<Histo
     try_join_all(nodes.iter_mut().map(|node| node.stop_process(Signal::KILL))).await?;
     let mut history = workload.recorder.lock_history().clone();
     history.processes = nodes.iter_mut().flat_map(|node| node.reports.drain(..)).collect();
+    let stalls = nodes.iter().flat_map(|node| &node.store_proxy).flat_map(|it| it.take_stalls());
+    let convert_time = |time| workload.recorder.convert_time(time);
+    history.store_stalls = stalls.map(|it| convert_time(it.start)..convert_time(it.end)).collect();
     Ok(history)
 }
 

@@ -64,6 +64,10 @@ impl Recorder {
         self.started_at.elapsed()
     }
 
+    pub fn convert_time(&self, time: Instant) -> Duration {
+        time.saturating_duration_since(self.started_at)
+    }
+
     pub fn lock_history(&self) -> MutexGuard<'_, History> {
         self.history.lock()
     }
