@@ -100,8 +100,14 @@ pub fn list_unresolved_rows(
     };
     let tied_rows = (estimates.iter())
         .filter(|it| (it.get_min_distance()..it.get_max_distance()).contains(&last_distance));
-    let is_excluded_by_bias =
-        |it: &Estimate| it.neighbor.distance > last_distance && it.bias > it.deviation;
+    let is_excluded_by_bias = |it: &Estimate| {
+        // A copy of the k-th result is excluded wrongly only if an uncovered result can be farther.
+        let is_displaced_copy = || {
+            it.neighbor.compare_distance(last).is_gt()
+                && exact_distances.clone().any(|distance| distance > it.get_min_distance())
+        };
+        it.bias > it.deviation && (it.neighbor.distance > last_distance || is_displaced_copy())
+    };
     let max_loss = MAX_GROUP_RECALL_LOSS.0 * results.len().max(PROMISED_K) as f32;
     // Estimates do not show which rows are near-duplicates, so all of them count as one further group.
     let exceeds_max_loss = (list_copy_groups(&estimates).chain([&estimates[..]]))

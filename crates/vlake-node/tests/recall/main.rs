@@ -296,6 +296,23 @@ async fn indexed_near_duplicates_are_ordered_against_uncovered_copies() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn indexed_copies_are_ordered_against_a_few_uncovered_near_duplicates() {
+    for metric in [Metric::Cosine, Metric::L2] {
+        let data = Data::generate(51, 4_000);
+        let originals = data.rows.slice(s![..;100, ..]).to_owned();
+        let rows = concatenate![Axis(0), data.rows, generate_bursts(0, &originals, 14, 0.0)];
+        let mut table = TestTable::build_with_delayed_deltas(metric, rows).await;
+        table.append(&data.cross_modal_queries).await;
+        table.wait_until(|status| status.uncovered_row_count == 0).await;
+        let measurement = table.measure_recall("only copies", &originals, 10).await;
+        assert!(measurement.keeps_promise() && measurement.read_share < 0.2, "{measurement}");
+        table.append(&generate_bursts(52, &originals, 4, 5e-7)).await;
+        table.check_recall("uncovered near-duplicates", &originals, 10).await;
+        assert!(table.wait_until(|_| true).await.uncovered_row_count > 0);
+    }
+}
+
 /// The indexed groups have ten rows, whose values differ by up to `indexed_spread`.
 async fn check_recall_beside_uncovered_copies(indexed_spread: f32) {
     let mut failures = Vec::new();

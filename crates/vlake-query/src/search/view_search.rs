@@ -73,7 +73,17 @@ pub(super) async fn find_candidates(
     Ok(candidates)
 }
 
+fn get_last_distance(rows: &[Neighbor], k: usize) -> f64 {
+    rows.get(k - 1).map_or(f64::INFINITY, |last| last.distance)
+}
+
 impl Candidates {
+    /// The distance up to which the results depend on the uncovered rows.
+    fn compute_max_distance(&self, k: usize) -> f64 {
+        let Answer { neighbors, estimates, .. } = &self.index_answer;
+        compute_max_uncovered_distance(estimates, get_last_distance(neighbors, k))
+    }
+
     /// Adds the rows of the uncovered files `file_ids`.
     pub async fn scan_files(
         &mut self,
@@ -84,11 +94,8 @@ impl Candidates {
         vector: &[f32],
         goal: &Goal,
     ) -> Result<()> {
-        let get_last_distance =
-            |rows: &[Neighbor]| rows.get(goal.k - 1).map_or(f64::INFINITY, |last| last.distance);
-        let Answer { neighbors, estimates, .. } = &self.index_answer;
-        let max_distance = compute_max_uncovered_distance(estimates, get_last_distance(neighbors))
-            .min(get_last_distance(&self.uncovered_rows));
+        let max_distance =
+            self.compute_max_distance(goal.k).min(get_last_distance(&self.uncovered_rows, goal.k));
         let scan =
             find_uncovered_rows(searcher, context, view, file_ids, vector, goal, max_distance);
         merge_neighbors(&mut self.uncovered_rows, scan.await?, goal.k);
@@ -104,7 +111,10 @@ impl Candidates {
         vector: &[f32],
         goal: &Goal,
     ) -> Result<Answer> {
-        let Self { index_answer: mut answer, uncovered_rows } = self;
+        let max_distance = self.compute_max_distance(goal.k);
+        let Self { index_answer: mut answer, mut uncovered_rows } = self;
+        // Only some scans return farther rows, so those must not decide whether the search rescores.
+        uncovered_rows.retain(|row| row.distance <= max_distance);
         let (estimates, neighbors) = (std::mem::take(&mut answer.estimates), &mut answer.neighbors);
         merge_neighbors(neighbors, uncovered_rows.clone(), goal.k);
         let mut unresolved_rows = list_unresolved_rows(estimates, neighbors, &uncovered_rows);

@@ -1,6 +1,10 @@
 //! What a search returns.
 
-use vlake_api::{BatchSearchRequest, SearchRequest};
+use std::time::Duration;
+
+use serde_json::json;
+use tokio::time::sleep;
+use vlake_api::{BatchSearchRequest, CreateTableRequest, RowFormat, SearchRequest};
 use vlake_cluster::Role;
 use vlake_core::{ErrorKind, Metric};
 use vlake_workload::compute_distance;
@@ -34,6 +38,43 @@ async fn result_does_not_depend_on_the_node_or_its_memory() {
             node.node.stop().await;
         }
     }
+}
+
+/// The uncovered rows are shorter copies of indexed ones, by factors around the error of the codes.
+#[tokio::test(start_paused = true)]
+async fn rescoring_does_not_depend_on_whether_a_node_holds_the_uncovered_files() {
+    const QUERY_COUNT: usize = 400;
+    let mut cluster = TestCluster::create_empty(3600).await;
+    let (writer, vectors) = (cluster.writer.node.clone(), cluster.rows.clone());
+    let request =
+        CreateTableRequest { metric: Metric::Dot, ..CreateTableRequest::new("dot", DIMENSION) };
+    writer.create_table(request, None).await.unwrap();
+    let append_copies = async |first_id: usize, compute_scale: fn(usize) -> f32| {
+        let create_row = |index: usize| {
+            let vector = &vectors.row(index / K) * compute_scale(index / K);
+            json!({"id": first_id + index, "vector": vector.to_vec()})
+        };
+        let body = json!({"rows": Vec::from_iter((0..QUERY_COUNT * K).map(create_row))});
+        writer.append("dot", RowFormat::Json, body.to_string().into(), None).await.unwrap();
+    };
+    append_copies(0, |_| 1.0).await;
+    let indexer = cluster.start_node("indexer", Role::Index, |_| {}).await;
+    while writer.get_table_status("dot").await.unwrap().uncovered_row_count > 0 {
+        sleep(Duration::from_millis(100)).await;
+    }
+    indexer.node.stop().await;
+    append_copies(QUERY_COUNT * K, |index| 1.0 - 1e-7 * 1.03f32.powi(index as i32)).await;
+    let mut results = Vec::new();
+    for memory_bytes in [64 << 20, 128 << 10] {
+        let node = cluster.start_query_nodes(1, memory_bytes).await.remove(0).node;
+        for vector in vectors.rows().into_iter().take(QUERY_COUNT) {
+            let response = node.search("dot", SearchRequest::new(vector.to_vec(), K)).await;
+            results.push(response.unwrap().results);
+        }
+        node.stop().await;
+    }
+    let is_different = |index: &usize| results[*index] != results[QUERY_COUNT + index];
+    assert_eq!((0..QUERY_COUNT).filter(is_different).count(), 0);
 }
 
 #[tokio::test(start_paused = true)]
