@@ -24,3 +24,5 @@ These options were rejected by reasoning, without a trial.
 Larger and streamed uploads do repeat a failed part within their upload, and read it back after the completion.
 
 **Test.** `throttled_part_does_not_repeat_the_other_parts_of_a_put` checks that no stored byte is sent again. As an expected failure it had counted the requests for three parts.
+
+**Cost on slow connections.** An independent tester of stores (a model) appended 29 MiB. At 20 MB/s a connection that took 2.3 to 2.9 s in place of 1.2 to 1.7 s, and at 5 MB/s 8.5 s in place of 4.1 s. None failed.
