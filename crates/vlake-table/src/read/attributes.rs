@@ -65,7 +65,7 @@ impl AttributeRead {
 
     pub fn open_file(&self, file: &Arc<OpenFile>) -> Arc<AttributeFile> {
         let mut last_file = self.last_file.lock();
-        last_file.take_if(|last| last.file.path != file.path);
+        last_file.take_if(|last| !last.file.has_same_values(file));
         let create_file = || AttributeFile {
             file: file.clone(),
             attributes: self.attributes.clone(),

@@ -33,6 +33,7 @@ pub(crate) struct OpenFile {
     pub size_bytes: u64,
     pub row_count: u32,
     pub layout: FileLayout,
+    encoded_layout: Bytes,
     source: Source,
 }
 
@@ -75,7 +76,18 @@ impl OpenFile {
         let layout = FileLayout::decode(file).map_err(add_path)?;
         let DataFile { size_bytes, row_count, .. } = *file;
         let (path, partition_values) = (file.path.clone(), file.partition_values.clone());
-        Ok(Arc::new(Self { path, partition_values, size_bytes, row_count, layout, source }))
+        let encoded_layout = file.layout.clone();
+        let file =
+            Self { path, partition_values, size_bytes, row_count, layout, encoded_layout, source };
+        Ok(Arc::new(file))
+    }
+
+    /// A path can be registered again with other content or other partition values. The layout has the
+    /// checksums of the content.
+    pub fn has_same_values(&self, other: &Self) -> bool {
+        self.path == other.path
+            && self.partition_values == other.partition_values
+            && self.encoded_layout == other.encoded_layout
     }
 
     /// The memory that the source holds besides the ranges that are read.

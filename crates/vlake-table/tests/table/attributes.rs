@@ -11,6 +11,7 @@ use parquet::file::properties::{WriterProperties, WriterVersion};
 use vlake_catalog::TableSettings;
 use vlake_core::{ErrorKind, MemoryBudget, RowIdRef};
 use vlake_filter::{Attribute, AttributeBatch, AttributeType, Value};
+use vlake_storage::Store;
 use vlake_table::{
     FileSearch, InputRules, Reader, RowFormat, Selection, SurveyBudget, Write, WriteOptions,
     validate_rows,
@@ -239,4 +240,25 @@ async fn searches_of_one_pass_share_the_attributes_of_a_row() {
     let addresses = BTreeSet::from_iter(values.iter().map(|value| value.as_ptr()));
     assert_eq!((values.len(), BTreeSet::from_iter(&values).len()), (10, 6));
     assert_eq!(addresses.len(), 6, "each search has its own copy of the attributes");
+}
+
+#[tokio::test]
+async fn files_with_one_path_have_their_own_attributes() {
+    let fixture = Fixture::new(TableSettings::new(3)).await;
+    let attributes = create_attributes(&[("rank", AttributeType::Integer)]);
+    let reader = fixture.reader.clone().with_attributes(&attributes);
+    for rank in [1, 2] {
+        let rows = create_rows().slice(1, 1);
+        let mut columns = rows.columns().to_vec();
+        columns[0] = Arc::new(Int64Array::from(vec![rank]));
+        let rows = RecordBatch::try_new(rows.schema(), columns).unwrap();
+        let content = encode_parquet(&rows, WriterProperties::builder());
+        let write = Write::Append { format: RowFormat::Parquet, content };
+        fixture.writer.write(&fixture.table, write, WriteOptions::default()).await.unwrap();
+        let mut file = fixture.get_last_file().await;
+        let content = fixture.store.get(&file.path).await.unwrap();
+        file.path = "rewritten.parquet".into();
+        let loaded = reader.load_attributes(&file, Some(content)).await.unwrap();
+        assert_eq!(loaded.get_value(0, 0), Value::Number(rank.into()));
+    }
 }
