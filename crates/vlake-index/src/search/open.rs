@@ -31,6 +31,10 @@ const BURST_SEGMENT_COUNT: usize = 16;
 /// The priority of a cell that a round scans beyond its limits.
 const REQUIRED_PRIORITY: f32 = f32::INFINITY;
 
+/// A cell is required if the estimate of its rows' mean score is at most this many standard deviations below the k-th
+/// key. All near-duplicates in a cell share that error, so one wrong estimate can cost a search all its results.
+const MEAN_DEVIATION_COUNT: f32 = 3.5;
+
 /// A little above the number of cells that a round usually selects in a segment.
 const EXPECTED_CELLS_PER_SEGMENT: usize = 12;
 
@@ -163,16 +167,18 @@ impl Query<'_> {
         }
     }
 
-    /// Gives [`REQUIRED_PRIORITY`] to each cell with an extreme row whose bound reaches the k-th key of the
-    /// earlier rounds, and to all cells of the nearest and the dense clusters. `scores` are those of the segment's cells.
+    /// Gives [`REQUIRED_PRIORITY`] to each cell in which the bound of the mean or of an extreme row reaches the k-th key
+    /// of the earlier rounds, and to all cells of the nearest and the dense clusters. `scores` are those of the
+    /// segment's cells.
     #[inline]
     fn require_cells(
         &self,
         round: &Round,
-        &OpenedSegment { probe_index, probe, scan }: &OpenedSegment<'_>,
+        segment: &OpenedSegment<'_>,
         scores: &[f32],
         priorities: &mut [f32],
     ) {
+        let OpenedSegment { probe_index, probe, scan } = *segment;
         // Only a cluster that has outgrown its training, as by copies of one row, has further segments.
         let is_nearest = round.nearest_cluster == Some(probe.cluster) && scan.ordinal == 0;
         if is_nearest || round.dense_clusters.contains(&probe.cluster) {
@@ -180,6 +186,7 @@ impl Query<'_> {
             return cells.for_each(|priority| *priority = REQUIRED_PRIORITY);
         }
         let Some(threshold) = round.get_threshold() else { return };
+        self.require_cells_by_mean(round, segment, threshold, scores, priorities);
         let (codec, cluster_score) = (self.model.transform.get_scan_codec(), probe.centroid.score);
         let squared_distance = self.get_squared_error_scale(cluster_score);
         let margins = self.errors.compute_margins(round.deviation_count, squared_distance);
@@ -200,6 +207,43 @@ impl Query<'_> {
                 if base_score + bound >= threshold && is_match(row) {
                     priorities[cell] = REQUIRED_PRIORITY;
                 }
+            }
+        }
+    }
+
+    /// Gives [`REQUIRED_PRIORITY`] to each cell whose rows' mean score may reach `threshold`. The ranking adds a bonus
+    /// for a cell's radius, so it can put a narrow cell behind all wide ones even if each of its rows is a result.
+    #[inline]
+    fn require_cells_by_mean(
+        &self,
+        round: &Round,
+        &OpenedSegment { probe, scan, .. }: &OpenedSegment<'_>,
+        threshold: f32,
+        scores: &[f32],
+        priorities: &mut [f32],
+    ) {
+        let radii = scan.get_radii();
+        // Copies of one row can fill any number of further segments. The first of their adjacent cells stands for the
+        // others, and a segment of nothing else is skipped if the last results are copies already.
+        let is_repeated =
+            |cell: usize| scan.ordinal > 0 && cell > 0 && scores[cell] == scores[cell - 1];
+        let has_copies = round.best_keys.ends_with(&[threshold; 2]);
+        if has_copies && radii.len() > 1 && (1..radii.len()).all(is_repeated) {
+            return;
+        }
+        let (codec, blocks) = (self.model.transform.get_scan_codec(), scan.get_centroid_blocks());
+        let squared_distance = self.get_squared_error_scale(probe.centroid.score);
+        // For a cell whose code has a factor of 1.
+        let margin = MEAN_DEVIATION_COUNT
+            * self.errors.compute_cell_deviation(squared_distance, codec.compute_norm_ratio());
+        for (cell, (radius, priority)) in radii.iter().zip(priorities).enumerate() {
+            let node = Node { score: scores[cell], radius: radius.widen() };
+            let max_error = margin * codec.get_factors(blocks, cell)[0].widen();
+            if node.compute_excess(threshold, self.is_dot()) <= max_error
+                && *priority > f32::NEG_INFINITY
+                && !is_repeated(cell)
+            {
+                *priority = REQUIRED_PRIORITY;
             }
         }
     }

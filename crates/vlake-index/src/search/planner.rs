@@ -94,6 +94,8 @@ pub struct Search<'a> {
     dense_clusters: Vec<ClusterId>,
     /// The rounds that were planned since the start or the last restart.
     round_count: usize,
+    /// Whether one of them had a k-th key, without which a round requires no cell for its mean or its extreme rows.
+    has_threshold_round: bool,
     /// Best first.
     candidates: Vec<Candidate>,
     /// Rows whose bound reaches the last candidate's key; the best are sorted to the front.
@@ -142,6 +144,7 @@ impl<'a> Search<'a> {
             unexplained_part: None,
             dense_clusters: Vec::new(),
             round_count: 0,
+            has_threshold_round: false,
             candidates: Vec::new(),
             samples: Vec::new(),
             hidden_keys: Vec::new(),
@@ -544,7 +547,11 @@ impl<'a> Search<'a> {
 
         let scanned_count = self.work.scanned_cell_count as f32;
         let ranked_count = scanned_count - self.work.required_cell_count as f32;
+        // Under dot no nearest cluster is scanned whole, so only a round with a k-th key finds narrow cells.
+        let needs_threshold_round =
+            query.is_dot() && threshold > f32::MIN && !self.has_threshold_round;
         let needs_cells = (has_dense_cluster
+            || needs_threshold_round
             || required_count > scanned_count
             || target_count > (1.0 + min_growth) * ranked_count)
             && self.count_unscanned_cells() > 0;
@@ -596,6 +603,7 @@ impl<'a> Search<'a> {
         deviation_count = deviation_count.max(hidden_count).max(self.min_deviation_count);
         self.narrowest_deviation_count = self.narrowest_deviation_count.min(deviation_count);
         self.round_count += 1;
+        self.has_threshold_round |= self.candidates.len() >= self.rule.k;
         let stride = (self.requested_cell_count / SAMPLED_CELL_COUNT).clamp(1.0, 1e6) as u32;
         Round {
             probes,

@@ -386,6 +386,54 @@ fn search_for_the_vector_of_a_row_scans_the_cluster_of_that_row() {
     assert!(missed.len() <= 3, "{missed:?}");
 }
 
+/// 200,000 unit rows around 90 topics, with a mean cosine similarity of 0.97. At the end, each of the first
+/// [`QUERY_COUNT`] has `group_row_count` near-duplicates, which differ by `noise` in each value.
+fn generate_grouped_rows(dimension: usize, group_row_count: usize, noise: f32) -> Vectors {
+    const OFFSET: f32 = 7.0;
+    let mut rng = create_rng();
+    let topics: Vectors = (0..90).map(|_| generate_normal(&mut rng, dimension)).collect();
+    let axes: Vectors = (0..dimension).map(|_| generate_normal(&mut rng, 16)).collect();
+    let mut rows = Vectors::new();
+    for _ in 0..get_row_count() * 2 / 3 {
+        let (topic, latent) = (&topics[rng.random_range(0..90)], generate_normal(&mut rng, 16));
+        let values = topic.iter().zip(&axes).zip(generate_normal(&mut rng, dimension));
+        rows.push(Vec::from_iter(values.map(|((center, axis), residual)| {
+            OFFSET + center + 0.175 * compute_dot(axis, &latent) + 0.3 * residual
+        })));
+    }
+    for number in 0..QUERY_COUNT * group_row_count {
+        let difference = scale_vector(&generate_normal(&mut rng, dimension), noise);
+        rows.push(add_vectors(&rows[number / group_row_count], &difference));
+    }
+    rows.iter().map(|row| normalize_vector(row)).collect()
+}
+
+/// The query is the first row of each group, times `query_norm`. Any row of its group is a right result, because
+/// only rescoring can order them.
+fn check_groups_under_dot(dimension: usize, group_row_count: usize, noise: f32, query_norm: f32) {
+    let rows = generate_grouped_rows(dimension, group_row_count, noise);
+    let index = build_index(Metric::Dot, &rows, rows.len(), true);
+    let start = rows.len() - QUERY_COUNT * group_row_count;
+    let get_group =
+        |number: usize| number.checked_sub(start).map_or(number, |it| it / group_row_count);
+    let count_matches = |group: usize| {
+        let neighbors = run_search(&index, &scale_vector(&rows[group], query_norm), REQUEST).0;
+        list_numbers(&neighbors).into_iter().filter(|&it| get_group(it) == group).count().min(10)
+    };
+    let label = format!("groups of {group_row_count} rows in {dimension} dimensions");
+    assert_recall(&label, (0..QUERY_COUNT).into_par_iter().map(count_matches).sum());
+}
+
+#[test]
+fn dot_search_finds_near_duplicates_among_rows_with_a_large_offset() {
+    check_groups_under_dot(64, 60, 0.001, 1.0);
+}
+
+#[test]
+fn dot_search_finds_copies_among_rows_with_a_large_offset() {
+    check_groups_under_dot(24, 20, 0.0, 5.0);
+}
+
 /// A row that one page misses stays among the nearest matches of all later pages.
 #[test]
 fn recall_holds_on_the_last_of_many_pages_that_exclude_the_earlier_results() {
