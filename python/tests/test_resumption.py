@@ -219,3 +219,29 @@ def test_small_node_gets_smaller_parts_and_a_repeat_adds_no_row(tmp_path, row_co
             assert table.append(rows, idempotency_key="job", defer=True).row_count == row_count
         status = table.get_status()
         assert status.row_count + status.pending_row_count == row_count
+
+
+_REFUSES_REPEAT = pytest.mark.xfail(
+    strict=True, raises=vlake.VlakeError, reason="bug-python-split-append-fails-on-small-node.md"
+)
+
+
+@pytest.mark.parametrize(
+    "memory_limits", [("128MiB", "1GiB"), pytest.param(("1GiB", "128MiB"), marks=_REFUSES_REPEAT)]
+)
+def test_write_is_repeated_on_a_node_of_another_size(tmp_path, memory_limits):
+    vectors = np.random.default_rng(0).random((5000, 768), np.float32)
+    rows = {"id": np.arange(5000), "vector": vectors}
+    for memory_limit in memory_limits:
+        with (
+            run_node(tmp_path, "--memory-limit", memory_limit) as (_, url),
+            vlake.connect(url) as connection,
+        ):
+            if memory_limit == memory_limits[0]:
+                connection.create_table("items", 768)
+            table = connection.open_table("items")
+            assert table.append(rows, idempotency_key="job", defer=True).row_count == 5000
+            with pytest.raises(vlake.VlakeError, match="other content"):
+                table.append(rows | {"id": rows["id"] + 1}, idempotency_key="job", defer=True)
+            status = table.get_status()
+            assert status.row_count + status.pending_row_count == 5000
