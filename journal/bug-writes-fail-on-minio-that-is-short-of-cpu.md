@@ -38,6 +38,7 @@ and only if such stalls take at most 15% of the run. In the five runs above they
 **Rejected.** A strict run with MinIO's drives in memory, beside one on the disk that allowed 503s for 1 in 20 writes. A second reader (a model) found it less strict: the run in memory
 passes with the first two causes, and the allowance did not depend on a stall. That reader proposed the rule above.
 It approved the result, and noted where that is still weaker than no exception: one stalled request excuses every call that overlaps it, and a MinIO that the nodes overload counts as stalled.
+Another reader (a model) approved it on the condition, now met, that a 503 after more than 4 s is not excused.
 
 **A distant MinIO.** An independent tester of stores (a model), on an overloaded machine, saw 503 for 14% of the appends at a distance of 200 ms without any fault, and for 33 to 68% of those of ten nodes
 whose committer lost a MinIO 120 ms away. Both were about the same before and after the fix.

@@ -1,13 +1,14 @@
 //! Checks that calls succeed where they must, and that background work resumes after the faults.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::timeline::{TableHistory, Watermark};
 use super::{Guarantee, Report};
 use crate::history::{Call, Episode, Fault, History, Request, Response, Search};
 
-/// A 503 that comes sooner is not the end of a deadline.
-const MIN_DEADLINE_LATENCY: Duration = Duration::from_millis(2800);
+/// A 503 that comes sooner or later is not the end of a deadline.
+const DEADLINE_LATENCIES: Range<Duration> = Duration::from_millis(2800)..Duration::from_secs(4);
 /// Stalls that take more of a run excuse no call.
 const MAX_STALL_SHARE: f64 = 0.15;
 
@@ -105,7 +106,8 @@ pub fn check_never_blocked(history: &History, limit: Option<Duration>, report: &
 
 fn has_missed_deadline_in_stall(history: &History, call: &Call) -> bool {
     matches!(call.response, Response::Error { status: 503, .. })
-        && call.returned_at - call.sent_at >= MIN_DEADLINE_LATENCY
+        && has_bounded_work(call.request)
+        && DEADLINE_LATENCIES.contains(&(call.returned_at - call.sent_at))
         && history
             .store_stalls
             .iter()

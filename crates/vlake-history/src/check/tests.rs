@@ -516,9 +516,11 @@ fn only_a_deadline_that_is_missed_during_a_rare_stall_of_the_store_is_excused() 
     assert_detects(Guarantee::NeverBlocked, &script, |script| {
         script.history.store_stalls.push(Duration::ZERO..10 * second);
     });
-    assert_detects(Guarantee::NeverBlocked, &script, |script| {
-        script.get_last_call().returned_at = sent_at + second;
-    });
+    for latency in [second, 5 * second] {
+        assert_detects(Guarantee::NeverBlocked, &script, |script| {
+            script.get_last_call().returned_at = sent_at + latency;
+        });
+    }
 }
 
 #[test]
