@@ -26,7 +26,7 @@ use crate::keys::CommitKey;
 use crate::objects::{FORMAT_VERSION, Objects, REQUEST_CONCURRENCY, StoredObject};
 use crate::partial_copy::CopyProgress;
 use crate::references::Reference;
-use crate::replay_queue::wait_for_replay_memory;
+use crate::replay_queue::{wait_for_replay_memory, yield_inspection_lock};
 use crate::state::{CheckpointRef, Identity, State};
 use crate::{AttributeDefinition, TableSettings, format_v1, paths};
 
@@ -304,6 +304,7 @@ impl Log {
                 // Also after an error, which must not let a later entry pass an earlier one.
                 let (result, _) = future::join(read, turn).await;
                 let (size_bytes, entry) = result?;
+                yield_inspection_lock(&budget).await;
                 let reservation = budget.reserve(size_bytes).await;
                 drop(signal);
                 wait_for_replay_memory(size_bytes).await;

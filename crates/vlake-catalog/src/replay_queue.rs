@@ -3,32 +3,45 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, OnceCell, OwnedMutexGuard};
+use tokio::time::Instant;
 use vlake_core::{MemoryBudget, Result, SnapshotId};
 
 use crate::Snapshot;
 
 const MAX_CONCURRENT_REPLAY_COUNT: usize = 16;
+/// After an inspection has held its lock for this long, it releases it before the next log entry.
+const INSPECTION_TIME_SLICE: Duration = Duration::from_millis(250);
 
 tokio::task_local! {
     /// Of the replay that the task is running.
     static REPLAY_USAGE: Arc<ReplayUsage>;
 }
 
+/// A lock's guard, and when it was acquired.
+type TimedGuard = (OwnedMutexGuard<()>, Instant);
+
 struct ReplayUsage {
     reserved_bytes: usize,
     loaded_bytes: AtomicUsize,
     overrun_lock: Arc<AsyncMutex<()>>,
-    overrun_guard: OnceCell<OwnedMutexGuard<()>>,
+    overrun_guard: Mutex<Arc<OnceCell<TimedGuard>>>,
+    /// See [`yield_inspection_lock`]. `None` for a replay, which keeps what it has loaded.
+    time_slice: Option<Duration>,
 }
 
 impl ReplayUsage {
-    fn new(reserved_bytes: usize, overrun_lock: &Arc<AsyncMutex<()>>) -> Arc<Self> {
+    fn new(
+        reserved_bytes: usize,
+        overrun_lock: &Arc<AsyncMutex<()>>,
+        time_slice: Option<Duration>,
+    ) -> Arc<Self> {
         let (loaded_bytes, overrun_guard) = Default::default();
         let overrun_lock = overrun_lock.clone();
-        Arc::new(Self { reserved_bytes, loaded_bytes, overrun_lock, overrun_guard })
+        Arc::new(Self { reserved_bytes, loaded_bytes, overrun_lock, overrun_guard, time_slice })
     }
 }
 
@@ -43,7 +56,21 @@ pub(crate) async fn charge_replay(size_bytes: usize) {
 pub(crate) async fn wait_for_replay_memory(size_bytes: usize) {
     let Ok(usage) = REPLAY_USAGE.try_with(Arc::clone) else { return };
     if usage.loaded_bytes.load(Ordering::Relaxed) + size_bytes > usage.reserved_bytes {
-        Box::pin(usage.overrun_guard.get_or_init(|| usage.overrun_lock.clone().lock_owned())).await;
+        let guard = usage.overrun_guard.lock().clone();
+        let acquire_lock = async || (usage.overrun_lock.clone().lock_owned().await, Instant::now());
+        Box::pin(guard.get_or_init(acquire_lock)).await;
+    }
+}
+
+/// If the task runs an inspection whose time slice has ended, releases its lock once all of `budget` is free.
+/// The caller holds no reservation of `budget`, and each loaded log entry holds one until it is consumed.
+pub(crate) async fn yield_inspection_lock(budget: &MemoryBudget) {
+    let Ok(usage) = REPLAY_USAGE.try_with(Arc::clone) else { return };
+    let held_duration = usage.overrun_guard.lock().get().map(|(_, time)| time.elapsed());
+    if held_duration.zip(usage.time_slice).is_some_and(|(held, limit)| held >= limit) {
+        drop(Box::pin(budget.reserve(budget.get_capacity_bytes())).await);
+        usage.loaded_bytes.store(0, Ordering::Relaxed);
+        *usage.overrun_guard.lock() = Arc::default();
     }
 }
 
@@ -71,7 +98,9 @@ impl ReplayLimits {
     pub async fn run_inspection<T>(&self, step: impl Future<Output = T>) -> T {
         let size_bytes =
             self.large_replay_budget.get_capacity_bytes() / MAX_CONCURRENT_REPLAY_COUNT;
-        REPLAY_USAGE.scope(ReplayUsage::new(size_bytes, &self.inspection_lock), step).await
+        let usage =
+            ReplayUsage::new(size_bytes, &self.inspection_lock, Some(INSPECTION_TIME_SLICE));
+        REPLAY_USAGE.scope(usage, step).await
     }
 }
 
@@ -121,7 +150,7 @@ impl ReplayQueue {
             false => None,
         };
         let _guard = max_size_bytes.is_none().then_some(guard);
-        let usage = ReplayUsage::new(size_bytes, &self.shared_limits.overrun_lock);
+        let usage = ReplayUsage::new(size_bytes, &self.shared_limits.overrun_lock, None);
         let result = REPLAY_USAGE.scope(usage, replay).await;
         if let Some(Ok(snapshot)) = &result {
             let mut max_size_bytes = self.max_size_bytes.lock();

@@ -345,6 +345,36 @@ async fn stalled_listing_of_large_deletes_blocks_no_replay_and_no_inspection_of_
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn long_verification_or_listing_does_not_block_the_listing_of_another_table() {
+    const READ_LATENCY: Duration = Duration::from_millis(100);
+    let fixture = create_fixture_with_small_cache().await;
+    let node = fixture.start_node().await;
+    for _ in 0..60 {
+        node.delete(&Vec::from_iter(1..2000)).await;
+    }
+    node.catalog.create_table("other", create_settings(RETENTION), None).await.unwrap();
+    create_snapshot_with_tombstones(&node, &fixture.options, "other", 2000).await;
+    let (catalog, store) = create_cold_catalog(&fixture);
+    let table = catalog.open_table(TABLE).await.unwrap();
+    let other_table = catalog.open_table("other").await.unwrap();
+    for is_verification in [true, false] {
+        let inspection = async {
+            match is_verification {
+                true => assert!(table.verify().await.unwrap().problems.is_empty()),
+                false => assert!(table.list_snapshots(None, 1000).await.unwrap().len() > 60),
+            }
+        };
+        let other_listing = async {
+            sleep(5 * READ_LATENCY).await;
+            let listing = timeout(10 * READ_LATENCY, other_table.list_snapshots(None, 1000));
+            listing.await.expect("the listing waits for the other table").unwrap();
+        };
+        let calls = futures::future::join(inspection, other_listing);
+        check_sequential_side_object_reads(&store, calls).await;
+    }
+}
+
 /// An open bug: see journal/bug-start-with-large-deletes-exceeds-memory-limit.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the reads overlap")]
