@@ -75,6 +75,7 @@ impl Table {
             }
             head => head?,
         };
+        problems.extend(self.inner.log.describe_backup_record_damage().await?);
         // A drop reads this entry, however long ago it has expired.
         match self.read_lifecycle_entry(head.get_created_snapshot()).await {
             Err(error) if error.is_damage() => problems.push(error.to_string()),

@@ -130,18 +130,33 @@ impl Log {
 
     /// `None` unless the table is a copy. A damaged record must not make a whole copy unreadable.
     pub async fn read_backup_record(&self) -> Result<Option<BackupRecord>> {
-        let path = self.get_record_path();
-        let content = self.get_or_confirm_absence(&path);
-        let record = match content.await?.map(|content| RECORD_FORMAT.decode(&content)).transpose()
-        {
+        let record = match self.fetch_backup_record().await?.transpose() {
             Err(error) if error.is_damage() => {
-                tracing::warn!(path, %error, "ignoring the backup record");
+                tracing::warn!(path = self.get_record_path(), %error, "ignoring the backup record");
                 None
             }
             record => record?,
         };
         *self.backup_record.lock() = record;
         Ok(record)
+    }
+
+    /// The problem that `verify` reports if [`Self::read_backup_record`] ignores the record.
+    pub async fn describe_backup_record_damage(&self) -> Result<Option<String>> {
+        match self.fetch_backup_record().await?.transpose() {
+            Err(error) if error.is_damage() => Ok(Some(format!(
+                "{}: {error}. The objects of earlier snapshots were not read. Repeat the backup or, if \
+                 the table is restored, delete this object",
+                self.get_record_path()
+            ))),
+            record => record.map(|_| None),
+        }
+    }
+
+    /// The outer error is that of the store, and the inner one that of the decoding.
+    async fn fetch_backup_record(&self) -> Result<Option<Result<BackupRecord>>> {
+        let content = self.get_or_confirm_absence(&self.get_record_path()).await?;
+        Ok(content.map(|content| RECORD_FORMAT.decode(&content)))
     }
 
     pub(super) async fn write_backup_record(&self, record: BackupRecord) -> Result<()> {

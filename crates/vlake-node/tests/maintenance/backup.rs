@@ -217,6 +217,25 @@ async fn verify_of_a_copy_names_each_damaged_file_index_of_its_snapshots_once() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn verify_of_a_copy_names_a_damaged_record_and_the_next_backup_replaces_it() {
+    let (source, copy) = (freeze_table(create_indexed_table().await).await, TestStore::new());
+    let verify_copy = async || {
+        let node = copy.start_node(&[Role::Query], 5).await.node;
+        let problems = node.verify_table(TABLE).await.unwrap().problems;
+        node.stop().await;
+        problems
+    };
+    source.back_up(&copy).await.unwrap();
+    let path = format!("{TABLE}/data/backup-record");
+    copy.flip_bit(&path).await;
+    let problems = verify_copy().await;
+    assert!(matches!(&problems[..], [it] if it.contains(&path)), "{problems:?}");
+    source.back_up(&copy).await.unwrap();
+    assert_eq!(verify_copy().await, Vec::<String>::new());
+    copy.assert_restores(&source.read_history().await.unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn damaged_object_of_the_table_is_never_copied() {
     let source = freeze_table(create_indexed_table().await).await;
     let history = source.read_history().await.unwrap();
