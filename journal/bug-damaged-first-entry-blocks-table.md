@@ -10,4 +10,6 @@
 
 **Cost.** Their messages call that entry missing.
 
+**Limit.** [A drop still needs the entry](bug-damaged-first-entry-blocks-drop.md).
+
 **Test.** `damaged_first_entry_does_not_keep_a_node_from_opening_the_table` in `vlake-node`.

@@ -11,7 +11,8 @@ request still cannot touch the object. With 20% of the part requests throttled b
 The slowest took 1.6 s against 3.3 s. Neither run got a 503.
 
 **Cost.** The bytes go through one connection, and a proxy must accept a body of 32 MiB. Without faults, the median append took 0.27 s against 0.25 s, on a busy machine
-with a local MinIO. A fault whose probability grows with a request's size still repeats the whole put.
+with a local MinIO. If each connection's rate is limited, such a put takes about twice as long. An independent tester (a model) measured appends of 29 MiB at a round trip of
+50 ms: 2.3 to 2.9 s against 1.2 to 1.7 s at 20 MB/s, and 8.5 s against 4.1 s at 5 MB/s. A fault whose probability grows with a request's size still repeats the whole put.
 
 These options were rejected by reasoning, without a trial.
 

@@ -312,6 +312,21 @@ def test_row_added_after_its_delete_can_be_filled_beside_older_rows(create_table
     assert table.get([100]).num_rows == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one start_snapshot")
+def test_purge_omits_a_compacted_file_whose_skipped_row_was_added_after_its_delete(
+    create_table, store
+):
+    table = create_table(2)
+    later_rows = pa.table({"id": [3, 4], "vector": [[1.0, 2.0], None]})
+    paths = [f"{table.name}-{it}.parquet" for it in "abc"]
+    table.add_files(write_file(store, paths[0], ROWS_WITH_NULL_VECTOR), skip_null_vectors=True)
+    table.delete([4])
+    table.add_files(write_file(store, paths[1], later_rows), skip_null_vectors=True)
+    write_file(store, paths[2], pa.concat_tables([ROWS_WITH_NULL_VECTOR, later_rows]))
+    table.add_files(paths[2], remove=paths[:2], skip_null_vectors=True)
+    assert table.purge().registered_files == {}
+
+
 def test_purge_lists_a_file_with_a_skipped_copy_of_a_deleted_row(create_table, store):
     table = create_table(2)
     old_path = write_file(store, f"{table.name}-a.parquet", create_rows([1, 2]))

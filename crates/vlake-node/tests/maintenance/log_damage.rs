@@ -71,6 +71,19 @@ async fn damaged_first_entry_does_not_keep_a_node_from_opening_the_table() {
     assert!(problems.iter().any(|it| it.contains(&path)), "{problems:?}");
 }
 
+/// An open bug: see journal/bug-damaged-first-entry-blocks-drop.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the drop needs log entry 1")]
+async fn table_with_a_damaged_first_entry_can_be_dropped() {
+    let store = create_table_with_checkpoints().await.store;
+    store.flip_bit(&format!("{TABLE}/log/0/000/1")).await;
+    let node = store.start_node(&[Role::Query, Role::Ingest], 5).await;
+    match node.node.drop_table(TABLE, None).await {
+        Err(error) if error.is_damage() => panic!("the drop needs log entry 1: {error}"),
+        result => result.unwrap(),
+    }
+}
+
 /// Returns a new node on a table whose last entry, the delete of id 1, is lost and has a marker.
 async fn start_node_without_last_entry() -> TestNode {
     let node = TestNode::start(&Role::ALL).await;
