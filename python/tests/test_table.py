@@ -172,8 +172,9 @@ def test_slice_of_a_nested_polars_column_keeps_its_values(create_table, data_typ
     assert table.get([1, 2, 3], columns=["tags"])["tags"].to_pylist() == values[1:4]
 
 
-def test_polars_list_of_enums_may_be_nested(create_table):
-    tags_type = pl.List(pl.Enum(["b", "a"]))
+@pytest.mark.parametrize("tag_type", [pl.Enum(["b", "a"]), pl.Categorical])
+def test_polars_list_of_enums_may_be_nested(create_table, tag_type):
+    tags_type = pl.List(tag_type)
     columns = {
         "groups": [[["a"], None], None, [["b", None]]],
         "item": [{"tags": ["b"]}, {"tags": None}, {"tags": ["a", "b"]}],

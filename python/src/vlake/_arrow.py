@@ -148,7 +148,7 @@ def _copy_polars_column(column: Any) -> Any:
 
 
 def _replace_enums(data_type: Any) -> Any:
-    """Return the Polars type `data_type` with `String` in place of each `Enum`."""
+    """Return the Polars type `data_type` with `String` for each `Enum` and `Categorical`."""
     polars = sys.modules["polars"]
     if isinstance(data_type, polars.Struct):
         return polars.Struct({it.name: _replace_enums(it.dtype) for it in data_type.fields})
@@ -156,7 +156,7 @@ def _replace_enums(data_type: Any) -> Any:
         return polars.Array(_replace_enums(data_type.inner), data_type.size)
     if isinstance(data_type, polars.List):
         return polars.List(_replace_enums(data_type.inner))
-    return polars.String if isinstance(data_type, polars.Enum) else data_type
+    return polars.String if isinstance(data_type, polars.Enum | polars.Categorical) else data_type
 
 
 def _convert_vectors(vectors: list[Any], data_type: Any, *, is_nan_null: bool = False) -> Any:
