@@ -8,7 +8,7 @@ timeout. That attempt committed last, so deleted rows were back. A delayed `vlak
 **Cause.** A sync planned again after any other sync had committed. Only a file from a catalog was checked against `seen_snapshot`.
 
 **Fix.** If another sync has committed after `seen_snapshot`, an attempt commits nothing and answers `is_superseded`. The commit conflicts with every write
-after that check. A client that still waits repeats the call with the new snapshot, and nobody repeats an abandoned attempt. A request without `seen_snapshot`
+after that check. A client that still waits repeats the call with the new snapshot, and nobody repeats an abandoned attempt. A request without `seen_snapshot` or `handles_superseded`
 uses the snapshot in which the node began to run it, and gets 503, because its client may not know `is_superseded`.
 
 A sync of the Delta directory that the table follows plans again as before, because it applies that directory's newest version whenever it runs.

@@ -10,7 +10,7 @@
 [refused staged tables](bug-staged-iceberg-table-is-refused.md), followed an old table whose last commit no sync had seen, and needed
 [an exception](bug-stale-response-after-swap-back-returns-dropped-table.md) to recover from that.
 
-**Fix.** The syncs give the order. The first sync of a source records the node's time and the source's name (`catalog_identifier`). Another table of that name or
+**Fix.** The syncs give the order. The first sync of a source records the time of the catalog's response and the source's name (`catalog_identifier`). Another table of that name or
 directory is applied only if it has a commit after that time. Its response is then later than the one of that sync, so no synced rename is undone. Two kinds of table are
 exempt, because plain use would be refused otherwise:
 

@@ -1,18 +1,22 @@
 """What the tests of Delta and of Iceberg tables share."""
 
+import json
 import os
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from urllib.parse import parse_qs, urlsplit
 
 import numpy as np
 import pyarrow as pa
 from conftest import BINARY, run_node, wait_until
 from deltalake import DeltaTable, QueryBuilder
 from pyiceberg.catalog.sql import SqlCatalog
+from pyiceberg.exceptions import NoSuchTableError
 
 import vlake
 
@@ -82,6 +86,61 @@ def open_catalog(directory, warehouse, **properties):
     catalog = SqlCatalog("test", uri=uri, warehouse=warehouse, **properties)
     catalog.create_namespace("media")
     return catalog
+
+
+def create_source(catalog, name, rows, **options):
+    source = catalog.create_table(f"media.{name}", rows.schema, **options)
+    source.append(rows)
+    return source
+
+
+@contextmanager
+def serve_rest_catalog(catalog, outage_statuses=()):
+    """Serve the two calls that a sync makes, and yield the namespace's URL.
+
+    A token is valid for 20 calls, and the last of them fails. So do the first calls, with
+    `outage_statuses`.
+    """
+    remaining_calls, outage_statuses = {}, list(outage_statuses)
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self):
+            form = parse_qs(self.rfile.read(int(self.headers["Content-Length"])).decode())
+            if (self.path, form["client_secret"]) != ("/api/v1/oauth/tokens", ["secret"]):
+                return self.send_json(401, {"error": "invalid_client"})
+            token = f"token{threading.get_ident()}-{len(remaining_calls)}"
+            remaining_calls[f"Bearer {token}"] = 20
+            return self.send_json(200, {"access_token": token})
+
+        def do_GET(self):
+            if outage_statuses:
+                return self.send_json(outage_statuses.pop(), {})
+            if not remaining_calls.get(self.headers["Authorization"]):
+                return self.send_json(401, {"error": {"message": "the token has expired"}})
+            remaining_calls[self.headers["Authorization"]] -= 1
+            if remaining_calls[self.headers["Authorization"]] == 0:
+                return self.send_json(500, {})
+            name = urlsplit(self.path).path.removeprefix("/api/v1/main/namespaces/media/tables/")
+            try:
+                location = catalog.load_table(f"media.{name}").metadata_location
+            except NoSuchTableError:
+                return self.send_json(404, {"error": {"message": "no such table"}})
+            return self.send_json(200, {"metadata-location": location})
+
+        def send_json(self, status, body):
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(json.dumps(body).encode())
+
+        def log_message(self, *arguments):
+            pass
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}/api/v1/main/namespaces/media"
+        finally:
+            server.shutdown()
 
 
 def search_rows(table, columns=(), **options):

@@ -11,7 +11,14 @@ from urllib.parse import urlsplit
 
 import pytest
 from deltalake import write_deltalake
-from lake_support import create_rows, open_catalog, run_lake, search_rows
+from lake_support import (
+    create_rows,
+    create_source,
+    open_catalog,
+    run_lake,
+    search_rows,
+    serve_rest_catalog,
+)
 
 import vlake
 
@@ -28,6 +35,11 @@ def send_request(lake, request):
         connection.request(*request)
         response = connection.getresponse()
         return response.status, response.read()
+
+
+def send_sync_request(lake, body):
+    headers = {"Content-Type": "application/json"}
+    return send_request(lake, ("POST", "/v1/tables/items/sync", json.dumps(body), headers))
 
 
 @pytest.fixture
@@ -127,6 +139,52 @@ def test_call_whose_response_is_lost_does_not_apply_its_source_twice(lake, proxy
     if observed_ids != [[1, 2], [1]]:
         pytest.fail(f"the two syncs have given the ids {observed_ids}")
     assert list_ids(table) == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the later sync commits nothing")
+@pytest.mark.parametrize("source_format", ["delta", "iceberg"])
+def test_late_attempt_does_not_undo_a_later_sync_that_changed_nothing(lake, source_format):
+    table = lake.create_table("items")
+    old_location, new_location = create_versions(lake, source_format)
+    snapshot = table.sync(**{source_format: new_location}).snapshot
+    body = {source_format: str(old_location), "seen_snapshot": snapshot, "handles_superseded": True}
+    table.sync(**{source_format: new_location})
+    send_sync_request(lake, body)
+    assert list_ids(table) == [1]
+
+
+@pytest.mark.parametrize("source_format", ["delta", "iceberg"])
+def test_client_that_ignores_is_superseded_gets_its_source(lake, source_format):
+    table = lake.create_table("items")
+    old_location, new_location = create_versions(lake, source_format)
+    body = {source_format: str(new_location), "seen_snapshot": table.get_status().snapshot}
+    table.sync(**{source_format: old_location})
+    assert send_sync_request(lake, body)[0] == 200
+    assert list_ids(table) == [1]
+
+
+@pytest.mark.parametrize("client", ["python", "command"])
+def test_source_that_is_created_again_during_a_delayed_sync_is_followed(lake, proxy, client):
+    table = lake.create_table("items")
+    catalog = open_catalog(lake.warehouse.parent, lake.warehouse.as_uri())
+    source = create_source(catalog, "items", create_rows([1]))
+
+    def recreate_source():
+        proxy.before_request = lambda: None
+        catalog.drop_table("media.items")
+        location = (lake.warehouse / "successor").as_uri()
+        create_source(catalog, "items", create_rows([2]), location=location)
+
+    proxy.before_request = recreate_source
+    with serve_rest_catalog(catalog) as url:
+        arguments = ["--iceberg", f"{url}/tables/items", "--catalog-credential", "vlake:secret"]
+        for expected_ids in [[1], [2]]:
+            if client == "python":
+                proxy.lake.connection.open_table("items").sync(iceberg=source)
+            else:
+                result = proxy.lake.run_command("sync", "items", *arguments)
+                assert result.returncode == 0, result.stderr
+            assert list_ids(table) == expected_ids
 
 
 def test_call_that_is_always_superseded_fails(lake, proxy):

@@ -6,14 +6,11 @@ import gzip
 import json
 import os
 import subprocess
-import threading
 import uuid
-from contextlib import contextmanager
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
-from urllib.parse import parse_qs, urlsplit
 from urllib.request import Request, urlopen
 
 import pyarrow as pa
@@ -27,10 +24,12 @@ from lake_support import (
     assert_equal_rows,
     check_followed_steps,
     create_rows,
+    create_source,
     create_tenant_rows,
     open_catalog,
     run_lake,
     search_rows,
+    serve_rest_catalog,
 )
 from lake_writers import (
     add_iceberg_deletion_vectors,
@@ -57,61 +56,6 @@ def lake(tmp_path_factory):
 def catalog(lake, tmp_path):
     with open_catalog(tmp_path, lake.warehouse.as_uri()) as catalog:
         yield catalog
-
-
-def create_source(catalog, name, rows, **options):
-    source = catalog.create_table(f"media.{name}", rows.schema, **options)
-    source.append(rows)
-    return source
-
-
-@contextmanager
-def serve_rest_catalog(catalog, outage_statuses=()):
-    """Serve the two calls that a sync makes, and yield the namespace's URL.
-
-    A token is valid for 20 calls, and the last of them fails. So do the first calls, with
-    `outage_statuses`.
-    """
-    remaining_calls, outage_statuses = {}, list(outage_statuses)
-
-    class Handler(BaseHTTPRequestHandler):
-        def do_POST(self):
-            form = parse_qs(self.rfile.read(int(self.headers["Content-Length"])).decode())
-            if (self.path, form["client_secret"]) != ("/api/v1/oauth/tokens", ["secret"]):
-                return self.send_json(401, {"error": "invalid_client"})
-            token = f"token{threading.get_ident()}-{len(remaining_calls)}"
-            remaining_calls[f"Bearer {token}"] = 20
-            return self.send_json(200, {"access_token": token})
-
-        def do_GET(self):
-            if outage_statuses:
-                return self.send_json(outage_statuses.pop(), {})
-            if not remaining_calls.get(self.headers["Authorization"]):
-                return self.send_json(401, {"error": {"message": "the token has expired"}})
-            remaining_calls[self.headers["Authorization"]] -= 1
-            if remaining_calls[self.headers["Authorization"]] == 0:
-                return self.send_json(500, {})
-            name = urlsplit(self.path).path.removeprefix("/api/v1/main/namespaces/media/tables/")
-            try:
-                location = catalog.load_table(f"media.{name}").metadata_location
-            except NoSuchTableError:
-                return self.send_json(404, {"error": {"message": "no such table"}})
-            return self.send_json(200, {"metadata-location": location})
-
-        def send_json(self, status, body):
-            self.send_response(status)
-            self.end_headers()
-            self.wfile.write(json.dumps(body).encode())
-
-        def log_message(self, *arguments):
-            pass
-
-    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
-        threading.Thread(target=server.serve_forever).start()
-        try:
-            yield f"http://127.0.0.1:{server.server_port}/api/v1/main/namespaces/media"
-        finally:
-            server.shutdown()
 
 
 def expire_snapshots(source):
@@ -433,6 +377,35 @@ def test_older_table_of_the_same_name_in_another_catalog_is_followed(lake, catal
         table.sync(iceberg=create_source(catalog, "twin", create_rows([1])))
         table.sync(iceberg=other_source)
     assert_equal_rows(table, create_rows([7]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the source keeps its staging name")
+def test_stale_response_does_not_undo_the_swap_of_a_table_that_was_synced_before(lake, catalog):
+    table, old_source = (
+        lake.create_table("trial"),
+        create_source(catalog, "trial", create_rows([1])),
+    )
+    table.sync(iceberg=old_source)
+    table.sync(iceberg=create_source(catalog, "trial_staged", create_rows([7])))
+    old_source.refresh = lambda: None
+    catalog.drop_table("media.trial")
+    table.sync(iceberg=catalog.rename_table("media.trial_staged", "media.trial"))
+    with suppress(vlake.StaleMetadataError):
+        table.sync(iceberg=old_source)
+    assert_equal_rows(table, create_rows([7]))
+
+
+def test_column_gets_its_new_type_after_an_empty_version(lake, catalog):
+    table, price = lake.create_table("retyped"), decimal.Decimal("1.50")
+    for precision in [9, 20]:
+        prices = pa.array([price], pa.decimal128(precision, 2))
+        rows = create_rows([1]).append_column("price", prices)
+        source = catalog.create_table("media.retyped", rows.schema)
+        table.sync(iceberg=source)
+        source.append(rows)
+        table.sync(iceberg=source)
+        assert table.get([1], columns=["price"])["price"].to_pylist() == [price]
+        catalog.drop_table("media.retyped")
 
 
 def test_table_that_was_synced_under_its_staging_name_is_followed(lake, catalog):

@@ -27,10 +27,18 @@ pub struct SyncRequest {
     /// file is also compared with the synced ones of other tables that had this name.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub catalog_identifier: Option<String>,
+    /// When the client received the catalog's response, in Unix milliseconds. Another table that gets
+    /// the name needs a commit after this time, or after the node's if that is earlier.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub catalog_response_time_ms: Option<i64>,
     /// A snapshot that the client has seen before it asked a catalog. The call fails if the table was
-    /// detached or dropped after it. Every sync after it counts as later: see `is_superseded`.
+    /// detached or dropped after it. With `ignore_older` or `handles_superseded`, every sync after it
+    /// counts as later.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub seen_snapshot: Option<u64>,
+    /// The client repeats the call after a response with `is_superseded`. Needs `seen_snapshot`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub handles_superseded: bool,
 }
 
 /// The version of a lake table that a table is equal to.

@@ -143,11 +143,14 @@ impl Synchronizer {
     ) -> Result<SyncResponse> {
         let mut failure: Option<FailedAttempt> = None;
         let mut preferred_base = Base::Proven;
-        // Every sync after it counts as later. Without `seen_snapshot` it is the head of the first attempt,
-        // which includes the syncs that arrived earlier at this node.
-        let mut start_snapshot = request.seen_snapshot.map(|_| seen_snapshot);
+        // Every sync after it counts as later. For a client that ignores `is_superseded` it is the head of the
+        // first attempt, which includes the syncs that arrived earlier at this node.
+        let mut start_snapshot = can_report_superseded(request).then_some(seen_snapshot);
         // A fingerprint can have this time, and the attempts compare their fingerprints.
         let started_at_ms = self.node.get_environment().get_unix_time().as_millis() as i64;
+        // A request may have waited for this node while the catalog's table was replaced.
+        let observed_at_ms =
+            request.catalog_response_time_ms.map_or(started_at_ms, |it| it.min(started_at_ms));
         for _ in 0..MAX_ATTEMPT_COUNT {
             let head = self.open_settled_head(table).await?;
             check_attachment(&head, seen_snapshot)?;
@@ -170,7 +173,7 @@ impl Synchronizer {
             };
             let is_upgrade = base == Base::Proven && head.get_source().is_some_and(is_of_format_2);
             let listing =
-                list_version(&reader, request, head.get_source(), base, started_at_ms).await;
+                list_version(&reader, request, head.get_source(), base, observed_at_ms).await;
             let (version, error) = match listing {
                 Ok(outcome @ (ListingOutcome::Unchanged | ListingOutcome::Stale)) => {
                     let version = head.get_source().expect("both outcomes need a synced version");
@@ -283,14 +286,20 @@ fn check_attachment(head: &Snapshot, seen_snapshot: SnapshotId) -> Result<()> {
     Ok(())
 }
 
-/// Another sync has brought `head` to `version`. A client that sends no `seen_snapshot` may not know
-/// `is_superseded`, so it gets an error after which it repeats the call.
+/// Earlier clients send `seen_snapshot` with every source, but check `is_superseded` only for a catalog.
+fn can_report_superseded(request: &SyncRequest) -> bool {
+    request.seen_snapshot.is_some()
+        && (request.handles_superseded || request.ignore_older && request.iceberg.is_some())
+}
+
+/// Another sync has brought `head` to `version`. A client that may ignore `is_superseded` gets an error
+/// after which it repeats the call.
 fn report_superseded_sync(
     request: &SyncRequest,
     head: &Snapshot,
     version: &SourceVersion,
 ) -> Result<SyncResponse> {
-    if request.seen_snapshot.is_none() {
+    if !can_report_superseded(request) {
         return Err(Error::unavailable(format!(
             "another sync has changed table {:?} during this one: repeat it",
             head.get_table_name()
@@ -325,7 +334,7 @@ async fn list_version(
     request: &SyncRequest,
     previous: Option<&SourceVersion>,
     base: Base,
-    started_at_ms: i64,
+    observed_at_ms: i64,
 ) -> Result<ListingOutcome> {
     let (reader, request, previous) = (reader.clone(), request.clone(), previous.cloned());
     let list = move || match (&request.delta, &request.iceberg) {
@@ -339,7 +348,7 @@ async fn list_version(
             previous.as_ref(),
             &request,
             base,
-            started_at_ms,
+            observed_at_ms,
         ),
         _ => Err(Error::invalid_argument("a sync needs either delta or iceberg")),
     };

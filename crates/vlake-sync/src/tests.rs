@@ -219,8 +219,9 @@ async fn sync_that_loses_against_an_older_version_plans_again() {
 
 #[tokio::test]
 async fn running_sync_does_not_undo_the_sync_of_another_source() {
-    for has_seen_snapshot in [false, true] {
+    for (has_seen_snapshot, handles_superseded) in [(false, false), (true, false), (true, true)] {
         let mut fixture = Fixture::start(|options| options).await;
+        fixture.request.handles_superseded = handles_superseded;
         let node = fixture.synchronizer.node.clone();
         let snapshot = node.get_table_status("items").await.unwrap().snapshot;
         fixture.request.seen_snapshot = has_seen_snapshot.then_some(snapshot);
@@ -233,7 +234,7 @@ async fn running_sync_does_not_undo_the_sync_of_another_source() {
             fixture.synchronizer.sync_table("items", request).map(|it| _ = it.unwrap());
         let result = fixture.interrupt_sync("source/0.parquet", sync_other).await;
         assert_eq!(fixture.get_version_and_file_count().await, (Some("0".into()), 0));
-        let expected = if has_seen_snapshot { Ok(true) } else { Err(ErrorKind::Unavailable) };
+        let expected = if handles_superseded { Ok(true) } else { Err(ErrorKind::Unavailable) };
         assert_eq!(result.map(|it| it.is_superseded).map_err(|error| error.kind()), expected);
     }
 }

@@ -1,6 +1,7 @@
 """Following a Delta or an Iceberg table."""
 
 import os
+import time
 from dataclasses import dataclass
 from typing import Any, Protocol
 
@@ -63,21 +64,26 @@ def sync_table(
         "delta": _format_location(delta),
         "skip_null_vectors": skip_null_vectors,
         "seen_snapshot": seen_snapshot,
+        "handles_superseded": True,
     }
 
     def send_request(**fields: object) -> Any:
         return transport.run_job(f"{table_path}/sync", encode_json(request | fields), "is_changed")
 
+    def send_catalog_response(location: str) -> Any:
+        time_ms = time.time_ns() // 1_000_000
+        return send_request(iceberg=location, ignore_older=True, catalog_response_time_ms=time_ms)
+
     def send_current_version(source: CatalogTable) -> Any:
         location = _load_metadata_location(source)
         try:
-            return send_request(iceberg=location, ignore_older=True)
+            return send_catalog_response(location)
         except InvalidArgumentError:
             # The files of a version may be deleted as soon as the catalog has a newer one.
             newer_location = _load_metadata_location(source)
             if newer_location == location:
                 raise
-        return send_request(iceberg=newer_location, ignore_older=True)
+        return send_catalog_response(newer_location)
 
     if iceberg is None or isinstance(iceberg, str | os.PathLike):
         for _ in range(_MAX_SUPERSEDED_COUNT):

@@ -24,7 +24,7 @@ pub(super) struct Observation {
     pub identifier_hash: Option<u64>,
     /// Whether the table's directory is that of the synced source.
     pub has_synced_location: bool,
-    /// On the node's clock, and after the catalog's response.
+    /// On the client's or the node's clock, and after the catalog's response.
     pub observed_at_ms: i64,
 }
 
@@ -46,7 +46,7 @@ pub(super) struct History {
     /// one was created has no later time.
     #[serde(default)]
     predecessor_update_ms: i64,
-    /// The time of the table's first sync, or 0 in a fingerprint of f488cb4.
+    /// The time of the table's first sync, or 0 if a build that did not record it has made that sync.
     #[serde(default)]
     first_synced_at_ms: i64,
     /// The most recent one first.
@@ -109,9 +109,12 @@ impl History {
             };
             return Self { file_hash, latest_update_ms, identifier_hash, ..history.clone() };
         }
+        let is_upgrade = synced_hash == Some(file.table_hash);
+        // Without a history, `file` was not checked for staleness, so the synced table must be able to return.
+        let replaced_hash = history.and(synced_hash);
         let history = history.cloned().unwrap_or_default();
         let synced_at_ms = file.observed_at_ms.max(history.latest_update_ms).max(latest_update_ms);
-        let synced_table = synced_hash.map(|table_hash| ReplacedTable {
+        let synced_table = replaced_hash.map(|table_hash| ReplacedTable {
             table_hash,
             identifier_hash: history.identifier_hash,
             replaced_at_ms: synced_at_ms,
@@ -126,7 +129,7 @@ impl History {
             predecessor_update_ms: latest_update_ms
                 .max(history.latest_update_ms)
                 .max(history.predecessor_update_ms),
-            first_synced_at_ms: synced_at_ms,
+            first_synced_at_ms: if is_upgrade { 0 } else { synced_at_ms },
             replaced_tables: replaced_tables.take(MAX_REPLACED_TABLE_COUNT).collect(),
         }
     }
@@ -260,5 +263,47 @@ mod tests {
             history: None,
         };
         model.check_sequences(EVENT_COUNT);
+    }
+
+    /// The only file of a table, in a response that follows every commit.
+    fn create_observation(table_hash: u64, commit_ms: i64) -> Observation {
+        Observation {
+            table_hash,
+            file_hash: table_hash,
+            ancestor_hashes: Vec::new(),
+            latest_update_ms: commit_ms,
+            identifier_hash: Some(0),
+            has_synced_location: false,
+            observed_at_ms: 100,
+        }
+    }
+
+    #[test]
+    fn table_that_was_staged_before_an_upgrade_from_format_2_is_followed() {
+        let history = History::record_sync(None, Some(1), &create_observation(1, 10));
+        assert!(!history.is_stale(1, &create_observation(2, 20)));
+        assert!(history.is_stale(1, &create_observation(3, 5)));
+    }
+
+    /// Format version 2 has synced table 2, and the next response names its dropped predecessor.
+    fn check_recovery_after_upgrade(has_synced_location: bool) {
+        let [dropped, current] = [(1, 10), (2, 20)].map(|(table_hash, commit_ms)| Observation {
+            has_synced_location,
+            ..create_observation(table_hash, commit_ms)
+        });
+        let history = History::record_sync(None, Some(2), &dropped);
+        assert!(!history.is_stale(1, &current), "the current response is refused");
+        assert!(History::record_sync(Some(&history), Some(1), &current).is_stale(2, &dropped));
+    }
+
+    #[test]
+    fn current_response_undoes_a_stale_one_after_an_upgrade_from_format_2() {
+        check_recovery_after_upgrade(true);
+    }
+
+    #[test]
+    #[should_panic(expected = "the current response is refused")]
+    fn current_response_undoes_a_stale_one_of_another_directory_after_an_upgrade() {
+        check_recovery_after_upgrade(false);
     }
 }

@@ -127,11 +127,14 @@ impl Writer {
         if change.source.is_some()
             && head.get_source().is_some()
             && removed.len() == head.count_visible_files(0) as usize
-            && let Some((_, file)) = removed.first_key_value()
         {
             let mut columns = select_replaced_columns(&change.add, &columns, head.get_columns());
             // An attribute keeps its type, but format version 2 recorded wrong ones for partition columns.
-            if LakeFile::from_file(file)?.is_some() {
+            let is_of_format_2 = match removed.first_key_value() {
+                Some((_, file)) => LakeFile::from_file(file)?.is_none(),
+                None => false,
+            };
+            if !is_of_format_2 {
                 columns.retain(|column| head.find_attribute(&column.name).is_none());
             }
             replacement.replaced_columns = columns;

@@ -1,6 +1,6 @@
 //! `sync`.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use clap::{ArgGroup, Args};
@@ -69,7 +69,9 @@ impl Command for Sync {
             skip_null_vectors,
             ignore_older,
             catalog_identifier: catalog.as_ref().map(CatalogTable::parse_identifier),
+            catalog_response_time_ms: None,
             seen_snapshot: None,
+            handles_superseded: true,
         };
         let (mut printed_source, mut printed_warning) = (None, None);
         loop {
@@ -126,6 +128,8 @@ async fn sync_newest_version(
                 return Err(error);
             }
             request.iceberg = location;
+            request.catalog_response_time_ms =
+                UNIX_EPOCH.elapsed().ok().map(|time| time.as_millis() as i64);
         }
         let result = tokio::select! {
             response = client.sync_table(table, request) => response.map_err(Into::into),
