@@ -240,19 +240,9 @@ impl Catalog {
 
     /// The sorted names of the tables that exist.
     pub async fn list_tables(&self) -> Result<Vec<String>> {
-        self.list_tables_with_progress(&|| ()).await
-    }
-
-    /// As [`Self::list_tables`]. Calls `record_step` after it has opened a name, and after it has read a head.
-    pub async fn list_tables_with_progress(
-        &self,
-        record_step: &(dyn Fn() + Sync),
-    ) -> Result<Vec<String>> {
-        self.open_all_logs(&mut Vec::new(), record_step).await?;
+        self.open_all_logs(&mut Vec::new()).await?;
         self.list_open_tables(|table| async move {
-            let result = table.refresh_head().await;
-            record_step();
-            match result {
+            match table.refresh_head().await {
                 Err(error) if error.kind() == ErrorKind::Unavailable => Err(error),
                 // A table whose log is damaged must not hide the others.
                 result => Ok(result.is_err() || table.get_cached_head().is_ok()),
@@ -321,11 +311,7 @@ impl Catalog {
     }
 
     /// After an error for one name, adds it to `failed_names`, opens the others and then fails.
-    async fn open_all_logs(
-        &self,
-        failed_names: &mut Vec<String>,
-        record_step: &(dyn Fn() + Sync),
-    ) -> Result<()> {
+    async fn open_all_logs(&self, failed_names: &mut Vec<String>) -> Result<()> {
         let directories = self.inner.objects.store.list_directories("");
         let (mut names, recorded_names) =
             future::try_join(directories, self.list_recorded_names()).await?;
@@ -340,7 +326,6 @@ impl Catalog {
                 }
                 _ => {}
             }
-            record_step();
             None
         };
         let mut failures = stream::iter(names)
@@ -360,7 +345,7 @@ impl Catalog {
     async fn poll_logs(&self) -> Result<Vec<String>> {
         let CatalogInner { objects, cluster, poll_schedule, .. } = &*self.inner;
         let mut failed_names = Vec::new();
-        let poll = self.open_all_logs(&mut failed_names, &|| ());
+        let poll = self.open_all_logs(&mut failed_names);
         match poll_schedule.run_if_due(cluster.as_ref(), &objects.options, poll).await {
             Err(error) if failed_names.is_empty() => Err(error),
             _ => Ok(failed_names),

@@ -1,10 +1,7 @@
 //! Creates, drops and describes tables.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
-use parking_lot::Mutex;
-use tokio::time::Instant;
 use vlake_api::{
     AttributeType, ClassRecallStatus, CreateTableRequest, ListSnapshotsRequest, MAX_PAGE_SIZE,
     RebuildError, RebuildProgress, RecallStatus, SnapshotInfo, SnapshotList, TableStatus,
@@ -14,7 +11,7 @@ use vlake_catalog::{
     AttributeDefinition, Calibration, ClassRecall, Generation, IdempotencyKey, Operation, Receipt,
     Snapshot, SnapshotSummary, Table, TableSettings,
 };
-use vlake_core::{CallTimer, Deadline, Error, ErrorKind, Result};
+use vlake_core::{Deadline, Error, ErrorKind, Result};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Node, Tasks, resolve_limit, run_call};
@@ -82,20 +79,7 @@ impl Node {
     }
 
     pub async fn list_tables(&self) -> Result<Vec<String>> {
-        /// The work grows with the number of tables, so each further step restarts the timeout.
-        const MAX_SMALL_STEP_COUNT: usize = 32;
-        let timer = CallTimer::new(Deadline::start_call());
-        timer.add_work(Deadline::CALL_TIMEOUT);
-        let (step_count, restarted_at) = (AtomicUsize::new(0), Mutex::new(Instant::now()));
-        let record_step = || {
-            if step_count.fetch_add(1, Ordering::Relaxed) >= MAX_SMALL_STEP_COUNT {
-                timer.add_work(
-                    std::mem::replace(&mut *restarted_at.lock(), Instant::now()).elapsed(),
-                );
-            }
-        };
-        let names = self.shared.catalog.list_tables_with_progress(&record_step);
-        timer.run_operation("the list of tables", names).await
+        self.shared.catalog.list_tables().await
     }
 
     pub async fn drop_table(&self, table: &str, idempotency_key: Option<String>) -> Result<()> {
