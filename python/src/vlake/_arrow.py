@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 
 from vlake._errors import InvalidArgumentError
-from vlake._values import convert_values, reject_time_multiplier
+from vlake._values import convert_values, find_imported_module, reject_time_multiplier
 
 _CONVERSION_ERRORS = (pa.ArrowException, ArithmeticError, TypeError, ValueError)
 
@@ -39,7 +39,7 @@ def is_scalar(value: Any) -> bool:
 
 
 def _convert_rows(rows: Any, vector_column: str) -> pa.Table:
-    pandas, polars = sys.modules.get("pandas"), sys.modules.get("polars")
+    pandas, polars = find_imported_module("pandas"), find_imported_module("polars")
     columns: Mapping[Any, Any]
     if pandas is not None and isinstance(rows, pandas.DataFrame):
         columns = _list_pandas_columns(rows)
@@ -85,7 +85,7 @@ def _list_pandas_columns(frame: Any) -> dict[str, Any]:
 
 
 def _convert_column(values: Any, is_vector: bool) -> Any:
-    pandas, polars = sys.modules.get("pandas"), sys.modules.get("polars")
+    pandas, polars = find_imported_module("pandas"), find_imported_module("polars")
     if isinstance(values, pa.Array | pa.ChunkedArray):
         return values
     is_unordered = isinstance(values, Set) and not isinstance(values, MappingView)
@@ -165,7 +165,7 @@ def _convert_vectors(vectors: list[Any], data_type: Any, *, is_nan_null: bool = 
         if issubclass(kind, bytes | bytearray | set | frozenset):
             row = list(map(type, vectors)).index(kind)
             raise ValueError(f"row {row} is a {kind.__name__}, but must be a sequence of numbers")
-    if (pandas := sys.modules.get("pandas")) is not None:
+    if (pandas := find_imported_module("pandas")) is not None:
         # PyArrow reads the elements of a Series by their labels.
         vectors = [
             it.reset_index(drop=True) if isinstance(it, pandas.Series) else it for it in vectors

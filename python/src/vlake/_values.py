@@ -9,6 +9,7 @@ import datetime
 import decimal
 import sys
 from collections.abc import Mapping, Sequence
+from types import ModuleType
 from typing import Any
 
 import numpy as np
@@ -81,8 +82,13 @@ def is_same_value(value: Any, converted: Any, *, may_add_keys: bool = True) -> b
     return all(is_same_value(*pair, may_add_keys=may_add_keys) for pair in pairs)
 
 
+def find_imported_module(name: str) -> ModuleType | None:
+    """Return the module `name` if it is imported, and wait if another thread is importing it."""
+    return None if sys.modules.get(name) is None else __import__(name)
+
+
 def _is_missing(value: Any, is_nan_null: bool) -> bool:
-    pandas = sys.modules.get("pandas")
+    pandas = find_imported_module("pandas")
     if value is None or (pandas is not None and (value is pandas.NaT or value is pandas.NA)):
         return True
     # NaN and NaT are not equal to themselves.
