@@ -7,10 +7,11 @@
 **Cause.** The parts had up to 16 MiB, and that node takes bodies of 13 MB.
 
 **Fix.** While the node refuses a part as too large in the validation, the client halves the size of the parts, down to 1 MiB. Nothing is committed by then.
-It also does so while the first part gets 409, because the key may be that of smaller parts. An independent tester of the fix (a model) had found that a larger node could not resume a small node's write.
 
-**Cost.** An input above 1 MiB that is too large for another reason, or whose key was used for other rows, is validated up to five times before its error.
+**Cost.** An input above 1 MiB that is too large for another reason is validated up to five times before its error.
 
-**Open.** A small node cannot repeat a write whose parts a larger node has taken, also if one connection has both nodes. It answers 409 or 413, and adds no row twice. That case of the second test is expected to fail.
+**Open.** An independent tester of the fix (a model) found that a node of another size cannot repeat such a write, also if one connection has both nodes. It answers 409 or 413, and adds no row twice.
 
-**Test.** `test_small_node_gets_smaller_parts_and_a_repeat_adds_no_row` and `test_write_is_repeated_on_a_node_of_another_size` in `python/tests/test_resumption.py`.
+**Failed attempt.** The client also tried smaller parts after a 409 for the first one. Then [a reused key was accepted](bug-python-accepts-key-of-first-part.md) for inputs from 1 MiB on, so that is undone.
+
+**Tests.** `test_small_node_gets_smaller_parts_and_a_repeat_adds_no_row` in `python/tests/test_resumption.py`. `test_write_is_repeated_on_a_node_of_another_size` is expected to fail.

@@ -221,14 +221,8 @@ def test_small_node_gets_smaller_parts_and_a_repeat_adds_no_row(tmp_path, row_co
         assert status.row_count + status.pending_row_count == row_count
 
 
-_REFUSES_REPEAT = pytest.mark.xfail(
-    strict=True, raises=vlake.VlakeError, reason="bug-python-split-append-fails-on-small-node.md"
-)
-
-
-@pytest.mark.parametrize(
-    "memory_limits", [("128MiB", "1GiB"), pytest.param(("1GiB", "128MiB"), marks=_REFUSES_REPEAT)]
-)
+@pytest.mark.xfail(strict=True, raises=vlake.VlakeError, reason="the parts depend on the node")
+@pytest.mark.parametrize("memory_limits", [("128MiB", "1GiB"), ("1GiB", "128MiB")])
 def test_write_is_repeated_on_a_node_of_another_size(tmp_path, memory_limits):
     vectors = np.random.default_rng(0).random((5000, 768), np.float32)
     rows = {"id": np.arange(5000), "vector": vectors}
@@ -245,3 +239,20 @@ def test_write_is_repeated_on_a_node_of_another_size(tmp_path, memory_limits):
                 table.append(rows | {"id": rows["id"] + 1}, idempotency_key="job", defer=True)
             status = table.get_status()
             assert status.row_count + status.pending_row_count == 5000
+
+
+_ACCEPTS_KEY = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the earlier write equals the first part"
+)
+
+
+@pytest.mark.parametrize("row_count", [300, pytest.param(4000, marks=_ACCEPTS_KEY)])
+def test_key_of_a_write_is_refused_for_twice_its_rows(tmp_path, row_count):
+    vectors = np.random.default_rng(0).random((2 * row_count, 768), np.float32)
+    rows = {"id": np.arange(2 * row_count), "vector": vectors}
+    with run_node(tmp_path) as (_, url), vlake.connect(url) as connection:
+        table = connection.create_table("items", 768)
+        first_rows = {name: values[:row_count] for name, values in rows.items()}
+        table.append(first_rows, idempotency_key="job", defer=True)
+        with pytest.raises(vlake.VlakeError, match="other content"):
+            table.append(rows, idempotency_key="job", defer=True)

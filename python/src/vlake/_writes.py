@@ -53,12 +53,25 @@ class TableWriter:
             # The key may be that of the first part, from an earlier call with these rows.
             if error.code not in (TooLargeError.code, _KEY_REUSED):
                 raise
-            parts, first_response = self._send_first_part(call, rows, id_column, key, error)
-        responses = [first_response]
-        self._seen_snapshot = first_response["snapshot"]
-        for index, part in enumerate(parts[1:], 1):
+            min_size_bytes = _PART_SIZE_BYTES // _PART_SIZE_DIVISORS[-1]
+            if next(split_table(rows, min_size_bytes)).num_rows == rows.num_rows:
+                raise
+            with _explain_resumption("stopped before the first part", key, UnavailableError):
+                parts = self._split_rows(call, rows, id_column)
+            if len(parts) == 1:
+                raise
+        max_key_size_bytes = _MAX_KEY_SIZE_BYTES - len(f"/{len(parts) - 1}")
+        if len(key) > max_key_size_bytes:
+            raise InvalidArgumentError(
+                f"idempotency_key has {len(key)} bytes, but a write of {len(parts)} parts allows "
+                f"{max_key_size_bytes}"
+            )
+        responses = []
+        for index, part in enumerate(parts):
             with _explain_resumption(f"stopped after {index} of {len(parts)} parts", key):
-                responses.append(self._send_rows(call, part, f"{key}/{index}"))
+                # The first part has the key itself, so the parts and the whole never both commit.
+                responses.append(self._send_rows(call, part, f"{key}/{index}" if index else key))
+            self._seen_snapshot = responses[0]["snapshot"]
         return _combine_responses(responses)
 
     def add_files(self, paths: list[str], remove: list[str], key: str | None) -> Response:
@@ -103,35 +116,17 @@ class TableWriter:
         """Wait until all deferred rows are visible."""
         return TableWriter(self._transport, self._path)._send_json("flush", None, None)
 
-    def _send_first_part(
-        self, call: str, rows: pa.Table, id_column: str, key: str, refusal: VlakeError
-    ) -> tuple[list[pa.Table], Response]:
-        """Return the largest parts whose first one the node takes, and the response to that one.
-
-        An earlier call with `key` may have sent smaller parts, to a smaller node. `refusal` is the
-        error for the whole of `rows`.
-        """
+    def _split_rows(self, call: str, rows: pa.Table, id_column: str) -> list[pa.Table]:
+        """Return the largest parts that the node has validated."""
         for divisor in _PART_SIZE_DIVISORS:
             parts = list(split_table(rows, _PART_SIZE_BYTES // divisor))
-            if len(parts) <= 1:
-                continue
-            max_key_size_bytes = _MAX_KEY_SIZE_BYTES - len(f"/{len(parts) - 1}")
-            if len(key) > max_key_size_bytes:
-                raise InvalidArgumentError(
-                    f"idempotency_key has {len(key)} bytes, but a write of {len(parts)} parts "
-                    f"allows {max_key_size_bytes}"
-                )
             try:
-                with _explain_resumption("stopped before the first part", key, UnavailableError):
-                    self._validate_parts(call, parts, id_column)
-                with _explain_resumption(f"stopped after 0 of {len(parts)} parts", key):
-                    # It has the key itself, so only one division of the rows can commit.
-                    return parts, self._send_rows(call, parts[0], key)
-            except VlakeError as error:
-                if error.code not in (TooLargeError.code, _KEY_REUSED):
+                self._validate_parts(call, parts, id_column)
+                break
+            except TooLargeError:
+                if divisor == _PART_SIZE_DIVISORS[-1]:
                     raise
-                refusal = error
-        raise refusal
+        return parts
 
     def _validate_parts(self, call: str, parts: list[pa.Table], id_column: str) -> None:
         first_row = 0
