@@ -8,7 +8,7 @@ and not with its distance, so with a large offset the least bonus far exceeds th
 The stop rule sees only the ranks of the cells in which it has found rows, so nothing showed the loss. Queries near a group failed in the same way.
 
 **Fix.** Under every metric, a round scans each cell of the opened clusters whose rows' mean score is estimated above the k-th key, or at most 3.5 standard deviations of that cell's own error below it. Under `dot`, where no
-nearest cluster is scanned whole, a search that has unscanned cells runs at least one round with a k-th key. In a cluster's further segments one cell stands for adjacent cells with the same score, so copies stay cheap.
+nearest cluster is scanned whole, a search that has unscanned cells runs at least one round with a k-th key. Without a filter, in a cluster's further segments one cell stands for adjacent cells with the same score, so copies stay cheap.
 No format or message changed.
 
 **Measured** on the index alone at an effort of 1, with 100 groups and 100 queries of each kind. Any row of a right group counts. Rows are those of `generate_grouped_rows` with other parameters, or of `vlake-workload`.

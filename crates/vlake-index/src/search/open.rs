@@ -224,9 +224,11 @@ impl Query<'_> {
     ) {
         let radii = scan.get_radii();
         // Copies of one row can fill any number of further segments. The first of their adjacent cells stands for the
-        // others, and a segment of nothing else is skipped if the last results are copies already.
+        // others, and a segment of nothing else is skipped if the last results are copies already. Neither holds with
+        // a filter, which can exclude the copies in any cell or in all earlier segments.
+        let skips_copies = scan.ordinal > 0 && round.filter.is_none();
         let is_repeated =
-            |cell: usize| scan.ordinal > 0 && cell > 0 && scores[cell] == scores[cell - 1];
+            |cell: usize| skips_copies && cell > 0 && scores[cell] == scores[cell - 1];
         let has_copies = round.best_keys.ends_with(&[threshold; 2]);
         if has_copies && radii.len() > 1 && (1..radii.len()).all(is_repeated) {
             return;

@@ -434,6 +434,41 @@ fn dot_search_finds_copies_among_rows_with_a_large_offset() {
     check_groups_under_dot(24, 20, 0.0, 5.0);
 }
 
+/// Each of 5 query rows has copies that fill several segments, and each filter matches a range of them and a tenth of
+/// the ordinary rows. Each ordinary row is stored `repeat_count` times, so results tie if that exceeds 1.
+fn check_filtered_copies_under_dot(repeat_count: usize) {
+    const GROUP_COUNT: usize = 5;
+    const COPY_COUNT: usize = 50_000;
+    let distinct_rows = generate_grouped_rows(64, 0, 0.0);
+    let start = distinct_rows.len();
+    let ordinary_rows = (0..start).map(|number| GROUP_COUNT + number / repeat_count);
+    let copies = (0..GROUP_COUNT * COPY_COUNT).map(|number| number % GROUP_COUNT);
+    let sources = Vec::from_iter(ordinary_rows.map(|it| it.min(start - 1)).chain(copies));
+    let rows = Vectors::from_iter(sources.iter().map(|&it| distinct_rows[it].clone()));
+    let index = build_index(Metric::Dot, &rows, rows.len(), true);
+    let count_matches = |number: usize| {
+        let (group, range_length) = (number % GROUP_COUNT, GROUP_COUNT * COPY_COUNT / 20);
+        let first = start + number / GROUP_COUNT * range_length;
+        let (ordinary_end, last) = (start / 10, first + range_length - 1);
+        let filter =
+            bind_filter(&format!("serial < {ordinary_end} OR serial BETWEEN {first} AND {last}"));
+        let request = Request { filter: Some(&filter), ..REQUEST };
+        let numbers = list_numbers(&run_search(&index, &distinct_rows[group], request).0);
+        numbers.into_iter().filter(|&it| sources[it] == group).count().min(10)
+    };
+    assert_recall("filtered copies", (0..QUERY_COUNT).into_par_iter().map(count_matches).sum());
+}
+
+#[test]
+fn filtered_dot_search_finds_copies_in_further_segments() {
+    check_filtered_copies_under_dot(1);
+}
+
+#[test]
+fn filtered_dot_search_finds_copies_in_further_segments_if_farther_rows_tie() {
+    check_filtered_copies_under_dot(2);
+}
+
 /// A row that one page misses stays among the nearest matches of all later pages.
 #[test]
 fn recall_holds_on_the_last_of_many_pages_that_exclude_the_earlier_results() {
