@@ -11,7 +11,8 @@ then refused C until its next commit, so searches returned B's rows.
 
 **Fix.** Both clients send `catalog_response_time_ms`. The node records the earlier of that time and its own.
 
-**Cost.** A request field, which earlier nodes refuse. A client's clock that is behind weakens the check for stale responses, as a node's does.
+**Cost.** A request field, which earlier nodes refuse. If the client's clock is behind, a stale response can be applied, and
+[the table stays on the dropped source](bug-slow-client-clock-keeps-dropped-source.md).
 
 **Limit.** C is still refused if it is created while the catalog's response for B is in transit, or if the client does not send the field. That is the
 [refused staged table](bug-staged-iceberg-table-is-refused.md).

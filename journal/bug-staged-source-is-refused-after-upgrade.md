@@ -10,7 +10,8 @@
 
 **Fix.** That time stays unknown, as for a source of f488cb4. The time of the file that the upgrade syncs counts.
 
-**Cost.** For such a source, a stale response is applied if it names a dropped predecessor with a later commit than that file. B is still refused if A's
+**Cost.** For such a source, a stale response is applied if it names a dropped predecessor with a later commit than that file, and
+[the table stays on it](bug-stale-response-after-upgrade-and-current-response-keeps-dropped-source.md). B is still refused if A's
 last commit before the upgrade is later than B's. The responses of these two cases are equal.
 
 **Test.** `table_that_was_staged_before_an_upgrade_from_format_2_is_followed` in `vlake-sync`.

@@ -497,6 +497,20 @@ def test_overwrite_gives_a_column_its_new_type(lake):
         assert table.get([1], columns=["day"])["day"].to_pylist() == [day]
 
 
+def test_declared_type_of_a_partition_attribute_stays_after_an_empty_version(lake):
+    directory, types = lake.warehouse / "declared", {"ratio": "float64"}
+    table = lake.connection.create_table(
+        "declared", DIMENSION, attributes=["ratio"], attribute_types=types
+    )
+    rows = create_rows([1]).append_column("ratio", pa.array([0.1], pa.float32()))
+    for _ in range(2):
+        write_deltalake(directory, rows, partition_by=["ratio"], mode="append")
+        table.sync(delta=directory)
+        assert table.get_status().attribute_types == types
+        DeltaTable(directory).delete()
+        table.sync(delta=directory)
+
+
 def test_rewrite_of_files_with_different_types_gives_a_column_its_type(lake):
     directory, table = lake.warehouse / "mixed_types", lake.create_table("mixed_types")
     price = decimal.Decimal("1.50")

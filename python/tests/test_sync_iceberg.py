@@ -6,6 +6,7 @@ import gzip
 import json
 import os
 import subprocess
+import time
 import uuid
 from contextlib import suppress
 from pathlib import Path
@@ -392,6 +393,27 @@ def test_stale_response_does_not_undo_the_swap_of_a_table_that_was_synced_before
     table.sync(iceberg=catalog.rename_table("media.trial_staged", "media.trial"))
     with suppress(vlake.StaleMetadataError):
         table.sync(iceberg=old_source)
+    assert_equal_rows(table, create_rows([7]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client's time is recorded")
+def test_stale_response_does_not_undo_a_swap_if_the_client_clock_is_behind(
+    lake, catalog, monkeypatch
+):
+    clock = SimpleNamespace(time_ns=lambda: time.time_ns() - 3600 * 10**9)
+    monkeypatch.setattr("vlake._sync.time", clock)
+    table = lake.create_table("skewed")
+    old_source = create_source(catalog, "skewed", create_rows([1]))
+    table.sync(iceberg=old_source)
+    create_source(catalog, "skewed_staged", create_rows([7]))
+    old_source.append(create_rows([2]))
+    old_source.refresh = lambda: None
+    catalog.drop_table("media.skewed")
+    source = catalog.rename_table("media.skewed_staged", "media.skewed")
+    table.sync(iceberg=source)
+    for it in [old_source, source]:
+        with suppress(vlake.StaleMetadataError):
+            table.sync(iceberg=it)
     assert_equal_rows(table, create_rows([7]))
 
 

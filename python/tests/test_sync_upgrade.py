@@ -5,8 +5,9 @@ import shutil
 from pathlib import Path
 from urllib.request import Request, urlopen
 
+import pyarrow as pa
 import pytest
-from deltalake import write_deltalake
+from deltalake import DeltaTable, write_deltalake
 from lake_support import DIMENSION, assert_equal_rows, create_rows, run_lake, search_rows
 from write_sync_fixture import ESCAPED_STRUCT, PARTITIONS, create_rows_with_null_vector
 
@@ -65,3 +66,26 @@ def test_attribute_of_a_float_partition_matches_its_literal(lake):
     assert search_rows(table, filter="ratio = 0.10000000149011612") == [{"id": 1}]
     status = table.get_status()
     assert (status.attribute_types["ratio"], status.pending_attributes) == ("float32", [])
+
+
+NULL_PARTITION = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a null has no type")
+
+
+@pytest.mark.parametrize("is_null_first", [False, pytest.param(True, marks=NULL_PARTITION)])
+def test_attribute_of_a_float_partition_becomes_float32_after_an_empty_version(lake, is_null_first):
+    table, directory = lake.connection.open_table("partitions"), lake.store / "in/partitions"
+    DeltaTable(directory).delete()
+    table.sync(delta="in/partitions")
+    rows = create_rows([2]).select(["id", "vector"])
+    for name, values in PARTITIONS.items():
+        rows = rows.append_column(name, values)
+    if is_null_first:
+        null_rows = rows.set_column(0, "id", pa.array([3]))
+        null_rows = null_rows.set_column(2, "ratio", pa.nulls(1, pa.float32()))
+        write_deltalake(directory, null_rows, mode="append")
+        table.sync(delta="in/partitions")
+    write_deltalake(directory, rows, mode="append")
+    table.sync(delta="in/partitions")
+    assert search_rows(table, filter="ratio = 0.1") == [{"id": 2}]
+    assert search_rows(table, filter="ratio > 0.1") == []
+    assert table.get([2], columns=["ratio"])["ratio"].combine_chunks() == PARTITIONS["ratio"]

@@ -306,4 +306,17 @@ mod tests {
     fn current_response_undoes_a_stale_one_of_another_directory_after_an_upgrade() {
         check_recovery_after_upgrade(false);
     }
+
+    /// Format version 2 has synced table 2, whose dropped predecessor has the later commit.
+    #[test]
+    #[should_panic(expected = "the table stays on the dropped source")]
+    fn stale_response_after_an_upgrade_and_a_current_one_does_not_keep_the_dropped_source() {
+        let (dropped, current) = (create_observation(1, 20), create_observation(2, 10));
+        let history = History::record_sync(None, Some(2), &current);
+        assert!(
+            history.is_stale(2, &dropped)
+                || !History::record_sync(Some(&history), Some(2), &dropped).is_stale(1, &current),
+            "the table stays on the dropped source"
+        );
+    }
 }
