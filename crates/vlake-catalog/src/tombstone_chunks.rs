@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use serde::{Deserialize, Serialize};
 use vlake_core::envelope::Format;
 use vlake_core::{Error, FileId, Result, SnapshotId};
@@ -102,14 +102,26 @@ async fn contradicts_log(log: &Log, batch: &TombstoneBatch) -> Result<bool> {
 /// The batches of a new chunk, and the last one's snapshot.
 type Group = (Vec<TombstoneBatch>, SnapshotId);
 
-/// Returns the chunks that stay, the new ones, and the remaining tombstones.
+/// The number of leading `chunks` that the store confirms to exist. A checkpoint that reused a lost chunk
+/// could not be replayed from its parent, which needs that chunk too.
+async fn count_reusable_chunks(objects: &Objects, chunks: Vec<TombstoneChunk>) -> usize {
+    let check_presence = move |chunk: TombstoneChunk| async move {
+        matches!(objects.store.head(&chunk.path).await, Ok(Some(_)))
+    };
+    let presence = stream::iter(chunks).map(check_presence).buffered(CHUNK_CONCURRENCY);
+    presence.take_while(|is_present| future::ready(*is_present)).boxed().count().await
+}
+
+/// Returns the chunks that stay, which are among the first `reusable_count`, the new ones, and the
+/// remaining tombstones.
 fn plan_chunks(
     state: &State,
+    reusable_count: usize,
     min_id_count: usize,
 ) -> (Vec<TombstoneChunk>, Vec<Group>, Tombstones) {
     let live_batches: Vec<_> = state.tombstones.iterate_batches().collect();
     let (mut chunks, mut kept_count) = (Vec::new(), 0);
-    for chunk in state.tombstone_chunks.iter() {
+    for chunk in &state.tombstone_chunks[..reusable_count] {
         let is_stored = |batch: &&TombstoneBatch| batch.snapshot <= chunk.last_snapshot;
         let stored = &live_batches[kept_count..];
         let stored = &stored[..stored.partition_point(is_stored)];
@@ -142,7 +154,9 @@ pub(crate) async fn write_chunks(
     objects: &Objects,
     state: &State,
 ) -> Result<(Vec<TombstoneChunk>, Tombstones)> {
-    let (mut chunks, groups, rest) = plan_chunks(state, objects.options.chunk_tombstone_count);
+    let reusable_count = count_reusable_chunks(objects, state.tombstone_chunks.to_vec()).await;
+    let (mut chunks, groups, rest) =
+        plan_chunks(state, reusable_count, objects.options.chunk_tombstone_count);
     let write_chunk = move |(group, last_snapshot): Group| async move {
         let live_batch_count = group.len();
         let last_file_id_end = group[live_batch_count - 1].file_id_end;

@@ -1,5 +1,6 @@
 //! Backups with foreign files in the destination, stale leases and incomplete logs.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -268,10 +269,7 @@ async fn create_table_after_backup(
     source.back_up(&copy).await.unwrap();
     let history = source.read_history().await.unwrap();
     source.delete_rows(5..5 + deleted_id_count).await;
-    for id in 10_000..10_000 + append_count {
-        source.append_rows(id..id + 1).await;
-    }
-    sleep(Duration::from_secs(1)).await;
+    append_single_rows(&source, 10_000..10_000 + append_count).await;
     (source, copy, history)
 }
 
@@ -327,6 +325,41 @@ async fn backup_removes_the_recent_staging_file_of_a_crashed_backup() {
     std::fs::write(&staging_path, "erased row").unwrap();
     source.node.back_up_table(TABLE, destination, |_| Ok(())).await.unwrap();
     assert!(!staging_path.exists());
+}
+
+async fn append_single_rows(node: &TestNode, ids: Range<i64>) {
+    for id in ids {
+        node.append_rows(id..id + 1).await;
+    }
+    sleep(Duration::from_secs(1)).await;
+}
+
+/// The side object of the first delete has expired, so no replay can start at the table's creation.
+#[tokio::test(start_paused = true)]
+async fn next_checkpoint_replaces_a_lost_tombstone_chunk() {
+    for is_restored in [true, false] {
+        let (source, copy, _) = create_table_after_backup(2000, 60).await;
+        source.expire_history().await;
+        let earlier_paths = source.store.list_paths(".tombstones").await;
+        source.delete_rows(10_050..12_050).await;
+        append_single_rows(&source, 20_000..20_016).await;
+        let mut lost_paths = source.store.list_paths(".tombstones").await;
+        lost_paths.retain(|path| !earlier_paths.contains(path));
+        assert_eq!(lost_paths.len(), 1);
+        source.store.0.delete(&lost_paths[0]).await.unwrap();
+        let writer = if is_restored {
+            source.back_up(&copy).await.unwrap();
+            copy.start_node(&WRITER_ROLES, 6).await
+        } else {
+            source
+        };
+        append_single_rows(&writer, 30_000..30_040).await;
+        let expected = writer.read_history().await.unwrap();
+        let reader = writer.store.start_node(&[Role::Query], 7).await;
+        assert_eq!(reader.read_history().await.unwrap(), expected, "is_restored: {is_restored}");
+        writer.expire_history().await;
+        assert_eq!(writer.node.verify_table(TABLE).await.unwrap().problems, [""; 0]);
+    }
 }
 
 #[tokio::test(start_paused = true)]
