@@ -13,3 +13,14 @@
 - A test released its port before MinIO had bound it, and two MinIO servers share a port without an error. In 25 of 2,000 trials, 13 such ports had a duplicate.
 
 **Fix.** The pointers are listed before the second creation. A file occupies the path of an offline drive, and a socket stays bound to the port. The expected results are unchanged.
+
+**The file was wrong too.** `minio_without_a_read_quorum_gives_no_fresh_head` then once got an old head. MinIO checks a drive once a second, and until then takes `ENOTDIR` for an absent object.
+So three drives denied the entry in place of being offline, and a read just before that check, with a listing just after it, both missed it. Plain requests showed that, in three runs of each kind:
+
+| At the drive's path | Read; listing in the first second | Afterwards |
+| --- | --- | --- |
+| Nothing | `NoSuchBucket`; `NoSuchBucket` | `SlowDownRead`; empty |
+| A file | `NoSuchKey`; `InternalError` | The same |
+| A symbolic link to itself | `SlowDownRead`; `InternalError` | The same |
+
+The tests now use the link, with unchanged timing and expected results. Drives that deny an object break the [assumptions](../docs/guarantees.md#assumptions) about the store.

@@ -80,12 +80,13 @@ impl Server {
 
     /// Leaves a file at the path of each drive. At a free path, MinIO formats a new drive about 20 s
     /// after its start, and then deletes the objects that too few drives hold.
+    /// A link to itself fails every access. Below a file, MinIO would take objects for absent for a second.
     fn take_drives_offline(&self, numbers: &[usize]) {
         for drive in numbers.iter().map(|number| self.get_drive(*number)) {
             std::fs::rename(&drive, drive.with_extension("offline")).unwrap();
-            while let Err(error) = std::fs::write(&drive, "") {
+            while let Err(error) = std::os::unix::fs::symlink(&drive, &drive) {
                 // MinIO has created the directory again meanwhile.
-                assert_eq!(error.kind(), std::io::ErrorKind::IsADirectory, "{error}");
+                assert_eq!(error.kind(), std::io::ErrorKind::AlreadyExists, "{error}");
                 std::fs::remove_dir_all(&drive).ok();
             }
         }
