@@ -78,9 +78,9 @@ impl Server {
         self.directory.path().join(format!("drive{number}"))
     }
 
-    /// Leaves a file at the path of each drive. At a free path, MinIO formats a new drive about 20 s
-    /// after its start, and then deletes the objects that too few drives hold.
-    /// A link to itself fails every access. Below a file, MinIO would take objects for absent for a second.
+    /// Leaves a link to itself at the path of each drive, which fails every access. Below a file, MinIO
+    /// takes objects for absent for a second. At a free path, it formats a new drive about 20 s after
+    /// its start, and then deletes the objects that too few drives hold.
     fn take_drives_offline(&self, numbers: &[usize]) {
         for drive in numbers.iter().map(|number| self.get_drive(*number)) {
             std::fs::rename(&drive, drive.with_extension("offline")).unwrap();
