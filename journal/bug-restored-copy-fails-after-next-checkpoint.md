@@ -11,6 +11,6 @@ The restored table answered `data_loss` after one more checkpoint and a restart.
 
 **Cost.** One HEAD request per chunk and checkpoint; a chunk has at least 262,144 ids. A request that fails causes a rewrite too.
 
-**Limits.** The check does not read the chunk, so one that exists with damaged content is still reused. `verify` names it, and the repair is to restore it from a backup.
+**Limits.** The check does not read the chunk, so one that exists with damaged content is [still reused](bug-damaged-tombstone-chunk-is-reused.md). `verify` names it, and the repair is to restore it from a backup.
 
 **Test.** `next_checkpoint_replaces_a_lost_tombstone_chunk` in `vlake-node`, for the restored table and for the original.

@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
-from urllib.request import urlopen
+from urllib.request import Request, urlopen
 
 import pytest
 
@@ -29,6 +29,11 @@ def list_code_blocks(page: str, language: str) -> list[str]:
 
 def fetch_json(url: str) -> Any:
     with urlopen(url) as response:
+        return json.load(response)
+
+
+def send_post_request(url: str) -> Any:
+    with urlopen(Request(url, method="POST")) as response:
         return json.load(response)
 
 
