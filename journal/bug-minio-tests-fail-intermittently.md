@@ -20,7 +20,8 @@ So three drives denied the entry in place of being offline, and a read just befo
 | At the drive's path | Read; listing in the first second | Afterwards |
 | --- | --- | --- |
 | Nothing | `NoSuchBucket`; `NoSuchBucket` | `SlowDownRead`; empty |
-| A file | `NoSuchKey`; `InternalError` | The same |
-| A symbolic link to itself | `SlowDownRead`; `InternalError` | The same |
+| A file | `NoSuchKey`; `InternalError` | As above |
+| A symbolic link to itself | `SlowDownRead`; `InternalError` | As above |
 
 The tests now use the link, with unchanged timing and expected results. Drives that deny an object break the [assumptions](../docs/guarantees.md#assumptions) about the store.
+A second reader (a model) accepted that, and noted that the first second is easier than the 404 of a free path, which only `only_no_such_key_means_absent` still covers. No test has the file any more.

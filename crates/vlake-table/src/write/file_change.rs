@@ -128,26 +128,14 @@ impl Writer {
             && head.get_source().is_some()
             && removed.len() == head.count_visible_files(0) as usize
         {
-            let values = change.add.iter().flat_map(|file| file.partition_values.iter().flatten());
-            let partition_names: BTreeSet<&str> = values.map(|(name, _)| &**name).collect();
-            let mut columns =
-                select_replaced_columns(&partition_names, &columns, head.get_columns());
+            let mut columns = select_replaced_columns(&change.add, &columns, head.get_columns());
             // An attribute keeps its type, but format version 2 recorded wrong ones for partition columns.
             let is_of_format_2 = match removed.first_key_value() {
                 Some((_, file)) => LakeFile::from_file(file)?.is_none(),
                 None => false,
             };
             if !is_of_format_2 {
-                // A table without files has no record of its format. An attribute of format version 2
-                // never counts as inferred.
-                columns.retain(|column| {
-                    head.find_attribute(&column.name).is_none_or(|attribute| {
-                        removed.is_empty()
-                            && !head.is_attribute_type_inferred(&attribute)
-                            && partition_names.contains(&*column.name)
-                            && has_other_type(column, head.get_columns())
-                    })
-                });
+                columns.retain(|column| head.find_attribute(&column.name).is_none());
             }
             replacement.replaced_columns = columns;
         }
@@ -307,22 +295,23 @@ impl Writer {
     }
 }
 
-/// Those of `columns` that are in `partition_names`, or that `recorded_columns` has with another type.
+/// Those of `columns` that are partitions of `files`, or that `recorded_columns` has with another type.
 fn select_replaced_columns(
-    partition_names: &BTreeSet<&str>,
+    files: &[AddedFile],
     columns: &ColumnSet,
     recorded_columns: &ColumnSet,
 ) -> Vec<Column> {
+    let values = files.iter().flat_map(|file| file.partition_values.iter().flatten());
+    let partition_names: BTreeSet<&str> = values.map(|(name, _)| &**name).collect();
+    let has_other_type = |column: &Column| {
+        let recorded_type = recorded_columns.get_column(&column.name).map(|it| &it.arrow_type);
+        matches!(column.arrow_type, ArrowType::Described(_))
+            && recorded_type.is_some_and(|it| *it != ArrowType::Null && *it != column.arrow_type)
+    };
     (columns.iterate_names().filter_map(|name| columns.get_column(name)))
-        .filter(|it| partition_names.contains(&*it.name) || has_other_type(it, recorded_columns))
+        .filter(|column| partition_names.contains(&*column.name) || has_other_type(column))
         .cloned()
         .collect()
-}
-
-fn has_other_type(column: &Column, recorded_columns: &ColumnSet) -> bool {
-    let recorded_type = recorded_columns.get_column(&column.name).map(|it| &it.arrow_type);
-    matches!(column.arrow_type, ArrowType::Described(_))
-        && recorded_type.is_some_and(|it| *it != ArrowType::Null && *it != column.arrow_type)
 }
 
 /// The numbers of the rows at `positions`.
