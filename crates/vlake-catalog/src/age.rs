@@ -13,7 +13,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 use vlake_cluster::Role;
 use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
-use vlake_core::{Error, Result, SnapshotId};
+use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 use vlake_storage::{ObjectMetadata, Store, StoreClass};
 
 use crate::lease::Leases;
@@ -250,7 +250,13 @@ impl Table {
             objects.into_iter().filter_map(|it| Some((parse_marker(self.get_name(), &it)?, it)));
         let markers: Vec<(SnapshotId, _)> = markers.filter(|(id, _)| *id <= head).collect();
         if markers.iter().all(|(id, _)| *id < head) {
-            self.write_marker(head).await?;
+            // On MinIO each attempt takes several requests, so throttling can outlast the store's repeats.
+            match self.write_marker(head).await {
+                Err(error) if error.kind() == ErrorKind::Unavailable => {
+                    self.write_marker(head).await?;
+                }
+                result => result?,
+            }
         }
         Ok(Ages { now: clock.modified_at, head, markers, leases })
     }

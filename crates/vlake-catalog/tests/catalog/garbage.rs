@@ -40,6 +40,22 @@ async fn snapshot_expires_between_its_retention_and_three_seconds_later() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn round_repeats_a_failed_put_of_its_marker() {
+    let fixture = Fixture::new().await;
+    let (writer, collector) = (fixture.start_node().await, fixture.start_node().await);
+    writer.append(&[1]).await;
+    writer.store.set_outage(true);
+    let injection = collector.inject_once(
+        |request| request.kind == RequestKind::PutIfAbsent && request.path.contains("/markers/"),
+        Fault::Fail,
+    );
+    assert_eq!(collect(&collector).await, 1);
+    assert!(injection.is_triggered());
+    sleep(RETENTION + 3 * SECOND).await;
+    assert_eq!(collect(&collector).await, 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn old_timestamp_of_a_log_entry_does_not_expire_its_predecessor() {
     let fixture = Fixture::new().await;
     let (writer, collector) = (fixture.start_node().await, fixture.start_node().await);
