@@ -13,15 +13,14 @@ use vlake_cluster::Cluster;
 use vlake_core::{Environment, Error, ErrorKind, Resource, Result};
 use vlake_storage::{Store, StoreClass};
 
-use crate::attributes::validate_definitions;
-use crate::head::create_table_not_found_error;
+use crate::forwarding::peers;
 use crate::log::decode_entry;
-use crate::objects::{Objects, REQUEST_CONCURRENCY};
-use crate::polling::PollSchedule;
-use crate::{
-    AttributeDefinition, CatalogOptions, IdempotencyKey, Snapshot, Table, TableSettings, paths,
-    peers,
-};
+use crate::log::head::create_table_not_found_error;
+use crate::log::objects::{Objects, REQUEST_CONCURRENCY};
+use crate::log::paths;
+use crate::log::polling::PollSchedule;
+use crate::state::attributes::validate_definitions;
+use crate::{AttributeDefinition, CatalogOptions, IdempotencyKey, Snapshot, Table, TableSettings};
 
 /// MinIO leaves a directory out of a listing if an object has the same path. So there, each table also
 /// has an empty object of its name in this directory.

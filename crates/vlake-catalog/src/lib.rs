@@ -4,95 +4,59 @@
 //! may enter the log. Safety depends on nothing else: clocks and membership only decide who does
 //! work and when.
 //!
-//! | Concern | Modules |
+//! | Module | Job |
 //! | --- | --- |
-//! | State and rules | `state`, `operation`, `command`, `apply`, `tombstones`, `replacement`, `removals`, `origins`, `pending`, `columns`, `attributes`, `id_runs` |
-//! | Stored objects | `paths`, `log`, `checkpoint`, `files`, `path_table`, `keys`, `tombstone_chunks`, `objects`, `format_v1` |
-//! | Reading | `head`, `log_checks`, `partial_copy`, `probe`, `polling`, `snapshot` |
-//! | Writing | `submit`, `forward`, `committer`, `lifecycle`, `peers`, `write_permit`, `write_window` |
-//! | Cleanup | `age`, `lease`, `reachability`, `gc`, `gc_schedule`, `verify`, `restore`, `backup` |
+//! | `state` | The state of a table, the operations and their rules |
+//! | `log` | Log entries, checkpoints and chunks in the store, and the cached head |
+//! | `commit` | Submission, admission and group commit |
+//! | `forwarding` | Calls between nodes, which only reduce latency |
+//! | `gc` | Expiry, leases, reachability, deletion and verification |
+//! | `backup` | Copies of a table in another store |
+//! | `legacy` | Decoders of earlier format versions |
 //!
 //! `docs/format/catalog.md` specifies the objects and the protocol.
 
-mod age;
-mod apply;
-mod attributes;
 mod backup;
-mod calibration;
 mod catalog;
-mod checkpoint;
-mod columns;
-mod command;
-mod committer;
-mod entry_locks;
-mod files;
-mod format_v1;
-mod forward;
+mod commit;
+mod forwarding;
 mod gc;
-mod gc_schedule;
-mod head;
-mod id_runs;
-mod keys;
-mod lease;
-mod lifecycle;
+mod legacy;
 mod log;
-mod log_checks;
-mod objects;
-mod operation;
 mod options;
-mod origins;
-mod partial_copy;
-mod path_table;
-mod paths;
-mod peers;
-mod pending;
-mod polling;
-mod probe;
-mod purges;
-mod reachability;
-mod references;
-mod removals;
-mod replacement;
-mod replay_queue;
-mod restore;
 mod snapshot;
-mod snapshot_caches;
 mod state;
-mod submit;
 mod table;
-mod tombstone_chunks;
-mod tombstones;
-mod types;
 #[cfg(test)]
 mod unit_tests;
-mod verify;
-mod write_permit;
-mod write_window;
 
-pub use attributes::{AttributeDefinition, MAX_ATTRIBUTE_COUNT, MAX_ATTRIBUTE_VALUE_SIZE_BYTES};
 pub use backup::{BackupDestination, BackupReport, ContentCheck, CreateFileCheck};
-pub use calibration::{Calibration, ClassRecall, MeasuredRecall, QueryClass};
 pub use catalog::{Catalog, TombstoneUsage};
-pub use columns::{ArrowType, Column, ColumnSet};
-pub use committer::open_writes::WriteCall;
-pub use files::DeletionVectors;
+pub use commit::open_writes::WriteCall;
+pub use commit::write_permit::WritePermit;
 pub use gc::GcReport;
-pub use id_runs::{IdRun, RowPosition};
-pub use lease::FenceLease;
-pub use operation::{IdempotencyKey, Operation, Receipt};
+pub use gc::lease::FenceLease;
+pub use gc::verify::{VerifyReport, VerifyScope};
+pub use log::delete_history::DeleteBatch;
+pub use log::files::DeletionVectors;
+pub use log::paths::{ObjectKind, canonicalize_registered_path, is_managed_path};
 pub use options::CatalogOptions;
-pub use origins::RowOrigins;
-pub use paths::{ObjectKind, canonicalize_registered_path, is_managed_path};
-pub use pending::{BacklogLimits, FileSet, PendingWrite, PendingWrites, WriteRoute};
-pub use replacement::{
-    CarriedDeletes, DeleteBatch, IdFilter, IdHash, RemovedFile, Replacement, SourceChange,
-    SourceVersion, hash_id,
-};
 pub use snapshot::Snapshot;
-pub use table::{SnapshotSummary, Table};
-pub use types::{
+pub use state::attributes::{
+    AttributeDefinition, MAX_ATTRIBUTE_COUNT, MAX_ATTRIBUTE_VALUE_SIZE_BYTES,
+};
+pub use state::calibration::{Calibration, ClassRecall, MeasuredRecall, QueryClass};
+pub use state::columns::{ArrowType, Column, ColumnSet};
+pub use state::id_runs::{IdRun, RowPosition};
+pub use state::operation::{IdempotencyKey, Operation, Receipt};
+pub use state::origins::RowOrigins;
+pub use state::pending::{BacklogLimits, FileSet, PendingWrite, PendingWrites, WriteRoute};
+pub use state::replacement::{
+    CarriedDeletes, IdFilter, IdHash, RemovedFile, Replacement, SourceChange, SourceVersion,
+    hash_id,
+};
+pub use state::types::{
     BaseExtension, BaseRun, Build, BuildFailure, BuildOutput, DataFile, DeltaRun, FoldRound,
     Generation, ObjectRef, PartitionValue, Purge, RunObject, TableSettings,
 };
-pub use verify::{VerifyReport, VerifyScope};
-pub use write_permit::WritePermit;
+pub use table::{SnapshotSummary, Table};

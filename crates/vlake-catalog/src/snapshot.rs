@@ -6,10 +6,11 @@ use std::sync::Arc;
 
 use vlake_core::{FileId, Result, RowId, RowIdRef, SnapshotId};
 
-use crate::objects::Objects;
-use crate::paths::Scope;
+use crate::log::files;
+use crate::log::objects::Objects;
+use crate::log::paths::Scope;
 use crate::state::State;
-use crate::{BacklogLimits, BuildFailure, PendingWrites, TableSettings, WriteRoute, files};
+use crate::{BacklogLimits, BuildFailure, PendingWrites, TableSettings, WriteRoute};
 use crate::{Build, ColumnSet, DataFile, DeletionVectors, Generation, ObjectKind, ObjectRef};
 use crate::{FileSet, Purge, SourceVersion};
 

@@ -13,19 +13,19 @@ use tokio::time::Instant;
 use vlake_cluster::Cluster;
 use vlake_core::{Environment, Error, ErrorKind, Result, SnapshotId};
 
-use crate::age::ExpiryCache;
-use crate::committer::Committer;
-use crate::entry_locks::EntryLocks;
+use crate::commit::committer::Committer;
+use crate::commit::dropped_keys::DroppedKeys;
+use crate::forwarding::peers::Peers;
 use crate::gc::Collector;
-use crate::head::HeadCache;
-use crate::lifecycle::dropped_keys::DroppedKeys;
+use crate::gc::age::ExpiryCache;
+use crate::log::entry_locks::EntryLocks;
+use crate::log::head::HeadCache;
+use crate::log::objects::{Objects, REQUEST_CONCURRENCY};
+use crate::log::polling::PollSchedule;
+use crate::log::probe::Prober;
+use crate::log::replay_queue::ReplayQueue;
+use crate::log::snapshot_caches::{SnapshotCache, exceeds_size};
 use crate::log::{Body, Log};
-use crate::objects::{Objects, REQUEST_CONCURRENCY};
-use crate::peers::Peers;
-use crate::polling::PollSchedule;
-use crate::probe::Prober;
-use crate::replay_queue::ReplayQueue;
-use crate::snapshot_caches::{SnapshotCache, exceeds_size};
 use crate::{CatalogOptions, Snapshot};
 
 /// The most replayed snapshots that stay in memory for pinned queries.

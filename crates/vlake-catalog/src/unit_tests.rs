@@ -11,14 +11,14 @@ use vlake_core::envelope::Format;
 use vlake_core::{Environment, ErrorKind, RowId};
 use vlake_storage::{MemoryStore, Store};
 
-use crate::command::Change;
-use crate::keys::KeyChunk;
+use crate::log::keys::KeyChunk;
+use crate::log::objects::{Objects, StoredObject};
+use crate::log::path_table::PathTable;
+use crate::log::paths::{Namespace, Scope, format_entry_path};
 use crate::log::{ENTRY_FORMAT, Entry, Log};
-use crate::objects::{Objects, StoredObject};
-use crate::path_table::PathTable;
-use crate::paths::{Namespace, Scope, format_entry_path};
 use crate::state::State;
-use crate::tombstones::{TombstoneBatch, Tombstones};
+use crate::state::command::Change;
+use crate::state::tombstones::{TombstoneBatch, Tombstones};
 use crate::*;
 
 fn create_id(value: u8) -> RowId {

@@ -11,10 +11,10 @@ use vlake_core::{Error, FileId, Priority, Result};
 use vlake_storage::{ObjectMetadata, Upload, split_source_path};
 
 use crate::DataFile;
-use crate::objects::Objects;
-use crate::reachability::Reachability;
+use crate::gc::reachability::Reachability;
+use crate::gc::verify::check_object;
+use crate::log::objects::Objects;
 use crate::state::ObjectUse;
-use crate::verify::check_object;
 
 /// A larger object is read in parts of this size.
 const PART_SIZE_BYTES: u64 = 8 << 20;

@@ -7,9 +7,9 @@ use vlake_core::{Error, Result, SnapshotId};
 
 use super::Round;
 use super::import::{BackupRecord, Import};
+use crate::log::objects::REQUEST_CONCURRENCY;
+use crate::log::paths;
 use crate::log::{Log, decode_entry};
-use crate::objects::REQUEST_CONCURRENCY;
-use crate::paths;
 
 /// The id of the last entry, or 0. A search could end at an entry that the copy has lost.
 pub(super) async fn find_last_entry(log: &Log) -> Result<SnapshotId> {

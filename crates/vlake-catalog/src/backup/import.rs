@@ -20,8 +20,8 @@ use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 use vlake_storage::PutOutcome;
 
 use crate::log::Log;
-use crate::objects::REQUEST_CONCURRENCY;
-use crate::paths;
+use crate::log::objects::REQUEST_CONCURRENCY;
+use crate::log::paths;
 use crate::state::State;
 
 const RECORD_FORMAT: Format = Format { name: "backup record", magic: *b"VLBK", version: 1 };

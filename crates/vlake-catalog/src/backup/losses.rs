@@ -8,12 +8,12 @@ use vlake_core::{Error, FileId, Result, SnapshotId};
 
 use super::content::RetainedObject;
 use crate::Snapshot;
-use crate::command::Payload;
+use crate::gc::reachability::{Extent, Reachability, drop_tombstones};
+use crate::log::objects::{REQUEST_CONCURRENCY, StoredObject};
 use crate::log::{Body, Log};
-use crate::objects::{REQUEST_CONCURRENCY, StoredObject};
-use crate::reachability::{Extent, Reachability, drop_tombstones};
 use crate::state::State;
-use crate::tombstones::TombstoneBatch;
+use crate::state::command::Payload;
+use crate::state::tombstones::TombstoneBatch;
 
 /// A report names at most this many objects.
 const MAX_REPORTED_COUNT: usize = 1000;

@@ -28,10 +28,10 @@ use self::content::{RetainedObject, stream_retained_objects};
 pub(crate) use self::import::BackupRecord;
 use self::losses::Losses;
 use self::registered::CopiedFiles;
-use crate::lease::BackupLease;
+use crate::gc::lease::BackupLease;
+use crate::gc::reachability::Reachability;
 use crate::log::Log;
-use crate::objects::REQUEST_CONCURRENCY;
-use crate::reachability::Reachability;
+use crate::log::objects::REQUEST_CONCURRENCY;
 use crate::{Catalog, CatalogOptions, Snapshot, Table};
 
 /// A round fails if its lease has lapsed, or if another backup has extended the copy meanwhile.

@@ -5,9 +5,9 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use vlake_core::{Deadline, Result, SnapshotId};
 
-use crate::command::Change;
-use crate::objects::REQUEST_CONCURRENCY;
-use crate::paths::BUCKET_SNAPSHOT_COUNT;
+use crate::log::objects::REQUEST_CONCURRENCY;
+use crate::log::paths::BUCKET_SNAPSHOT_COUNT;
+use crate::state::command::Change;
 use crate::{Snapshot, Table};
 
 impl Table {

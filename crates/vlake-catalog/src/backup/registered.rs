@@ -9,7 +9,7 @@ use vlake_storage::is_listed_as_upload;
 
 use super::content::{RetainedObject, copy_unchecked, stream_retained_objects};
 use super::{Round, create_intermittent_miss_error};
-use crate::objects::REQUEST_CONCURRENCY;
+use crate::log::objects::REQUEST_CONCURRENCY;
 use crate::{DataFile, FileSet, Table, is_managed_path};
 
 const PAGE_FILE_COUNT: FileId = 1024;

@@ -11,8 +11,8 @@ use vlake_cluster::Role;
 use vlake_core::{Error, ErrorKind, Result};
 
 use super::content::{CreateFileCheck, RetainedObject, stream_retained_objects};
-use crate::objects::FORMAT_VERSION;
-use crate::reachability::{Extent, Reachability};
+use crate::gc::reachability::{Extent, Reachability};
+use crate::log::objects::FORMAT_VERSION;
 use crate::{ObjectRef, Snapshot, Table};
 
 const CHECK_CONCURRENCY: usize = 4;

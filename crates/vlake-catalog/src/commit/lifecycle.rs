@@ -1,0 +1,208 @@
+//! Creating and dropping a table. Each takes a log entry of its own, and these entries form a chain:
+//! a drop names the entry that created the table, and a creation directly follows a drop.
+//!
+//! Their keys outlive the tables, so each gets a pointer object that names its entry. Whoever extends
+//! the chain first writes the missing pointers, oldest first. A lookup thus takes a few requests,
+//! however long the chain is.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+use vlake_core::envelope::Format;
+use vlake_core::{Error, ErrorKind, Result, SnapshotId};
+
+use crate::commit::committer::Backoff;
+use crate::log::head::{Head, create_table_not_found_error};
+use crate::log::keys::CommitKey;
+use crate::log::paths;
+use crate::log::{Body, LoadedEntry};
+use crate::{AttributeDefinition, IdempotencyKey, Snapshot, Table, TableSettings};
+
+const POINTER_FORMAT: Format = Format { name: "key pointer", magic: *b"VLKP", version: 1 };
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct DroppedTable {
+    pub created_snapshot: SnapshotId,
+    pub dropped_snapshot: SnapshotId,
+    pub retention: Duration,
+}
+
+impl Head {
+    /// The last entry that created or dropped a table, or 0.
+    pub fn get_lifecycle_snapshot(&self) -> SnapshotId {
+        self.snapshot.as_ref().map_or(self.id, |it| it.get_state().identity.created_snapshot)
+    }
+}
+
+impl Table {
+    /// Returns the table's first snapshot. For a repeat of `key`, that table may be dropped by now.
+    pub(crate) async fn commit_creation(
+        &self,
+        settings: TableSettings,
+        attributes: &[AttributeDefinition],
+        key: Option<&IdempotencyKey>,
+    ) -> Result<Snapshot> {
+        let uuid = self.get_environment().generate_id();
+        let create_body = |head: &Head, key| match head.snapshot {
+            None => Ok(Body::CreateTable {
+                key,
+                uuid,
+                settings: settings.clone(),
+                attributes: attributes.to_vec(),
+                name: Some(self.get_name().to_owned()),
+            }),
+            Some(_) => {
+                let message = format!("table {:?} already exists", self.get_name());
+                Err(Error::new(ErrorKind::TableExists, message))
+            }
+        };
+        let id = self.commit_lifecycle_entry(key, create_body).await?;
+        if let Some(snapshot) = self.inner.head.find_recent(id) {
+            return Ok(snapshot);
+        }
+        let log = &self.inner.log;
+        Ok(Snapshot::new(log.load_state(id, None).await?, log.objects.clone()))
+    }
+
+    pub(crate) async fn commit_drop(&self, key: Option<&IdempotencyKey>) -> Result<()> {
+        let create_body = |head: &Head, key| {
+            let snapshot = head.snapshot.as_ref();
+            let snapshot = snapshot.ok_or_else(|| create_table_not_found_error(self.get_name()))?;
+            let retention_seconds = snapshot.get_settings().retention_seconds;
+            let created_snapshot = head.get_lifecycle_snapshot();
+            Ok(Body::DropTable { key, created_snapshot, retention_seconds })
+        };
+        self.commit_lifecycle_entry(key, create_body).await.map(drop)
+    }
+
+    /// Returns the entry that holds the key.
+    async fn commit_lifecycle_entry(
+        &self,
+        client_key: Option<&IdempotencyKey>,
+        create_body: impl Fn(&Head, CommitKey) -> Result<Body>,
+    ) -> Result<SnapshotId> {
+        let key = CommitKey::new(self.get_environment(), client_key);
+        // Only a call that will put an entry keeps this node's commits waiting.
+        let mut streak = None;
+        let mut backoff = Backoff::default();
+        self.refresh_head().await?;
+        let mut searched_snapshot = 0;
+        loop {
+            let head = self.inner.head.get();
+            let last = head.get_lifecycle_snapshot();
+            if last > searched_snapshot {
+                streak = None;
+                if let Some(id) = self.find_lifecycle_key(&key, last).await? {
+                    return Ok(id);
+                }
+                searched_snapshot = last;
+            }
+            let body = create_body(&head, key)?;
+            let Some(streak) = &mut streak else {
+                streak = Some(self.inner.committer.streak.lock().await);
+                continue;
+            };
+            let entry = head.create_entry(&self.inner.log.objects, body);
+            let loaded = LoadedEntry { entry, commands: Vec::new() };
+            let state = self.inner.log.apply_entry(None, &loaded).await?;
+            if self.put_entry(loaded.entry, state, streak, &mut backoff).await? {
+                return Ok(head.id + 1);
+            }
+            if self.inner.head.get().get_lifecycle_snapshot() == last {
+                self.request_turn().await;
+            }
+        }
+    }
+
+    /// The entry with `key` in the chain that ends at entry `last`.
+    async fn find_lifecycle_key(
+        &self,
+        key: &CommitKey,
+        last: SnapshotId,
+    ) -> Result<Option<SnapshotId>> {
+        self.write_missing_pointers(last).await?;
+        let path = paths::format_key_pointer_path(self.get_name(), key.key);
+        let content = self.inner.log.objects.store.get_or_confirm_absence(&path).await?;
+        // In a backup, a pointer can name an entry that was left out, or has been replaced since.
+        let Some(id) = decode_pointer(&path, content)?.filter(|id| *id <= last) else {
+            return Ok(None);
+        };
+        match self.inner.log.read(id).await?.body {
+            Body::CreateTable { key: other, .. } | Body::DropTable { key: other, .. }
+                if other.key == key.key =>
+            {
+                key.check_content(other.content_hash).map(|()| Some(id))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    async fn write_missing_pointers(&self, last: SnapshotId) -> Result<()> {
+        let store = &self.inner.log.objects.store;
+        let (mut id, mut missing, started_at) = (last, Vec::new(), Instant::now());
+        while id > 0 {
+            let (key, previous_id, _) = self.read_lifecycle_entry(id).await?;
+            let path = paths::format_key_pointer_path(self.get_name(), key.key);
+            let pointer = match self.read_pointer_at(path.clone()).await {
+                Err(error) if error.is_damage() => None,
+                pointer => pointer?,
+            };
+            if pointer == Some(id) {
+                store.sync(&path).await?;
+                break;
+            }
+            missing.push((path, id));
+            id = previous_id;
+        }
+        for (path, id) in missing.into_iter().rev() {
+            // Concurrent calls miss the same pointer, and a cancelled overwrite can destroy it.
+            let mut last_pointer = self.inner.committer.last_pointer.lock().await;
+            if last_pointer.0 != id || last_pointer.1 <= started_at {
+                store.put(&path, POINTER_FORMAT.encode(&id)).await?;
+                *last_pointer = (id, Instant::now());
+            }
+        }
+        Ok(())
+    }
+
+    /// A miss is not confirmed, so it does not prove that a key is unused.
+    pub(super) async fn read_pointer_at(&self, path: String) -> Result<Option<SnapshotId>> {
+        let content = self.inner.log.objects.store.get_if_present(&path).await?;
+        decode_pointer(&path, content)
+    }
+
+    /// The entry's key, the id of the previous entry of the chain, and the table that it dropped.
+    pub(crate) async fn read_lifecycle_entry(
+        &self,
+        id: SnapshotId,
+    ) -> Result<(CommitKey, SnapshotId, Option<DroppedTable>)> {
+        match self.inner.log.read(id).await?.body {
+            Body::CreateTable { key, .. } => Ok((key, id - 1, None)),
+            Body::DropTable { key, created_snapshot, retention_seconds }
+                if created_snapshot < id =>
+            {
+                let retention = Duration::from_secs(retention_seconds);
+                let table = DroppedTable { created_snapshot, dropped_snapshot: id, retention };
+                Ok((key, created_snapshot, Some(table)))
+            }
+            _ => Err(Error::corrupt(format!("log entry {id} neither creates nor drops a table"))),
+        }
+    }
+}
+
+fn decode_pointer(path: &str, content: Option<bytes::Bytes>) -> Result<Option<SnapshotId>> {
+    let id = content.map(|content| POINTER_FORMAT.decode(&content));
+    id.transpose().map_err(|error| error.with_context(path))
+}
+
+impl Snapshot {
+    /// Fails if `seen_snapshot` belongs to an earlier table with this one's name.
+    pub fn check_not_recreated(&self, seen_snapshot: SnapshotId) -> Result<()> {
+        if self.get_created_snapshot() <= seen_snapshot {
+            return Ok(());
+        }
+        let message =
+            format!("table {:?} was dropped after snapshot {seen_snapshot}", self.get_table_name());
+        Err(Error::new(ErrorKind::TableNotFound, message))
+    }
+}

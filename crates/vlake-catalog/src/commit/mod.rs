@@ -1,0 +1,10 @@
+//! The path of a write into the log: submission, admission and group commit.
+
+pub(crate) mod committer;
+pub(crate) mod dropped_keys;
+pub(crate) mod lifecycle;
+pub(crate) mod open_writes;
+pub(crate) mod submit;
+pub(crate) mod waiters;
+pub(crate) mod write_permit;
+pub(crate) mod write_window;

@@ -1,0 +1,225 @@
+//! Calls between the catalogs of a cluster. Each saves store requests, and each has a fallback that
+//! needs only the store.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep_until};
+use vlake_cluster::{Address, Cluster, MemberState, Role, Service};
+use vlake_core::{Deadline, Result, SnapshotId};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::commit::write_permit;
+use crate::commit::{open_writes, waiters};
+use crate::forwarding::forward;
+use crate::log::Entry;
+use crate::log::entry_locks;
+use crate::{Catalog, Table};
+
+/// Also takes the sender's address and its [`Entry::writer`].
+const ANNOUNCE: Service<(String, Update, (Address, u32)), ()> = Service::new("catalog.announce.v4");
+/// Takes the caller's cached head, and answers after a probe that started later.
+const PROBE: Service<(String, SnapshotId), Update> = Service::new("catalog.probe.v3");
+
+const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A probe through a peer may take this many usual probes. Otherwise every node would probe a store
+/// that is slow or throttling, and make that worse.
+const PEER_PROBE_TIMEOUT_FACTOR: u32 = 4;
+
+/// A store that answers a probe faster than this is probed by every node.
+const MAX_FAST_PROBE_DURATION: Duration = Duration::from_millis(2);
+/// A node sends one of this many probes to the store in any case, to notice that it is fast.
+const DIRECT_PROBE_PERIOD: u64 = 256;
+
+/// A peer's head, and the durable entries that lead to it, as far as it has them in memory.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Update {
+    head: SnapshotId,
+    entries: Vec<Entry>,
+}
+
+pub(crate) struct Peers {
+    pub cluster: Cluster,
+    /// Selects the preferred committer and the nodes that probe the store.
+    table_hash: u64,
+    /// Of the last probe that read the store.
+    probe_duration: Mutex<Duration>,
+    /// The [`Entry::writer`] of each member that has announced an entry.
+    writers: Mutex<BTreeMap<Address, u32>>,
+}
+
+impl Peers {
+    pub fn new(cluster: Cluster, table: &str) -> Self {
+        let (probe_duration, writers) = Default::default();
+        Self { cluster, table_hash: xxh3_64(table.as_bytes()), probe_duration, writers }
+    }
+
+    /// The peer whose entries have this [`Entry::writer`].
+    pub fn find_writer(&self, writer: u32) -> Option<Address> {
+        self.writers
+            .lock()
+            .iter()
+            .find(|(_, it)| **it == writer)
+            .map(|(address, _)| address.clone())
+    }
+
+    fn record_writer(&self, address: Address, writer: u32) {
+        let mut writers = self.writers.lock();
+        if writers.insert(address, writer).is_none() {
+            let view = self.cluster.get_view();
+            writers.retain(|address, _| view.find_member(address).is_some());
+        }
+    }
+
+    /// The number of available nodes with `role` that are preferred to this one.
+    pub fn find_own_rank(&self, role: Role) -> usize {
+        let view = self.cluster.get_view();
+        let members = view.rank_members(role, self.table_hash).into_iter();
+        let preferred = members.take_while(|it| it.address != *self.cluster.get_address());
+        preferred.filter(|it| it.is_reachable && it.state == MemberState::Ready).count()
+    }
+
+    /// The node with `role` that should do the table's work, unless it is this one.
+    pub fn find_other_leader(&self, role: Role) -> Option<Address> {
+        let leader = self.cluster.get_view().select_leader(role, self.table_hash)?.address.clone();
+        (leader != *self.cluster.get_address()).then_some(leader)
+    }
+}
+
+pub(crate) fn register_services(cluster: &Cluster, catalog: &Catalog) {
+    entry_locks::register_service(cluster, catalog);
+    forward::register_service(cluster, catalog);
+    waiters::register_service(cluster, catalog);
+    open_writes::register_service(cluster, catalog);
+    write_permit::register_services(cluster, catalog);
+    let get_catalog = catalog.create_weak_accessor();
+    cluster.register(&ANNOUNCE, move |(name, update, (address, writer))| {
+        let table = get_catalog().map(|catalog| catalog.insert_table(&name));
+        async move {
+            let table = table?;
+            table.inner.peers.iter().for_each(|peers| peers.record_writer(address.clone(), writer));
+            // A peer also announces the entries to which it has lost, which may come from a copy.
+            if update.entries.iter().any(|entry| entry.writer == writer) {
+                table.inner.log.record_peer_commit();
+            }
+            table.apply_update(update).await
+        }
+    });
+    let get_catalog = catalog.create_weak_accessor();
+    cluster.register(&PROBE, move |(name, known)| {
+        let catalog = get_catalog();
+        async move {
+            let table = catalog?.open_log(&name).await?;
+            table.refresh_head().await?;
+            Ok(table.create_update(known))
+        }
+    });
+}
+
+impl Table {
+    pub(crate) fn create_update(&self, after: SnapshotId) -> Update {
+        let (head, entries) = self.inner.head.list_entries(after);
+        Update { head, entries }
+    }
+
+    /// On success, the cached head is at least the peer's.
+    pub(crate) async fn apply_update(&self, update: Update) -> Result<()> {
+        self.inner.head.record_reported_head(update.head);
+        for entry in update.entries {
+            if self.inner.head.advance(entry).await.is_err() {
+                break;
+            }
+        }
+        let head = &self.inner.head;
+        if head.get_id() < update.head {
+            head.read_ahead(head.get_id(), None).await?;
+        }
+        if head.get_id() < update.head {
+            // An entry in between is lost.
+            head.catch_up(update.head).await?;
+        }
+        Ok(())
+    }
+
+    /// Sends the entries after `after` to all peers, so that their next probe finds nothing new. Tries
+    /// again until a later announcement replaces this one, because idle peers seldom poll.
+    pub(crate) fn announce_entries(&self, after: SnapshotId) {
+        let Some(peers) = &self.inner.peers else { return };
+        let (table, cluster) = (Arc::downgrade(&self.inner), peers.cluster.clone());
+        let sender = (cluster.get_address().clone(), self.inner.log.objects.writer);
+        let request = (self.get_name().to_owned(), self.create_update(after), sender);
+        let mut pending: Vec<Address> =
+            cluster.get_view().members.iter().map(|member| member.address.clone()).collect();
+        pending.retain(|address| address != cluster.get_address());
+        self.get_environment().spawn(async move {
+            loop {
+                let (view, retry_at) = (cluster.get_view(), Instant::now() + ANNOUNCE_TIMEOUT);
+                let (view, cluster, request) = (&view, &cluster, &request);
+                // A node that has left the view has noticed that itself, and polls.
+                let find_failure = |address: Address| async move {
+                    let is_sent = view.find_member(&address)?.is_reachable
+                        && cluster
+                            .call(&address, &ANNOUNCE, request, ANNOUNCE_TIMEOUT)
+                            .await
+                            .is_ok();
+                    (!is_sent).then_some(address)
+                };
+                let failures = future::join_all(pending.into_iter().map(find_failure)).await;
+                pending = failures.into_iter().flatten().collect();
+                if pending.is_empty() {
+                    return;
+                }
+                sleep_until(retry_at).await;
+                if table.upgrade().is_none_or(|table| table.head.get_id() > request.1.head) {
+                    return;
+                }
+            }
+        });
+    }
+
+    /// One freshness probe. In a large cluster on a slow store, a few nodes probe for all others.
+    pub(crate) async fn probe_head(&self, probe_number: u64) -> Result<()> {
+        let Some(peers) = &self.inner.peers else { return self.probe_between_puts().await };
+        if *peers.probe_duration.lock() > MAX_FAST_PROBE_DURATION
+            && !probe_number.is_multiple_of(DIRECT_PROBE_PERIOD)
+            && let Some(address) = self.select_probing_peer(peers, probe_number)
+            && Box::pin(self.probe_peer(peers, &address)).await.is_ok()
+        {
+            return Ok(());
+        }
+        let started_at = Instant::now();
+        self.probe_between_puts().await?;
+        *peers.probe_duration.lock() = started_at.elapsed();
+        Ok(())
+    }
+
+    async fn probe_peer(&self, peers: &Peers, address: &str) -> Result<()> {
+        let request = (self.get_name().to_owned(), self.inner.head.get_id());
+        let mut call_timeout = (self.inner.prober.get_usual_duration() * PEER_PROBE_TIMEOUT_FACTOR)
+            .min(forward::compute_committer_timeout(Deadline::NONE))
+            .max(self.get_options().peer_probe_timeout);
+        // The peer may be waiting for a put. All nodes would then read its entry at once.
+        if self.has_entry_locks() {
+            call_timeout += entry_locks::MAX_PROBE_PAUSE;
+        }
+        self.apply_update(peers.cluster.call(address, &PROBE, &request, call_timeout).await?).await
+    }
+
+    /// Successive probes go to successive peers, so that a slow one delays no caller for long.
+    fn select_probing_peer(&self, peers: &Peers, probe_number: u64) -> Option<Address> {
+        let (view, options) = (peers.cluster.get_view(), self.get_options());
+        let mut probing = view.rank_members(Role::Query, peers.table_hash);
+        probing.retain(|member| member.is_reachable && member.state == MemberState::Ready);
+        let count = probing.len().div_ceil(options.nodes_per_prober).max(options.min_prober_count);
+        let own_address = peers.cluster.get_address();
+        if probing.len() <= count || probing[..count].iter().any(|it| it.address == *own_address) {
+            return None;
+        }
+        Some(probing[probe_number as usize % count].address.clone())
+    }
+}

@@ -1,0 +1,296 @@
+//! The key index: operation ids, idempotency keys and registered paths, as 128-bit hashes.
+//!
+//! A day of keys at 100 commits a second does not fit in every node's memory, and registered paths
+//! are kept forever. So only the keys since the last checkpoint are in the state. A checkpoint moves
+//! them into a log-structured merge tree of sorted runs, and the submitter of an operation searches
+//! those runs before it submits. The committer never reads them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use serde::{Deserialize, Serialize};
+use vlake_core::envelope::Format;
+use vlake_core::{Environment, Error, ErrorKind, FileId, Result, SnapshotId};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+use crate::legacy::references::Reference;
+use crate::log::objects::{FORMAT_VERSION, Objects, REQUEST_CONCURRENCY, StoredObject};
+use crate::state::{ObjectUse, State};
+use crate::{IdempotencyKey, Receipt};
+
+/// Each run has more than this many times the records of the next.
+const RUN_SIZE_RATIO: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Key([u8; 16]);
+
+impl Key {
+    pub fn for_path(path: &str) -> Self {
+        Self(xxh3_128_with_seed(path.as_bytes(), 1).to_be_bytes())
+    }
+
+    /// Its record has the receipt of the snapshot that made a pending write visible.
+    pub fn for_pending_write(first_file_id: FileId) -> Self {
+        Self(xxh3_128_with_seed(&first_file_id.to_le_bytes(), 2).to_be_bytes())
+    }
+
+    /// It has a record if the write was acknowledged with its commit, before it was visible.
+    pub fn for_acknowledged_write(first_file_id: FileId) -> Self {
+        Self(xxh3_128_with_seed(&first_file_id.to_le_bytes(), 3).to_be_bytes())
+    }
+}
+
+impl From<Key> for u128 {
+    fn from(key: Key) -> Self {
+        Self::from_be_bytes(key.0)
+    }
+}
+
+/// Identifies one commit across forwarding and retries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct CommitKey {
+    pub key: Key,
+    pub content_hash: u64,
+}
+
+impl CommitKey {
+    /// The hash of the client's key, or a random operation id.
+    pub fn new(environment: &Environment, key: Option<&IdempotencyKey>) -> Self {
+        let generate =
+            || Self { key: Key(environment.generate_id().to_be_bytes()), content_hash: 0 };
+        key.map_or_else(generate, Self::from)
+    }
+
+    /// Checks that the earlier commit with this key was the same request.
+    pub fn check_content(&self, content_hash: u64) -> Result<()> {
+        if content_hash == self.content_hash {
+            return Ok(());
+        }
+        let message = "Idempotency-Key was already used for a request with other content";
+        Err(Error::new(ErrorKind::IdempotencyKeyReused, message))
+    }
+
+    /// The receipt of the earlier commit with this key, if `record` describes one.
+    pub fn get_receipt(
+        &self,
+        record: Option<&KeyRecord>,
+        state: &State,
+    ) -> Result<Option<Receipt>> {
+        match record.filter(|record| record.is_live(state)) {
+            Some(KeyRecord::Commit { content_hash, receipt }) => {
+                self.check_content(*content_hash).map(|()| Some(*receipt))
+            }
+            _ => Ok(None),
+        }
+    }
+}
+
+impl From<&IdempotencyKey> for CommitKey {
+    fn from(IdempotencyKey { key, content_hash }: &IdempotencyKey) -> Self {
+        Self {
+            key: Key(xxh3_128_with_seed(key.as_bytes(), 0).to_be_bytes()),
+            content_hash: (content_hash ^ content_hash >> 64) as u64,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum KeyRecord {
+    Commit {
+        content_hash: u64,
+        receipt: Receipt,
+    },
+    /// A path that format version 1 has registered. Its removal writes a `File` record.
+    Path {
+        snapshot: SnapshotId,
+    },
+    /// The latest file at a registered path.
+    File {
+        snapshot: SnapshotId,
+        file_id: FileId,
+    },
+}
+
+impl KeyRecord {
+    pub fn get_snapshot(&self) -> SnapshotId {
+        match self {
+            Self::Commit { receipt, .. } => receipt.snapshot,
+            Self::Path { snapshot } | Self::File { snapshot, .. } => *snapshot,
+        }
+    }
+
+    /// For the record of a path.
+    pub fn is_registered(&self, state: &State) -> bool {
+        !matches!(self, Self::File { file_id, .. } if state.removals.files.contains(*file_id))
+    }
+
+    fn is_live(&self, state: &State) -> bool {
+        !matches!(self, Self::Commit { .. })
+            || self.get_snapshot() >= state.watermarks.oldest_key_snapshot
+    }
+}
+
+/// In key order.
+type Records = Vec<(Key, KeyRecord)>;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct KeyChunk(Records);
+
+impl StoredObject for KeyChunk {
+    const FORMAT: Format = Format { name: "key chunk", magic: *b"VLKY", version: FORMAT_VERSION };
+    const EXTENSION: &'static str = "keys";
+    const MEMORY_FACTOR: u64 = 3;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct KeyRun {
+    /// No record is newer.
+    last_snapshot: SnapshotId,
+    record_count: usize,
+    /// The first key and the path of each chunk, in key order.
+    chunks: Vec<(Key, Arc<str>)>,
+}
+
+/// What a [`KeyRun`] records about one of its chunks.
+#[derive(Clone, Debug)]
+pub(crate) struct KeyChunkBounds {
+    first_key: Key,
+    /// The first key of the next chunk.
+    end_key: Option<Key>,
+    run_chunk_count: usize,
+    run_record_count: usize,
+    last_snapshot: SnapshotId,
+}
+
+impl KeyChunkBounds {
+    pub fn matches_chunk(&self, KeyChunk(records): &KeyChunk) -> bool {
+        // All chunks of a run have one length, except that the last may be shorter.
+        let (length, other_count) = (records.len(), self.run_chunk_count - 1);
+        let rest = self.run_record_count.checked_sub(length);
+        let is_length_valid = rest.is_some_and(|rest| match self.end_key {
+            Some(_) => length * (other_count - 1) < rest && rest <= length * other_count,
+            None => rest >= length * other_count && rest.is_multiple_of(other_count),
+        });
+        is_length_valid
+            && records.first().is_some_and(|(key, _)| *key == self.first_key)
+            && records.iter().all(|(key, record)| {
+                self.end_key.is_none_or(|end| *key < end)
+                    && record.get_snapshot() <= self.last_snapshot
+            })
+    }
+}
+
+impl KeyRun {
+    fn get_reference(&self, index: usize) -> Reference {
+        Reference::Keys(KeyChunkBounds {
+            first_key: self.chunks[index].0,
+            end_key: self.chunks.get(index + 1).map(|(key, _)| *key),
+            run_chunk_count: self.chunks.len(),
+            run_record_count: self.record_count,
+            last_snapshot: self.last_snapshot,
+        })
+    }
+
+    pub fn list_references(&self) -> Vec<(Arc<str>, Reference)> {
+        let chunks = self.chunks.iter().enumerate();
+        chunks.map(|(index, (_, path))| (path.clone(), self.get_reference(index))).collect()
+    }
+
+    pub fn list_objects(&self) -> impl Iterator<Item = ObjectUse> {
+        self.chunks.iter().map(|(_, path)| path.into())
+    }
+}
+
+/// Returns the newest record of each of `keys` that exists. Records up to snapshot `after` may be
+/// left out.
+pub(crate) async fn find_records(
+    objects: &Objects,
+    state: &State,
+    keys: &[Key],
+    after: SnapshotId,
+) -> Result<BTreeMap<Key, KeyRecord>> {
+    let mut lookups: BTreeMap<(usize, usize), Vec<Key>> = BTreeMap::new();
+    for (run_index, run) in state.key_runs.iter().enumerate() {
+        for key in keys.iter().filter(|_| run.last_snapshot > after) {
+            let chunk_count = run.chunks.partition_point(|(first_key, _)| first_key <= key);
+            if let Some(index) = chunk_count.checked_sub(1) {
+                lookups.entry((run_index, index)).or_default().push(*key);
+            }
+        }
+    }
+    let search_chunk = |((run_index, index), keys): ((usize, usize), Vec<Key>)| async move {
+        let run = &state.key_runs[run_index];
+        let chunk =
+            objects.load::<KeyChunk>(&run.chunks[index].1, || run.get_reference(index)).await?;
+        let find_index = |key: &Key| chunk.0.binary_search_by_key(key, |record| record.0).ok();
+        Ok::<Vec<_>, Error>(keys.iter().filter_map(find_index).map(|it| chunk.0[it]).collect())
+    };
+    let searches = stream::iter(lookups).map(search_chunk).buffered(REQUEST_CONCURRENCY);
+    let mut records = searches.boxed().try_concat().await?;
+    records.extend(keys.iter().filter_map(|key| Some((*key, *state.recent_keys.get(key)?))));
+    // Oldest first, and the last record of a key wins.
+    Ok(records.into_iter().collect())
+}
+
+/// Merges `state.recent_keys` with the runs that are not much larger. Returns the number of runs
+/// that stay, and the run that replaces the others. Holds a few chunks in memory at a time.
+pub(crate) async fn write_run(objects: &Objects, state: &State) -> Result<(usize, KeyRun)> {
+    let mut record_count = state.recent_keys.len();
+    let mut kept_count = state.key_runs.len();
+    let recent = state.recent_keys.iter().map(|(key, record)| (*key, *record)).collect();
+    let mut cursors = vec![Cursor::new(stream::iter([Ok(recent)]).boxed())];
+    while let Some(run) = state.key_runs[..kept_count].last()
+        && run.record_count <= record_count * RUN_SIZE_RATIO
+    {
+        (kept_count, record_count) = (kept_count - 1, record_count + run.record_count);
+        let read = move |(path, reference): (Arc<str>, Reference)| async move {
+            Ok(objects.read::<KeyChunk>(&path, reference).await?.0)
+        };
+        cursors
+            .push(Cursor::new(stream::iter(run.list_references()).map(read).buffered(8).boxed()));
+    }
+    let chunks = stream::try_unfold(cursors, move |mut cursors| async move {
+        let records = merge_chunk(&mut cursors, state, objects.options.chunk_key_count).await?;
+        Ok::<_, Error>((!records.is_empty()).then_some((records, cursors)))
+    });
+    let write_chunk = move |records: Records| async move {
+        let (first_key, count) = (records[0].0, records.len());
+        Ok(((first_key, objects.stage(state, Arc::new(KeyChunk(records))).await?), count))
+    };
+    let written: Vec<_> = chunks.map_ok(write_chunk).try_buffered(16).boxed().try_collect().await?;
+    let record_count = written.iter().map(|(_, count)| count).sum();
+    let chunks = written.into_iter().map(|(chunk, _)| chunk).collect();
+    Ok((kept_count, KeyRun { last_snapshot: state.id, record_count, chunks }))
+}
+
+struct Cursor<'a> {
+    chunks: stream::Fuse<BoxStream<'a, Result<Records>>>,
+    records: VecDeque<(Key, KeyRecord)>,
+}
+
+impl<'a> Cursor<'a> {
+    fn new(chunks: BoxStream<'a, Result<Records>>) -> Self {
+        Self { chunks: chunks.fuse(), records: VecDeque::new() }
+    }
+}
+
+/// Takes up to `limit` live records in key order. Of equal keys, the first cursor's is the newest.
+async fn merge_chunk(cursors: &mut [Cursor<'_>], state: &State, limit: usize) -> Result<Records> {
+    let mut records = Vec::with_capacity(limit);
+    while records.len() < limit {
+        for cursor in cursors.iter_mut().filter(|cursor| cursor.records.is_empty()) {
+            cursor.records = cursor.chunks.try_next().await?.unwrap_or_default().into();
+        }
+        let fronts = cursors.iter().filter_map(|cursor| cursor.records.front().copied());
+        let Some((key, record)) = fronts.min_by_key(|(key, _)| *key) else { break };
+        for cursor in cursors.iter_mut() {
+            cursor.records.pop_front_if(|front| front.0 == key);
+        }
+        if record.is_live(state) {
+            records.push((key, record));
+        }
+    }
+    Ok(records)
+}

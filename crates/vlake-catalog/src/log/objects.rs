@@ -1,0 +1,262 @@
+//! Typed reads and writes of the catalog's immutable objects, and their cache.
+
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use bytes::Bytes;
+use quick_cache::Weighter;
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use rustc_hash::FxBuildHasher;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
+use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES, read_version};
+use vlake_core::{Environment, Error, Priority, Result};
+use vlake_storage::Store;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::CatalogOptions;
+use crate::gc::age::StoreClock;
+use crate::legacy::references::Reference;
+use crate::log::replay_queue::{ReplayLimits, charge_replay};
+use crate::log::snapshot_caches::LargeSnapshotCaches;
+use crate::state::State;
+
+/// The number of store requests that one catalog task has in flight.
+pub(crate) const REQUEST_CONCURRENCY: usize = 32;
+
+/// About the memory of a snapshot and its entry that the next snapshot does not share.
+const SNAPSHOT_SIZE_BYTES: usize = 32 << 10;
+
+/// The version of log entries and of every [`StoredObject`]. They share types, so they change together.
+pub(crate) const FORMAT_VERSION: u32 = 3;
+
+/// From this version on, the payload of a [`StoredObject`] ends with the hash of its path.
+const PATH_HASH_VERSION: u32 = 3;
+
+pub(crate) trait StoredObject: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const FORMAT: Format;
+    const EXTENSION: &'static str;
+    /// About how many bytes of memory one stored byte takes when decoded.
+    const MEMORY_FACTOR: u64;
+
+    /// A kind that has a frozen type for version 1 overrides this.
+    fn deserialize_v1(payload: &[u8]) -> Result<Self> {
+        Self::FORMAT.deserialize_version(1, payload)
+    }
+
+    fn encode(&self, path: &str) -> Bytes {
+        Self::FORMAT.encode(&(self, hash_path(path)))
+    }
+
+    fn decode(path: &str, sealed: &[u8]) -> Result<Self> {
+        match Self::FORMAT.open_any_version(sealed)? {
+            (1, payload) => Self::deserialize_v1(payload),
+            (PATH_HASH_VERSION.., payload) if !payload.ends_with(&hash_path(path)) => {
+                Err(Error::corrupt(format!("{} was written for another path", Self::FORMAT.name)))
+            }
+            (version, payload) => Self::FORMAT.deserialize_version(version, payload),
+        }
+    }
+}
+
+fn hash_path(path: &str) -> [u8; 8] {
+    xxh3_64(path.as_bytes()).to_le_bytes()
+}
+
+#[derive(Clone)]
+struct CachedObject {
+    value: Arc<dyn Any + Send + Sync>,
+    size_bytes: u64,
+}
+
+#[derive(Clone)]
+struct SizeWeighter;
+
+impl Weighter<Arc<str>, CachedObject> for SizeWeighter {
+    fn weight(&self, _: &Arc<str>, object: &CachedObject) -> u64 {
+        object.size_bytes
+    }
+}
+
+/// What all tables of a catalog share.
+pub(crate) struct Objects {
+    pub environment: Environment,
+    pub store: Arc<dyn Store>,
+    pub options: CatalogOptions,
+    pub clock: StoreClock,
+    /// Identifies this process in log entries.
+    pub writer: u32,
+    /// The number of open tables.
+    pub table_count: AtomicUsize,
+    pub replay_limits: ReplayLimits,
+    pub large_snapshot_caches: LargeSnapshotCaches,
+    cache: Cache<Arc<str>, CachedObject, SizeWeighter, FxBuildHasher>,
+}
+
+impl Objects {
+    pub fn new(environment: Environment, store: Arc<dyn Store>, options: CatalogOptions) -> Self {
+        // One shard, because an object may take a large part of the capacity.
+        let cache_options = quick_cache::OptionsBuilder::new()
+            .shards(1)
+            .estimated_items_capacity(4096)
+            .weight_capacity(options.cache_size_bytes as u64)
+            .build()
+            .expect("the capacities are set");
+        let lifecycle = DefaultLifecycle::default();
+        let cache = Cache::with_options(cache_options, SizeWeighter, FxBuildHasher, lifecycle);
+        let writer = environment.generate_u64() as u32;
+        let replay_limits = ReplayLimits::new(options.cache_size_bytes);
+        let (clock, table_count, large_snapshot_caches) = Default::default();
+        Self {
+            environment,
+            store,
+            options,
+            clock,
+            writer,
+            table_count,
+            replay_limits,
+            large_snapshot_caches,
+            cache,
+        }
+    }
+
+    /// Runs `job` on a compute thread if `is_large`, and otherwise saves the handoff.
+    pub async fn run_job<T: Send + 'static>(
+        &self,
+        is_large: bool,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if is_large {
+            self.environment.get_compute().run(Priority::Foreground, job).await
+        } else {
+            job()
+        }
+    }
+
+    /// Reads through the cache. Concurrent misses share one request. Only a miss calls `get_reference`.
+    pub async fn load<T: StoredObject>(
+        &self,
+        path: &Arc<str>,
+        get_reference: impl FnOnce() -> Reference,
+    ) -> Result<Arc<T>> {
+        let cached = match self.cache.get(path) {
+            Some(cached) => cached,
+            None => Box::pin(self.load_missing::<T>(path, get_reference())).await?,
+        };
+        charge_replay(cached.size_bytes as usize).await;
+        Ok(cached.value.downcast().expect("a path's extension determines its type"))
+    }
+
+    pub fn find_cached<T: StoredObject>(&self, key: &Arc<str>) -> Option<Arc<T>> {
+        self.cache.get(key)?.value.downcast().ok()
+    }
+
+    async fn load_missing<T: StoredObject>(
+        &self,
+        path: &Arc<str>,
+        reference: Reference,
+    ) -> Result<CachedObject> {
+        let read = async {
+            let content = self.store.get(path).await?;
+            let size_bytes = content.len() as u64 * T::MEMORY_FACTOR;
+            Ok(CachedObject {
+                value: Arc::new(self.decode::<T>(path, reference, content).await?),
+                size_bytes,
+            })
+        };
+        self.cache.get_or_insert_async(path, read).await
+    }
+
+    /// Bypasses the cache, for scans that would evict what queries need.
+    pub async fn read<T: StoredObject>(&self, path: &str, reference: Reference) -> Result<T> {
+        Ok(self.read_with_hash_flag(path, reference).await?.0)
+    }
+
+    /// As [`Self::read`], and also returns whether the object's format version has the hash of `path`.
+    pub async fn read_with_hash_flag<T: StoredObject>(
+        &self,
+        path: &str,
+        reference: Reference,
+    ) -> Result<(T, bool)> {
+        let content = self.store.get(path).await?;
+        charge_replay(content.len() * T::MEMORY_FACTOR as usize).await;
+        let has_path_hash = read_version(&content) >= Some(PATH_HASH_VERSION);
+        Ok((self.decode(path, reference, content).await?, has_path_hash))
+    }
+
+    async fn decode<T: StoredObject>(
+        &self,
+        path: &str,
+        reference: Reference,
+        content: Bytes,
+    ) -> Result<T> {
+        let path = path.to_owned();
+        let decode = move || {
+            let value = T::decode(&path, &content).map_err(|error| error.with_context(&path))?;
+            let payload = &content[..content.len() - TRAILER_SIZE_BYTES];
+            if payload.ends_with(&hash_path(&path))
+                || reference.matches_object(&path, &value, content.len() as u64)
+            {
+                return Ok(value);
+            }
+            Err(Error::corrupt(format!("{path}: {} does not match its reference", T::FORMAT.name)))
+        };
+        self.run_job(true, decode).await
+    }
+
+    pub fn insert<T: StoredObject>(&self, path: Arc<str>, value: Arc<T>) {
+        let size_bytes = measure_encoded_size(&*value) as u64 * T::MEMORY_FACTOR;
+        self.cache.insert(path, CachedObject { value, size_bytes });
+    }
+
+    /// The number of snapshots before its head that each open table may keep in memory.
+    pub fn compute_snapshot_share(&self) -> usize {
+        self.compute_table_share_bytes() / SNAPSHOT_SIZE_BYTES
+    }
+
+    pub fn compute_table_share_bytes(&self) -> usize {
+        self.options.cache_size_bytes / self.table_count.load(Ordering::Relaxed).max(1)
+    }
+
+    pub fn get_cache_size_bytes(&self) -> u64 {
+        self.cache.weight()
+    }
+
+    pub fn create_path<T: StoredObject>(&self, seen: &State) -> Arc<str> {
+        let random = self.environment.generate_u64();
+        seen.get_namespace().format_staged_path(seen.id, random, T::EXTENSION)
+    }
+
+    /// Writes `value` to a new path under `seen`.
+    pub async fn stage<T: StoredObject>(&self, seen: &State, value: Arc<T>) -> Result<Arc<str>> {
+        let path = self.create_path::<T>(seen);
+        self.write(&path, value).await?;
+        Ok(path)
+    }
+
+    /// Returns the size of the object.
+    pub async fn write<T: StoredObject>(&self, path: &str, value: Arc<T>) -> Result<u64> {
+        let owned_path = path.to_owned();
+        let content = self.run_job(true, move || value.encode(&owned_path)).await;
+        let size_bytes = content.len() as u64;
+        self.store.put(path, content).await?;
+        Ok(size_bytes)
+    }
+}
+
+pub(crate) fn measure_encoded_size(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("stored types serialize")
+}
+
+/// `imbl` itself reserves memory for whatever length the input claims.
+pub(crate) fn deserialize_map<'de, D, K, V>(input: D) -> Result<imbl::OrdMap<K, V>, D::Error>
+where
+    D: Deserializer<'de>,
+    K: Deserialize<'de> + Ord + Clone,
+    V: Deserialize<'de> + Clone,
+{
+    BTreeMap::deserialize(input).map(|map: BTreeMap<K, V>| map.into_iter().collect())
+}

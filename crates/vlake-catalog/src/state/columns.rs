@@ -1,0 +1,233 @@
+//! A summary of a table's columns over all its files, so that names and types can be checked without
+//! reading any of them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use vlake_core::{Error, FileId, Result};
+use vlake_filter::TypeSet;
+
+use crate::DataFile;
+
+/// Bounds the share of the columns in a checkpoint root.
+const MAX_NAMES_SIZE_BYTES: usize = 1 << 20;
+
+/// A column of one file, or of all files.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Column {
+    pub name: Arc<str>,
+    /// Whether a path gives this Hive partition column a value that is not an integer.
+    pub is_text_partition: bool,
+    /// The attribute types that match the declared types of its values.
+    pub natural_types: TypeSet,
+    /// The attribute types to which all its values convert without loss.
+    pub convertible_types: TypeSet,
+    /// Of its first timestamps that have one.
+    pub time_zone: Option<Arc<str>>,
+    pub arrow_type: ArrowType,
+}
+
+/// The exact type of a column's values.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ArrowType {
+    /// All values are null.
+    Null,
+    /// As JSON text, which the catalog does not interpret.
+    Described(Arc<str>),
+    /// The files disagree, or the type has no description.
+    Unknown,
+}
+
+impl Column {
+    /// A column whose values are all null.
+    pub fn new(name: Arc<str>) -> Self {
+        Self {
+            name,
+            is_text_partition: false,
+            natural_types: TypeSet::NONE,
+            convertible_types: TypeSet::ALL,
+            time_zone: None,
+            arrow_type: ArrowType::Null,
+        }
+    }
+
+    pub fn has_values(&self) -> bool {
+        self.arrow_type != ArrowType::Null
+    }
+
+    /// The column that has the values of both.
+    fn merge(&self, other: &Self) -> Self {
+        Self {
+            name: self.name.clone(),
+            is_text_partition: self.is_text_partition || other.is_text_partition,
+            natural_types: self.natural_types.unite(other.natural_types),
+            convertible_types: self.convertible_types.intersect(other.convertible_types),
+            time_zone: self.time_zone.clone().or(other.time_zone.clone()),
+            arrow_type: match (&self.arrow_type, &other.arrow_type) {
+                (ArrowType::Null, arrow_type) | (arrow_type, ArrowType::Null) => arrow_type.clone(),
+                (first, second) if first == second => first.clone(),
+                _ => ArrowType::Unknown,
+            },
+        }
+    }
+}
+
+/// Only grows within a revision, so a writer may leave out of its operation what that has recorded. The
+/// exception is [`crate::Replacement::replaced_columns`], for a table that accepts no other write.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ColumnSet {
+    #[serde(deserialize_with = "crate::log::objects::deserialize_map")]
+    columns: imbl::OrdMap<Arc<str>, Column>,
+    names_size_bytes: usize,
+    /// The columns of the files below this id are not recorded yet.
+    unrecorded_file_end: FileId,
+    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
+    revision: u32,
+}
+
+impl ColumnSet {
+    pub(crate) fn with_unrecorded_files(unrecorded_file_end: FileId) -> Self {
+        Self { unrecorded_file_end, ..Self::default() }
+    }
+
+    /// Whether no file has a column that the set lacks.
+    pub fn is_complete(&self) -> bool {
+        self.unrecorded_file_end == 0 && !self.is_full()
+    }
+
+    /// The files of format version 1 that `Operation::RecordColumns` has not reached.
+    pub fn get_unrecorded_file_ids(&self) -> Range<FileId> {
+        0..self.unrecorded_file_end
+    }
+
+    pub fn has_column(&self, name: &str) -> bool {
+        self.columns.contains_key(name)
+    }
+
+    pub fn get_column(&self, name: &str) -> Option<&Column> {
+        self.columns.get(name)
+    }
+
+    pub fn is_text_partition(&self, name: &str) -> bool {
+        self.get_column(name).is_some_and(|column| column.is_text_partition)
+    }
+
+    /// In ascending order.
+    pub fn iterate_names(&self) -> impl ExactSizeIterator<Item = &str> {
+        self.columns.keys().map(|name| &**name)
+    }
+
+    /// Returns whether `column` changed the set. A full set takes no new name.
+    pub fn insert(&mut self, column: &Column) -> bool {
+        let measure = |column: &Column| match &column.arrow_type {
+            ArrowType::Described(text) => size_of::<Column>() + column.name.len() + text.len(),
+            _ => size_of::<Column>() + column.name.len(),
+        };
+        let known = self.columns.get(&column.name);
+        let merged = known.map_or_else(|| column.clone(), |known| known.merge(column));
+        if known == Some(&merged) || (known.is_none() && self.is_full()) {
+            return false;
+        }
+        // The size never falls, because a full set may have missed names.
+        self.names_size_bytes += measure(&merged).saturating_sub(known.map_or(0, measure));
+        self.columns.insert(column.name.clone(), merged);
+        true
+    }
+
+    /// Discards what the set has recorded for the name of `column`.
+    pub(crate) fn replace_column(&mut self, column: &Column) {
+        if let Some(known) = self.columns.get_mut(&column.name) {
+            *known = column.clone();
+        }
+    }
+
+    /// Begins a new revision, which has `columns` in place of those with their names.
+    pub(crate) fn narrow_columns(&mut self, columns: &[Column]) {
+        columns.iter().for_each(|column| self.replace_column(column));
+        self.revision += 1;
+    }
+
+    pub fn get_revision(&self) -> u32 {
+        self.revision
+    }
+
+    /// Fails if the record of `file` may leave out a type that the set no longer has.
+    pub(crate) fn check_revision(&self, file: &DataFile) -> Result<()> {
+        if file.column_set_revision.is_none_or(|revision| revision == self.revision) {
+            return Ok(());
+        }
+        Err(Error::unavailable(
+            "the table's attributes changed during the write, which was not committed: repeat it",
+        ))
+    }
+
+    pub(crate) fn add_file(&mut self, file_id: FileId, file: &DataFile) {
+        match &file.new_columns {
+            Some(columns) => self.insert_all(columns),
+            None => self.unrecorded_file_end = file_id + 1,
+        }
+    }
+
+    pub(crate) fn record_files(
+        &mut self,
+        file_ids: &Range<FileId>,
+        columns: &[Column],
+    ) -> Result<()> {
+        let end = self.unrecorded_file_end;
+        if file_ids.is_empty() || file_ids.end != end {
+            return Err(Error::conflict(format!("file_ids {file_ids:?} does not end at {end}")));
+        }
+        self.insert_all(columns);
+        self.unrecorded_file_end = file_ids.start;
+        Ok(())
+    }
+
+    fn insert_all(&mut self, columns: &[Column]) {
+        for column in columns {
+            self.insert(column);
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.names_size_bytes > MAX_NAMES_SIZE_BYTES
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_column(name: &str, is_text_partition: bool) -> Column {
+        Column { is_text_partition, ..Column::new(name.into()) }
+    }
+
+    #[test]
+    fn partition_column_stays_text_after_one_text_value() {
+        let mut set = ColumnSet::default();
+        let changes = [false, false, true, false, true]
+            .map(|is_text_partition| set.insert(&create_column("month", is_text_partition)));
+        assert_eq!(changes, [true, false, true, false, false]);
+        assert!(set.is_text_partition("month") && set.is_complete());
+    }
+
+    #[test]
+    fn set_is_incomplete_until_all_version_1_files_are_recorded() {
+        let mut set = ColumnSet::with_unrecorded_files(5);
+        assert!(set.record_files(&(0..3), &[]).is_err());
+        set.record_files(&(3..5), &[create_column("title", false)]).unwrap();
+        assert!(set.has_column("title") && !set.is_complete());
+        set.record_files(&(0..3), &[]).unwrap();
+        assert!(set.is_complete());
+    }
+
+    #[test]
+    fn set_stops_growing_at_its_size_limit_and_is_then_incomplete() {
+        let mut set = ColumnSet::default();
+        for index in 0..2000 {
+            set.insert(&create_column(&format!("{index:01000}"), false));
+        }
+        assert!(!set.is_complete());
+        assert_eq!(set.iterate_names().len(), (1 << 20) / (1000 + size_of::<Column>()) + 1);
+    }
+}

@@ -1,0 +1,263 @@
+//! The operation by which files leave a table, and its rules.
+//!
+//! An added file has a new id, so no earlier delete hides its rows. The writer therefore lists the
+//! added rows that are deleted in the snapshot it has checked, and `apply` adds the tombstones of all
+//! later snapshots. See journal/file-removal.md.
+
+use std::sync::Arc;
+
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+use vlake_core::{Error, FileId, Result, RowId, RowIdRef, SnapshotId};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::state::State;
+use crate::state::apply::require;
+use crate::state::tombstones::TombstoneBatch;
+use crate::{Column, DeletionVectors, FileSet};
+
+/// What [`crate::Operation::ReplaceFiles`] does besides adding files.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Replacement {
+    /// In ascending order of id.
+    pub removed_files: Vec<RemovedFile>,
+    /// Rows to delete in files that stay.
+    pub deleted_rows: DeletionVectors,
+    /// Rows to delete in the added files, by the file's index in the operation.
+    pub deleted_added_rows: DeletionVectors,
+    /// Without it, no delete of a row in `removed_files` reaches the added files.
+    pub carried_deletes: Option<CarriedDeletes>,
+    pub source: Option<SourceChange>,
+    /// Summaries over the added files that replace the table's. Only valid if no other file stays.
+    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
+    pub replaced_columns: Vec<Column>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RemovedFile {
+    pub id: FileId,
+    pub path: Arc<str>,
+    pub row_count: u32,
+}
+
+/// The deletes of the removed files' rows up to `checked_snapshot` are in `ids` or in
+/// [`Replacement::deleted_added_rows`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CarriedDeletes {
+    pub checked_snapshot: SnapshotId,
+    pub ids: Vec<RowId>,
+    /// The added rows that may be new ones or copies from a lost file. A later delete of one conflicts.
+    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
+    pub ambiguous_ids: IdFilter,
+}
+
+/// Not `u128`, whose alignment would pad every row.
+pub type IdHash = [u64; 2];
+
+pub fn hash_id(id: RowIdRef<'_>) -> IdHash {
+    let hash = match id {
+        RowIdRef::Int64(id) => xxh3_128(&id.to_le_bytes()),
+        RowIdRef::String(id) => xxh3_128(id.as_bytes()),
+    };
+    [hash as u64, (hash >> 64) as u64]
+}
+
+/// A partitioned Bloom filter of ids, of at most 6 MiB. A value is the number of a partition, from 1 to 3,
+/// above 24 bits of the id's hash. Earlier writers used only a partition 0.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct IdFilter(RoaringBitmap);
+
+impl IdFilter {
+    const PARTITION_SIZE: u32 = 1 << 24;
+
+    fn compute_values(hash: IdHash) -> [u32; 3] {
+        [(1, hash[0] >> 40), (2, hash[0] >> 16), (3, hash[1])]
+            .map(|(index, bits)| index * Self::PARTITION_SIZE + bits as u32 % Self::PARTITION_SIZE)
+    }
+
+    pub fn insert_hash(&mut self, hash: IdHash) {
+        self.0.extend(Self::compute_values(hash));
+    }
+
+    pub fn may_contain_any<'a>(&self, ids: impl Iterator<Item = &'a RowId>) -> bool {
+        let mut values = ids.map(|id| Self::compute_values(hash_id(id.into())));
+        match self.0.min() {
+            None => false,
+            Some(..Self::PARTITION_SIZE) => {
+                values.any(|values| self.0.contains(values[0] % Self::PARTITION_SIZE))
+            }
+            Some(_) => values.any(|values| values.iter().all(|value| self.0.contains(*value))),
+        }
+    }
+}
+
+/// A version of the lake table that a table follows. The catalog only compares it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceVersion {
+    pub location: String,
+    pub version: String,
+    /// Tells versions of the same name apart.
+    pub fingerprint: String,
+}
+
+/// A compare-and-set. `None` is a table that follows no source.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceChange {
+    pub expected: Option<SourceVersion>,
+    pub new: Option<SourceVersion>,
+    /// The snapshot whose files were compared with `new`. Every later or pending write conflicts.
+    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
+    pub planned_snapshot: Option<SnapshotId>,
+}
+
+impl Replacement {
+    fn iterate_changed_files(&self) -> impl Iterator<Item = FileId> {
+        self.removed_files.iter().map(|file| file.id).chain(self.deleted_rows.keys().copied())
+    }
+
+    fn changes_file(&self, file_id: FileId) -> bool {
+        self.removed_files.binary_search_by_key(&file_id, |file| file.id).is_ok()
+            || self.deleted_rows.contains_key(&file_id)
+    }
+
+    pub(crate) fn has_ambiguous_ids(&self) -> bool {
+        self.carried_deletes.as_ref().is_some_and(|it| !it.ambiguous_ids.0.is_empty())
+    }
+
+    /// Once this has passed, nothing can prevent [`Self::take_effect`].
+    pub(crate) fn check(&self, state: &State, added_file_count: usize) -> Result<()> {
+        if !self.removed_files.is_sorted_by(|left, right| left.id < right.id)
+            || self.deleted_added_rows.keys().any(|index| *index as usize >= added_file_count)
+        {
+            return Err(Error::internal("removed_files or deleted_added_rows is malformed"));
+        }
+        match &self.source {
+            None => check_no_source(state)?,
+            Some(SourceChange { expected, planned_snapshot, .. }) => {
+                if let Some(snapshot) = *planned_snapshot {
+                    require!(
+                        state.is_unchanged_since(snapshot),
+                        "the table has changed since planned_snapshot {snapshot}"
+                    );
+                }
+                let is_pending = state.pending.iterate_replacements().any(|it| it.source.is_some());
+                require!(!is_pending, "another version of the source is pending");
+                require!(
+                    state.source.as_deref() == expected.as_ref(),
+                    "the table is no longer at the expected version of its source"
+                );
+            }
+        }
+        let pending: Vec<_> = state.pending.iterate_replacements().collect();
+        for file_id in self.iterate_changed_files() {
+            require!(state.is_file_visible(file_id), "file_id {file_id} is not in the table");
+            let is_claimed = pending.iter().any(|other| other.changes_file(file_id));
+            require!(!is_claimed, "a pending write changes file_id {file_id}");
+        }
+        if let Some(CarriedDeletes { checked_snapshot, ref ambiguous_ids, .. }) =
+            self.carried_deletes
+        {
+            let has_later_deletes =
+                |file: &RemovedFile| state.removals.has_rows_after(file.id, checked_snapshot);
+            require!(
+                state.last_retired_snapshot <= checked_snapshot
+                    && !self.removed_files.iter().any(has_later_deletes),
+                "rows were deleted after checked_snapshot {checked_snapshot}, and have no tombstone"
+            );
+            let later_ids = (self.removed_files.first().into_iter())
+                .flat_map(|file| state.tombstones.iterate_ids_after(checked_snapshot, file.id));
+            require!(
+                !ambiguous_ids.may_contain_any(later_ids),
+                "a delete after checked_snapshot {checked_snapshot} may concern a row of a lost file"
+            );
+        }
+        Ok(())
+    }
+
+    /// Deletes rows of the added files, which are the table's last ones.
+    pub(crate) fn delete_added_rows(&self, state: &mut State, first_file_id: FileId) {
+        let rows = self.deleted_added_rows.iter();
+        if state
+            .removals
+            .add_rows(state.id, rows.map(|(index, rows)| (first_file_id + index, rows)))
+        {
+            state.last_delete_snapshot = state.id;
+        }
+    }
+
+    /// Adds a tombstone for the added files, which are the table's last ones.
+    pub(crate) fn carry_deletes(&self, state: &mut State, first_file_id: FileId) {
+        let (Some(carried), Some(file)) = (&self.carried_deletes, self.removed_files.first())
+        else {
+            return;
+        };
+        let later_ids = state.tombstones.iterate_ids_after(carried.checked_snapshot, file.id);
+        let ids: Arc<[RowId]> = carried.ids.iter().chain(later_ids).cloned().collect();
+        if !ids.is_empty() && first_file_id < state.next_file_id {
+            state.tombstones.push(TombstoneBatch {
+                snapshot: state.id,
+                file_id_end: state.next_file_id,
+                invisible_files: FileSet::default().join(Some(0..first_file_id)),
+                ids,
+            });
+        }
+    }
+
+    /// Runs in the snapshot in which the added files become visible.
+    pub(crate) fn take_effect(&self, state: &mut State) {
+        let rows = self.deleted_rows.iter().map(|(file_id, rows)| (*file_id, rows));
+        if state.removals.add_rows(state.id, rows)
+            | state.removals.add_files(state.id, &self.removed_files)
+        {
+            state.last_delete_snapshot = state.id;
+        }
+        state.row_count -= self.count_removed_rows();
+        for column in &self.replaced_columns {
+            state.columns.replace_column(column);
+            state.attributes.narrow_float_type(column);
+        }
+        if let Some(source) = &self.source {
+            state.source = source.new.clone().map(Arc::new);
+            if source.new.is_none() && !state.is_entry_before_v3 {
+                state.last_detach_snapshot = state.id;
+            }
+        }
+    }
+
+    pub fn count_removed_rows(&self) -> u64 {
+        self.removed_files.iter().map(|file| u64::from(file.row_count)).sum()
+    }
+}
+
+/// The rows of a table that follows a source change only with the source's version.
+pub(crate) fn check_no_source(state: &State) -> Result<()> {
+    match state.get_latest_source().or(state.source.as_deref()) {
+        None => Ok(()),
+        Some(SourceVersion { location, .. }) => Err(Error::invalid_argument(format!(
+            "table {:?} follows {location}: change the rows there, and sync",
+            state.identity.name
+        ))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn filter_of_an_earlier_writer_contains_its_ids() {
+        let filter = IdFilter([(hash_id(RowIdRef::Int64(7))[0] >> 40) as u32].into());
+        let contains_id = |id| filter.may_contain_any([RowId::Int64(id)].iter());
+        assert_eq!([7, 8].map(contains_id), [true, false]);
+    }
+
+    /// An open bug: see journal/bug-rewritten-file-starves-during-upserts.md.
+    #[test]
+    #[should_panic(expected = "false positive")]
+    fn filter_of_a_million_ids_matches_no_large_delete_of_other_ids() {
+        let mut filter = IdFilter::default();
+        (0..1_000_000).for_each(|id| filter.insert_hash(hash_id(RowIdRef::Int64(id))));
+        let other_ids = Vec::from_iter((-100_000..0).map(RowId::Int64));
+        assert!(!filter.may_contain_any(other_ids.iter()), "false positive");
+    }
+}
