@@ -280,6 +280,10 @@ impl Store for InstrumentedStore {
         self.shared.inner.remove_abandoned_uploads().await
     }
 
+    async fn check_atomicity(&self) -> Result<()> {
+        self.shared.inner.check_atomicity().await
+    }
+
     async fn abort_uploads(&self, path: &str) -> Result<()> {
         self.shared.inner.abort_uploads(path).await
     }
@@ -342,6 +346,10 @@ impl Multipart for InstrumentedMultipart {
         self.store
             .run(request, self.inner.put_part(part), |()| transfer(content.len()), |_| None)
             .await
+    }
+
+    fn allows_hedged_parts(&self) -> bool {
+        self.inner.allows_hedged_parts()
     }
 
     async fn complete(&self) -> Result<()> {

@@ -131,5 +131,5 @@ async fn run_racing_puts(store: &dyn Store, environment: &Environment) -> Result
             "store replaced an object on a put-if-absent (If-None-Match: *), so it would lose commits",
         ));
     }
-    Ok(())
+    store.check_atomicity().await
 }

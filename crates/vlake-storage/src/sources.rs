@@ -153,6 +153,10 @@ impl Store for SourcedStore {
         self.store.remove_abandoned_uploads().await
     }
 
+    async fn check_atomicity(&self) -> Result<()> {
+        self.store.check_atomicity().await
+    }
+
     async fn abort_uploads(&self, path: &str) -> Result<()> {
         self.store.abort_uploads(path).await
     }

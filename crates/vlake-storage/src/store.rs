@@ -70,6 +70,12 @@ pub trait Store: Send + Sync + 'static {
     /// content.
     async fn put_if_absent(&self, path: &str, content: Bytes) -> Result<PutOutcome>;
 
+    /// Fails with `InvalidArgument` if concurrent calls of [`Store::put_if_absent`] can both succeed.
+    /// Only a store whose server may lack that guarantee sends requests.
+    async fn check_atomicity(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Aborts the unfinished uploads of `path`, whose object exists and is never replaced. On MinIO, a
     /// delayed put-if-absent can otherwise replace it while some of its drives are offline.
     async fn abort_uploads(&self, _path: &str) -> Result<()> {
@@ -186,6 +192,11 @@ pub struct Part {
 #[async_trait]
 pub trait Multipart: Send + Sync + 'static {
     async fn put_part(&self, part: Part) -> Result<()>;
+
+    /// Whether a stored part stays valid if another attempt of it arrives late or is cancelled.
+    fn allows_hedged_parts(&self) -> bool {
+        true
+    }
 
     /// Creates or replaces the object, durably. Every part must have been put.
     async fn complete(&self) -> Result<()>;

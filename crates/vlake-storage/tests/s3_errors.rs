@@ -201,7 +201,43 @@ async fn page_of_a_proxy_is_no_empty_listing() {
 }
 
 #[tokio::test]
-async fn listing_skips_invalid_keys_and_markers_and_starts_at_its_offset() {
+async fn truncated_page_without_a_token_fails_the_listing() {
+    let page = "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>";
+    let store = open_scripted_store(|_, _, _| (200, page.into())).await;
+    let errors = [store.list_all("log").await.err(), store.list_directories("").await.err()];
+    for error in errors {
+        assert!(error.is_some_and(|error| error.to_string().contains("NextContinuationToken")));
+    }
+}
+
+#[tokio::test]
+async fn listed_object_that_a_range_read_misses_is_not_lost_behind_a_proxy_of_minio() {
+    let handler = async |method: Method, uri: Uri| {
+        let (status, body) = match uri.query() {
+            Some(_) => (
+                StatusCode::OK,
+                "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>prefix/file</Key>\
+                 <Size>1</Size><ETag>1</ETag><LastModified>2027-01-01T00:00:00.000Z</LastModified>\
+                 </Contents></ListBucketResult>",
+            ),
+            None => (StatusCode::NOT_FOUND, "<Error><Code>NoSuchKey</Code></Error>"),
+        };
+        // The proxy replaces the header `Server`, and MinIO sends its own header only for HEAD.
+        let header = match method {
+            Method::HEAD => ("x-minio-error-code", "NoSuchKey"),
+            _ => ("server", "nginx"),
+        };
+        (status, [header], body)
+    };
+    let store = open_served_store(axum::Router::new().fallback(handler)).await;
+    for (path, expected) in [("file", ErrorKind::Unavailable), ("other", ErrorKind::ObjectNotFound)]
+    {
+        assert_eq!(store.get_range(path, 0..1).await.unwrap_err().kind(), expected, "{path}");
+    }
+}
+
+#[tokio::test]
+async fn listing_skips_invalid_keys_and_markers() {
     let store = open_scripted_store(|_, uri, _| {
         let query = uri.query().unwrap();
         let (keys, end): (&[&str], _) = if query.contains("continuation-token=next") {
@@ -210,10 +246,6 @@ async fn listing_skips_invalid_keys_and_markers_and_starts_at_its_offset() {
                 "false</IsTruncated>",
             )
         } else {
-            assert!(
-                query.contains("start-after=prefix%2Fa") || query.contains("delimiter"),
-                "{query}"
-            );
             (
                 &["b/", "b//notes.txt"],
                 "true</IsTruncated><NextContinuationToken>next</NextContinuationToken>",

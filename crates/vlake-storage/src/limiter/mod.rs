@@ -221,6 +221,12 @@ impl Store for LimitedStore {
         self.inner.remove_abandoned_uploads().await
     }
 
+    /// Counts as one request, because a queue would start the puts of a race at different times.
+    async fn check_atomicity(&self) -> Result<()> {
+        let shape = RequestShape { is_hedged: false, ..describe_write(0) };
+        self.run_on_path("", shape, |store, _| async move { store.check_atomicity().await }).await
+    }
+
     async fn abort_uploads(&self, path: &str) -> Result<()> {
         let shape = RequestShape { is_hedged: false, ..describe_lookup(0) };
         self.run_on_path(path, shape, |store, path| async move { store.abort_uploads(&path).await })

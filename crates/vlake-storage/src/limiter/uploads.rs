@@ -97,7 +97,7 @@ impl LimitedMultipart {
 impl Multipart for LimitedMultipart {
     async fn put_part(&self, part: Part) -> Result<()> {
         // MinIO deletes a stored part when another attempt arrives, even if that is then cancelled.
-        let is_hedged = !self.store.has_blocking_reads();
+        let is_hedged = !self.store.has_blocking_reads() && self.inner.allows_hedged_parts();
         let shape = RequestShape { is_hedged, ..describe_write(part.content.len()) };
         let inner = self.inner.clone();
         let attempt = move || {

@@ -28,7 +28,7 @@ pub struct Page {
     #[serde(default, rename = "Upload")]
     uploads: Vec<ListedUpload>,
     /// Required, so that another document, such as the page of a proxy, is no empty listing.
-    is_truncated: bool,
+    pub is_truncated: bool,
     next_continuation_token: Option<String>,
 }
 
@@ -63,7 +63,7 @@ pub struct UrlOverride(pub String);
 #[derive(Clone)]
 pub struct PageRequest;
 
-/// Returns a page, and the options that read the next one.
+/// Returns a page, and the options that read the next one if the page has a continuation token.
 pub async fn read_page(
     client: &AmazonS3,
     key_prefix: &str,

@@ -3,13 +3,16 @@
 //! Each call is one attempt. A repeated put-if-absent can collide with its own first attempt, which is
 //! why [`PutOutcome::Rejected`] proves nothing.
 
+mod atomicity;
 mod credentials;
 mod errors;
 mod http;
 mod key_locks;
 mod listing;
+mod listing_order;
 mod multipart;
 mod options;
+mod part_hedging;
 mod pools;
 mod repair;
 
@@ -25,6 +28,7 @@ use object_store::aws::AmazonS3;
 use object_store::list::PaginatedListOptions;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode};
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::sleep;
 use vlake_core::{Error, Result};
@@ -34,8 +38,11 @@ use self::credentials::BackgroundCredentials;
 use self::errors::{convert_error, get_status, ignore_absence};
 use self::key_locks::{Condition, KeyLockDetection};
 use self::listing::{Page, read_page};
+use self::listing_order::ListingOrder;
 use self::multipart::S3Multipart;
 pub use self::options::S3Options;
+use self::options::{get_endpoint, is_directory_bucket};
+use self::part_hedging::PartHedging;
 use self::pools::PoolCheck;
 use crate::progress::Progress;
 use crate::store::{
@@ -62,8 +69,8 @@ pub struct S3Store {
     pool_check: Arc<PoolCheck>,
     read_permits: Arc<Semaphore>,
     detached_read_permits: Arc<Semaphore>,
-    /// Such a bucket lists its keys in any order, and cannot start after one.
-    is_directory_bucket: bool,
+    listing_order: Arc<Mutex<ListingOrder>>,
+    part_hedging: Arc<PartHedging>,
 }
 
 impl S3Store {
@@ -74,9 +81,13 @@ impl S3Store {
             Some((bucket, prefix)) => (bucket, format!("{prefix}/")),
             None => (location, String::new()),
         };
-        let builder = options.create_builder()?;
-        let is_directory_bucket = bucket.ends_with("--x-s3");
-        let builder = builder.with_bucket_name(bucket);
+        let builder = options.create_builder(bucket)?;
+        let endpoint = get_endpoint(&builder);
+        let listing_order = match endpoint {
+            _ if is_directory_bucket(bucket) => ListingOrder::Other,
+            None => ListingOrder::Bytes,
+            Some(_) => ListingOrder::Unknown,
+        };
         // Only a finished client exposes the provider that the settings select.
         let client = builder.clone().build().and_then(|client| {
             let credentials = BackgroundCredentials::new(client.credentials().clone());
@@ -93,7 +104,8 @@ impl S3Store {
             pool_check: Arc::default(),
             read_permits: Arc::new(Semaphore::new(MAX_READ_COUNT)),
             detached_read_permits: Arc::new(Semaphore::new(MAX_DETACHED_READ_COUNT)),
-            is_directory_bucket,
+            listing_order: Arc::new(Mutex::new(listing_order)),
+            part_hedging: Arc::new(PartHedging::new(endpoint.as_deref())),
         })
     }
 
@@ -117,20 +129,21 @@ impl S3Store {
                 let Some(options) = options else { return Ok(None) };
                 let key_prefix = format!("{}{}", store.key_prefix, format_directory(&prefix));
                 let page = read_page(&store.client, &key_prefix, options).await;
-                page.map(Some).map_err(|error| convert_error(&prefix, error))
+                let (page, next_options) = page.map_err(|error| convert_error(&prefix, error))?;
+                if page.is_truncated && next_options.is_none() {
+                    return Err(Error::unavailable(format!(
+                        "the store has truncated the listing of {prefix:?} without a \
+                         NextContinuationToken"
+                    )));
+                }
+                Ok(Some((page, next_options)))
             }
         })
     }
 
-    async fn get_range_if_present(
-        &self,
-        path: &str,
-        range: &Range<u64>,
-        detection: &KeyLockDetection,
-    ) -> Result<Option<Bytes>> {
-        let (key, mut options) =
+    async fn get_range_if_present(&self, path: &str, range: &Range<u64>) -> Result<Option<Bytes>> {
+        let (key, options) =
             (self.get_key(path)?, GetOptions::new().with_range(Some(range.clone())));
-        options.extensions.insert(detection.clone());
         let get = async { self.client.get_opts(&key, options).await?.bytes().await };
         match get.await {
             Ok(content) if content.len() as u64 != range.end - range.start => {
@@ -197,16 +210,14 @@ impl Store for S3Store {
             let is_valid = range.start == range.end && range.end <= object.size_bytes;
             return is_valid.then(Bytes::new).ok_or_else(|| create_range_error(path, &range));
         }
-        // The response tells the server, because a source gets no put that would detect it.
-        let detection = KeyLockDetection::default();
-        if let Some(content) = self.get_range_if_present(path, &range, &detection).await? {
+        if let Some(content) = self.get_range_if_present(path, &range).await? {
             return Ok(content);
         }
-        // MinIO also misses an object whose drives are offline.
-        if !detection.has_key_locks() || self.find_listed_etag(path).await?.is_none() {
+        // MinIO also misses an object whose drives are offline. A source gets no put that would detect it.
+        if !self.detect_key_locks().await? || self.find_listed_etag(path).await?.is_none() {
             return Err(create_not_found_error(path));
         }
-        let content = self.get_range_if_present(path, &range, &detection).await?;
+        let content = self.get_range_if_present(path, &range).await?;
         content.ok_or_else(|| create_unreadable_error(path))
     }
 
@@ -271,6 +282,11 @@ impl Store for S3Store {
         MIN_PART_SIZE_BYTES
     }
 
+    /// MinIO locks a key for its condition, and has a check of its own in [`pools`].
+    async fn check_atomicity(&self) -> Result<()> {
+        if self.detect_key_locks().await? { Ok(()) } else { self.run_races().await }
+    }
+
     async fn abort_uploads(&self, path: &str) -> Result<()> {
         if self.has_blocking_reads() { self.abort_listed_uploads(path).await } else { Ok(()) }
     }
@@ -288,33 +304,8 @@ impl Store for S3Store {
     }
 
     fn list_after(&self, prefix: &str, after: Option<&str>) -> Listing {
-        let key_prefix = self.key_prefix.clone();
-        // MinIO rejects an offset outside the prefix.
-        let offset = after
-            .filter(|after| {
-                !self.is_directory_bucket && after.starts_with(&format_directory(prefix))
-            })
-            .map(|after| format!("{key_prefix}{after}"));
-        let after = after.unwrap_or_default().to_owned();
-        let objects = self
-            .list_pages(prefix, PaginatedListOptions { offset, ..Default::default() })
-            .map_ok(|page| stream::iter(page.contents).map(Ok))
-            .try_flatten()
-            .try_filter_map(move |object| {
-                let path = object.key.strip_prefix(&*key_prefix);
-                let path = path.filter(|&path| *path > *after && validate_path(path).is_ok());
-                future::ok(path.map(|path| {
-                    describe_object(path, object.size, object.last_modified, object.etag.as_deref())
-                }))
-            });
-        if !self.is_directory_bucket {
-            return objects.boxed();
-        }
-        let sort_objects = |mut objects: Vec<ObjectMetadata>| {
-            objects.sort_unstable_by(|left, right| left.path.cmp(&right.path));
-            stream::iter(objects).map(Ok)
-        };
-        objects.try_collect().map_ok(sort_objects).try_flatten_stream().boxed()
+        let (prefix, after) = (prefix.to_owned(), after.unwrap_or_default().to_owned());
+        self.clone().start_listing(prefix, after).try_flatten_stream().boxed()
     }
 
     fn with_class(self: Arc<Self>, _class: StoreClass) -> Arc<dyn Store> {

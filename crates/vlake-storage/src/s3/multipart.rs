@@ -96,10 +96,17 @@ impl Multipart for S3Multipart {
         let range = offset..offset + content.len() as u64;
         let state = PartState { id: None, range, attempt_count: 0 };
         self.parts.lock().entry(index).or_insert(state).attempt_count += 1;
-        let put = self.store.client.put_part(&self.key, &self.id, index, content.into());
+        let put = self.store.client.put_part(&self.key, &self.id, index, content.clone().into());
         let id = put.await.map_err(|error| convert_error(&self.path, error))?;
+        if !self.store.has_blocking_reads() {
+            self.store.part_hedging.record_part(content, &id.content_id).await;
+        }
         self.parts.lock().entry(index).and_modify(|part| part.id = Some(id));
         Ok(())
+    }
+
+    fn allows_hedged_parts(&self) -> bool {
+        self.store.part_hedging.is_allowed()
     }
 
     async fn complete(&self) -> Result<()> {
@@ -116,6 +123,7 @@ impl Multipart for S3Multipart {
             }
             // On MinIO, a completion that was cancelled has consumed the parts.
             Err(error) if has_code(&error, "InvalidPart") => {
+                self.store.part_hedging.disable();
                 return Err(self.create_loss_error(error.into()));
             }
             Err(error) => return Err(convert_error(&self.path, error)),

@@ -37,7 +37,7 @@ impl S3Options {
     }
 
     /// Sends no request.
-    pub(super) fn create_builder(&self) -> Result<AmazonS3Builder> {
+    pub(super) fn create_builder(&self, bucket: &str) -> Result<AmazonS3Builder> {
         use AmazonS3ConfigKey as Key;
         let client_options = ClientOptions::new()
             .with_timeout_disabled()
@@ -46,6 +46,7 @@ impl S3Options {
         // The `LimitedStore` retries, so that it sees each failure.
         let retry = RetryConfig { max_retries: 0, ..RetryConfig::default() };
         let mut builder = AmazonS3Builder::new()
+            .with_bucket_name(bucket)
             .with_client_options(client_options)
             .with_http_connector(super::http::Connector)
             .with_retry(retry)
@@ -56,6 +57,10 @@ impl S3Options {
                 let value = if is_endpoint { remove_user_info(value) } else { value.clone() };
                 builder = builder.with_config(key, value);
             }
+        }
+        // The client requests its sessions from Amazon S3, whatever the endpoint.
+        if is_directory_bucket(bucket) && get_endpoint(&builder).is_none() {
+            builder = builder.with_s3_express(true);
         }
         let credential_sources: [&[Key]; 4] = [
             &[Key::AccessKeyId, Key::SecretAccessKey],
@@ -74,6 +79,17 @@ impl S3Options {
              instance credentials",
         ))
     }
+}
+
+/// Also true for the alias of an access point of such a bucket.
+pub(super) fn is_directory_bucket(bucket: &str) -> bool {
+    bucket.ends_with("--x-s3") || bucket.ends_with("--xa-s3")
+}
+
+/// Returns `None` for Amazon S3's default endpoint.
+pub(super) fn get_endpoint(builder: &AmazonS3Builder) -> Option<String> {
+    let keys = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+    keys.iter().find_map(|key| builder.get_config_value(key))
 }
 
 /// The client's errors quote the URL, and the signature replaces `USER:PASSWORD@` in any case.
@@ -98,13 +114,29 @@ mod tests {
     #[test]
     fn settings_without_complete_credentials_are_refused() {
         let complete = S3Options::for_endpoint("http://127.0.0.1:1", "key", "secret");
-        assert!(complete.create_builder().is_ok());
+        assert!(complete.create_builder("lake").is_ok());
         assert!(!format!("{complete:?}").contains("secret"));
         for setting_count in 0..complete.settings.len() {
             let settings = complete.settings[..setting_count].to_vec();
             let error =
-                S3Options { settings, ..S3Options::default() }.create_builder().unwrap_err();
+                S3Options { settings, ..S3Options::default() }.create_builder("lake").unwrap_err();
             assert!(error.to_string().contains("AWS_ACCESS_KEY_ID"), "{error}");
+        }
+    }
+
+    /// No client is built here either.
+    #[test]
+    fn directory_bucket_of_amazon_s3_uses_sessions() {
+        let with_endpoint = S3Options::for_endpoint("http://127.0.0.1:1", "key", "secret");
+        let settings = with_endpoint.settings[1..].to_vec();
+        let without_endpoint = S3Options { settings, ..S3Options::default() };
+        for (options, bucket, expected) in [
+            (&without_endpoint, "lake--use1-az4--x-s3", "true"),
+            (&without_endpoint, "lake", "false"),
+            (&with_endpoint, "lake--use1-az4--x-s3", "false"),
+        ] {
+            let builder = options.create_builder(bucket).unwrap();
+            assert_eq!(builder.get_config_value(&AmazonS3ConfigKey::S3Express).unwrap(), expected);
         }
     }
 }

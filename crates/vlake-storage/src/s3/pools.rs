@@ -17,6 +17,7 @@ use tokio::sync::Mutex;
 use tokio::time::Instant;
 use vlake_core::{Error, Result};
 
+use super::atomicity::generate_check_path;
 use super::errors::{convert_error, get_status, is_transient};
 use super::key_locks::Condition;
 use super::multipart::S3Multipart;
@@ -151,8 +152,7 @@ impl S3Store {
 
     /// Completes an upload conditionally, after a plain put of its key. Each selects a pool by itself.
     async fn run_trial(&self) -> Result<PutOutcome> {
-        #[expect(clippy::disallowed_methods, reason = "the simulator never runs an S3 store")]
-        let path = format!("_checks/{:032x}", rand::random::<u128>());
+        let path = generate_check_path();
         let upload = S3Multipart::start(self.clone(), &path).await?;
         let complete = async {
             let part = Part { index: 0, offset: 0, content: Bytes::from_static(b"upload") };
