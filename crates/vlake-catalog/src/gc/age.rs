@@ -14,14 +14,15 @@ use tokio::time::{Instant, sleep};
 use vlake_cluster::Role;
 use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 use vlake_core::{Error, ErrorKind, Result, SnapshotId};
-use vlake_storage::{ObjectMetadata, Store, StoreClass};
+use vlake_storage::{ObjectMetadata, StoreClass};
 
 use crate::gc::lease::Leases;
 use crate::log::Log;
-use crate::log::paths::{self, CLOCK_PATH};
+use crate::log::objects::Objects;
+use crate::log::paths;
 use crate::{Snapshot, Table};
 
-/// Markers and the clock object have no content: only their timestamps matter.
+/// Markers and clock objects have no content: only their timestamps matter.
 const MARKER_FORMAT: Format = Format { name: "marker", magic: *b"VLMK", version: 1 };
 
 /// S3 truncates timestamps to seconds, so an age can appear longer than it is by up to this much.
@@ -32,6 +33,9 @@ const MIN_MARKER_DELAY: Duration = Duration::from_millis(500);
 const RETENTION_PER_MARKER_DELAY: u32 = 400;
 /// A full store's refusals are retried for longer than a call's deadline. This leaves the call half of its time.
 const AGE_READ_TIMEOUT: Duration = Duration::from_millis(1400);
+
+const CLOCK_COUNT: u32 = 32;
+const MIN_KEY_WRITE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Has the heartbeats of members and of standalone nodes.
 const HEARTBEAT_DIRECTORY: &str = "_cluster";
@@ -100,25 +104,38 @@ pub(crate) fn parse_marker(table: &str, object: &ObjectMetadata) -> Option<Snaps
 }
 
 /// The store's clock. The tables of a node share its readings.
+///
+/// Cloudflare R2 and Google Cloud Storage accept one write a second to a key. So each node starts at a
+/// clock object of its own choice, and goes on to the next one if it reads again within that time. Their
+/// number is fixed, so that none needs to be deleted. Nodes that share one get right readings too.
 #[derive(Default)]
 pub(crate) struct StoreClock {
-    /// The start of the last reading, and its result.
-    last_reading: Mutex<Option<(Instant, ObjectMetadata)>>,
+    last_reading: Mutex<Option<ClockReading>>,
 }
 
-impl StoreClock {
+struct ClockReading {
+    started_at: Instant,
+    clock_index: u32,
+    clock: ObjectMetadata,
+}
+
+impl Objects {
     /// Returns an object that was written after the call began.
-    async fn read(&self, store: &dyn Store) -> Result<ObjectMetadata> {
+    async fn read_clock(&self) -> Result<ObjectMetadata> {
         let requested_at = Instant::now();
-        let mut last_reading = self.last_reading.lock().await;
-        if let Some((_, clock)) = last_reading.as_ref().filter(|(at, _)| *at >= requested_at) {
-            return Ok(clock.clone());
-        }
-        let started_at = Instant::now();
-        store.put(CLOCK_PATH, create_marker_content()).await?;
-        let clock = store.head(CLOCK_PATH).await?;
-        let clock = clock.ok_or_else(|| Error::unavailable(format!("{CLOCK_PATH} is missing")))?;
-        *last_reading = Some((started_at, clock.clone()));
+        let mut last_reading = self.clock.last_reading.lock().await;
+        let clock_index = match &*last_reading {
+            Some(last) if last.started_at >= requested_at => return Ok(last.clock.clone()),
+            Some(last) if last.started_at.elapsed() < MIN_KEY_WRITE_INTERVAL => {
+                last.clock_index + 1
+            }
+            _ => self.writer,
+        } % CLOCK_COUNT;
+        let (started_at, path) = (Instant::now(), paths::format_clock_path(clock_index));
+        self.store.put(&path, create_marker_content()).await?;
+        let clock = self.store.head(&path).await?;
+        let clock = clock.ok_or_else(|| Error::unavailable(format!("{path} is missing")))?;
+        *last_reading = Some(ClockReading { started_at, clock_index, clock: clock.clone() });
         Ok(clock)
     }
 }
@@ -240,7 +257,7 @@ impl Table {
     /// Reads the store's time and the markers, and marks `head` if it has no marker.
     pub(crate) async fn read_ages(&self, head: SnapshotId) -> Result<Ages> {
         let store = &self.inner.log.objects.store;
-        let clock = self.inner.log.objects.clock.read(&**store).await?;
+        let clock = self.inner.log.objects.read_clock().await?;
 
         let directory = paths::format_marker_directory(self.get_name());
         let objects = store.list_all(&directory).await?;

@@ -24,7 +24,10 @@ const MAX_NAME_LENGTH: usize = 128;
 const MANAGED_NAMES: [&str; 5] = ["log", "markers", "clock", "data", "objects"];
 /// The directories at the store's root in which vlake writes and deletes objects of no table.
 const RESERVED_DIRECTORIES: [&str; 3] = ["_cluster", "_checks", "_staging"];
-pub(crate) const CLOCK_PATH: &str = "_cluster/clock";
+
+pub(crate) fn format_clock_path(index: u32) -> String {
+    format!("_cluster/clock-{index}")
+}
 
 /// Data files are grouped by `SEEN`, so that GC lists only those that the fence has just passed.
 pub(crate) const BUCKET_SNAPSHOT_COUNT: u64 = 1024;

@@ -40,6 +40,18 @@ async fn snapshot_expires_between_its_retention_and_three_seconds_later() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn rounds_in_quick_succession_write_no_clock_object_twice() {
+    let fixture = Fixture::new().await;
+    let node = fixture.start_node().await;
+    for _ in 0..4 {
+        collect(&node).await;
+        sleep(SECOND / 10).await;
+    }
+    let objects = fixture.store.list_all("_cluster").await.unwrap();
+    assert!(objects.iter().filter(|object| object.path.contains("/clock-")).count() >= 4);
+}
+
+#[tokio::test(start_paused = true)]
 async fn round_repeats_a_failed_put_of_its_marker() {
     let fixture = Fixture::new().await;
     let (writer, collector) = (fixture.start_node().await, fixture.start_node().await);

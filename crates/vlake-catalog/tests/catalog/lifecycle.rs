@@ -263,7 +263,7 @@ async fn drop_during_a_background_round_does_not_delay_the_next() {
     sleep(RETENTION * 3 + Duration::from_secs(1)).await;
     // An idle table has no rounds.
     node.delete(&[2]).await;
-    let (mut injection, resume) = node.pause_once(|request| request.path.ends_with("/clock"));
+    let (mut injection, resume) = node.pause_once(|request| request.path.contains("/clock-"));
     injection.wait_until_triggered().await;
     node.catalog.drop_table(TABLE, None).await.unwrap();
     drop(resume);
