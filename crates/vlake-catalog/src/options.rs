@@ -20,7 +20,8 @@ pub struct CatalogOptions {
     pub chunk_tombstone_count: usize,
     /// A checkpoint merges the new deletion vector objects if there are at least this many.
     pub deletion_merge_count: usize,
-    /// A larger operation goes into a side object, because log entries are never deleted.
+    /// A larger operation goes into a side object, because log entries are never deleted. The size does
+    /// not include the names of fields.
     pub max_inline_size_bytes: usize,
 
     /// The timeout of one read or write of a log entry.

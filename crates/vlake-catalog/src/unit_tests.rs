@@ -149,7 +149,7 @@ async fn check_decoder<T: serde::de::DeserializeOwned>(
         let mut flipped = sealed.to_vec();
         flipped[rng.random_range(0..sealed.len())] ^= 1 << rng.random_range(0..8);
         assert_eq!(
-            format.decode::<T>(&flipped).err().map(|it| it.kind()),
+            format.decode_tagged::<T>(&flipped).err().map(|it| it.kind()),
             Some(ErrorKind::Corrupt)
         );
 
@@ -160,8 +160,11 @@ async fn check_decoder<T: serde::de::DeserializeOwned>(
             payload[start..end].fill(rng.random());
         }
         payload.truncate(rng.random_range(0..payload.len() * 4));
-        match format.decode::<T>(&format.seal(payload)) {
+        match format.decode_tagged::<T>(&format.seal(payload)) {
             Ok(value) => use_value(value),
+            Err(error) if error.to_string().contains("a later release") => {
+                assert_eq!(error.kind(), ErrorKind::Internal);
+            }
             Err(error) => assert_eq!(error.kind(), ErrorKind::Corrupt),
         }
     }

@@ -8,17 +8,12 @@
 //! its buffer.
 
 use bytes::Bytes;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{Error, Result, record_cpu_work};
+use crate::{Error, Result, record_cpu_work, tagged};
 
 pub const TRAILER_SIZE_BYTES: usize = 12;
-
-tokio::task_local! {
-    /// The format version of the payload that is being deserialized. A message between nodes has none.
-    static PAYLOAD_VERSION: u32;
-}
 
 /// One kind of stored object.
 #[derive(Clone, Copy, Debug)]
@@ -96,14 +91,18 @@ impl Format {
         })
     }
 
-    /// As [`Self::deserialize`], for a type with fields that use [`default_before_v3`] or
-    /// [`upgrade_before_v3`].
-    pub fn deserialize_version<T: DeserializeOwned>(
-        &self,
-        version: u32,
-        payload: &[u8],
-    ) -> Result<T> {
-        run_with_version(version, || self.deserialize(payload))
+    /// Serializes `value` with [`tagged`] fields and seals it.
+    pub fn encode_tagged<T: Serialize + ?Sized>(&self, value: &T) -> Bytes {
+        self.seal(tagged::serialize(value))
+    }
+
+    pub fn decode_tagged<T: DeserializeOwned>(&self, sealed: &[u8]) -> Result<T> {
+        self.deserialize_tagged(self.open(sealed)?)
+    }
+
+    /// As [`Self::deserialize`], for a payload with [`tagged`] fields.
+    pub fn deserialize_tagged<T: DeserializeOwned>(&self, payload: &[u8]) -> Result<T> {
+        tagged::deserialize(self.name, payload)
     }
 
     /// Decodes every version up to this format's. Version 1 is decoded as `V1` and passed to `upgrade`.
@@ -113,44 +112,10 @@ impl Format {
         upgrade: impl FnOnce(V1) -> T,
     ) -> Result<T> {
         match self.open_any_version(sealed)? {
-            (1, payload) => self.deserialize_version(1, payload).map(upgrade),
-            (version, payload) => self.deserialize_version(version, payload),
+            (1, payload) => self.deserialize(payload).map(upgrade),
+            (_, payload) => self.deserialize(payload),
         }
     }
-}
-
-/// Runs `deserialize` on a part of a payload of format `version`.
-pub fn run_with_version<T>(version: u32, deserialize: impl FnOnce() -> T) -> T {
-    PAYLOAD_VERSION.sync_scope(version, deserialize)
-}
-
-/// For `#[serde(deserialize_with)]` on a field that format version 3 has added. An older payload
-/// has no bytes for it, and it gets its default.
-pub fn default_before_v3<'de, D, T>(input: D) -> Result<T, D::Error>
-where
-    D: Deserializer<'de>,
-    T: Deserialize<'de> + Default,
-{
-    if is_payload_before_v3() { Ok(T::default()) } else { T::deserialize(input) }
-}
-
-/// For `#[serde(deserialize_with)]` on a field whose type format version 3 has changed. An older
-/// payload holds `Old`, a frozen copy of the earlier type.
-pub fn upgrade_before_v3<'de, D, Old, T>(input: D) -> Result<T, D::Error>
-where
-    D: Deserializer<'de>,
-    Old: Deserialize<'de> + Into<T>,
-    T: Deserialize<'de>,
-{
-    if is_payload_before_v3() {
-        Old::deserialize(input).map(Old::into)
-    } else {
-        T::deserialize(input)
-    }
-}
-
-fn is_payload_before_v3() -> bool {
-    PAYLOAD_VERSION.try_get().is_ok_and(|version| version < 3)
 }
 
 /// The format version in the trailer of `sealed`, which is not verified.
@@ -183,28 +148,6 @@ mod tests {
         assert_eq!(newer_format.open_any_version(&sealed).unwrap(), (1, &[7][..]));
         assert_eq!(newer_format.open(&sealed).unwrap_err().kind(), ErrorKind::Internal);
         assert!(FORMAT.open_any_version(&newer_format.seal(vec![7])).is_err());
-    }
-
-    #[test]
-    fn nested_fields_of_version_3_are_upgraded_in_older_payloads() {
-        #[derive(Debug, PartialEq, Serialize, Deserialize)]
-        struct Record {
-            #[serde(deserialize_with = "default_before_v3")]
-            added: Option<u8>,
-            #[serde(deserialize_with = "upgrade_before_v3::<_, bool, _>")]
-            changed: f64,
-        }
-        let format = Format { version: 3, ..FORMAT };
-        let decode =
-            |sealed: Bytes| format.decode_or_upgrade(&sealed, |it: Vec<Record>| it).unwrap();
-        for version in [1, 2] {
-            let sealed = Format { version, ..FORMAT }.encode(&vec![true, false]);
-            assert_eq!(decode(sealed), [1.0, 0.0].map(|changed| Record { added: None, changed }));
-        }
-        let records = vec![Record { added: Some(7), changed: 0.5 }];
-        assert_eq!(decode(format.encode(&records)), records);
-        let message = postcard::to_stdvec(&records).unwrap();
-        assert_eq!(postcard::from_bytes::<Vec<Record>>(&message).unwrap(), records);
     }
 
     #[test]

@@ -16,6 +16,7 @@ mod recall;
 mod search_activity;
 mod standing_delay;
 mod start_queue;
+pub mod tagged;
 mod types;
 
 pub use backlog::Backlog;

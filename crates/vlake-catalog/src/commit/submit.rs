@@ -11,7 +11,7 @@ use crate::commit::committer::{Outcome, Submission};
 use crate::forwarding::forward::Schedule;
 use crate::log::head::create_table_not_found_error;
 use crate::log::keys::{self, CommitKey, Key};
-use crate::log::objects::{Objects, REQUEST_CONCURRENCY, measure_encoded_size};
+use crate::log::objects::{Objects, REQUEST_CONCURRENCY, measure_content_bytes};
 use crate::log::{Body, Entry};
 use crate::state::State;
 use crate::state::apply::create_duplicate_path_error;
@@ -133,7 +133,7 @@ impl Table {
     ) -> Result<Receipt> {
         let (objects, change) = (&self.inner.log.objects, submission.command.change.clone());
         let is_inline = !change.has_column_values()
-            && measure_encoded_size(&change) <= objects.options.max_inline_size_bytes;
+            && measure_content_bytes(&change) <= objects.options.max_inline_size_bytes;
         let removed_paths: BTreeSet<_> =
             change.get_removed_files().iter().map(|it| &it.path).collect();
         let mut new_files = Vec::from_iter(change.get_registered_files());

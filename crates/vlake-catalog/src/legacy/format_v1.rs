@@ -1,39 +1,33 @@
-//! Reads format version 1, which release 0.1.0 wrote.
-//!
-//! The types here are frozen copies of that release's. Each converts to the current type of the same
-//! name, and gives the fields of later versions their defaults. A type that is imported is the same
-//! in versions 1 and 2, and declares on its fields what version 3 has changed. `apply` must keep
-//! accepting every entry of an earlier version, because readers replay them.
+//! Frozen copies of the types of format version 1, each of which converts to its type of version 3.
+//! A type that is imported is the same in both versions.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::Deserialize;
-use vlake_core::{FileId, RowId, SnapshotId};
+use vlake_core::{FileId, SnapshotId};
 
-use crate::log::files::{DeletionMerge, FileChunk};
-use crate::log::keys::{CommitKey, Key, KeyRecord, KeyRun};
-use crate::state::command;
-use crate::state::tombstones;
-use crate::state::{CheckpointRef, Identity, Watermarks};
-use crate::{BaseExtension, BaseRun, FoldRound, ObjectRef, RunObject, TableSettings};
-use crate::{log, state};
+use super::format_v3::{
+    self as v3, BaseExtension, BaseRun, CheckpointRef, CommitKey, DeletionMerge, FileChunk,
+    FoldRound, Identity, Key, KeyRecord, KeyRun, ObjectRef, RowIds, RunObject, TableSettings,
+    Watermarks,
+};
 
-pub(crate) fn upgrade_all<T: Into<U>, U, C: FromIterator<U>>(values: Vec<T>) -> C {
+fn upgrade_all<T: Into<U>, U>(values: Vec<T>) -> Vec<U> {
     values.into_iter().map(Into::into).collect()
 }
 
 #[derive(Deserialize)]
 pub(crate) struct DataFile {
-    path: Arc<str>,
+    path: String,
     size_bytes: u64,
     row_count: u32,
     layout: Bytes,
     index: Option<ObjectRef>,
 }
 
-impl From<DataFile> for crate::DataFile {
+impl From<DataFile> for v3::DataFile<3> {
     fn from(DataFile { path, size_bytes, row_count, layout, index }: DataFile) -> Self {
         Self { path, size_bytes, row_count, layout, index, ..Self::default() }
     }
@@ -47,7 +41,7 @@ pub(crate) struct DeltaRun {
     squared_error_sum: f64,
 }
 
-impl From<DeltaRun> for crate::DeltaRun {
+impl From<DeltaRun> for v3::DeltaRun {
     fn from(DeltaRun { object, file_ids, row_count, squared_error_sum }: DeltaRun) -> Self {
         Self {
             object,
@@ -65,7 +59,7 @@ struct Generation {
     number: u64,
     model: ObjectRef,
     search_effort: f32,
-    bases: Arc<[BaseRun]>,
+    bases: Vec<BaseRun>,
     deltas: Vec<DeltaRun>,
     fold_round: Option<FoldRound>,
     trained_row_count: u64,
@@ -73,7 +67,7 @@ struct Generation {
     added_squared_error_sum: f64,
 }
 
-impl From<Generation> for crate::Generation {
+impl From<Generation> for v3::Generation {
     fn from(generation: Generation) -> Self {
         Self {
             number: generation.number,
@@ -102,7 +96,7 @@ struct Build {
     is_requested: bool,
 }
 
-impl From<Build> for crate::Build {
+impl From<Build> for v3::Build {
     fn from(build: Build) -> Self {
         let Build { id, generation, file_id_end, row_count, parameters, is_requested } = build;
         Self { id, generation, file_id_end, row_count, parameters, is_requested, ..Self::default() }
@@ -119,7 +113,7 @@ pub(crate) struct BuildOutput {
     deletion_vectors: Vec<ObjectRef>,
 }
 
-impl From<BuildOutput> for crate::BuildOutput {
+impl From<BuildOutput> for v3::BuildOutput {
     fn from(output: BuildOutput) -> Self {
         Self {
             model: output.model,
@@ -138,11 +132,11 @@ impl From<BuildOutput> for crate::BuildOutput {
 #[derive(Deserialize)]
 pub(crate) enum Operation {
     Append(Vec<DataFile>),
-    Upsert(Arc<[RowId]>, Vec<DataFile>),
+    Upsert(RowIds, Vec<DataFile>),
     RegisterFiles(Vec<DataFile>),
-    Delete(Arc<[RowId]>),
+    Delete(RowIds),
     PublishDelta(u64, DeltaRun),
-    MergeDeltas(u64, Vec<Arc<str>>, DeltaRun),
+    MergeDeltas(u64, Vec<String>, DeltaRun),
     BeginFold(u64),
     FoldShard(u64, SnapshotId, usize, SnapshotId, RunObject, u64, Option<ObjectRef>),
     SetSearchEffort(u64, f32),
@@ -152,7 +146,7 @@ pub(crate) enum Operation {
     PublishGeneration(SnapshotId, BuildOutput),
 }
 
-impl From<Operation> for crate::Operation {
+impl From<Operation> for v3::Operation<3> {
     fn from(operation: Operation) -> Self {
         match operation {
             Operation::Append(files) => Self::Append { files: upgrade_all(files) },
@@ -201,8 +195,49 @@ impl From<Operation> for crate::Operation {
     }
 }
 
-pub(crate) type Checkpoint =
-    (SnapshotId, SnapshotId, Arc<str>, Vec<FileChunk>, DeletionMerge, (usize, KeyRun));
+#[derive(Deserialize)]
+pub(crate) struct Checkpoint {
+    parent_snapshot: SnapshotId,
+    snapshot: SnapshotId,
+    root: String,
+    new_file_chunks: Vec<FileChunk>,
+    deletions: DeletionMerge,
+    kept_key_run_count: usize,
+    new_key_run: KeyRun,
+}
+
+impl From<Checkpoint> for v3::Checkpoint {
+    fn from(checkpoint: Checkpoint) -> Self {
+        Self {
+            parent_snapshot: checkpoint.parent_snapshot,
+            snapshot: checkpoint.snapshot,
+            root: checkpoint.root,
+            new_file_chunks: checkpoint.new_file_chunks,
+            deletions: checkpoint.deletions,
+            kept_key_run_count: checkpoint.kept_key_run_count,
+            new_key_run: checkpoint.new_key_run,
+            tombstone_chunks: Vec::new(),
+        }
+    }
+}
+
+#[derive(Deserialize)]
+pub(crate) struct FileRecords(Vec<DataFile>);
+
+impl From<FileRecords> for Vec<v3::DataFile<3>> {
+    fn from(FileRecords(files): FileRecords) -> Self {
+        upgrade_all(files)
+    }
+}
+
+#[derive(Deserialize)]
+pub(crate) struct PathTable(Vec<u32>, Bytes);
+
+impl From<PathTable> for v3::PathTable<3> {
+    fn from(PathTable(block_offsets, differences): PathTable) -> Self {
+        Self { block_offsets, differences, record_blocks: Vec::new() }
+    }
+}
 
 #[derive(Deserialize)]
 pub(crate) enum Change {
@@ -211,7 +246,7 @@ pub(crate) enum Change {
     Checkpoint(Checkpoint),
 }
 
-impl From<Change> for command::Change {
+impl From<Change> for v3::Change<3> {
     fn from(change: Change) -> Self {
         match change {
             Change::Operation(operation) => Self::Operation(operation.into()),
@@ -229,14 +264,14 @@ struct StoredCommand(CommitKey, Payload);
 #[derive(Deserialize)]
 enum Payload {
     Inline(Box<Change>),
-    SideObject(Arc<str>),
+    SideObject(String),
 }
 
-impl From<StoredCommand> for command::StoredCommand {
+impl From<StoredCommand> for v3::StoredCommand<3> {
     fn from(StoredCommand(key, payload): StoredCommand) -> Self {
         let payload = match payload {
-            Payload::Inline(change) => command::Payload::Inline(Arc::new((*change).into())),
-            Payload::SideObject(path) => command::Payload::SideObject(path),
+            Payload::Inline(change) => v3::Payload::Inline(Box::new((*change).into())),
+            Payload::SideObject(path) => v3::Payload::SideObject(path),
         };
         Self { key, payload }
     }
@@ -252,27 +287,38 @@ enum Body {
     Commands(CheckpointRef, Vec<StoredCommand>),
 }
 
-impl From<Entry> for log::Entry {
+impl From<Entry> for v3::Entry<3> {
     fn from(Entry(snapshot, body): Entry) -> Self {
         let body = match body {
-            Body::CreateTable(key, uuid, settings) => {
-                log::Body::CreateTable { key, uuid, settings, attributes: Vec::new(), name: None }
-            }
+            Body::CreateTable(key, uuid, settings) => v3::Body::CreateTable {
+                key,
+                uuid,
+                settings,
+                attributes: Vec::new(),
+                name: Default::default(),
+            },
             Body::DropTable(key, created_snapshot, retention_seconds) => {
-                log::Body::DropTable { key, created_snapshot, retention_seconds }
+                v3::Body::DropTable { key, created_snapshot, retention_seconds }
             }
             Body::Commands(checkpoint, commands) => {
-                log::Body::Commands { checkpoint, commands: upgrade_all(commands) }
+                v3::Body::Commands { checkpoint, commands: upgrade_all(commands) }
             }
         };
-        Self { snapshot, nonce: 0, parent_nonce: 0, writer: 0, rules_version: 0, body }
+        Self {
+            snapshot,
+            nonce: 0,
+            parent_nonce: 0,
+            writer: 0,
+            rules_version: Default::default(),
+            body,
+        }
     }
 }
 
 #[derive(Deserialize)]
-struct TombstoneBatch(SnapshotId, FileId, Arc<[RowId]>);
+struct TombstoneBatch(SnapshotId, FileId, RowIds);
 
-impl From<TombstoneBatch> for tombstones::TombstoneBatch {
+impl From<TombstoneBatch> for v3::TombstoneBatch {
     fn from(TombstoneBatch(snapshot, file_id_end, ids): TombstoneBatch) -> Self {
         Self { snapshot, file_id_end, invisible_files: Default::default(), ids }
     }
@@ -281,10 +327,10 @@ impl From<TombstoneBatch> for tombstones::TombstoneBatch {
 #[derive(Deserialize)]
 pub(crate) struct State {
     id: SnapshotId,
-    identity: Arc<Identity>,
+    identity: Identity,
     watermarks: Watermarks,
     checkpoint: CheckpointRef,
-    file_chunks: Arc<Vec<FileChunk>>,
+    file_chunks: Vec<FileChunk>,
     tail_files: Vec<DataFile>,
     next_file_id: FileId,
     row_count: u64,
@@ -292,53 +338,53 @@ pub(crate) struct State {
     tombstones: Vec<TombstoneBatch>,
     last_delete_snapshot: SnapshotId,
     retired_file_id_end: FileId,
-    deletion_vectors: imbl::Vector<ObjectRef>,
+    deletion_vectors: Vec<ObjectRef>,
     generation: Option<Generation>,
     build: Option<Build>,
     is_rebuild_requested: bool,
-    key_runs: Arc<Vec<KeyRun>>,
-    #[serde(deserialize_with = "crate::log::objects::deserialize_map")]
-    recent_keys: imbl::OrdMap<Key, KeyRecord>,
+    key_runs: Vec<KeyRun>,
+    recent_keys: BTreeMap<Key, KeyRecord>,
 }
 
-impl From<State> for state::State {
+impl From<State> for v3::State<3> {
     fn from(state: State) -> Self {
         Self {
             id: state.id,
             entry_nonce: 0,
-            is_entry_before_v3: false,
             last_operation_snapshot: state.id,
             identity: state.identity,
             watermarks: state.watermarks,
             checkpoint: state.checkpoint,
-            recovery_objects: imbl::Vector::new(),
+            recovery_objects: Vec::new(),
             file_chunks: state.file_chunks,
             tail_files: upgrade_all(state.tail_files),
             next_file_id: state.next_file_id,
             row_count: state.row_count,
             file_index_start: state.file_index_start,
-            columns: crate::ColumnSet::with_unrecorded_files(state.next_file_id),
+            columns: v3::ColumnSet {
+                unrecorded_file_end: state.next_file_id,
+                ..Default::default()
+            },
             attributes: Default::default(),
             id_runs: Default::default(),
-            files_with_skipped_rows: Arc::default(),
+            files_with_skipped_rows: Default::default(),
             pending: Default::default(),
             removals: Default::default(),
             new_rows: Default::default(),
             source: None,
-            last_write_snapshot: 0,
-            last_detach_snapshot: 0,
-            load_fence_snapshot: 0,
+            last_write_snapshot: Default::default(),
+            last_detach_snapshot: Default::default(),
+            load_fence_snapshot: Default::default(),
             purge: None,
-            earlier_purges: Vec::new(),
-            tombstones: upgrade_all::<_, tombstones::TombstoneBatch, Vec<_>>(state.tombstones)
-                .into(),
-            tombstone_chunks: Arc::default(),
+            earlier_purges: Default::default(),
+            tombstones: upgrade_all(state.tombstones),
+            tombstone_chunks: Default::default(),
             last_delete_snapshot: state.last_delete_snapshot,
             retired_file_id_end: state.retired_file_id_end,
-            retired_tombstone_file_id_end: 0,
+            retired_tombstone_file_id_end: Default::default(),
             last_retired_snapshot: state.id,
             deletion_vectors: state.deletion_vectors,
-            generation: state.generation.map(|generation| Arc::new(generation.into())),
+            generation: state.generation.map(Into::into),
             build: state.build.map(Into::into),
             is_rebuild_requested: state.is_rebuild_requested,
             build_failure: None,

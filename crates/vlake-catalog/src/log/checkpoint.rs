@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use vlake_core::envelope::Format;
 use vlake_core::{Error, ErrorKind, FileId, Result, SnapshotId};
 
-use crate::legacy::format_v1;
 use crate::log::files::{DeletionMerge, FileChunk};
 use crate::log::keys::{self, KeyRun};
 use crate::log::objects::{FORMAT_VERSION, Objects, StoredObject};
@@ -22,10 +21,6 @@ impl StoredObject for State {
         Format { name: "checkpoint root", magic: *b"VLCP", version: FORMAT_VERSION };
     const EXTENSION: &'static str = "checkpoint";
     const MEMORY_FACTOR: u64 = 4;
-
-    fn deserialize_v1(payload: &[u8]) -> Result<Self> {
-        Self::FORMAT.deserialize_version(1, payload).map(format_v1::State::into)
-    }
 }
 
 /// The change that publishes a checkpoint of `snapshot`.
@@ -41,29 +36,6 @@ pub(crate) struct Checkpoint {
     new_key_run: KeyRun,
     /// All of them, with those of the parent that still have live tombstones.
     tombstone_chunks: Vec<TombstoneChunk>,
-}
-
-impl From<format_v1::Checkpoint> for Checkpoint {
-    fn from(checkpoint: format_v1::Checkpoint) -> Self {
-        let (
-            parent_snapshot,
-            snapshot,
-            root,
-            new_file_chunks,
-            deletions,
-            (kept_key_run_count, new_key_run),
-        ) = checkpoint;
-        Self {
-            parent_snapshot,
-            snapshot,
-            root,
-            new_file_chunks,
-            deletions,
-            kept_key_run_count,
-            new_key_run,
-            tombstone_chunks: Vec::new(),
-        }
-    }
 }
 
 impl Checkpoint {

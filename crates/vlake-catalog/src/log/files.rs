@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use vlake_core::envelope::Format;
 use vlake_core::{Error, FileId, Result, SnapshotId};
 
-use crate::legacy::format_v1;
 use crate::legacy::references::Reference;
 use crate::log::keys::{self, Key, KeyRecord};
 use crate::log::objects::{FORMAT_VERSION, Objects, REQUEST_CONCURRENCY, StoredObject};
@@ -33,12 +32,6 @@ impl StoredObject for Vec<DataFile> {
     const FORMAT: Format = Format { name: "file chunk", magic: *b"VLFC", version: FORMAT_VERSION };
     const EXTENSION: &'static str = "files";
     const MEMORY_FACTOR: u64 = 2;
-
-    fn deserialize_v1(payload: &[u8]) -> Result<Self> {
-        Self::FORMAT
-            .deserialize_version(1, payload)
-            .map(format_v1::upgrade_all::<format_v1::DataFile, DataFile, _>)
-    }
 }
 
 /// Consecutive files. Only `deletion_vectors` is ever replaced.

@@ -37,8 +37,8 @@ use vlake_core::{Error, ErrorKind, MemoryBudget, Result, SnapshotId};
 use vlake_storage::{ObjectMetadata, PutOutcome};
 
 use crate::backup::BackupRecord;
-use crate::legacy::format_v1;
 use crate::legacy::references::Reference;
+use crate::legacy::{FIRST_TAGGED_VERSION, LegacyObject};
 use crate::log::keys::CommitKey;
 use crate::log::objects::{FORMAT_VERSION, Objects, REQUEST_CONCURRENCY, StoredObject};
 use crate::log::partial_copy::CopyProgress;
@@ -61,10 +61,6 @@ impl StoredObject for Change {
     const FORMAT: Format = Format { name: "side object", magic: *b"VLSO", version: FORMAT_VERSION };
     const EXTENSION: &'static str = "change";
     const MEMORY_FACTOR: u64 = 4;
-
-    fn deserialize_v1(payload: &[u8]) -> Result<Self> {
-        Self::FORMAT.deserialize_version(1, payload).map(format_v1::Change::into)
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,7 +73,6 @@ pub(crate) struct Entry {
     /// Random for each process. It only tells a committer how many others compete with it.
     pub writer: u32,
     /// The format version whose rules admitted the commands. 0 before version 3.
-    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
     pub rules_version: u32,
     pub body: Body,
 }
@@ -91,7 +86,6 @@ pub(crate) enum Body {
         settings: TableSettings,
         attributes: Vec<AttributeDefinition>,
         /// `None` before version 3.
-        #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
         name: Option<String>,
     },
     DropTable {
@@ -204,7 +198,7 @@ impl Log {
     pub async fn put(&self, entry: &Entry) -> Result<bool> {
         let path = self.get_path(entry.snapshot);
         let put = async {
-            let put = self.objects.store.put_if_absent(&path, ENTRY_FORMAT.encode(entry));
+            let put = self.objects.store.put_if_absent(&path, ENTRY_FORMAT.encode_tagged(entry));
             let is_created = self.run_request(&path, put).await? == PutOutcome::Created;
             self.abort_competing_puts(entry, is_created);
             Ok(is_created)
@@ -384,14 +378,14 @@ impl Log {
                 state.id
             )));
         }
-        let (entry_nonce, is_entry_before_v3) =
-            (loaded.entry.nonce, loaded.entry.rules_version < 3);
+        let (entry_nonce, replayed_rules_version) =
+            (loaded.entry.nonce, Some(loaded.entry.rules_version));
         let is_large = is_large_batch(&state, commands.iter());
         let job = move || {
             let apply_command = |state, command| apply(&state, command).map(|(state, _)| state);
-            let state = State { id, entry_nonce, is_entry_before_v3, ..state };
+            let state = State { id, entry_nonce, replayed_rules_version, ..state };
             let state = commands.iter().try_fold(state, apply_command);
-            state.map(|state| State { is_entry_before_v3: false, ..state })
+            state.map(|state| State { replayed_rules_version: None, ..state })
         };
         self.objects.run_job(is_large, job).await.map_err(|error| {
             Error::corrupt(format!("log entry {} does not apply: {error}", self.get_path(id)))
@@ -511,7 +505,10 @@ impl Log {
 }
 
 pub(crate) fn decode_entry(id: SnapshotId, content: &Bytes) -> Result<Entry> {
-    let entry: Entry = ENTRY_FORMAT.decode_or_upgrade(content, format_v1::Entry::into)?;
+    let entry: Entry = match ENTRY_FORMAT.open_any_version(content)? {
+        (FIRST_TAGGED_VERSION.., payload) => ENTRY_FORMAT.deserialize_tagged(payload)?,
+        (version, payload) => Entry::deserialize_legacy(&ENTRY_FORMAT, version, payload)?,
+    };
     if entry.snapshot != id {
         return Err(Error::corrupt(format!("log entry holds snapshot {}", entry.snapshot)));
     }

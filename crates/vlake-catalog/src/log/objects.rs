@@ -9,16 +9,16 @@ use bytes::Bytes;
 use quick_cache::Weighter;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use rustc_hash::FxBuildHasher;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES, read_version};
-use vlake_core::{Environment, Error, Priority, Result};
+use vlake_core::{Environment, Error, Priority, Result, tagged};
 use vlake_storage::Store;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::CatalogOptions;
 use crate::gc::age::StoreClock;
 use crate::legacy::references::Reference;
+use crate::legacy::{FIRST_TAGGED_VERSION, LegacyObject};
 use crate::log::replay_queue::{ReplayLimits, charge_replay};
 use crate::log::snapshot_caches::LargeSnapshotCaches;
 use crate::state::State;
@@ -30,33 +30,33 @@ pub(crate) const REQUEST_CONCURRENCY: usize = 32;
 const SNAPSHOT_SIZE_BYTES: usize = 32 << 10;
 
 /// The version of log entries and of every [`StoredObject`]. They share types, so they change together.
-pub(crate) const FORMAT_VERSION: u32 = 3;
+pub(crate) const FORMAT_VERSION: u32 = 4;
 
 /// From this version on, the payload of a [`StoredObject`] ends with the hash of its path.
 const PATH_HASH_VERSION: u32 = 3;
 
-pub(crate) trait StoredObject: Serialize + DeserializeOwned + Send + Sync + 'static {
+pub(crate) trait StoredObject: Serialize + LegacyObject + Send + Sync + 'static {
     const FORMAT: Format;
     const EXTENSION: &'static str;
-    /// About how many bytes of memory one stored byte takes when decoded.
+    /// About how many bytes of memory one byte of [`measure_content_bytes`] takes.
     const MEMORY_FACTOR: u64;
 
-    /// A kind that has a frozen type for version 1 overrides this.
-    fn deserialize_v1(payload: &[u8]) -> Result<Self> {
-        Self::FORMAT.deserialize_version(1, payload)
-    }
-
     fn encode(&self, path: &str) -> Bytes {
-        Self::FORMAT.encode(&(self, hash_path(path)))
+        let mut payload = tagged::serialize(self);
+        payload.extend(hash_path(path));
+        Self::FORMAT.seal(payload)
     }
 
     fn decode(path: &str, sealed: &[u8]) -> Result<Self> {
-        match Self::FORMAT.open_any_version(sealed)? {
-            (1, payload) => Self::deserialize_v1(payload),
-            (PATH_HASH_VERSION.., payload) if !payload.ends_with(&hash_path(path)) => {
-                Err(Error::corrupt(format!("{} was written for another path", Self::FORMAT.name)))
-            }
-            (version, payload) => Self::FORMAT.deserialize_version(version, payload),
+        let (version, mut payload) = Self::FORMAT.open_any_version(sealed)?;
+        if version >= PATH_HASH_VERSION {
+            payload = payload.strip_suffix(&hash_path(path)).ok_or_else(|| {
+                Error::corrupt(format!("{} was written for another path", Self::FORMAT.name))
+            })?;
+        }
+        match version {
+            FIRST_TAGGED_VERSION.. => Self::FORMAT.deserialize_tagged(payload),
+            _ => Self::deserialize_legacy(&Self::FORMAT, version, payload),
         }
     }
 }
@@ -160,11 +160,12 @@ impl Objects {
     ) -> Result<CachedObject> {
         let read = async {
             let content = self.store.get(path).await?;
-            let size_bytes = content.len() as u64 * T::MEMORY_FACTOR;
-            Ok(CachedObject {
-                value: Arc::new(self.decode::<T>(path, reference, content).await?),
-                size_bytes,
-            })
+            let value = self.decode::<T>(path, reference, content).await?;
+            let measure = move || {
+                let size_bytes = measure_content_bytes(&value) as u64 * T::MEMORY_FACTOR;
+                CachedObject { value: Arc::new(value), size_bytes }
+            };
+            Ok(self.run_job(true, measure).await)
         };
         self.cache.get_or_insert_async(path, read).await
     }
@@ -207,7 +208,7 @@ impl Objects {
     }
 
     pub fn insert<T: StoredObject>(&self, path: Arc<str>, value: Arc<T>) {
-        let size_bytes = measure_encoded_size(&*value) as u64 * T::MEMORY_FACTOR;
+        let size_bytes = measure_content_bytes(&*value) as u64 * T::MEMORY_FACTOR;
         self.cache.insert(path, CachedObject { value, size_bytes });
     }
 
@@ -246,12 +247,22 @@ impl Objects {
     }
 }
 
-pub(crate) fn measure_encoded_size(value: &impl Serialize) -> usize {
+/// The encoded size of `value` without the names of its fields, which take no memory.
+pub(crate) fn measure_content_bytes(value: &impl Serialize) -> usize {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
         .expect("stored types serialize")
 }
 
 /// `imbl` itself reserves memory for whatever length the input claims.
+pub(crate) fn deserialize_vector<'de, D, T>(input: D) -> Result<imbl::Vector<T>, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Deserialize<'de> + Clone,
+{
+    Vec::deserialize(input).map(|values: Vec<T>| values.into())
+}
+
+/// As [`deserialize_vector`], for a map.
 pub(crate) fn deserialize_map<'de, D, K, V>(input: D) -> Result<imbl::OrdMap<K, V>, D::Error>
 where
     D: Deserializer<'de>,

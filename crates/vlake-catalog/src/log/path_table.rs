@@ -9,17 +9,15 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vlake_core::Result;
-use vlake_core::envelope::{Format, run_with_version};
+use vlake_core::envelope::Format;
+use vlake_core::tagged;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::DataFile;
-use crate::log::objects::{FORMAT_VERSION, StoredObject, measure_encoded_size};
+use crate::legacy::{self, FIRST_TAGGED_VERSION};
+use crate::log::objects::{FORMAT_VERSION, StoredObject};
 
 pub(crate) const BLOCK_PATH_COUNT: usize = 32;
-
-/// A record of version 2 lacks this many last fields of `DataFile`. Each is `None`, which takes one byte.
-const V3_RECORD_FIELD_COUNT: usize = 4;
 
 /// The prefix length, the suffix length and the bytes between them.
 type Difference<'a> = (usize, usize, &'a [u8]);
@@ -38,60 +36,50 @@ pub(crate) struct RecordBlock {
     pub byte_range: Range<u32>,
     checksum: u32,
     /// Of the records. 0 before version 3.
-    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
     format_version: u32,
 }
 
 impl RecordBlock {
     /// Whether `files` are the block's records.
     pub fn has_files(&self, files: &[DataFile]) -> bool {
-        let add_file = |bytes, file| {
-            let mut bytes: Vec<u8> = postcard::to_extend(file, bytes).expect("a vector grows");
-            if self.format_version < 3 {
-                bytes.truncate(bytes.len() - V3_RECORD_FIELD_COUNT);
-            }
-            bytes
+        let content = match self.format_version {
+            FIRST_TAGGED_VERSION.. => Some(encode_records(files)),
+            version => legacy::encode_records(version, files),
         };
-        xxh3_64(&files.iter().fold(Vec::new(), add_file)) as u32 == self.checksum
+        content.is_some_and(|content| xxh3_64(&content) as u32 == self.checksum)
     }
 
     /// Returns `None` if `content` is damaged, or comes from a chunk of another format version.
     pub fn decode(&self, mut content: &[u8]) -> Option<Vec<DataFile>> {
         (xxh3_64(content) as u32 == self.checksum).then_some(())?;
+        if self.format_version < FIRST_TAGGED_VERSION {
+            return legacy::decode_records(self.format_version, content);
+        }
         let mut files = Vec::new();
         while !content.is_empty() {
-            let file;
-            (file, content) =
-                run_with_version(self.format_version, || postcard::take_from_bytes(content))
-                    .ok()?;
-            files.push(file);
+            files.push(tagged::deserialize_prefix("file record", &mut content).ok()?);
         }
         Some(files)
     }
+}
+
+fn encode_records(files: &[DataFile]) -> Vec<u8> {
+    files.iter().flat_map(tagged::serialize).collect()
 }
 
 impl StoredObject for PathTable {
     const FORMAT: Format = Format { name: "path table", magic: *b"VLPT", version: FORMAT_VERSION };
     const EXTENSION: &'static str = "paths";
     const MEMORY_FACTOR: u64 = 1;
-
-    fn deserialize_v1(payload: &[u8]) -> Result<Self> {
-        Self::FORMAT.deserialize_version(1, payload).map(|(block_offsets, differences)| Self {
-            block_offsets,
-            differences,
-            record_blocks: Vec::new(),
-        })
-    }
 }
 
 impl PathTable {
     /// `files` are all of one chunk.
     pub fn new(files: &[DataFile]) -> Self {
         // The chunk starts with the number of its records.
-        let mut end = measure_encoded_size(&files.len()) as u32;
+        let mut end = tagged::measure_array_header_bytes(files.len()) as u32;
         let describe_block = |files: &[DataFile]| {
-            let add_file = |bytes, file| postcard::to_extend(file, bytes).expect("a vector grows");
-            let content: Vec<u8> = files.iter().fold(Vec::new(), add_file);
+            let content = encode_records(files);
             let start = end;
             end += content.len() as u32;
             RecordBlock {

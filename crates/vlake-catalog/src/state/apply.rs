@@ -109,7 +109,7 @@ fn check_path(state: &State, path: &str, file_object_kind: Option<ObjectKind>) -
 /// Keeps a delayed batch of a stopped load from repeating or replacing the rows of a later upsert.
 fn apply_load_fence(state: &mut State, operation: &Operation) -> Result<()> {
     match operation {
-        Operation::Delete { ids } if ids.is_empty() && !state.is_entry_before_v3 => {
+        Operation::Delete { ids } if ids.is_empty() && !state.is_entry_before(3) => {
             state.load_fence_snapshot = state.id;
         }
         Operation::Append { files }
@@ -318,7 +318,7 @@ fn apply_write(state: &mut State, write: Write<'_>) -> Result<()> {
         replacement.inspect(|replacement| replacement.take_effect(state));
         return Ok(());
     }
-    if is_acknowledged && !state.is_entry_before_v3 {
+    if is_acknowledged && !state.is_entry_before(3) {
         let receipt = Receipt { snapshot: state.id, row_count, first_file_id: file_ids.start };
         let record = KeyRecord::Commit { content_hash: 0, receipt };
         state.recent_keys.insert(Key::for_acknowledged_write(file_ids.start), record);
@@ -368,7 +368,7 @@ fn release_write(state: &mut State, first_file_id: FileId, files: &[DataFile]) -
     // GC deletes a file index once its first id is covered.
     let mut files: Vec<_> =
         files.iter().map(|file| DataFile { index: None, ..file.clone() }).collect();
-    if write.is_acknowledged && !state.is_entry_before_v3 {
+    if write.is_acknowledged && !state.is_entry_before(3) {
         // Its rows stay before those that were written after its acknowledgement.
         for (file_id, file) in write.file_ids.clone().zip(&mut files) {
             let start = RowPosition::at_file(file_id);
@@ -387,11 +387,12 @@ fn release_write(state: &mut State, first_file_id: FileId, files: &[DataFile]) -
 }
 
 fn define_attributes(state: &mut State, definitions: &[AttributeDefinition]) -> Result<()> {
+    let is_entry_before_v3 = state.is_entry_before(3);
     state.attributes.redefine(
         definitions,
         &state.identity.settings,
         &mut state.columns,
-        state.is_entry_before_v3,
+        is_entry_before_v3,
     )?;
     let build_id = state.build.as_ref().map(|build| build.id);
     let is_build_complete = build_id.is_some() && !state.attributes.is_build_incomplete();
@@ -419,7 +420,7 @@ fn append_files(state: &mut State, files: &[DataFile]) -> Result<Range<FileId>> 
             Arc::make_mut(&mut state.files_with_skipped_rows).insert(file_id);
         }
     }
-    state.attributes.update_types(&state.columns, state.is_entry_before_v3)?;
+    state.attributes.update_types(&state.columns, state.is_entry_before(3))?;
     Ok(first_file_id..state.next_file_id)
 }
 
@@ -488,7 +489,7 @@ fn remove_tombstones(
     file_id_end: FileId,
 ) -> Option<(SnapshotId, FileId)> {
     let (snapshot, end) = state.tombstones.retire(snapshot, file_id_end)?;
-    if !state.is_entry_before_v3 {
+    if !state.is_entry_before(3) {
         state.retired_tombstone_file_id_end = state.retired_tombstone_file_id_end.max(end);
     }
     Some((snapshot, end))

@@ -35,7 +35,6 @@ pub(crate) struct Attributes {
     /// The same for the registered build.
     missing_in_build: Arc<[AttributeId]>,
     /// The attributes whose types no request has declared. Version 2 did not record them.
-    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
     undeclared_ids: Arc<[AttributeId]>,
 }
 

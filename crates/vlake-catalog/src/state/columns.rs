@@ -82,15 +82,10 @@ pub struct ColumnSet {
     names_size_bytes: usize,
     /// The columns of the files below this id are not recorded yet.
     unrecorded_file_end: FileId,
-    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
     revision: u32,
 }
 
 impl ColumnSet {
-    pub(crate) fn with_unrecorded_files(unrecorded_file_end: FileId) -> Self {
-        Self { unrecorded_file_end, ..Self::default() }
-    }
-
     /// Whether no file has a column that the set lacks.
     pub fn is_complete(&self) -> bool {
         self.unrecorded_file_end == 0 && !self.is_full()
@@ -213,7 +208,7 @@ mod tests {
 
     #[test]
     fn set_is_incomplete_until_all_version_1_files_are_recorded() {
-        let mut set = ColumnSet::with_unrecorded_files(5);
+        let mut set = ColumnSet { unrecorded_file_end: 5, ..ColumnSet::default() };
         assert!(set.record_files(&(0..3), &[]).is_err());
         set.record_files(&(3..5), &[create_column("title", false)]).unwrap();
         assert!(set.has_column("title") && !set.is_complete());

@@ -71,10 +71,9 @@ pub(crate) struct State {
     pub id: SnapshotId,
     /// The nonce of log entry `id`.
     pub entry_nonce: u64,
-    /// Set while `apply` replays an entry of format version 1 or 2, which must lead to the state that
-    /// its writer derived.
+    /// The `rules_version` of the entry that `apply` is replaying.
     #[serde(skip)]
-    pub is_entry_before_v3: bool,
+    pub replayed_rules_version: Option<u32>,
     /// The last entry that GC or a checkpoint did not cause.
     pub last_operation_snapshot: SnapshotId,
     pub identity: Arc<Identity>,
@@ -82,11 +81,13 @@ pub(crate) struct State {
     pub checkpoint: CheckpointRef,
     /// What a replay from the checkpoint's parent reads, in case the root is damaged. Each is kept
     /// until the parent has reached its snapshot.
+    #[serde(deserialize_with = "crate::log::objects::deserialize_vector")]
     pub recovery_objects: imbl::Vector<(SnapshotId, Arc<str>)>,
 
     /// The files from id 0, in chunks that are loaded on demand.
     pub file_chunks: Arc<Vec<FileChunk>>,
     /// The files after the chunks, up to `next_file_id`.
+    #[serde(deserialize_with = "crate::log::objects::deserialize_vector")]
     pub tail_files: imbl::Vector<DataFile>,
     pub next_file_id: FileId,
     /// Of the visible files.
@@ -99,22 +100,17 @@ pub(crate) struct State {
     pub files_with_skipped_rows: Arc<RoaringBitmap>,
     pub pending: PendingWrites,
     pub removals: Removals,
-    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
     pub new_rows: NewRows,
     pub source: Option<Arc<SourceVersion>>,
     /// The last entry of format version 3 that committed a write, or made one visible.
-    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
     pub last_write_snapshot: SnapshotId,
     /// The last such entry that set `source` to `None`.
-    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
     pub last_detach_snapshot: SnapshotId,
     /// The last such entry with a delete without ids, which fences the requests that loads have sent.
-    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
     pub load_fence_snapshot: SnapshotId,
     /// The latest.
     pub purge: Option<Purge>,
     /// Oldest first: the last one that GC has collected, and those that are ahead of `purge`.
-    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
     pub earlier_purges: Vec<Purge>,
 
     /// A stored root has only those that are not in `tombstone_chunks`.
@@ -124,11 +120,11 @@ pub(crate) struct State {
     /// No retired tombstone hides a row of a file at or above this id.
     pub retired_file_id_end: FileId,
     /// As `retired_file_id_end`, without removals, and only for entries of format version 3 or later.
-    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
     pub retired_tombstone_file_id_end: FileId,
     /// No delete of a later snapshot is retired.
     pub last_retired_snapshot: SnapshotId,
     /// The deletion vector objects that no checkpoint has merged into `file_chunks`.
+    #[serde(deserialize_with = "crate::log::objects::deserialize_vector")]
     pub deletion_vectors: imbl::Vector<ObjectRef>,
 
     pub generation: Option<Arc<Generation>>,
@@ -149,7 +145,7 @@ impl State {
         Self {
             id,
             entry_nonce: 0,
-            is_entry_before_v3: false,
+            replayed_rules_version: None,
             last_operation_snapshot: id,
             identity: Arc::new(identity),
             watermarks: Watermarks { oldest_snapshot: id, fence: id, oldest_key_snapshot: id },
@@ -205,6 +201,12 @@ impl State {
             })
     }
 
+    /// Whether `apply` is replaying an entry from before format `version`, which must lead to the state
+    /// that its writer derived.
+    pub fn is_entry_before(&self, version: u32) -> bool {
+        self.replayed_rules_version.is_some_and(|replayed| replayed < version)
+    }
+
     pub fn get_namespace(&self) -> Namespace<'_> {
         Namespace { table: &self.identity.name, created_snapshot: self.identity.created_snapshot }
     }
@@ -252,7 +254,7 @@ impl State {
     }
 
     pub fn record_write(&mut self) {
-        if !self.is_entry_before_v3 {
+        if !self.is_entry_before(3) {
             self.last_write_snapshot = self.id;
         }
     }

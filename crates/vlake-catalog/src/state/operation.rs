@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use vlake_core::tagged::packed;
 use vlake_core::{FileId, RowId, SnapshotId};
 
 use crate::{
@@ -23,14 +24,21 @@ pub enum Operation {
     Append { files: Vec<DataFile> },
 
     /// Hides all earlier rows with one of `ids`, then appends `files`.
-    Upsert { ids: Arc<[RowId]>, files: Vec<DataFile> },
+    Upsert {
+        #[serde(with = "packed")]
+        ids: Arc<[RowId]>,
+        files: Vec<DataFile>,
+    },
 
     /// Adds files in place. Their paths come from `Catalog::resolve_registered_paths`. A path that
     /// the table has already, or that occurs twice, fails with `InvalidArgument`.
     RegisterFiles { files: Vec<DataFile> },
 
     /// Hides all earlier rows with one of `ids`.
-    Delete { ids: Arc<[RowId]> },
+    Delete {
+        #[serde(with = "packed")]
+        ids: Arc<[RowId]>,
+    },
 
     /// Adds the columns of files of format version 1. `file_ids` is not empty, and ends where the
     /// unrecorded files end.
@@ -40,6 +48,7 @@ pub enum Operation {
     /// cannot scan its rows within `limits`.
     GatedWrite {
         files: Vec<DataFile>,
+        #[serde(with = "packed::option")]
         replaced_ids: Option<Arc<[RowId]>>,
         is_registration: bool,
         limits: BacklogLimits,

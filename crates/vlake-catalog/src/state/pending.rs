@@ -15,6 +15,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use vlake_core::tagged::packed;
 use vlake_core::{FileId, RowId};
 
 use crate::{RemovedFile, Replacement};
@@ -55,6 +56,7 @@ pub struct PendingWrite {
     /// See [`BacklogLimits::is_acknowledged`].
     pub is_acknowledged: bool,
     /// The ids of an upsert.
+    #[serde(with = "packed::option")]
     pub(crate) replaced_ids: Option<Arc<[RowId]>>,
     pub(crate) replacement: Option<Arc<Replacement>>,
 }
@@ -62,6 +64,7 @@ pub struct PendingWrite {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PendingWrites {
     /// In file order.
+    #[serde(deserialize_with = "crate::log::objects::deserialize_vector")]
     writes: imbl::Vector<PendingWrite>,
     queued_row_count: u64,
     deferred_row_count: u64,

@@ -22,7 +22,7 @@ impl State {
         let served_snapshot = self.build.as_ref().and_then(|build| build.purge_snapshot);
         let is_ahead =
             |it: &Purge| it.indexed_snapshot.is_some() || Some(it.snapshot) == served_snapshot;
-        self.earlier_purges.extend(previous.filter(|it| is_ahead(it) && !self.is_entry_before_v3));
+        self.earlier_purges.extend(previous.filter(|it| is_ahead(it) && !self.is_entry_before(3)));
         if self.generation.is_some() || self.build.is_some() {
             self.is_rebuild_requested = true;
         } else {

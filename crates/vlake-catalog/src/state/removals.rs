@@ -21,8 +21,10 @@ pub(crate) struct Removals {
     #[serde(deserialize_with = "crate::log::objects::deserialize_map")]
     rows: imbl::OrdMap<FileId, (SnapshotId, Arc<RoaringBitmap>)>,
     /// Those that are not retired, in commit order.
+    #[serde(deserialize_with = "crate::log::objects::deserialize_vector")]
     batches: imbl::Vector<Batch>,
     /// The files that vlake wrote and GC has yet to delete, with the snapshot that removed them.
+    #[serde(deserialize_with = "crate::log::objects::deserialize_vector")]
     garbage: imbl::Vector<(SnapshotId, FileSet)>,
 }
 

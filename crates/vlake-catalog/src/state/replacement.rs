@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
+use vlake_core::tagged::packed;
 use vlake_core::{Error, FileId, Result, RowId, RowIdRef, SnapshotId};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -29,7 +30,6 @@ pub struct Replacement {
     pub carried_deletes: Option<CarriedDeletes>,
     pub source: Option<SourceChange>,
     /// Summaries over the added files that replace the table's. Only valid if no other file stays.
-    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
     pub replaced_columns: Vec<Column>,
 }
 
@@ -45,9 +45,9 @@ pub struct RemovedFile {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CarriedDeletes {
     pub checked_snapshot: SnapshotId,
+    #[serde(with = "packed")]
     pub ids: Vec<RowId>,
     /// The added rows that may be new ones or copies from a lost file. A later delete of one conflicts.
-    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
     pub ambiguous_ids: IdFilter,
 }
 
@@ -106,7 +106,6 @@ pub struct SourceChange {
     pub expected: Option<SourceVersion>,
     pub new: Option<SourceVersion>,
     /// The snapshot whose files were compared with `new`. Every later or pending write conflicts.
-    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
     pub planned_snapshot: Option<SnapshotId>,
 }
 
@@ -218,7 +217,7 @@ impl Replacement {
         }
         if let Some(source) = &self.source {
             state.source = source.new.clone().map(Arc::new);
-            if source.new.is_none() && !state.is_entry_before_v3 {
+            if source.new.is_none() && !state.is_entry_before(3) {
                 state.last_detach_snapshot = state.id;
             }
         }

@@ -10,6 +10,7 @@ use std::sync::{Arc, OnceLock};
 use hashbrown::HashTable;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use serde::{Deserialize, Serialize};
+use vlake_core::tagged::packed;
 use vlake_core::{FileId, RowId, RowIdRef, SnapshotId};
 
 use crate::FileSet;
@@ -26,6 +27,7 @@ pub(crate) struct TombstoneBatch {
     pub snapshot: SnapshotId,
     pub file_id_end: FileId,
     pub invisible_files: FileSet,
+    #[serde(with = "packed")]
     pub ids: Arc<[RowId]>,
 }
 

@@ -75,17 +75,13 @@ pub struct DataFile {
     /// The values of columns that the file lacks. Without them, its path gives Hive partitions.
     pub partition_values: Option<Arc<[(String, PartitionValue)]>>,
     /// `None` if each row's origin is its own position.
-    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
     pub origins: Option<Arc<RowOrigins>>,
     /// The store's `version_tag` of a registered file from before its validation, and 0. Earlier writers
     /// stored the seconds and nanoseconds of its timestamp.
-    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
     pub modified_at: Option<(u64, u32)>,
     /// The revision of the table's columns that `new_columns` was compared with, if any.
-    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
     pub column_set_revision: Option<u32>,
     /// For a batch of a load. Its append fails if a delete without ids has committed after this snapshot.
-    #[serde(deserialize_with = "vlake_core::envelope::default_before_v3")]
     pub load_snapshot: Option<SnapshotId>,
 }
 

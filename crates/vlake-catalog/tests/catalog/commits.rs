@@ -629,7 +629,7 @@ async fn bulky_operation_leaves_the_log_entry_small() {
     node.append(&[5, 1_000_000]).await;
     node.commit(Operation::Delete { ids: create_ids(0..100_000) }).await.unwrap();
     let entries = fixture.store.list_all("media/log").await.unwrap();
-    assert!(entries.iter().all(|entry| entry.size_bytes < 400));
+    assert!(entries.iter().all(|entry| entry.size_bytes < 700), "{entries:?}");
     assert_eq!(fixture.start_node().await.read_ids().await, [1_000_000]);
 }
 

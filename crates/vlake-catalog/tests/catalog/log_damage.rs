@@ -500,6 +500,14 @@ async fn table_opens_if_the_miss_of_its_backup_record_exceeds_the_request_timeou
 
 #[tokio::test(start_paused = true)]
 async fn table_opens_if_entries_and_side_objects_before_its_checkpoint_are_unreadable() {
+    #[derive(serde::Deserialize)]
+    struct Batch {
+        snapshot: u64,
+        file_id_end: u32,
+        invisible_files: vlake_catalog::FileSet,
+        #[serde(with = "vlake_core::tagged::packed")]
+        ids: Vec<vlake_core::RowId>,
+    }
     let fixture = Fixture::new().await;
     let node = fixture.start_node().await;
     node.append(&[1]).await;
@@ -524,15 +532,19 @@ async fn table_opens_if_entries_and_side_objects_before_its_checkpoint_are_unrea
         node.store.set_fault_hook(|_| None);
         failed_reads.try_iter().count()
     };
-    for version in [3, 2] {
+    for version in [4, 2] {
         if version == 2 {
             for path in fixture.list_paths(".tombstones").await {
                 let content = fixture.store.get(&path).await.unwrap();
                 let (payload, trailer) = content.split_at(content.len() - TRAILER_SIZE_BYTES);
                 let format = Format { name: "", magic: *trailer.first_chunk().unwrap(), version };
-                // The last 8 bytes of the payload are the path hash of version 3.
-                let content = format.seal(payload[..payload.len() - 8].to_vec());
-                fixture.store.put(&path, content).await.unwrap();
+                // The last 8 bytes of the payload are the path hash.
+                let batches: Vec<Batch> =
+                    format.deserialize_tagged(&payload[..payload.len() - 8]).unwrap();
+                let batches = batches
+                    .iter()
+                    .map(|it| (it.snapshot, it.file_id_end, &it.invisible_files, &it.ids));
+                fixture.store.put(&path, format.encode(&Vec::from_iter(batches))).await.unwrap();
             }
         }
         for paths in [&entry_paths, &side_object_paths] {
