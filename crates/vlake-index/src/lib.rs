@@ -3,12 +3,14 @@
 //! - `model`: what a generation fixes at training time, and how it turns a row into an [`Entry`].
 //! - `run`: the stored and in-memory forms of entries.
 //! - `attribute`: the columns of the entries' ids and attribute values, which filters read.
+//! - `legacy`: the formats of earlier releases.
 //! - `search`: the coordinator's [`Search`], which plans rounds, and the [`Query`] that executes them.
 //!
 //! Inside the crate, a row's *score* is `-|q - x|^2 / 2` under cosine and l2, and `q . x` under dot,
 //! for the transformed query `q` and row `x`. Higher is nearer.
 
 mod attribute;
+mod legacy;
 mod model;
 mod run;
 mod search;

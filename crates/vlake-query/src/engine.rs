@@ -17,7 +17,7 @@ use vlake_storage::{DiskCache, Store};
 use crate::QueryOptions;
 use crate::admission::Resources;
 use crate::cache::hints::{self, Change};
-use crate::cache::{Cache, MemoryUsage, Need, measure_memory};
+use crate::cache::{Cache, MemoryUsage, ResidencyPriority, measure_memory};
 use crate::fan_out::Peers;
 use crate::recall::{RecallMonitor, request_calibration, request_eviction, request_live_queries};
 use crate::search::{self, GetOutput, Searcher};
@@ -95,12 +95,12 @@ impl QueryEngine {
     /// Returns when this node has loaded its share of every table, as far as its memory allows.
     /// Queries are answered meanwhile. Does not return while the store is unavailable.
     pub async fn wait_for_own_shards(&self) {
-        self.searcher.cache.wait_until_warm(Need::Owned).await;
+        self.searcher.cache.wait_until_warm(ResidencyPriority::Owned).await;
     }
 
     /// As [`Self::wait_for_own_shards`], and also for all other shards if the whole index fits.
     pub async fn wait_until_warm(&self) {
-        self.searcher.cache.wait_until_warm(Need::Optional).await;
+        self.searcher.cache.wait_until_warm(ResidencyPriority::Optional).await;
     }
 
     /// Returns when the other query nodes have loaded their shares, or after `timeout`. A node

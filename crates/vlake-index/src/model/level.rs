@@ -46,7 +46,7 @@ impl Level {
     }
 
     /// One family without scan codes.
-    pub(super) fn from_centroids(centroids: Centroids) -> Self {
+    pub(crate) fn from_centroids(centroids: Centroids) -> Self {
         Self { starts: vec![(0, 0), (centroids.len() as u32, 0)], centroids, blocks: Vec::new() }
     }
 

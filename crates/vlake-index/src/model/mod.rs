@@ -1,7 +1,6 @@
 //! Everything that a generation fixes at training time.
 
 mod encode;
-mod format_v1;
 mod level;
 mod query_axes;
 mod scan_space;
@@ -17,17 +16,18 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use vlake_core::envelope::{Format, read_version};
-use vlake_core::{Error, Metric, Result};
+use vlake_core::{Error, Result};
 use vlake_vector::{CodeMatrix, DIMENSION_ALIGNMENT, ScaledCode};
 
 pub use self::encode::SourceRow;
 pub(crate) use self::level::Level;
-pub(crate) use self::scan_space::ScanSpace;
+pub(crate) use self::scan_space::{Projection, RETAINED_VARIANCE, ScanSpace};
 pub use self::transform::Transform;
-pub(crate) use self::transform::{DistanceScale, MAX_RELIABLE_NORM, MAX_STRETCH};
+pub(crate) use self::transform::{DistanceScale, MAX_QUERY_SCALE, MAX_RELIABLE_NORM};
 pub use self::tree::Branch;
 pub(crate) use self::tree::Centroids;
 use self::tree::MIN_GROUPED_CLUSTER_COUNT;
+use crate::legacy::{Limitations, apply_model_version, model_v1};
 use crate::run::DetailKind;
 use crate::{ClusterId, Entries, ShardId};
 
@@ -102,10 +102,12 @@ pub struct Model {
     pub(crate) cluster_ids: Vec<Vec<ClusterId>>,
     /// For each cluster id, its branch and its index there.
     pub(crate) locations: Vec<(u32, u32)>,
-    shard_count: usize,
-    has_short_codes: bool,
+    pub(crate) shard_count: usize,
+    pub(crate) has_short_codes: bool,
     /// Whether any cluster keeps its rows' vectors.
-    has_vectors: bool,
+    pub(crate) has_vectors: bool,
+    #[serde(skip)]
+    pub(crate) limitations: Limitations,
 }
 
 impl Model {
@@ -155,6 +157,7 @@ impl Model {
             cluster_ids,
             locations,
             shard_count,
+            limitations: Limitations::default(),
         }
     }
 
@@ -163,8 +166,8 @@ impl Model {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        let mut model = FORMAT.decode_or_upgrade(bytes, format_v1::Model::upgrade)?;
-        model.transform.scan_space.is_before_v3 = read_version(bytes) < Some(3);
+        let mut model = FORMAT.decode_or_upgrade(bytes, model_v1::Model::upgrade)?;
+        apply_model_version(&mut model, read_version(bytes).unwrap_or(FORMAT.version));
         let model = Some(model).filter(Self::is_consistent);
         model.ok_or_else(|| Error::corrupt("index model has parts that do not fit together"))
     }
@@ -215,7 +218,7 @@ impl Model {
 
     /// Whether a branch of the mean size has groups.
     pub(crate) fn has_groups(&self) -> bool {
-        !self.has_version_1()
+        !self.limitations.lacks_columns_and_groups
             && self.get_cluster_count() >= MIN_GROUPED_CLUSTER_COUNT * self.branches.len()
     }
 
@@ -258,20 +261,12 @@ impl Model {
 
     /// Whether the model's codes are less safe than those of a rebuild, so that searches must read more.
     pub fn is_outdated(&self) -> bool {
-        let space = &self.transform.scan_space;
-        self.has_version_1()
-            || self.may_omit_outlying_clusters()
-            || space.is_before_v3 && space.projection.is_some()
+        self.limitations.is_outdated
     }
 
-    /// If so, its runs may lack the columns that filters read.
-    pub fn has_version_1(&self) -> bool {
-        self.transform.scan_space.row_rotation.is_none()
-    }
-
-    /// Before format version 3, a row's norm alone did not make its cluster an outlying one.
-    pub(crate) fn may_omit_outlying_clusters(&self) -> bool {
-        self.transform.metric == Metric::Dot && self.transform.scan_space.is_before_v3
+    /// Whether its runs may lack the columns that filters read.
+    pub fn lacks_columns(&self) -> bool {
+        self.limitations.lacks_columns_and_groups
     }
 
     /// The detail that every row of a base run has at least.

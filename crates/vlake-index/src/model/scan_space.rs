@@ -15,7 +15,7 @@ use super::query_axes::{WeightedAxis, learn_query_axes};
 use super::transform::find_median;
 
 /// The share of the variance that the scan space keeps. See journal/scan-codes.md.
-pub(super) const RETAINED_VARIANCE: f32 = 0.93;
+pub(crate) const RETAINED_VARIANCE: f32 = 0.93;
 const MIN_DIMENSION: usize = 192;
 const MAX_DIMENSION: usize = 512;
 /// A scan code has two bits a dimension if one would give fewer bits than this.
@@ -26,25 +26,28 @@ pub(super) const MAX_SAMPLE_ROW_COUNT: usize = 8192;
 const PROJECTION_BATCH_ROW_COUNT: usize = 32;
 /// A row is an outlier if it has this many times the typical squared norm outside the scan space.
 const OUTLIER_RATIO: f32 = 1.5;
-const OUTLIER_RATIO_BEFORE_V3: f32 = 4.0;
 /// A share that no error of the 8-bit axes reaches, and that is too small to change a bound.
 const MIN_OUTSIDE_SHARE: f32 = 0.01;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ScanSpace {
-    pub(super) dimension: usize,
-    pub(super) bit_count: usize,
+    pub dimension: usize,
+    pub bit_count: usize,
     /// Without it, the scan space is the whole point space.
-    pub(super) projection: Option<Projection>,
+    pub projection: Option<Projection>,
     /// From the axes of the cells' codes to those of the rows' codes. Format version 1 has none.
-    pub(super) row_rotation: Option<Rotation>,
-    /// Whether the model has a format version below 3. An earlier release may then have encoded its rows.
-    #[serde(skip)]
-    pub is_before_v3: bool,
+    pub row_rotation: Option<Rotation>,
+    /// The [`OUTLIER_RATIO`] with which the rows were encoded.
+    #[serde(skip, default = "get_default_outlier_ratio")]
+    pub outlier_ratio: f32,
+}
+
+fn get_default_outlier_ratio() -> f32 {
+    OUTLIER_RATIO
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Projection {
+pub(crate) struct Projection {
     /// Orthonormal, apart from the weights of `query_axes`.
     pub axes: CodeMatrix,
     pub query_axes: Vec<QueryAxis>,
@@ -56,7 +59,7 @@ pub(super) struct Projection {
 
 /// A direction along which `axes` multiply a point by a weight `w`; see [`super::query_axes`].
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct QueryAxis {
+pub(crate) struct QueryAxis {
     /// A unit vector of the scan space.
     direction: Vec<f32>,
     /// `1 - 1 / w^2`.
@@ -69,7 +72,7 @@ impl ScanSpace {
         let has_two_bits = dimension < MIN_CODE_BIT_COUNT || is_precise;
         let bit_count = if has_two_bits && ScanCodec::is_valid(dimension, 2) { 2 } else { 1 };
         let row_rotation = Some(Rotation::new(dimension, !seed));
-        Self { dimension, bit_count, projection: None, row_rotation, is_before_v3: false }
+        Self { dimension, bit_count, projection: None, row_rotation, outlier_ratio: OUTLIER_RATIO }
     }
 
     /// Returns the subspace in which the residuals of `points` vary most, or `self` if none is much
@@ -173,12 +176,8 @@ impl ScanSpace {
         self.projection.as_ref().is_some_and(|typical| {
             let squared_norm = residual.compute_squared_norm();
             let limit = typical.outside_squared_norm.max(typical.outside_share * squared_norm);
-            self.measure_outside(squared_norm, coordinates) > self.get_outlier_ratio() * limit
+            self.measure_outside(squared_norm, coordinates) > self.outlier_ratio * limit
         })
-    }
-
-    pub fn get_outlier_ratio(&self) -> f32 {
-        if self.is_before_v3 { OUTLIER_RATIO_BEFORE_V3 } else { OUTLIER_RATIO }
     }
 
     /// Returns the coordinates of `point` as a row, on the axes of the cells' codes.

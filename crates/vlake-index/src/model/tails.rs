@@ -22,7 +22,7 @@ const MAX_UNSEEN_SHARE: f32 = 0.06;
 /// Statistics of each of the table's dimensions. Vectors are given as *shares*: the part of their
 /// squared norm that each dimension has. Format version 1 has no statistics, and no query is rare.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Tails {
+pub(crate) struct Tails {
     mean_shares: Vec<f32>,
     /// The mean share among the rows that use the dimension, over the kurtosis of a usual query.
     tail_shares: Vec<f32>,

@@ -13,7 +13,7 @@ use super::scan_space::{MAX_SAMPLE_ROW_COUNT, ScanSpace};
 use super::tails::{Tails, compute_shares};
 
 /// The greatest length at which a cosine query is searched.
-pub(crate) const MAX_STRETCH: f32 = 4.0;
+pub(crate) const MAX_QUERY_SCALE: f32 = 4.0;
 const MEDIAN_SAMPLE_ROW_COUNT: usize = 255;
 /// A longer point is clamped to this norm, so that squares stay finite in `f32`. It keeps its direction.
 /// Before format version 3, each coordinate was clamped instead.
@@ -24,13 +24,13 @@ pub(crate) const MAX_RELIABLE_NORM: f64 = MAX_NORM / 10.0;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Transform {
     pub(crate) metric: Metric,
-    pub(super) center: Vec<f32>,
-    pub(super) scale: f64,
+    pub(crate) center: Vec<f32>,
+    pub(crate) scale: f64,
     /// The median norm of the table's vectors.
-    pub(super) typical_norm: f64,
-    pub(super) rotation: Rotation,
+    pub(crate) typical_norm: f64,
+    pub(crate) rotation: Rotation,
     pub(crate) scan_space: ScanSpace,
-    pub(super) tails: Tails,
+    pub(crate) tails: Tails,
 }
 
 /// Converts a query's scores to distances.
@@ -123,7 +123,7 @@ impl Transform {
         let mut points = vec![self.apply_to_query(query).0];
         if self.metric == Metric::Cosine {
             points.push(points[0].clone());
-            self.stretch_query(&mut points[1], MAX_STRETCH);
+            self.scale_query(&mut points[1], MAX_QUERY_SCALE);
         }
         points
     }
@@ -200,7 +200,7 @@ impl Transform {
 
     /// Under cosine, the length of a query that brings it nearest to a cluster's centroid, relative
     /// to that length. The centroid is a mean of unit vectors, so its norm follows from `radius`.
-    pub(crate) fn compute_best_stretch(&self, centroid_score: f32, radius: f32) -> Option<f32> {
+    pub(crate) fn compute_best_query_scale(&self, centroid_score: f32, radius: f32) -> Option<f32> {
         let squared_scale = self.scale.powi(2) as f32;
         let squared_norm = 1.0 - radius * radius / squared_scale;
         let product = (1.0 + squared_norm) / 2.0 + centroid_score / squared_scale;
@@ -221,18 +221,18 @@ impl Transform {
         center
     }
 
-    /// Under cosine, turns the `point` of a query into that of a query of length `stretch`. All rows
+    /// Under cosine, turns the `point` of a query into that of a query of length `query_scale`. All rows
     /// have length 1, so their order stays the same.
-    pub(crate) fn stretch_query(&self, point: &mut [f32], stretch: f32) -> DistanceScale {
+    pub(crate) fn scale_query(&self, point: &mut [f32], query_scale: f32) -> DistanceScale {
         for (value, center) in point.iter_mut().zip(self.rotate_center()) {
-            *value = stretch * (*value + center) - center;
+            *value = query_scale * (*value + center) - center;
         }
-        let max_score = -(f64::from(stretch - 1.0) * self.scale).powi(2) / 2.0;
-        let factor = 1.0 / (f64::from(stretch) * self.scale.powi(2));
+        let max_score = -(f64::from(query_scale - 1.0) * self.scale).powi(2) / 2.0;
+        let factor = 1.0 / (f64::from(query_scale) * self.scale.powi(2));
         DistanceScale {
             factor,
             offset: factor * max_score,
-            point_factor: 2.0 / stretch,
+            point_factor: 2.0 / query_scale,
             max_score: max_score as f32,
         }
     }

@@ -104,14 +104,14 @@ impl Centroids {
 /// above, about the square root of the cluster count.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Branch {
-    pub(super) center: Vec<f32>,
-    pub(super) radius: f32,
+    pub(crate) center: Vec<f32>,
+    pub(crate) radius: f32,
     pub(crate) groups: Option<Level>,
     pub(crate) clusters: Level,
     /// For each cluster, whether its entries have the rows' vectors in place of fine codes.
-    pub(super) keeps_vectors: Vec<bool>,
-    pub(super) point_count: usize,
-    pub(super) squared_error_sum: f64,
+    pub(crate) keeps_vectors: Vec<bool>,
+    pub(crate) point_count: usize,
+    pub(crate) squared_error_sum: f64,
 }
 
 impl Branch {

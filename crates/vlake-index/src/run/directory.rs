@@ -8,7 +8,8 @@ use vlake_core::envelope::Format;
 use vlake_core::{Error, Result};
 use vlake_filter::AttributeId;
 
-use super::{AttributeTable, format_v1};
+use super::AttributeTable;
+use crate::legacy::directory_v1;
 use crate::{ClusterId, MAX_GROUP_ROW_COUNT, Segment};
 
 const FORMAT: Format = Format { name: "segment directory", magic: *b"VLSD", version: 2 };
@@ -49,9 +50,9 @@ impl ColumnInfo {
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct SegmentDirectory {
-    pub(super) segments: Vec<SegmentInfo>,
+    pub(crate) segments: Vec<SegmentInfo>,
     /// They cover all segments. A run of format version 1 has none.
-    pub(super) groups: Vec<GroupInfo>,
+    pub(crate) groups: Vec<GroupInfo>,
 }
 
 impl SegmentDirectory {
@@ -92,7 +93,7 @@ impl SegmentDirectory {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        let directory = FORMAT.decode_or_upgrade(bytes, format_v1::upgrade_directory)?;
+        let directory = FORMAT.decode_or_upgrade(bytes, directory_v1::upgrade_directory)?;
         if !(directory.has_ordered_segments() && directory.has_valid_groups()) {
             return Err(Error::corrupt("segment directory has parts that are out of order"));
         }

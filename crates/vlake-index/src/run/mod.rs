@@ -8,7 +8,6 @@ mod detail;
 mod directory;
 mod entry;
 mod extreme_rows;
-mod format_v1;
 mod overlay;
 mod packing;
 mod reader;

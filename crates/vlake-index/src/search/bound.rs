@@ -1,9 +1,8 @@
-//! The scan bound: how far a row's score can lie above the estimate of its scan code, and the check
-//! that a finished search makes of it. journal/scan-bound.md has the measurements.
+//! The scan bound: how far a row's score can lie above the estimate of its scan code.
+//! journal/scan-bound.md has the measurements.
 
 use vlake_vector::{LookupTables, compute_dot};
 
-use super::round::Candidate;
 use crate::model::ScanSpace;
 use crate::run::get_centroid_share;
 
@@ -27,22 +26,10 @@ const OUTSIDE_GAIN_SHARE: f32 = 0.9;
 /// bound can then cost a class of queries all its results, so it gets up to this many more deviations.
 const SHARED_ERROR_DEVIATION_COUNT: f32 = 1.5;
 
-/// The bound's failure probability is about `(1 + hidden rows per k / ratio) ^ -exponent`. The exponent
-/// exceeds 1, because a missed row also stays for longer the more rows have been deleted.
-const HIDDEN_ROW_RATIO: f32 = 0.7;
-const HIDDEN_ROW_EXPONENT: f32 = 1.8;
+/// The widest bound, in standard deviations. Only rounding can fail it.
+pub(crate) const MAX_DEVIATION_COUNT: f32 = 64.0;
 
-/// A valid bound lies below the score of 1 to 3% of the rows. It has failed if it does so for this many
-/// of the results, and this share of them.
-const MIN_VIOLATION_COUNT: usize = 2;
-const MIN_VIOLATION_SHARE: f32 = 0.1;
-/// A row that equals its centroid has no margin, and a score that differs from its bound by less than this.
-const MIN_VIOLATION: f32 = 1e-30;
-/// A failed bound is widened by this factor, at most up to the limit, where only rounding can fail it.
-const WIDENING_FACTOR: f32 = 2.0;
-const MAX_DEVIATION_COUNT: f32 = 64.0;
-
-pub(super) struct QueryNorms {
+pub(crate) struct QueryNorms {
     pub squared_norm: f32,
     /// The same after the division along the query axes.
     pub scanned_squared_norm: f32,
@@ -69,7 +56,7 @@ impl QueryNorms {
 }
 
 /// The errors of one query's estimates, in units of a row's factor.
-pub(super) struct ScanErrors {
+pub(crate) struct ScanErrors {
     code_variance: f32,
     row_rounding_variance: f32,
     /// For a row that equals its cell's mean.
@@ -83,7 +70,7 @@ pub(super) struct ScanErrors {
 }
 
 /// The margins for the rows of one cluster.
-pub(super) struct Margins<'a> {
+pub(crate) struct Margins<'a> {
     errors: &'a ScanErrors,
     deviation_count: f32,
     discounted_squared_norm: f32,
@@ -145,7 +132,7 @@ impl ScanErrors {
         squared_distance: f32,
     ) -> f32 {
         let squared_norm = self.norms.outside_squared_norm.min(max_norm * max_norm);
-        let row_share = (space.get_outlier_ratio() - 1.0) * self.typical_outside_share;
+        let row_share = (space.outlier_ratio - 1.0) * self.typical_outside_share;
         let variance = self.code_variance * self.norms.reduce_distance(squared_distance);
         let squared_count = squared_norm * row_share / variance.max(f32::MIN_POSITIVE);
         (OUTSIDE_GAIN_SHARE * self.norm_ratio * squared_count.sqrt()).min(MAX_DEVIATION_COUNT)
@@ -181,20 +168,4 @@ impl Margins<'_> {
         let (margin, [typical, outlier]) = (count * variance.sqrt(), self.outside_margins);
         [typical + margin, outlier + margin]
     }
-}
-
-/// The least width of the bound if `hidden_ratio` times k deleted rows are nearer than the k-th. When users delete
-/// what searches return, each row that the bound has excluded stays behind as one of the nearest.
-pub(super) fn compute_hidden_deviation_count(hidden_ratio: f32) -> f32 {
-    (2.0 * HIDDEN_ROW_EXPONENT * (hidden_ratio / HIDDEN_ROW_RATIO).ln_1p()).sqrt()
-}
-
-/// Returns a wider `deviation_count` if the refined scores of `results` refute the bound.
-pub(super) fn widen_failed_bound(results: &[Candidate], deviation_count: f32) -> Option<f32> {
-    let violation_count =
-        results.iter().filter(|row| row.score as f32 > row.key + MIN_VIOLATION).count();
-    let has_failed = violation_count >= MIN_VIOLATION_COUNT
-        && violation_count as f32 >= MIN_VIOLATION_SHARE * results.len() as f32;
-    (has_failed && deviation_count < MAX_DEVIATION_COUNT)
-        .then_some(WIDENING_FACTOR * deviation_count)
 }

@@ -1,52 +1,14 @@
-//! A prepared query, and the parts of the index on which it executes a round.
+//! A query vector in the space of one model, with the lookup tables that score codes.
 
 use std::sync::Arc;
 
-use vlake_core::{FileId, Metric, RowIdRef};
+use vlake_core::Metric;
 use vlake_vector::{LookupTables, compute_dot};
 
 use super::bound::{QueryNorms, ScanErrors};
-use super::round::{Round, RoundResult};
-use super::selection::Selection;
+use super::round::Round;
+use crate::Model;
 use crate::model::DistanceScale;
-use crate::{EntryReader, Model, Overlay, RefineSection, ScanSection, SegmentReader};
-
-/// A segment or overlay of the cluster `round.probes[probe_index]`.
-pub struct Part<'a> {
-    pub probe_index: usize,
-    pub rows: Rows<'a>,
-}
-
-pub enum Rows<'a> {
-    Segment {
-        scan: &'a ScanSection,
-        refine: Refine<'a>,
-    },
-    /// Only entries with `file_id < covered_end` count, so one overlay serves older snapshots too.
-    Overlay {
-        overlay: &'a Overlay,
-        covered_end: FileId,
-        entries: &'a dyn EntryReader,
-        /// Whether a read of `entries` may wait for the disk.
-        may_block: bool,
-    },
-}
-
-/// Where a segment's refine section is.
-pub enum Refine<'a> {
-    Resident(&'a RefineSection),
-    /// The reader also supplies the cells if the scan section is only a head.
-    Cached(&'a dyn SegmentReader),
-    Absent,
-}
-
-/// The parts with a section that is needed and was not readable.
-#[derive(Debug, Default)]
-pub struct MissingSections {
-    pub part_indexes: Vec<usize>,
-    /// The part and row of each such entry of an overlay, highest bound first.
-    pub overlay_rows: Vec<(usize, usize)>,
-}
 
 /// A vector prepared for one model. Every node that takes part in a search creates its own.
 pub struct Query<'a> {
@@ -55,7 +17,7 @@ pub struct Query<'a> {
     /// `None` under dot.
     pub(super) half_squared_norm: Option<f32>,
     pub(super) distance_scale: DistanceScale,
-    pub(super) stretch: f32,
+    pub(super) scale: f32,
     /// See [`crate::Transform::compute_rarity`].
     pub(super) rarity: f32,
     pub(super) vector: Vec<f32>,
@@ -70,23 +32,23 @@ pub struct Query<'a> {
 impl<'a> Query<'a> {
     /// `vector` has the table's dimension, is finite, and is not zero under cosine.
     pub fn new(model: &'a Model, vector: &[f32]) -> Self {
-        Self::with_stretch(model, vector, 1.0, None)
+        Self::with_scale(model, vector, 1.0, None)
     }
 
     /// As [`Self::new`], but faster, for the query of `round`.
     pub fn for_round(model: &'a Model, vector: &[f32], round: &Round) -> Self {
-        Self::with_stretch(model, vector, round.stretch, round.projection.as_deref())
+        Self::with_scale(model, vector, round.query_scale, round.projection.as_deref())
     }
 
-    fn with_stretch(
+    fn with_scale(
         model: &'a Model,
         vector: &[f32],
-        stretch: f32,
+        scale: f32,
         projection: Option<&[f32]>,
     ) -> Self {
         let (mut point, mut distance_scale) = model.transform.apply_to_query(vector);
-        if stretch != 1.0 {
-            distance_scale = model.transform.stretch_query(&mut point, stretch);
+        if scale != 1.0 {
+            distance_scale = model.transform.scale_query(&mut point, scale);
         }
         let (space, squared_norm) = (&model.transform.scan_space, compute_dot(&point, &point));
         let mut coordinates = projection.map_or_else(|| space.project(&point), <[f32]>::to_vec);
@@ -102,7 +64,7 @@ impl<'a> Query<'a> {
                 .then_some(squared_norm / 2.0),
             point,
             distance_scale,
-            stretch,
+            scale,
             rarity,
             vector: vector.to_vec(),
             projection,
@@ -112,27 +74,11 @@ impl<'a> Query<'a> {
         }
     }
 
-    /// Gives a cosine query the length `stretch`; see [`super::stretch`].
-    pub(super) fn set_stretch(&mut self, stretch: f32) {
-        if stretch != self.stretch {
-            *self = Self::with_stretch(self.model, &self.vector, stretch, None);
+    /// Gives a cosine query the length `scale`; see [`super::plan`].
+    pub(super) fn set_scale(&mut self, scale: f32) {
+        if scale != self.scale {
+            *self = Self::with_scale(self.model, &self.vector, scale, None);
         }
-    }
-
-    /// Executes `round` on `parts`: all segments and overlays of its clusters. After an error, load
-    /// the sections and call again.
-    pub fn execute(
-        &mut self,
-        round: &Round,
-        parts: &[Part<'_>],
-        is_hidden: &dyn Fn(RowIdRef<'_>, FileId, u32) -> bool,
-    ) -> Result<RoundResult, MissingSections> {
-        let mut selection = Selection::default();
-        self.open(round, parts, &mut selection);
-        let opened = selection.finish(self.model, round);
-        let mut result = self.scan(round, &selection, parts, is_hidden)?;
-        result.merge(opened);
-        Ok(result)
     }
 
     pub(super) fn is_dot(&self) -> bool {

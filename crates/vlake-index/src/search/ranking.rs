@@ -18,13 +18,13 @@ const BONUS_SAMPLE_COUNT: usize = 10;
 
 /// The score of a node's centroid, and the root mean square distance of its rows from that.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Node {
+pub(crate) struct Node {
     pub score: f32,
     pub radius: f32,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Ranking {
+pub(crate) struct Ranking {
     pub bonus: f32,
     /// The rows' mean score lies this times the squared radius below the centroid's.
     pub variance_weight: f32,
@@ -33,7 +33,7 @@ pub(super) struct Ranking {
     threshold: f32,
 }
 
-pub(super) fn get_variance_weight(is_dot: bool) -> f32 {
+pub(crate) fn get_variance_weight(is_dot: bool) -> f32 {
     if is_dot { 0.0 } else { 0.5 }
 }
 
@@ -113,7 +113,7 @@ impl Ranking {
 }
 
 /// The mean, over `priorities`, of the number of `others` that are greater.
-pub(super) fn count_mean_greater(others: &[f32], priorities: &[f32]) -> f32 {
+pub(crate) fn count_mean_greater(others: &[f32], priorities: &[f32]) -> f32 {
     count_greater_pairs(others, priorities) as f32 / priorities.len().max(1) as f32
 }
 

@@ -11,8 +11,7 @@ use serde::{Deserialize, Serialize};
 use vlake_core::{FileId, RowId};
 use vlake_vector::{get_sort_key, sort_by_integer};
 
-use super::calibration::PROMISED_K;
-use super::forecast::CellMoments;
+use super::cell_moments::CellMoments;
 use super::ranking::{Node, Ranking};
 use super::round_filter::{MatchReport, RoundFilter};
 use crate::{ClusterId, Model, ShardId};
@@ -27,55 +26,58 @@ pub struct Round {
     /// Sorted by cluster, and so by shard.
     pub probes: Vec<Probe>,
     /// The cells that earlier rounds have scanned, sorted.
-    pub(super) scanned_masks: Vec<CellMask>,
+    pub(crate) scanned_masks: Vec<CellMask>,
     /// The length of the query, to which all scores refer.
-    pub(super) stretch: f32,
+    pub(crate) query_scale: f32,
     /// See [`super::Query::projection`].
-    pub(super) projection: Option<Arc<[f32]>>,
-    pub(super) ranking: Ranking,
+    pub(crate) projection: Option<Arc<[f32]>>,
+    pub(crate) ranking: Ranking,
     /// The round scans the cells with a higher priority, but only the best `max_shard_cell_count` of
     /// each shard.
-    pub(super) min_priority: f32,
-    pub(super) max_shard_cell_count: usize,
+    pub(crate) min_priority: f32,
+    pub(crate) max_shard_cell_count: usize,
     /// A row that equals the query is in this cluster, so the round scans it whole. `None` under dot.
-    pub(super) nearest_cluster: Option<ClusterId>,
+    pub(crate) nearest_cluster: Option<ClusterId>,
     /// The round scans all segments of these, whatever the priorities of their cells.
-    pub(super) dense_clusters: Vec<ClusterId>,
+    pub(crate) dense_clusters: Vec<ClusterId>,
+    /// The round also scans each cell in which the estimate of the rows' mean score is at most this many standard
+    /// deviations below the k-th key.
+    pub(crate) mean_deviation_count: f32,
     /// The result lists one in this many of the scanned cells. A power of two.
-    pub(super) cell_sample_stride: u32,
+    pub(crate) cell_sample_stride: u32,
     /// Whether the result has the moments of the cells.
-    pub(super) measures_cells: bool,
+    pub(crate) measures_cells: bool,
     /// The number of candidates to keep.
-    pub(super) candidate_count: usize,
-    /// The number of samples that the stop rule reads.
+    pub(crate) candidate_count: usize,
+    /// The number of samples that the rank rule reads.
     pub sample_count: usize,
     /// A row's bound lies this many standard deviations above its estimate.
-    pub(super) deviation_count: f32,
+    pub(crate) deviation_count: f32,
     /// The keys of the best candidates of earlier rounds, best first.
-    pub(super) best_keys: Vec<f32>,
+    pub(crate) best_keys: Vec<f32>,
     /// A round with a filter needs [`Self::apply_matches`] on the node that executes it.
     pub filter: Option<RoundFilter>,
     /// Whether the candidates get their attribute values.
-    pub(super) returns_attributes: bool,
+    pub(crate) returns_attributes: bool,
     /// See [`super::RowOptions::keeps_equal_codes`].
-    pub(super) keeps_equal_codes: bool,
+    pub(crate) keeps_equal_codes: bool,
 }
 
 /// A cluster that a round opens.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Probe {
     pub cluster: ClusterId,
-    pub(super) node: u32,
-    pub(super) centroid: Node,
+    pub(crate) node: u32,
+    pub(crate) centroid: Node,
     /// Whether no earlier round has opened the cluster. Only then does the round scan its overlay.
     pub is_new: bool,
     /// Whether the round's filter names all matches of the cluster.
-    pub(super) has_listed_rows: bool,
+    pub(crate) has_listed_rows: bool,
 }
 
 /// One bit for each of 64 consecutive cells of a segment.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct CellMask {
+pub(crate) struct CellMask {
     pub cluster: ClusterId,
     pub segment_ordinal: u32,
     pub word_index: u32,
@@ -106,7 +108,7 @@ impl Round {
 
     /// The k-th key of the earlier rounds, if they have found that many rows.
     #[inline]
-    pub(super) fn get_threshold(&self) -> Option<f32> {
+    pub(crate) fn get_threshold(&self) -> Option<f32> {
         self.best_keys.get(self.candidate_count - 1).copied()
     }
 
@@ -118,7 +120,7 @@ impl Round {
     }
 
     /// The cells of a segment that earlier rounds have scanned.
-    pub(super) fn find_scanned_masks(
+    pub(crate) fn find_scanned_masks(
         &self,
         cluster: ClusterId,
         ordinal: u32,
@@ -155,22 +157,22 @@ impl std::ops::AddAssign for WorkCounts {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RoundResult {
     /// Includes every live row that belongs among the best `candidate_count`.
-    pub(super) candidates: Vec<Candidate>,
+    pub(crate) candidates: Vec<Candidate>,
     /// Includes the best `sample_count` live rows whose bound reaches the key of the last of those.
-    pub(super) samples: Vec<Sample>,
+    pub(crate) samples: Vec<Sample>,
     /// Includes the key of every row with a tombstone that reaches that key.
-    pub(super) hidden_keys: Vec<f32>,
-    pub(super) scanned_masks: Vec<CellMask>,
+    pub(crate) hidden_keys: Vec<f32>,
+    pub(crate) scanned_masks: Vec<CellMask>,
     /// See [`Round::cell_sample_stride`].
-    pub(super) sampled_cells: Vec<Node>,
-    pub(super) moments: CellMoments,
-    pub(super) matches: MatchReport,
-    pub(super) work: WorkCounts,
+    pub(crate) sampled_cells: Vec<Node>,
+    pub(crate) moments: CellMoments,
+    pub(crate) matches: MatchReport,
+    pub(crate) work: WorkCounts,
 }
 
 /// A refined live row, and where it was found.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Sample {
+pub(crate) struct Sample {
     /// The score, capped by `bound`. Ranking by it makes pruning by the bound exact, although the
     /// bound holds only with high probability.
     pub key: f32,
@@ -185,7 +187,7 @@ pub(super) struct Sample {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Candidate {
+pub(crate) struct Candidate {
     pub key: f32,
     /// Exact if the entry has the row's vector. It orders rows whose keys are equal after rounding.
     pub score: f64,
@@ -216,7 +218,7 @@ impl Candidate {
 /// Sorts `candidates` best first. Keeps `count` of them, and further ones that could belong among those within
 /// the error of their codes. Of rows with equal codes these are the first `count` and the last, unless
 /// `keeps_equal_codes`. Returns the key of the last of the best `count`, or `min_threshold` if that is higher.
-pub(super) fn select_candidates(
+pub(crate) fn select_candidates(
     candidates: &mut Vec<Candidate>,
     count: usize,
     min_threshold: f32,
@@ -240,19 +242,8 @@ pub(super) fn select_candidates(
     threshold
 }
 
-/// The share of the pairs of the best `samples` that are in one cell. Such rows share the errors of the
-/// codes, so a search finds or misses them together.
-pub(super) fn measure_concentration(samples: &[Sample]) -> f32 {
-    let results = &samples[..samples.len().min(PROMISED_K)];
-    let count_partners = |(index, row): (usize, &Sample)| {
-        results[..index].iter().filter(|other| row.cell.is_some() && other.cell == row.cell).count()
-    };
-    let pair_count: usize = results.iter().enumerate().map(count_partners).sum();
-    pair_count as f32 / (PROMISED_K * (PROMISED_K - 1) / 2) as f32
-}
-
 /// Copies the shorter list, so the order of the two is arbitrary.
-pub(super) fn concatenate<T>(list: &mut Vec<T>, mut other: Vec<T>) {
+pub(crate) fn concatenate<T>(list: &mut Vec<T>, mut other: Vec<T>) {
     if list.len() < other.len() {
         std::mem::swap(list, &mut other);
     }

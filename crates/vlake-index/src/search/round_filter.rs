@@ -6,17 +6,17 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use vlake_filter::Predicate;
 
-use super::matches::Matches;
+use super::execute::Matches;
 use super::round::{Probe, Round};
 use crate::attribute::WORD_ROW_COUNT;
 use crate::{ClusterId, SegmentInfo};
 
 /// Stands for an overlay where a segment has its position in the cluster.
-pub(super) const OVERLAY_ORDINAL: u32 = u32::MAX;
+pub(crate) const OVERLAY_ORDINAL: u32 = u32::MAX;
 
 /// A listing names the rows of a cluster that has at most this many matches. Later rounds pass them on, and
 /// so need not evaluate the filter again.
-pub(super) const MAX_LISTED_ROW_COUNT: u32 = 8;
+pub(crate) const MAX_LISTED_ROW_COUNT: u32 = 8;
 
 /// Which rows a search may return, and what it returns of them.
 #[derive(Clone, Debug, Default)]
@@ -33,15 +33,15 @@ pub struct RowOptions {
 pub struct RoundFilter {
     pub predicate: Arc<Predicate>,
     /// Whether the round only lists the clusters with matches. Each probe then stands for its whole shard.
-    pub(super) is_listing: bool,
+    pub(crate) is_listing: bool,
     /// All matches of the probes with [`Probe::has_listed_rows`].
-    pub(super) listed_rows: Vec<ListedRow>,
+    pub(crate) listed_rows: Vec<ListedRow>,
     #[serde(skip)]
-    pub(super) matches: Option<Arc<Matches>>,
+    pub(crate) matches: Option<Arc<Matches>>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct ListedRow {
+pub(crate) struct ListedRow {
     pub cluster: ClusterId,
     /// Of the segment, or [`OVERLAY_ORDINAL`].
     pub ordinal: u32,
@@ -50,7 +50,7 @@ pub(super) struct ListedRow {
 
 /// The matches of one cluster, live or not.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct MatchCount {
+pub(crate) struct MatchCount {
     pub cluster: ClusterId,
     pub match_count: u32,
     /// The share of matching rows in the first segment that has any.
@@ -59,7 +59,7 @@ pub(super) struct MatchCount {
 
 /// The part of a round's result that describes its matches.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct MatchReport {
+pub(crate) struct MatchReport {
     /// The probed or listed clusters that have any.
     pub clusters: Vec<MatchCount>,
     /// Those of a cluster are adjacent.
@@ -77,7 +77,7 @@ impl MatchReport {
 }
 
 impl RoundFilter {
-    pub(super) fn select(&self, is_selected: impl Fn(ClusterId) -> bool) -> Self {
+    pub(crate) fn select(&self, is_selected: impl Fn(ClusterId) -> bool) -> Self {
         let listed_rows =
             self.listed_rows.iter().filter(|row| is_selected(row.cluster)).copied().collect();
         Self {
@@ -133,7 +133,7 @@ impl Round {
 
     /// Returns whether the round evaluates its filter on the segments or overlays of each of some
     /// ascending clusters.
-    pub(super) fn create_probe_test(&self, is_overlay: bool) -> impl FnMut(ClusterId) -> bool {
+    pub(crate) fn create_probe_test(&self, is_overlay: bool) -> impl FnMut(ClusterId) -> bool {
         let (mut probes, is_listing) = (&self.probes[..], self.is_listing());
         let is_matched =
             move |probe: &Probe| !probe.has_listed_rows && (probe.is_new || !is_overlay);

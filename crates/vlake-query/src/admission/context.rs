@@ -77,8 +77,8 @@ impl<'a> Context<'a> {
     }
 
     /// Waits behind the work that has started on this node.
-    pub async fn wait_for_turn(&self) -> Result<()> {
-        self.resources.admission.wait_for_turn(self.may_shed).await
+    pub async fn wait_for_admission(&self) -> Result<()> {
+        self.resources.admission.wait_for_admission(self.may_shed).await
     }
 
     /// Declares that the query will wait for a transfer of `size_bytes`, which may extend its deadline.

@@ -78,7 +78,7 @@ impl CpuQueue {
         self.queue.is_empty()
     }
 
-    pub async fn wait_for_turn(&self, may_shed: bool) -> Result<()> {
+    pub async fn wait_for_admission(&self, may_shed: bool) -> Result<()> {
         let is_sample = || {
             let count = self.bypass_count.fetch_add(1, Ordering::Relaxed) + 1;
             count.is_multiple_of(self.sample_interval)
@@ -86,7 +86,7 @@ impl CpuQueue {
         if self.queue.is_empty() && !self.pool_jobs.is_full() && !is_sample() {
             return Ok(());
         }
-        let has_room = async {
+        let has_capacity = async {
             self.pool_jobs.wait_for_room().await;
             for _ in 0..PASS_COUNT {
                 // The runtime resumes a task that yields after its ready tasks and a poll of the sockets.
@@ -94,7 +94,7 @@ impl CpuQueue {
             }
         };
         // A short queue also forms on a node that has idle time.
-        if self.queue.wait_for_turn(may_shed, has_room).await? > self.target_delay / 4 {
+        if self.queue.wait_for_turn(may_shed, has_capacity).await? > self.target_delay / 4 {
             self.compute.report_saturation();
         }
         Ok(())

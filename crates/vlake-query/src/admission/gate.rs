@@ -79,16 +79,16 @@ impl Admission {
     }
 
     /// Waits until a search may start. Only one that `may_shed` fails.
-    pub async fn wait_for_turn(&self, may_shed: bool) -> Result<()> {
+    pub async fn wait_for_admission(&self, may_shed: bool) -> Result<()> {
         if !self.peer_queue.is_empty() || self.peer_limit.is_full() {
-            let has_room = async {
+            let has_capacity = async {
                 self.peer_limit.wait_for_capacity().await;
                 // The search before this one takes its permit meanwhile.
                 tokio::task::yield_now().await;
             };
-            self.peer_queue.wait_for_turn(may_shed, has_room).await?;
+            self.peer_queue.wait_for_turn(may_shed, has_capacity).await?;
         }
-        self.cpu_queue.wait_for_turn(may_shed).await
+        self.cpu_queue.wait_for_admission(may_shed).await
     }
 
     pub fn get_running_count(&self) -> usize {

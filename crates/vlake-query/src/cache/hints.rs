@@ -14,7 +14,7 @@ use vlake_core::{Error, Priority, Result, SnapshotId};
 
 use super::Cache;
 use super::index_view::IndexView;
-use super::residency::Need;
+use super::residency::ResidencyPriority;
 use super::table::{self, TableState};
 use super::uncovered_files::{compute_file_key, get_file_slot, is_broadcast};
 use crate::admission::Context;
@@ -78,7 +78,7 @@ pub(crate) fn register_services(cache: &Arc<Cache>) {
     cache.peers.register_handler(&WARM_FILE, cache, receive_file);
     cache.peers.register_long_handler(&WARM_INDEX, cache, receive_change);
     cache.peers.register_handler(&WAIT_UNTIL_WARM, cache, |cache, ()| async move {
-        cache.wait_until_warm(Need::Owned).await;
+        cache.wait_until_warm(ResidencyPriority::Owned).await;
         Ok(())
     });
 }

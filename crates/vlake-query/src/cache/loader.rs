@@ -321,10 +321,10 @@ impl Loader {
             async move { Ok((opened.await?, bytes)) }
         };
         let (opened, bytes) = self.read(context, &key.path, span.clone(), decode).await?;
-        let has_room = |disk: &DiskCache| {
+        let has_capacity = |disk: &DiskCache| {
             disk.get_used_bytes() + 2 * get_range_size(&span) <= disk.get_capacity_bytes()
         };
-        if let Some(disk) = self.disk.clone().filter(|disk| may_evict || has_room(disk)) {
+        if let Some(disk) = self.disk.clone().filter(|disk| may_evict || has_capacity(disk)) {
             let create_entry = |range| (format_disk_key(key, range), slice_section(&bytes, range));
             let entries: Vec<_> = list_ranges(true).map(create_entry).collect();
             let write = move || {

@@ -37,8 +37,8 @@ pub(crate) use self::loader::{Loader, get_range_size, split_by_size};
 pub(crate) use self::memory_cache::Item;
 pub use self::memory_usage::MemoryUsage;
 pub(crate) use self::memory_usage::measure_memory;
-pub(crate) use self::residency::Need;
 use self::residency::Planner;
+pub(crate) use self::residency::ResidencyPriority;
 use self::shard::ShardSlot;
 pub(crate) use self::shard::{Overlays, Shard};
 pub(crate) use self::table::{TableState, View};
@@ -128,7 +128,7 @@ impl Cache {
         self.tables.load().values().cloned().collect()
     }
 
-    pub async fn wait_until_warm(self: &Arc<Self>, need: Need) {
+    pub async fn wait_until_warm(self: &Arc<Self>, need: ResidencyPriority) {
         if !self.peers.is_query_node {
             return;
         }

@@ -39,7 +39,7 @@ impl<'a> Attempts<'a> {
                 table.handle.check_snapshot_age(id).await?;
                 snapshot = table.handle.get_snapshot(id).await?;
             }
-            context.wait_for_turn().await?;
+            context.wait_for_admission().await?;
             Ok((table, snapshot))
         };
         let (table, snapshot) = context.run_until_deadline(open_snapshot).await?;

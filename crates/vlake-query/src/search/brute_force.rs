@@ -5,20 +5,20 @@ use std::sync::Arc;
 use vlake_core::{Neighbor, Priority, Result};
 
 use super::Searcher;
-use super::criteria::Goal;
+use super::criteria::SearchSpec;
 use super::shared_scan::search_file_range;
 use crate::admission::Context;
 use crate::cache::{TableState, View};
 
-/// Whether the filter of `goal` reads an attribute that only a rebuild will store, or the index has format
+/// Whether the filter of `spec` reads an attribute that only a rebuild will store, or the index has format
 /// version 1, which stores neither attributes nor a column of ids.
 pub(super) async fn lacks_filter_values(
     context: &Context<'_>,
     table: &Arc<TableState>,
     view: &View,
-    goal: &Goal,
+    spec: &SearchSpec,
 ) -> Result<bool> {
-    let (Some(filter), Some(index)) = (goal.selection.get_filter(), &view.index) else {
+    let (Some(filter), Some(index)) = (spec.selection.get_filter(), &view.index) else {
         return Ok(false);
     };
     if !filter.list_attribute_ids().into_iter().all(|id| view.snapshot.is_attribute_indexed(id)) {
@@ -26,7 +26,7 @@ pub(super) async fn lacks_filter_values(
     }
     let model = index.load_model(context).await;
     let model = model.inspect_err(|it| table.report_index_error(context.resources, index, it))?;
-    Ok(model.has_version_1())
+    Ok(model.lacks_columns())
 }
 
 /// Brute force takes as long as the table is large, so other searches go first, and the deadline of `context`
@@ -36,11 +36,11 @@ pub(super) async fn search_all_files(
     context: &Context<'_>,
     view: &View,
     vectors: &Arc<Vec<Vec<f32>>>,
-    goal: &Goal,
+    spec: &SearchSpec,
 ) -> Result<Vec<Vec<Neighbor>>> {
     let background = Context::new(&searcher.resources, Priority::Background);
     let file_ids = 0..view.snapshot.get_next_file_id();
-    let scan = search_file_range(searcher, &background, view, file_ids, vectors, goal);
+    let scan = search_file_range(searcher, &background, view, file_ids, vectors, spec);
     let results = context.run_as_work(scan).await?;
     context.count_reads(background.get_read_count());
     Ok(results)
@@ -53,12 +53,12 @@ pub(super) async fn admit_and_search_all_files(
     context: &Context<'_>,
     view: &View,
     vectors: &Arc<Vec<Vec<f32>>>,
-    goal: &Goal,
+    spec: &SearchSpec,
 ) -> Result<Vec<Vec<Neighbor>>> {
     let query_value_count = vectors.len() * view.snapshot.get_settings().dimension;
     let value_count = view.snapshot.get_row_count() * query_value_count as u64;
     let _scan_permit = searcher.resources.admission.admit_full_scan()?;
     let _cost_permit = searcher.resources.admission.cpu_queue.admit_cost(value_count)?;
     metrics::counter!("vlake_query_exact_fallbacks_total").increment(vectors.len() as u64);
-    search_all_files(searcher, context, view, vectors, goal).await
+    search_all_files(searcher, context, view, vectors, spec).await
 }

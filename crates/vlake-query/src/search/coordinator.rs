@@ -17,7 +17,7 @@ use vlake_table::validate_vector;
 use super::Searcher;
 use super::attempts::Attempts;
 use super::brute_force::{admit_and_search_all_files, lacks_filter_values, search_all_files};
-use super::criteria::{Criteria, Goal};
+use super::criteria::{Criteria, SearchSpec};
 use super::data_files::{locate_neighbors, read_columns, rescore_neighbors};
 use super::get::read_query_row;
 use super::id_memory::{IdMemory, SHORT_ATTRIBUTES_SIZE_BYTES};
@@ -48,7 +48,7 @@ enum Queries {
 struct Plan {
     vectors: Arc<Vec<Vec<f32>>>,
     /// Its `k` has room for `query_row`.
-    goal: Goal,
+    spec: SearchSpec,
     /// The file id and the row that the results leave out.
     query_row: Option<(FileId, u32)>,
 }
@@ -203,13 +203,13 @@ async fn plan_searches(
     queries: &Queries,
     criteria: &Criteria,
 ) -> Result<Plan> {
-    let goal = criteria.bind(&view.snapshot)?;
+    let spec = criteria.bind(&view.snapshot)?;
     Ok(match queries {
-        Queries::Vectors(vectors) => Plan { vectors: vectors.clone(), goal, query_row: None },
+        Queries::Vectors(vectors) => Plan { vectors: vectors.clone(), spec, query_row: None },
         Queries::Row(id) => {
             let (row, vector) = read_query_row(context, table, view, id).boxed().await?;
-            let goal = Goal { k: goal.k + 1, ..goal };
-            Plan { vectors: Arc::new(vec![vector]), goal, query_row: Some(row) }
+            let spec = SearchSpec { k: spec.k + 1, ..spec };
+            Plan { vectors: Arc::new(vec![vector]), spec, query_row: Some(row) }
         }
     })
 }
@@ -240,12 +240,12 @@ async fn search_vectors(
         Vec::new()
     } else if parameters.criteria.is_exact {
         let _scan_permit = searcher.resources.admission.admit_full_scan()?;
-        search_all_files(searcher, context, view, vectors, &plan.goal).await?
+        search_all_files(searcher, context, view, vectors, &plan.spec).await?
     } else if context
-        .run_until_deadline(lacks_filter_values(context, table, view, &plan.goal))
+        .run_until_deadline(lacks_filter_values(context, table, view, &plan.spec))
         .await?
     {
-        admit_and_search_all_files(searcher, context, view, vectors, &plan.goal).await?
+        admit_and_search_all_files(searcher, context, view, vectors, &plan.spec).await?
     } else {
         Vec::new()
     };
@@ -270,9 +270,9 @@ async fn search_vectors(
                     None => {
                         context.expect_scan(value_count);
                         if index > 0 {
-                            context.wait_for_turn().await?;
+                            context.wait_for_admission().await?;
                         }
-                        search_view(&task_searcher, &context, &table, &view, vector, &plan.goal)
+                        search_view(&task_searcher, &context, &table, &view, vector, &plan.spec)
                             .await?
                     }
                 };

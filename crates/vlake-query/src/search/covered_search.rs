@@ -3,15 +3,16 @@
 
 use std::sync::Arc;
 
-use rustc_hash::{FxHashMap, FxHashSet};
 use vlake_catalog::{Generation, QueryClass};
-use vlake_core::{Metric, Neighbor, Result};
+use vlake_core::{Neighbor, Result};
 use vlake_index::{MIN_EFFORT, PROMISED_K, RowOptions, StopParameters};
 
 use super::Searcher;
-use super::criteria::Goal;
-use super::data_files::rescore_neighbors;
+use super::criteria::SearchSpec;
 use super::index_search::{Answer, search_index};
+use super::rescore::{
+    estimate_min_pruned_distance, merge_rescored, rescore_ambiguous, rescore_imprecise,
+};
 use super::shared_scan::search_file_range;
 use crate::admission::{Context, Stage};
 use crate::cache::{TableState, View};
@@ -25,8 +26,6 @@ const MISSED_TARGET_EFFORT: f32 = 256.0;
 const MAX_EXTRA_ROW_COUNT: usize = 1000;
 /// A search whose threshold was too high starts again with this many times the results.
 const RESULT_COUNT_GROWTH: usize = 4;
-/// About three deviations of the error in an 8-bit code, relative to the root mean square of its values.
-const RELATIVE_CODE_ERROR: f64 = 0.02;
 
 /// The generation's `search_effort`, or a higher one unless a calibration has shown that it meets the target.
 pub(crate) fn select_effort(generation: &Generation) -> f32 {
@@ -47,19 +46,19 @@ pub(super) async fn search_covered_files(
     table: &Arc<TableState>,
     view: &View,
     vector: &[f32],
-    goal: &Goal,
+    spec: &SearchSpec,
 ) -> Result<Answer> {
     let Some(index) = &view.index else { return Ok(Answer::default()) };
     let mut options = RowOptions {
-        filter: goal.selection.get_filter().cloned(),
-        returns_attributes: goal.selection.returns_attributes(),
+        filter: spec.selection.get_filter().cloned(),
+        returns_attributes: spec.selection.returns_attributes(),
         keeps_equal_codes: false,
     };
-    // The results beyond `goal.k` replace imprecise rows that turn out to be none.
+    // The results beyond `spec.k` replace imprecise rows that turn out to be none.
     let (mut extra_count, mut needs_rescoring) = (0, false);
     loop {
         let effort = (select_effort(&index.generation), &StopParameters::FITTED, options.clone());
-        let k = goal.k + extra_count;
+        let k = spec.k + extra_count;
         let mut answer =
             search_index(&searcher.peers, context, table, index, vector, k, effort).await?;
         if !answer.is_inconclusive && !answer.imprecise_rows.is_empty() {
@@ -85,12 +84,12 @@ pub(super) async fn search_covered_files(
                 options.keeps_equal_codes = true;
                 continue;
             }
-            if neighbors.get(goal.k - 1).is_some_and(|last| last.distance > min_pruned_distance) {
+            if neighbors.get(spec.k - 1).is_some_and(|last| last.distance > min_pruned_distance) {
                 // The next search judges the order of the codes only at its own `k`.
                 needs_rescoring = true;
-                extra_count = RESULT_COUNT_GROWTH * k.max(PROMISED_K) - goal.k;
+                extra_count = RESULT_COUNT_GROWTH * k.max(PROMISED_K) - spec.k;
                 answer.is_inconclusive =
-                    extra_count > MAX_EXTRA_ROW_COUNT.max(RESULT_COUNT_GROWTH * goal.k);
+                    extra_count > MAX_EXTRA_ROW_COUNT.max(RESULT_COUNT_GROWTH * spec.k);
                 if !answer.is_inconclusive {
                     continue;
                 }
@@ -100,81 +99,14 @@ pub(super) async fn search_covered_files(
             answer.estimates.clear();
             context.stages.start_stage(Stage::Rescoring);
             answer.neighbors =
-                Box::pin(scan_exactly(searcher, context, view, vector, goal)).await?;
+                Box::pin(scan_exactly(searcher, context, view, vector, spec)).await?;
         } else {
             merge_rescored(&mut answer.neighbors, std::mem::take(&mut answer.imprecise_rows));
-            answer.neighbors.truncate(goal.k);
+            answer.neighbors.truncate(spec.k);
         }
         context.stages.start_stage(Stage::UncoveredFiles);
         return Ok(answer);
     }
-}
-
-/// The least true distance of the rows that a search has pruned by the estimates of its sorted `neighbors`.
-///
-/// A search keeps a row within the error of that row's own code. Under dot, the rows that have set the threshold can be
-/// far longer, and so have far larger errors. Only its dot product bounds the length of a pruned row from below.
-fn estimate_min_pruned_distance(
-    metric: Metric,
-    dimension: usize,
-    k: usize,
-    neighbors: &[Neighbor],
-) -> f64 {
-    let last = neighbors.get(k.max(PROMISED_K) - 1).filter(|_| metric == Metric::Dot);
-    last.map_or(f64::INFINITY, |Neighbor { distance, .. }| {
-        distance + distance.abs() * RELATIVE_CODE_ERROR / (dimension as f64).sqrt()
-    })
-}
-
-/// Gives `answer.imprecise_rows` their exact distances. Returns by how many that reduces the rows up to the
-/// estimated distance of the `k`-th result. Beyond it, the search may have pruned nearer rows.
-async fn rescore_imprecise(
-    context: &Context<'_>,
-    view: &View,
-    vector: &[f32],
-    k: usize,
-    answer: &mut Answer,
-) -> Result<usize> {
-    let max_distance = answer.neighbors.get(k - 1).map_or(f64::INFINITY, |last| last.distance);
-    let count_results =
-        |rows: &[Neighbor]| rows.iter().filter(|row| row.distance <= max_distance).count();
-    let estimated_count = count_results(&answer.imprecise_rows);
-    rescore_neighbors(context, view, vector, &mut answer.imprecise_rows).await?;
-    Ok(estimated_count.saturating_sub(count_results(&answer.imprecise_rows)))
-}
-
-/// Adds `rescored_rows` to the sorted `neighbors`, where they replace their estimates.
-pub(super) fn merge_rescored(neighbors: &mut Vec<Neighbor>, rescored_rows: Vec<Neighbor>) {
-    if !rescored_rows.is_empty() {
-        let positions: FxHashSet<_> = rescored_rows.iter().map(|it| (it.file_id, it.row)).collect();
-        neighbors.retain(|it| !positions.contains(&(it.file_id, it.row)));
-        neighbors.extend(rescored_rows);
-        neighbors.sort_by(Neighbor::compare_distance);
-    }
-}
-
-/// Orders `neighbors` by their exact distances. Of many rows with equal codes, a search returns only some.
-/// Returns whether those of each such group tie, as copies do.
-async fn rescore_ambiguous(
-    context: &Context<'_>,
-    view: &View,
-    vector: &[f32],
-    k: usize,
-    neighbors: &mut [Neighbor],
-) -> Result<bool> {
-    let groups = neighbors.chunk_by(|left, right| left.distance == right.distance);
-    let mut group_indexes = FxHashMap::default();
-    for (index, rows) in groups.filter(|rows| rows.len() > k.max(PROMISED_K)).enumerate() {
-        group_indexes.extend(rows.iter().map(|row| ((row.file_id, row.row), index)));
-    }
-    rescore_neighbors(context, view, vector, neighbors).await?;
-    let (metric, mut tie_limits) = (view.snapshot.get_settings().metric, FxHashMap::default());
-    Ok(neighbors.iter().all(|row| {
-        group_indexes.get(&(row.file_id, row.row)).is_none_or(|index| {
-            row.distance
-                <= *tie_limits.entry(index).or_insert(metric.compute_tie_limit(row.distance))
-        })
-    }))
 }
 
 async fn scan_exactly(
@@ -182,11 +114,11 @@ async fn scan_exactly(
     context: &Context<'_>,
     view: &View,
     vector: &[f32],
-    goal: &Goal,
+    spec: &SearchSpec,
 ) -> Result<Vec<Neighbor>> {
     let _cost_permit =
         context.admit_scans(view.snapshot.get_row_count() * vector.len() as u64, 1)?;
     metrics::counter!("vlake_query_exact_fallbacks_total").increment(1);
     let (file_ids, vectors) = (0..view.snapshot.get_covered_end(), Arc::new(vec![vector.to_vec()]));
-    Ok(search_file_range(searcher, context, view, file_ids, &vectors, goal).await?.remove(0))
+    Ok(search_file_range(searcher, context, view, file_ids, &vectors, spec).await?.remove(0))
 }

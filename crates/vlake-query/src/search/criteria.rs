@@ -16,7 +16,7 @@ const MAX_INLINE_FILTER_SIZE_BYTES: usize = 1 << 10;
 
 /// What a search finds on one snapshot, apart from its vector.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Goal {
+pub(crate) struct SearchSpec {
     pub k: usize,
     pub selection: Selection,
 }
@@ -49,8 +49,8 @@ impl Criteria {
         Ok(Self { k, filter, filter_size_bytes, columns, is_exact, omits_attributes: false.into() })
     }
 
-    pub fn bind(&self, snapshot: &Snapshot) -> Result<Goal> {
-        Ok(Goal { k: self.k, selection: self.bind_selection(snapshot)? })
+    pub fn bind(&self, snapshot: &Snapshot) -> Result<SearchSpec> {
+        Ok(SearchSpec { k: self.k, selection: self.bind_selection(snapshot)? })
     }
 
     /// Whether each candidate holds all attributes of its row.

@@ -2,7 +2,7 @@
 //!
 //! A query runs on the cached head while a probe checks that the head is fresh (`speculation`).
 //! On that snapshot (`view_search`), the index is searched in rounds (`index_search`), its near ties
-//! are resolved (`covered_search`), and the files that it does not cover are scanned exactly (`uncovered_scan`).
+//! are resolved (`covered_search`, `rescore`), and the files that it does not cover are scanned exactly (`uncovered_scan`).
 //! What this node holds in memory it scans itself; the rest goes to the owners, and in the last resort is
 //! read from the store.
 //! `criteria` binds a filter to the snapshot, and `brute_force` searches without the index.
@@ -20,6 +20,7 @@ mod id_lookup;
 mod id_memory;
 mod index_search;
 mod remote_round;
+mod rescore;
 pub(crate) mod sampler;
 mod shared_scan;
 mod speculation;

@@ -44,8 +44,8 @@ impl Sampler {
             let mut query = TestQuery::new(vectors[index as usize].as_ref().into(), false);
             query.is_search_by_id = is_search_by_id;
             // A search with an invalid filter is measured without it.
-            if let Ok(goal) = table.handle.get_cached_head().and_then(|head| criteria.bind(&head)) {
-                set_query_selection(&mut query, goal.selection, criteria.filter_size_bytes);
+            if let Ok(spec) = table.handle.get_cached_head().and_then(|head| criteria.bind(&head)) {
+                set_query_selection(&mut query, spec.selection, criteria.filter_size_bytes);
             }
             sender.send((table.clone(), query)).ok();
         }

@@ -19,7 +19,7 @@ use vlake_core::{Error, FileId, Neighbor, Priority, Result, RowIdRef};
 use vlake_table::{FileSearch, Reader, merge_neighbors};
 
 use super::Searcher;
-use super::criteria::Goal;
+use super::criteria::SearchSpec;
 use crate::admission::Context;
 use crate::cache::{View, WeakMap};
 
@@ -63,7 +63,7 @@ struct Search {
     snapshot: Snapshot,
     deletion_vectors: DeletionVectors,
     vectors: Arc<Vec<Vec<f32>>>,
-    goal: Goal,
+    spec: SearchSpec,
     /// Of its read buffers and its CPU work.
     priority: Priority,
     /// Gets one message for each file.
@@ -77,7 +77,7 @@ pub(crate) async fn search_files(
     view: &View,
     files: Vec<(FileId, DataFile)>,
     vectors: &Arc<Vec<Vec<f32>>>,
-    goal: &Goal,
+    spec: &SearchSpec,
 ) -> Result<Vec<Vec<Neighbor>>> {
     let mut results = vec![Vec::new(); vectors.len()];
     let file_ids = files.iter().map(|(file_id, _)| *file_id);
@@ -98,7 +98,7 @@ pub(crate) async fn search_files(
         snapshot,
         deletion_vectors,
         vectors,
-        goal: goal.clone(),
+        spec: spec.clone(),
         priority,
         results: sender,
     });
@@ -114,7 +114,7 @@ pub(crate) async fn search_files(
         let file_results = searcher.resources.run_until_shutdown(receiver.recv()).await.flatten();
         let file_results = file_results.ok_or_else(|| Error::unavailable("node is shutting down"));
         for (neighbors, others) in results.iter_mut().zip(file_results??) {
-            merge_neighbors(neighbors, others, goal.k);
+            merge_neighbors(neighbors, others, spec.k);
         }
     }
     Ok(results)
@@ -127,15 +127,15 @@ pub(crate) async fn search_file_range(
     view: &View,
     file_ids: Range<FileId>,
     vectors: &Arc<Vec<Vec<f32>>>,
-    goal: &Goal,
+    spec: &SearchSpec,
 ) -> Result<Vec<Vec<Neighbor>>> {
     let mut results = vec![Vec::new(); vectors.len()];
     for start in file_ids.clone().step_by(LISTED_FILE_COUNT as usize) {
         let listed_ids = start..file_ids.end.min(start.saturating_add(LISTED_FILE_COUNT));
         let files = view.snapshot.get_visible_files(listed_ids, usize::MAX).await?;
-        let listed_results = search_files(searcher, context, view, files, vectors, goal).await?;
+        let listed_results = search_files(searcher, context, view, files, vectors, spec).await?;
         for (neighbors, others) in results.iter_mut().zip(listed_results) {
-            merge_neighbors(neighbors, others, goal.k);
+            merge_neighbors(neighbors, others, spec.k);
         }
     }
     Ok(results)
@@ -169,7 +169,7 @@ impl ScanQueue {
                 let mut searches = file.searches.iter().filter_map(Weak::upgrade);
                 // The rows of a stream's window fit the same size with their attributes.
                 let attribute_bytes =
-                    searches.find(|it| it.goal.selection.needs_attributes()).map(|it| {
+                    searches.find(|it| it.spec.selection.needs_attributes()).map(|it| {
                         Reader::estimate_attribute_memory_bytes(
                             &file.record,
                             it.snapshot.get_attributes(),
@@ -221,11 +221,11 @@ async fn scan_file(reader: &Reader, file_id: FileId, file: QueuedFile) {
         let is_hidden = Arc::new(move |id: RowIdRef<'_>, row: u32| {
             deleted_rows.contains(row) || snapshot.is_hidden(id, file_id, row)
         });
-        let Goal { k, selection } = search.goal.clone();
+        let SearchSpec { k, selection } = search.spec.clone();
         FileSearch { queries: search.vectors.clone(), k, is_hidden, selection }
     };
     let snapshots =
-        searches.iter().filter(|it| it.goal.selection.needs_attributes()).map(|it| &it.snapshot);
+        searches.iter().filter(|it| it.spec.selection.needs_attributes()).map(|it| &it.snapshot);
     let mut attributes: Vec<_> =
         snapshots.flat_map(|it| it.get_attributes().iter().cloned()).collect();
     attributes.retain(|attribute| attribute.value_type.is_some());

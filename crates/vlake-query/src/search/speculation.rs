@@ -27,7 +27,7 @@ pub(crate) async fn search_fresh_head(
     let mut refresh = pin!(table.handle.refresh_head());
     // The first poll requests the probe.
     let immediate_result = refresh.as_mut().now_or_never();
-    context.wait_for_turn().await?;
+    context.wait_for_admission().await?;
     let mut probe = pin!(async {
         match immediate_result {
             Some(result) => result?,
@@ -43,7 +43,7 @@ pub(crate) async fn search_fresh_head(
             break (table.get_view(&searcher.cache, &probe.await?), None);
         };
         // It is dropped with this iteration: it may hold locks that the next search needs.
-        let goal = criteria.bind(&cached.snapshot);
+        let spec = criteria.bind(&cached.snapshot);
         let search = async {
             find_candidates(
                 searcher,
@@ -51,7 +51,7 @@ pub(crate) async fn search_fresh_head(
                 table,
                 &cached,
                 vector,
-                goal.as_ref().map_err(Clone::clone)?,
+                spec.as_ref().map_err(Clone::clone)?,
             )
             .await
         };
@@ -74,22 +74,22 @@ pub(crate) async fn search_fresh_head(
             break (view, None);
         }
         speculation.as_mut().await;
-        break (view, speculation.take_output().map(|found| (cached.clone(), goal.clone(), found)));
+        break (view, speculation.take_output().map(|found| (cached.clone(), spec.clone(), found)));
     };
     let is_repeated = !may_restart || reusable.is_none();
     context.stages.start_stage(Stage::UncoveredFiles);
     let answer = match reusable {
-        Some((scanned, Ok(goal), Ok(mut candidates))) => {
+        Some((scanned, Ok(spec), Ok(mut candidates))) => {
             let new_files = scanned.snapshot.get_next_file_id()..view.snapshot.get_next_file_id();
-            match candidates.scan_files(searcher, context, &view, new_files, vector, &goal).await {
-                Ok(()) => candidates.select_results(searcher, context, &view, vector, &goal).await,
+            match candidates.scan_files(searcher, context, &view, new_files, vector, &spec).await {
+                Ok(()) => candidates.select_results(searcher, context, &view, vector, &spec).await,
                 Err(error) => Err(error),
             }
         }
         Some((scanned, _, Err(error))) if Arc::ptr_eq(&scanned, &view) => Err(error),
         // An error on an older snapshot may mean only that it has expired.
         _ => match criteria.bind(&view.snapshot) {
-            Ok(goal) => Box::pin(search_view(searcher, context, table, &view, vector, &goal)).await,
+            Ok(spec) => Box::pin(search_view(searcher, context, table, &view, vector, &spec)).await,
             Err(error) => Err(error),
         },
     };

@@ -11,7 +11,7 @@ use vlake_filter::AttributeBatch;
 use vlake_table::{ExactResult, ExactSearch, merge_neighbors};
 
 use super::Searcher;
-use super::criteria::Goal;
+use super::criteria::SearchSpec;
 use super::data_files::rescore_neighbors;
 use super::remote_round::{QueryHeader, Reply};
 use super::shared_scan::{search_file_range, search_files};
@@ -38,12 +38,12 @@ pub(crate) async fn scan_uncovered_files(
     view: &Arc<View>,
     file_ids: Range<FileId>,
     vector: &[f32],
-    goal: &Goal,
+    spec: &SearchSpec,
     neighbors: &mut Vec<Neighbor>,
 ) -> Result<()> {
-    let max_distance = neighbors.get(goal.k - 1).map_or(f64::INFINITY, |last| last.distance);
-    let scan = find_uncovered_rows(searcher, context, view, file_ids, vector, goal, max_distance);
-    merge_neighbors(neighbors, scan.await?, goal.k);
+    let max_distance = neighbors.get(spec.k - 1).map_or(f64::INFINITY, |last| last.distance);
+    let scan = find_uncovered_rows(searcher, context, view, file_ids, vector, spec, max_distance);
+    merge_neighbors(neighbors, scan.await?, spec.k);
     Ok(())
 }
 
@@ -54,20 +54,20 @@ pub(super) async fn find_uncovered_rows(
     view: &Arc<View>,
     file_ids: Range<FileId>,
     vector: &[f32],
-    goal: &Goal,
+    spec: &SearchSpec,
     max_distance: f64,
 ) -> Result<Vec<Neighbor>> {
     if file_ids.is_empty() {
         return Ok(Vec::new());
     }
-    let (k, files) = (goal.k, list_files(&searcher.cache, view).await?);
+    let (k, files) = (spec.k, list_files(&searcher.cache, view).await?);
     let is_truncated = files.len() == searcher.resources.options.max_cached_file_count as usize;
     let listed_end = match is_truncated {
         true => files.last().map_or(0, |file| file.id + 1),
         false => file_ids.end,
     };
     let files = &files[files.partition_point(|file| file.id < file_ids.start)..];
-    let work = FileWork { searcher, context, view, vector, goal, max_distance };
+    let work = FileWork { searcher, context, view, vector, spec, max_distance };
     let mut neighbors = match work.try_scan_inline(files.iter()) {
         Some(neighbors) => neighbors,
         None => Box::pin(work.distribute_files(files)).await?,
@@ -76,7 +76,7 @@ pub(super) async fn find_uncovered_rows(
         let unlisted_ids = file_ids.start.max(listed_end)..file_ids.end;
         let vectors = Arc::new(vec![vector.to_vec()]);
         let results =
-            Box::pin(search_file_range(searcher, context, view, unlisted_ids, &vectors, goal));
+            Box::pin(search_file_range(searcher, context, view, unlisted_ids, &vectors, spec));
         merge_neighbors(&mut neighbors, results.await?.remove(0), k);
     }
     Ok(neighbors)
@@ -102,7 +102,7 @@ struct FileWork<'a> {
     context: &'a Context<'a>,
     view: &'a Arc<View>,
     vector: &'a [f32],
-    goal: &'a Goal,
+    spec: &'a SearchSpec,
     /// Farther rows cannot enter the result.
     max_distance: f64,
 }
@@ -115,7 +115,7 @@ impl FileWork<'_> {
     /// Returns `None` unless the node holds all that the scan needs of `file`.
     fn open_file(&self, file: &UncoveredFile) -> Option<OpenFile> {
         file.slot.get()?;
-        let attributes = match self.goal.selection.needs_attributes() {
+        let attributes = match self.spec.selection.needs_attributes() {
             true => file.slot.get_attributes(&self.view.snapshot)?,
             false => AttributeBatch::default(),
         };
@@ -140,7 +140,7 @@ impl FileWork<'_> {
             }
         }
         let files: Option<Vec<_>> = files.map(|file| self.open_file(file)).collect();
-        let result = scan_loaded(self.view, &files?, self.vector, self.goal, self.max_distance);
+        let result = scan_loaded(self.view, &files?, self.vector, self.spec, self.max_distance);
         result.unscored.is_empty().then_some(result.neighbors)
     }
 
@@ -159,21 +159,21 @@ impl FileWork<'_> {
             files.iter().zip(&owners).map(|(file, owners)| (file.id, &owners[..])).collect();
         let mut neighbors = Vec::new();
         for others in distribute_work(&searcher.peers, self.context, self, items).await? {
-            merge_neighbors(&mut neighbors, others, self.goal.k);
+            merge_neighbors(&mut neighbors, others, self.spec.k);
         }
         Ok(neighbors)
     }
 
     async fn scan_on_pool(&self, files: &[OpenFile]) -> Result<Vec<Neighbor>> {
-        let Self { context, view, goal, max_distance, .. } = *self;
-        let (vector, k) = (Arc::<[f32]>::from(self.vector), goal.k);
+        let Self { context, view, spec, max_distance, .. } = *self;
+        let (vector, k) = (Arc::<[f32]>::from(self.vector), spec.k);
         let mut jobs = Vec::new();
         let count_values = |file: &OpenFile| u64::from(file.row_count) * vector.len() as u64;
         for group in split_by_size(files, JOB_VALUE_COUNT, count_values) {
-            let (view, group, vector, goal) =
-                (view.clone(), group.to_vec(), vector.clone(), goal.clone());
+            let (view, group, vector, spec) =
+                (view.clone(), group.to_vec(), vector.clone(), spec.clone());
             jobs.push(
-                context.compute(move || scan_loaded(&view, &group, &vector, &goal, max_distance)),
+                context.compute(move || scan_loaded(&view, &group, &vector, &spec, max_distance)),
             );
         }
         let (mut neighbors, mut unscored) = (Vec::new(), Vec::new());
@@ -200,14 +200,14 @@ impl Work for FileWork<'_> {
     type Output = Vec<Neighbor>;
 
     async fn run_locally(&self, file_ids: Vec<FileId>) -> Result<Vec<Neighbor>> {
-        let Self { searcher, context, view, goal, .. } = *self;
+        let Self { searcher, context, view, spec, .. } = *self;
         let listed_files = list_files(&searcher.cache, view).await?;
         let find_file = |id: FileId| {
             let file = find_listed_file(listed_files, id);
             file.ok_or_else(|| Error::unavailable(format!("node does not list file_id {id}")))
         };
         let files = file_ids.into_iter().map(find_file).collect::<Result<Vec<_>>>()?;
-        load_files(context, view, files.clone(), goal.selection.needs_attributes()).await?;
+        load_files(context, view, files.clone(), spec.selection.needs_attributes()).await?;
         if let Some(neighbors) = self.try_scan_inline(files.iter().copied()) {
             return Ok(neighbors);
         }
@@ -219,17 +219,17 @@ impl Work for FileWork<'_> {
             }
         }
         let vectors = Arc::new(vec![self.vector.to_vec()]);
-        let streamed = search_files(searcher, context, view, absent, &vectors, goal);
+        let streamed = search_files(searcher, context, view, absent, &vectors, spec);
         let (mut neighbors, mut others) =
             future::try_join(self.scan_on_pool(&loaded), streamed).await?;
-        merge_neighbors(&mut neighbors, others.remove(0), goal.k);
+        merge_neighbors(&mut neighbors, others.remove(0), spec.k);
         Ok(neighbors)
     }
 
     async fn run_on_peer(&self, peer: &Address, file_ids: Vec<FileId>) -> Result<Vec<Neighbor>> {
-        let Self { searcher, context, view, vector, goal, max_distance } = *self;
+        let Self { searcher, context, view, vector, spec, max_distance } = *self;
         let header = QueryHeader::new(context, &view.snapshot, vector);
-        let request = FilesRequest { header, goal: goal.clone(), max_distance, file_ids };
+        let request = FilesRequest { header, spec: spec.clone(), max_distance, file_ids };
         let cluster = &searcher.peers.cluster;
         let reply =
             cluster.call_with_delivery(peer, &SCAN_FILES, &request, Delivery::Cancellable).await?;
@@ -242,10 +242,10 @@ fn scan_loaded(
     view: &View,
     files: &[OpenFile],
     vector: &[f32],
-    goal: &Goal,
+    spec: &SearchSpec,
     max_distance: f64,
 ) -> ExactResult {
-    let (snapshot, Goal { k, selection }) = (&view.snapshot, goal);
+    let (snapshot, SearchSpec { k, selection }) = (&view.snapshot, spec);
     let mut search = ExactSearch::new(snapshot.get_settings().metric, vector, *k, max_distance);
     for file in files {
         let Some(is_match) = selection.create_matcher(&file.attributes, 0, file.row_count as usize)
@@ -271,7 +271,7 @@ fn scan_loaded(
 #[derive(Serialize, Deserialize)]
 struct FilesRequest {
     header: QueryHeader,
-    goal: Goal,
+    spec: SearchSpec,
     max_distance: f64,
     file_ids: Vec<FileId>,
 }
@@ -284,7 +284,7 @@ async fn serve_files(
     searcher: Arc<Searcher>,
     request: FilesRequest,
 ) -> Result<Reply<Vec<Neighbor>>> {
-    let FilesRequest { header, goal, max_distance, file_ids } = request;
+    let FilesRequest { header, spec, max_distance, file_ids } = request;
     let table = searcher.cache.open_table(&header.table).await?;
     let view = table.load_view(&searcher.cache, header.snapshot).await?;
     let (context, vector) = (header.create_context(&searcher.resources), header.decode_vector());
@@ -293,7 +293,7 @@ async fn serve_files(
         context: &context,
         view: &view,
         vector: &vector,
-        goal: &goal,
+        spec: &spec,
         max_distance,
     };
     let output = context.run_until_deadline(work.run_locally(file_ids)).await?;

@@ -31,7 +31,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Why a node holds a shard, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Need {
+pub(crate) enum ResidencyPriority {
     /// Other nodes depend on it.
     Owned,
     /// It only saves calls to its owners.
@@ -43,7 +43,7 @@ pub(crate) enum Need {
 struct Backlog {
     request_number: u64,
     /// By the id of the slot.
-    needs: FxHashMap<usize, Need>,
+    needs: FxHashMap<usize, ResidencyPriority>,
 }
 
 /// Requests for a plan are numbered, so that a caller can wait for one that began after its own.
@@ -72,7 +72,7 @@ impl Planner {
     }
 
     /// Returns when nothing as urgent as `need` is left to load.
-    pub async fn wait_until_loaded(&self, need: Need) {
+    pub async fn wait_until_loaded(&self, need: ResidencyPriority) {
         self.wait_for_backlog(|needs| needs.values().all(|other| *other > need)).await;
     }
 
@@ -84,7 +84,10 @@ impl Planner {
         self.knows_all_tables.load(Ordering::Relaxed)
     }
 
-    async fn wait_for_backlog(&self, is_done: impl Fn(&FxHashMap<usize, Need>) -> bool) {
+    async fn wait_for_backlog(
+        &self,
+        is_done: impl Fn(&FxHashMap<usize, ResidencyPriority>) -> bool,
+    ) {
         self.request_plan();
         let (requested, mut backlogs) = (*self.requested.borrow(), self.backlog.subscribe());
         drop(backlogs.wait_for(|it| it.request_number >= requested && is_done(&it.needs)).await);

@@ -22,7 +22,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
 use vlake_core::Priority;
 
-use super::Need;
+use super::ResidencyPriority;
 use super::grants::{Grant, Grants, Level, get_slot_id};
 use crate::cache::shard::{ShardSlot, estimate_directory_bytes};
 use crate::cache::{Cache, IndexView, TableState};
@@ -56,7 +56,7 @@ pub(super) struct Demand {
     pub table: Arc<TableState>,
     pub index: Arc<IndexView>,
     pub shard: usize,
-    pub need: Need,
+    pub need: ResidencyPriority,
     /// False if the node only keeps what it has loaded.
     is_loadable: bool,
     is_active: bool,
@@ -131,7 +131,9 @@ pub(super) fn plan_loads(cache: &Cache) -> Vec<Load> {
         let tables = tables.iter().filter(|table| table.is_active() == is_active);
         tables.clone().for_each(|table| plan.grant_routing(table));
         let replaced_slots: Vec<_> = tables.flat_map(Table::list_replaced_slots).collect();
-        let owned = demands.iter().filter(|it| it.need == Need::Owned && it.is_active == is_active);
+        let owned = demands
+            .iter()
+            .filter(|it| it.need == ResidencyPriority::Owned && it.is_active == is_active);
         for (index, &grant) in steps.iter().enumerate() {
             plan.grant_shards(owned.clone(), grant);
             if index < REPLACED_STEP_COUNT {
@@ -140,9 +142,9 @@ pub(super) fn plan_loads(cache: &Cache) -> Vec<Load> {
         }
     }
     for (need, grant) in [
-        (Need::Owned, Grant::with_entries(Level::Scan)),
-        (Need::Owned, WHOLE_SHARD),
-        (Need::Optional, WHOLE_SHARD),
+        (ResidencyPriority::Owned, Grant::with_entries(Level::Scan)),
+        (ResidencyPriority::Owned, WHOLE_SHARD),
+        (ResidencyPriority::Optional, WHOLE_SHARD),
     ] {
         plan.grant_shards(demands.iter().filter(|demand| demand.need == need), grant);
     }
@@ -185,7 +187,11 @@ fn list_demands(cache: &Cache, tables: &[Table], capacity_bytes: u64) -> Vec<Dem
                     table: table.state.clone(),
                     index: index.clone(),
                     shard,
-                    need: if is_owned { Need::Owned } else { Need::Optional },
+                    need: if is_owned {
+                        ResidencyPriority::Owned
+                    } else {
+                        ResidencyPriority::Optional
+                    },
                     is_loadable: placement.is_assignee || holds_all,
                     is_active: table.is_active(),
                 });

@@ -67,7 +67,7 @@ impl Owners {
     async fn run_search(&self, node: &Coordinator) -> Result<()> {
         let _permit = node.resources.admission.admit_query()?;
         let context = Context::for_search(&node.resources, Deadline::start_call(), true);
-        context.wait_for_turn().await?;
+        context.wait_for_admission().await?;
         for _ in 0..ROUND_COUNT {
             self.run_round(node, &context, Duration::ZERO).await?;
         }

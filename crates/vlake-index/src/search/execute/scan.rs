@@ -1,0 +1,231 @@
+//! Scans a round's selected cells and its overlays, and passes the hits to the refiner.
+
+use std::cmp::Reverse;
+use std::iter;
+
+use vlake_core::{FileId, RowIdRef, record_cpu_work};
+use vlake_vector::{BLOCK_ROW_COUNT, ScanJob, Scanner, get_sort_key, prefetch_line, vectorize};
+
+use super::buffers::{Buffers, borrow_buffers};
+use super::cached_cells::scan_cached_cells;
+use super::refine::{Refiner, Source};
+use super::selection::{SelectedCell, Selection};
+use super::{MissingSections, Part, Rows};
+use crate::run::{MAX_CELL_ROW_COUNT, get_centroid_share};
+use crate::search::query::Query;
+use crate::search::round::{Round, RoundResult};
+use crate::search::round_filter::RoundFilter;
+
+/// A round without a threshold refines its hits after this many of its nearest cells.
+const BATCH_ENDS: [usize; 3] = [4, 40, 1000];
+
+/// The descriptions of segments and overlays are loaded in bursts of this many parts; see [`Scanner`].
+const BURST_PART_COUNT: usize = 64;
+
+impl Query<'_> {
+    /// The second half of [`Self::execute`], for a caller that cannot hold all parts at once. `parts`
+    /// may be any subset, if the results of all subsets and that of `selection` are merged.
+    pub fn scan(
+        &mut self,
+        round: &Round,
+        selection: &Selection,
+        parts: &[Part<'_>],
+        is_hidden: &dyn Fn(RowIdRef<'_>, FileId, u32) -> bool,
+    ) -> Result<RoundResult, MissingSections> {
+        self.set_scale(round.query_scale);
+        borrow_buffers(|Buffers { hits, .. }| {
+            hits.clear();
+            // Until there is a threshold, every row is a hit, so the jobs are postponed and sorted.
+            let threshold = round.get_threshold();
+            let capacity = selection.cells.len() + round.probes.len();
+            let mut jobs = JobList {
+                scanner: threshold.map(|threshold| Scanner::new(&self.row_tables, threshold, hits)),
+                postponed_jobs: Vec::with_capacity(if threshold.is_some() { 0 } else { capacity }),
+                sources: Vec::with_capacity(capacity),
+                row_count: 0,
+            };
+            self.add_jobs(round, selection, parts, &mut jobs);
+            jobs.scanner.iter_mut().for_each(Scanner::finish);
+            let JobList { mut postponed_jobs, sources, row_count, .. } = jobs;
+
+            let mut result = RoundResult::default();
+            result.work.scanned_row_count = row_count;
+            record_cpu_work(result.work.scanned_row_count * self.model.get_dimension() as u64);
+            let mut refiner = Refiner::new(self, round, parts, &sources, is_hidden);
+            let batch_ends = if threshold.is_some() { &[][..] } else { &BATCH_ENDS };
+            for jobs in split_nearest_first(&mut postponed_jobs, batch_ends) {
+                let threshold = refiner.get_threshold();
+                let mut scan = |jobs: &[ScanJob<'_>]| self.row_tables.scan(jobs, threshold, hits);
+                scan(jobs);
+                scan_cached_cells(self.model, parts, &sources, jobs, &mut scan)?;
+                if let Some(filter) = &round.filter {
+                    hits.retain(|_, index| filter.is_match(parts, &sources, index));
+                }
+                refiner.refine_hits(hits);
+            }
+            refiner.finish(result)
+        })
+    }
+
+    fn add_jobs<'p>(
+        &self,
+        round: &Round,
+        selection: &Selection,
+        parts: &[Part<'p>],
+        jobs: &mut JobList<'_, 'p>,
+    ) {
+        let block_size = self.model.transform.get_scan_codec().get_block_size_bytes();
+        let prefetch_parts = |start: usize| {
+            for part in parts.iter().skip(start).take(BURST_PART_COUNT) {
+                match part.rows {
+                    Rows::Segment { scan, .. } => prefetch_line(scan),
+                    Rows::Overlay { overlay, .. } => prefetch_line(overlay),
+                }
+            }
+        };
+        prefetch_parts(0);
+        let bounds = self.compute_bounds(round, &selection.cells);
+        for (part_index, part) in (0..).zip(parts) {
+            if part_index as usize % BURST_PART_COUNT == BURST_PART_COUNT / 2 {
+                prefetch_parts(part_index as usize + BURST_PART_COUNT / 2);
+            }
+            let (probe, filter) = (&round.probes[part.probe_index], round.filter.as_ref());
+            let filter = filter.map(|filter| (filter, part, block_size));
+            match part.rows {
+                Rows::Segment { scan, .. } => {
+                    let row_blocks = scan.get_row_blocks();
+                    for positions in selection.list_cells(part.probe_index, scan.ordinal) {
+                        let bounds = &bounds[positions.clone()];
+                        for (cell, &[base_score, margins @ ..]) in
+                            selection.cells[positions].iter().zip(bounds)
+                        {
+                            let blocks = row_blocks.get(cell.extent.get_block_bytes(block_size));
+                            let (rows, cell) = (cell.extent.get_rows(), Some(cell.get_node(probe)));
+                            let source = Source { part_index, rows, cell };
+                            jobs.add_job(
+                                source,
+                                blocks.unwrap_or_default(),
+                                base_score,
+                                margins,
+                                filter,
+                            );
+                        }
+                    }
+                }
+                Rows::Overlay { overlay, covered_end, .. } if probe.is_new => {
+                    let squared_distance = self.get_squared_error_scale(probe.centroid.score);
+                    let margins =
+                        self.errors.compute_margins(round.deviation_count, squared_distance);
+                    let margins = margins.compute_for_cell(squared_distance, 0.0);
+                    let (covered_count, mut first_row) = (overlay.count_rows(covered_end), 0);
+                    while first_row < covered_count {
+                        let row_end = covered_count.min(first_row + MAX_CELL_ROW_COUNT);
+                        let [start, end] = [first_row, row_end]
+                            .map(|row| row.div_ceil(BLOCK_ROW_COUNT) * block_size);
+                        let source = Source {
+                            part_index,
+                            rows: first_row as u32..row_end as u32,
+                            cell: None,
+                        };
+                        jobs.add_job(
+                            source,
+                            &overlay.blocks[start..end],
+                            probe.centroid.score,
+                            margins,
+                            filter,
+                        );
+                        first_row = row_end;
+                    }
+                }
+                Rows::Overlay { .. } => {}
+            }
+        }
+    }
+
+    /// For each of `cells`: the score of the point to which the codes of its rows refer, and the margins of
+    /// their bounds. This loop has no branch, and so is vectorized.
+    fn compute_bounds(&self, round: &Round, cells: &[SelectedCell]) -> Vec<[f32; 3]> {
+        let codec = self.model.transform.get_scan_codec();
+        let (centroid_share, norm_ratio) = (get_centroid_share(codec), codec.compute_norm_ratio());
+        let (errors, deviation_count) = (&self.errors, round.deviation_count);
+        let mut bounds = vec![[0.0; 3]; cells.len()];
+        let pairs = bounds.iter_mut().zip(cells);
+        vectorize(
+            #[inline(always)]
+            move || {
+                for (bounds, &SelectedCell { score, cluster_score, radius, factor, .. }) in pairs {
+                    let base_score = cluster_score + centroid_share * (score - cluster_score);
+                    let correlation = errors
+                        .compute_correlation(norm_ratio * factor.widen().abs(), radius.widen());
+                    let [margin, outlier_margin] = errors
+                        .compute_margins(
+                            deviation_count,
+                            self.get_squared_error_scale(cluster_score),
+                        )
+                        .compute_for_cell(self.get_squared_error_scale(base_score), correlation);
+                    *bounds = [base_score, margin, outlier_margin];
+                }
+            },
+        );
+        bounds
+    }
+}
+
+struct JobList<'a, 'p> {
+    /// `None` postpones all jobs.
+    scanner: Option<Scanner<'a, 'p>>,
+    /// A job lacks its blocks, and is postponed, if only the head of its section is in RAM.
+    postponed_jobs: Vec<ScanJob<'p>>,
+    sources: Vec<Source>,
+    row_count: u64,
+}
+
+impl<'p> JobList<'_, 'p> {
+    /// `filter` comes with the source's part and the size of a block.
+    #[inline(always)]
+    fn add_job(
+        &mut self,
+        source: Source,
+        blocks: &'p [u8],
+        base_score: f32,
+        [margin, outlier_margin]: [f32; 2],
+        filter: Option<(&RoundFilter, &Part<'_>, usize)>,
+    ) {
+        let first_index = (self.sources.len() * MAX_CELL_ROW_COUNT) as u32;
+        let job = ScanJob { blocks, first_index, base_score, margin, outlier_margin };
+        match filter {
+            Some((filter, part, block_size)) if !blocks.is_empty() => {
+                filter.visit_blocks(part, &source.rows.clone(), job, block_size, &mut |job| {
+                    self.start_job(job)
+                });
+            }
+            _ => self.start_job(job),
+        }
+        self.row_count += u64::from(source.rows.end - source.rows.start);
+        self.sources.push(source);
+    }
+
+    #[inline(always)]
+    fn start_job(&mut self, job: ScanJob<'p>) {
+        match &mut self.scanner {
+            Some(scanner) if !job.blocks.is_empty() => scanner.push_job(job),
+            _ => self.postponed_jobs.push(job),
+        }
+    }
+}
+
+/// Splits `jobs` at each of `ends`, so that earlier batches have higher base scores. There is at least one.
+fn split_nearest_first<'a, 'p>(
+    jobs: &'a mut [ScanJob<'p>],
+    ends: &'a [usize],
+) -> impl Iterator<Item = &'a [ScanJob<'p>]> {
+    let (ends, mut unsplit_count) =
+        (&ends[..ends.partition_point(|&end| end < jobs.len())], jobs.len());
+    for &end in ends.iter().rev() {
+        let get_key = |job: &ScanJob<'_>| Reverse(get_sort_key(job.base_score));
+        jobs[..unsplit_count].select_nth_unstable_by_key(end, get_key);
+        unsplit_count = end;
+    }
+    let (jobs, starts) = (&*jobs, iter::once(0).chain(ends.iter().copied()));
+    starts.zip(ends.iter().copied().chain([jobs.len()])).map(|(start, end)| &jobs[start..end])
+}

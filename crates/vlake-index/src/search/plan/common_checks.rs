@@ -1,0 +1,56 @@
+//! The checks that every search makes. They protect against unusual rows, and their cost does not grow with the table.
+//!
+//! | Check | What it finds | Where |
+//! | --- | --- | --- |
+//! | Extreme rows | Long or short rows, which their cell does not describe | Each round with a k-th key |
+//! | Cell means | Narrow cells of near-duplicates | [`MEAN_DEVIATION_COUNT`] |
+//! | Nearest cluster | The row that equals the query | [`find_nearest_cluster`] |
+//! | Dense clusters | Near-duplicates that fill many cells | [`add_dense_clusters`] |
+//! | Cell ranks | Cells with wrong scores or heavy tails | [`super::cell_ranks`] |
+
+use vlake_vector::get_sort_key;
+
+use super::findings::Findings;
+use crate::search::calibration::PROMISED_K;
+use crate::search::query::Query;
+use crate::search::route::Routes;
+use crate::{ClusterId, Model};
+
+/// See [`crate::Round::mean_deviation_count`]. All near-duplicates in a cell share the error of its score, so one wrong
+/// estimate can cost a search all its results.
+pub(super) const MEAN_DEVIATION_COUNT: f32 = 3.5;
+/// A cell is far narrower than its cluster below this ratio of their radii.
+const DENSE_RADIUS_RATIO: f32 = 0.25;
+
+/// The scored cluster with the nearest centroid, or `None` under dot. The ranking may put it far behind wider
+/// clusters, or behind those of a scaled query.
+pub(super) fn find_nearest_cluster(query: &Query<'_>, routes: &Routes) -> Option<ClusterId> {
+    let scores = &routes.get_clusters().scores;
+    let nearest = (0..scores.len()).max_by_key(|&node| get_sort_key(scores[node]));
+    nearest.filter(|_| !query.is_dot()).map(|node| routes.get_cluster_id(query.model, node as u32))
+}
+
+/// A cluster is *dense* if a result lies in a cell that is far narrower than it. The codes of such cells cannot
+/// tell them apart, and a group of near-duplicates can fill any number. Returns whether it has found a new one.
+pub(super) fn add_dense_clusters(
+    model: &Model,
+    routes: &Routes,
+    findings: &Findings,
+    dense_clusters: &mut Vec<ClusterId>,
+) -> bool {
+    let (samples, old_count) =
+        (findings.get_best_samples(findings.sample_count), dense_clusters.len());
+    // Rows that tie with the last sample are copies, of which the search has enough.
+    let last_key = samples.get(findings.sample_count - 1).map_or(f32::MIN, |last| last.key);
+    for row in samples.iter().take(PROMISED_K).filter(|row| row.key > last_key) {
+        let max_radius =
+            DENSE_RADIUS_RATIO * routes.get_clusters().get_node(row.cluster_node).radius;
+        let cluster = routes.get_cluster_id(model, row.cluster_node);
+        if row.cell.is_some_and(|cell| cell.radius < max_radius)
+            && !dense_clusters.contains(&cluster)
+        {
+            dense_clusters.push(cluster);
+        }
+    }
+    dense_clusters.len() > old_count
+}

@@ -1,0 +1,61 @@
+//! The *residual* of a query: the part of it that no cluster accounts for.
+//!
+//! Calibration measures queries that lie at about the same angle from a centroid as its rows do. Nothing in the
+//! index tells whether a few rows point along the rest of a query: they hardly move the mean or the radius of
+//! their cells. So a search assumes that any cell has such a row. See
+//! journal/bug-rare-concept-queries-lose-recall-on-embeddings.md.
+
+use vlake_core::Metric;
+use vlake_vector::compute_dot;
+
+use crate::ClusterId;
+use crate::search::query::Query;
+
+/// A query is like a cluster's rows up to this [`QueryResidual::tangent_ratio`].
+const MAX_USUAL_TANGENT_RATIO: f32 = 1.5;
+
+#[derive(Clone, Copy)]
+pub(super) struct QueryResidual {
+    /// In the point space, for a query with a scale of 1. A row gains this much score for each unit of its length
+    /// along the residual.
+    pub norm: f32,
+    /// The squared tangent of the query's angle to the nearest centroid, relative to that of the cluster's rows.
+    pub tangent_ratio: f32,
+}
+
+impl QueryResidual {
+    pub const ZERO: Self = Self { norm: 0.0, tangent_ratio: 0.0 };
+
+    /// `query` has a scale of 1, and `clusters` are its best ones. Angles are used because distances say nothing under
+    /// dot, and are bounded for unit vectors. Their vertex is the table's center under l2, and otherwise the origin.
+    pub fn measure(query: &Query<'_>, clusters: impl Iterator<Item = ClusterId>) -> Self {
+        let (model, mut direction) = (query.model, query.point.clone());
+        let metric = model.transform.metric;
+        let center = match metric {
+            Metric::L2 => vec![0.0; direction.len()],
+            Metric::Cosine | Metric::Dot => model.transform.rotate_center(),
+        };
+        if metric == Metric::Cosine {
+            direction.iter_mut().zip(&center).for_each(|(value, center)| *value += center);
+        }
+        let mut centroid = Vec::new();
+        let measure_cluster = |cluster| {
+            centroid.clone_from(&center);
+            model.get_centroid(cluster).add_to(&mut centroid);
+            let norm = compute_dot(&centroid, &centroid).sqrt().max(f32::MIN_POSITIVE);
+            let parallel_norm = compute_dot(&direction, &centroid).max(0.0) / norm;
+            (parallel_norm, model.get_radius(cluster) / norm)
+        };
+        let nearest =
+            clusters.map(measure_cluster).max_by(|left, right| left.0.total_cmp(&right.0));
+        let Some((parallel_norm, row_tangent)) = nearest else { return Self::ZERO };
+        let orthogonal_squared_norm = compute_dot(&direction, &direction) - parallel_norm.powi(2);
+        let expected_squared_norm = (parallel_norm * row_tangent).powi(2);
+        let squared_norm =
+            orthogonal_squared_norm - MAX_USUAL_TANGENT_RATIO * expected_squared_norm;
+        Self {
+            norm: squared_norm.max(0.0).sqrt(),
+            tangent_ratio: orthogonal_squared_norm / expected_squared_norm,
+        }
+    }
+}
