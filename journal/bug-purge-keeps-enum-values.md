@@ -1,4 +1,4 @@
-# A purge keeps the values of an enum in a file's schema (open)
+# A purge kept the values of an enum in a file's schema
 
 **Found by** an independent review of the documents (a model). `docs/guarantees.md` had gained an exception for it. `docs/erasure.md` of 081f52b lists it too.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Polars lists an enum's values in the Arrow schema, and the copy keeps the file's key-value metadata.
 
-**Why it is open.** No fix was tried. Each writer has its own form of that list, and without it the copy's column has another type. Store such a column as strings.
+**Fix.** Stored files keep only [an allowlist of metadata](parquet-metadata.md).
 
-**Test.** `test_purge_erases_an_enum_value_from_the_schema` in `python/tests/test_removal.py` is an expected failure.
+**Test.** `test_purge_erases_an_enum_value_from_the_schema` in `python/tests/test_removal.py`, and `python/tests/test_parquet_metadata.py`.

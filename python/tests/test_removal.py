@@ -447,7 +447,6 @@ def test_export_of_a_lost_file_keeps_a_deleted_row_deleted(tmp_path: Path, new_p
         assert table.search([0, 0])["id"].to_pylist() == [1, 3]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy keeps the file's metadata")
 def test_purge_erases_an_enum_value_from_the_schema(tmp_path: Path) -> None:
     labels = pl.Series(["public", "secret"], dtype=pl.Enum(["public", "secret"]))
     file = io.BytesIO()

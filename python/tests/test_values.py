@@ -324,7 +324,6 @@ def test_vector_that_is_a_series_is_stored_by_position(create_table, index):
     assert table.get([1, 2])["vector"].to_pylist() == [[1.0, 2.0, 3.0]] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="results have the storage type")
 @pytest.mark.parametrize("extension", ["period", "bool8"])
 def test_value_of_an_extension_type_is_returned_unchanged_or_refused(create_table, extension):
     if extension == "period":

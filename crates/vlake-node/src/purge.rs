@@ -196,7 +196,7 @@ impl Node {
         let mut part = PurgeResponse { snapshot: head.get_id(), ..PurgeResponse::default() };
         let (mut purged_files, mut size_bytes) = (Vec::new(), 0);
         let (mut registered_files, mut deleted_row_counts) = (BTreeMap::new(), Vec::new());
-        while let Some(file) = files.try_next().await? {
+        while let Some((file, needs_copy)) = files.try_next().await? {
             if size_bytes >= PART_SIZE_BYTES {
                 next_file_id = file.id;
                 break;
@@ -205,7 +205,7 @@ impl Node {
             if head.find_staging_snapshot(path).is_none() {
                 deleted_row_counts.push(deleted_row_count);
                 registered_files.insert(file.id, file.record);
-            } else if deleted_row_count > 0 || file.record.skipped_row_count > 0 {
+            } else if needs_copy {
                 size_bytes += file.record.size_bytes;
                 part.rewritten_file_count += 1;
                 part.erased_row_count += deleted_row_count;
@@ -233,22 +233,26 @@ impl Node {
         Ok((part, cursor))
     }
 
+    /// Also returns whether the purge must replace the file by a copy.
     async fn inspect_file(
         &self,
         head: &Snapshot,
         id: FileId,
         record: DataFile,
-    ) -> Result<PurgedFile> {
+    ) -> Result<(PurgedFile, bool)> {
+        let is_registered = head.find_staging_snapshot(&record.path).is_none();
         let deleted_rows = match self.find_deleted_rows(head, id, &record).await {
             // A registered file that its owner has deleted or rewritten must not stop the purge.
-            Err(error)
-                if error.is_damage() && head.find_staging_snapshot(&record.path).is_none() =>
-            {
+            Err(error) if error.is_damage() && is_registered => {
                 read_deletion_vector(head, id).await?
             }
             deleted_rows => deleted_rows?,
         };
-        Ok(PurgedFile { id, record, deleted_rows })
+        let needs_copy = !is_registered
+            && (!deleted_rows.is_empty()
+                || record.skipped_row_count > 0
+                || self.shared.writer.may_hold_foreign_values(&record).await?);
+        Ok((PurgedFile { id, record, deleted_rows }, needs_copy))
     }
 }
 

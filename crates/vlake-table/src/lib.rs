@@ -57,6 +57,6 @@ pub use schema::{DeclaredSchema, DeclaredType};
 pub use vlake_catalog::{PartitionValue, SourceChange};
 pub use vlake_core::RowFormat;
 pub use write::{
-    AddedFile, CommitPermit, FileChange, ParquetSplitter, PurgedFile, RowCounts, Write, WriteGate,
-    WriteObserver, WriteOptions, Writer, convert_rows, validate_rows,
+    AddedFile, AttributeColumns, CommitPermit, FileChange, ParquetSplitter, PurgedFile, RowCounts,
+    Write, WriteGate, WriteObserver, WriteOptions, Writer, convert_rows, validate_rows,
 };

@@ -1,6 +1,7 @@
 """Conversion of the JSON of results to Arrow, with the types that the response describes."""
 
 import contextlib
+import importlib
 import json
 import re
 from collections.abc import Callable, Mapping, Sequence
@@ -84,8 +85,27 @@ def _convert_values(values: list[Any], description: Any) -> Any:
             is_wide = precision > _MAX_DECIMAL128_PRECISION
             decimal_type: Any = pa.decimal256 if is_wide else pa.decimal128
             return convert_each(Decimal, decimal_type(precision, scale))
+        case {"extension": name, "metadata": metadata, "storage": storage, "list_size": size}:
+            return _restore_extension(_convert_values(values, storage), name, metadata, size)
         case _:
             return _convert_nested_values(values, description)
+
+
+def _restore_extension(storage: Any, name: str, metadata: str, list_size: int | None) -> Any:
+    """Return `storage` as it is if PyArrow knows no extension `name` with that storage type."""
+    with contextlib.suppress(pa.ArrowException, ImportError):
+        if name.startswith("pandas."):
+            # pandas registers its extension types at the first conversion of one.
+            pa.array(importlib.import_module("pandas").PeriodIndex([], freq="D"))
+        if list_size is not None:
+            storage = storage.cast(pa.list_(storage.type.value_type, list_size))
+        entries: Any = {"ARROW:extension:name": name, "ARROW:extension:metadata": metadata}
+        # Only the reader of a schema looks up an extension by its name.
+        schema = pa.schema([pa.field("", storage.type, metadata=entries)])
+        data_type = pa.ipc.read_schema(schema.serialize()).field(0).type
+        if isinstance(data_type, pa.BaseExtensionType):
+            return data_type.wrap_array(storage.cast(data_type.storage_type))
+    return storage
 
 
 def _convert_nested_values(values: list[Any], description: Any) -> Any:

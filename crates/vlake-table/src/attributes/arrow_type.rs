@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use vlake_catalog::{ArrowType, PartitionValue};
 use vlake_filter::AttributeType;
 
-use crate::schema::{LeafType, Node, Shape, TimeUnit};
+use crate::schema::{Extension, LeafType, Node, Shape, TimeUnit};
 
 /// Keeps the catalog's summary of the columns small.
 const MAX_DESCRIPTION_SIZE_BYTES: usize = 4 << 10;
@@ -57,6 +57,16 @@ pub(super) fn name_zone(leaf_type: LeafType) -> Option<String> {
 }
 
 fn describe_node(node: &Node, descriptor: &SchemaDescriptor) -> Option<Value> {
+    let storage = describe_storage(node, descriptor)?;
+    let Some(Extension { name, metadata, list_size }) = node.extension.as_deref() else {
+        return Some(storage);
+    };
+    Some(
+        json!({"extension": name, "metadata": metadata, "storage": storage, "list_size": list_size}),
+    )
+}
+
+fn describe_storage(node: &Node, descriptor: &SchemaDescriptor) -> Option<Value> {
     let describe = |node| describe_node(node, descriptor);
     let leaf_type = match &node.shape {
         Shape::Leaf(leaf_type) => *leaf_type,

@@ -77,7 +77,7 @@ pub(super) fn convert_value<'a>(
 }
 
 /// A JSON append gives this type to a column of lists, or of integers and floats.
-fn convert_json<'a>(
+pub(crate) fn convert_json<'a>(
     text: &[u8],
     target: AttributeType,
     buffer: &'a mut Vec<u8>,

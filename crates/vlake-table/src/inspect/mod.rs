@@ -23,7 +23,7 @@ use crate::errors::create_limit_error;
 use crate::layout::{FileLayout, PageMap};
 use crate::page::{Dictionary, PageHeader};
 use crate::schema::{FileSchema, Leaf, LeafType};
-use crate::{LakeFile, RowPositions, TableOptions};
+use crate::{AttributeColumns, LakeFile, RowPositions, TableOptions};
 use chunk::ChunkInspector;
 use column::ColumnInspector;
 use footer::ColumnChunk;
@@ -44,6 +44,7 @@ const MAX_PAGE_HEADER_SIZE_BYTES: usize = 16 << 20;
 pub struct InputRules {
     pub settings: TableSettings,
     pub options: TableOptions,
+    pub attribute_columns: AttributeColumns,
     /// Leaves out the rows whose vector is null, in place of refusing them.
     pub skips_null_vectors: bool,
     /// Messages number the rows from this one.
@@ -61,6 +62,7 @@ impl InputRules {
         Self {
             settings,
             options: TableOptions::default(),
+            attribute_columns: AttributeColumns::default(),
             skips_null_vectors: false,
             first_row: 0,
             lake_file: None,

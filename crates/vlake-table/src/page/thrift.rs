@@ -1,5 +1,7 @@
-//! The Thrift compact protocol, as far as page headers need it. The `parquet` crate keeps its own
-//! parser private.
+//! The Thrift compact protocol, as far as page headers and footers need it. The `parquet` crate
+//! keeps its own parser private.
+
+use std::ops::Range;
 
 use vlake_core::{Error, Result};
 
@@ -46,6 +48,16 @@ impl<'a> ByteReader<'a> {
         Err(Error::corrupt("varint is longer than 10 bytes"))
     }
 
+    /// Advances `field_id` to the next field of a struct, and returns its type. `None` at the end.
+    fn read_field_header(&mut self, field_id: &mut i16) -> Result<Option<u8>> {
+        let header @ 1.. = self.read_u8()? else { return Ok(None) };
+        *field_id = match header >> 4 {
+            0 => self.read_zigzag()? as i16,
+            delta => field_id.wrapping_add(delta.into()),
+        };
+        Ok(Some(header & 15))
+    }
+
     fn read_zigzag(&mut self) -> Result<i64> {
         let value = self.read_varint()?;
         Ok((value >> 1) as i64 ^ -((value & 1) as i64))
@@ -59,6 +71,39 @@ pub(crate) fn visit_integers(
     visit: &mut impl FnMut(&[i16], i64),
 ) -> Result<()> {
     visit_value(reader, TYPE_STRUCT, &mut Vec::new(), 0, visit)
+}
+
+/// The bytes of a list in the struct at the start of `content`. `None` unless the field occurs once.
+pub(crate) fn locate_list_field(content: &[u8], list_id: i16) -> Result<Option<Range<usize>>> {
+    let (mut reader, mut field_id, mut ranges) = (ByteReader(content), 0, Vec::new());
+    while let Some(field_type) = reader.read_field_header(&mut field_id)? {
+        let start = content.len() - reader.0.len();
+        visit_value(&mut reader, field_type, &mut Vec::new(), 1, &mut |_, _| {})?;
+        if (field_id, field_type) == (list_id, TYPE_LIST) {
+            ranges.push(start..content.len() - reader.0.len());
+        }
+    }
+    Ok(ranges.pop().filter(|_| ranges.is_empty()))
+}
+
+/// Encodes a list of fewer than 15 structs, whose fields 1 and 2 are strings.
+pub(crate) fn encode_string_pairs(pairs: impl ExactSizeIterator<Item = [String; 2]>) -> Vec<u8> {
+    assert!(pairs.len() < 15);
+    let mut output = vec![(pairs.len() as u8) << 4 | TYPE_STRUCT];
+    for pair in pairs {
+        for text in pair {
+            output.push(1 << 4 | TYPE_BINARY);
+            let mut length = text.len();
+            while length >= 0x80 {
+                output.push(length as u8 | 0x80);
+                length >>= 7;
+            }
+            output.push(length as u8);
+            output.extend_from_slice(text.as_bytes());
+        }
+        output.push(0);
+    }
+    output
 }
 
 fn visit_value(
@@ -92,13 +137,9 @@ fn visit_value(
         }
         TYPE_STRUCT => {
             let mut field_id = 0i16;
-            while let header @ 1.. = reader.read_u8()? {
-                field_id = match header >> 4 {
-                    0 => reader.read_zigzag()? as i16,
-                    delta => field_id.wrapping_add(delta.into()),
-                };
+            while let Some(field_type) = reader.read_field_header(&mut field_id)? {
                 path.push(field_id);
-                visit_value(reader, header & 15, path, depth + 1, visit)?;
+                visit_value(reader, field_type, path, depth + 1, visit)?;
                 path.pop();
             }
         }

@@ -109,6 +109,7 @@ impl DeclaredType {
                             levels: node.levels,
                             leaves: 0..0,
                             shape: Shape::Leaf(LeafType::Null),
+                            extension: None,
                         },
                     };
                     field_type.project_node(&mut field, ignores_case);

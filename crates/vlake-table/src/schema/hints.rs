@@ -11,6 +11,7 @@ use serde_json::value::RawValue;
 use vlake_core::{Error, Result};
 
 use super::LeafType;
+use super::extension::{ExtensionTree, UUID_EXTENSION_NAME, find_extension_name};
 use super::temporal::{TimeUnit, parse_zone};
 
 pub(crate) const PANDAS_KEY: &str = "pandas";
@@ -19,6 +20,8 @@ pub(crate) const PANDAS_KEY: &str = "pandas";
 pub(super) struct Hints {
     /// By column name, the Arrow type of each leaf that Parquet's own type may not tell.
     pub(super) leaves: BTreeMap<String, Vec<Option<LeafType>>>,
+    /// By column name.
+    pub(super) extensions: BTreeMap<String, ExtensionTree>,
     pub(super) range_indexes: Vec<RangeIndex>,
 }
 
@@ -37,16 +40,18 @@ impl Hints {
             let list_hints = |field: Field<'_>| {
                 let mut hints = Vec::new();
                 add_leaf_hints(field, &mut hints);
-                (field.name().unwrap_or_default().to_owned(), hints)
+                let name = field.name().unwrap_or_default();
+                ((name.to_owned(), hints), (name.to_owned(), ExtensionTree::new(field)))
             };
             schema.fields().into_iter().flatten().map(list_hints).collect()
         };
-        let leaves = visit_arrow_schema(metadata, list_column_hints)?.unwrap_or_default();
+        let (leaves, extensions) =
+            visit_arrow_schema(metadata, list_column_hints)?.unwrap_or_default();
         let mut range_indexes =
             find_value(metadata, PANDAS_KEY).map_or_else(Vec::new, parse_indexes);
         // A program that filters a table may keep its metadata. pandas then ignores the index too.
         range_indexes.retain(|index| index.count_values() == Some(metadata.num_rows().into()));
-        Ok(Self { leaves, range_indexes })
+        Ok(Self { leaves, extensions, range_indexes })
     }
 }
 
@@ -63,7 +68,7 @@ impl RangeIndex {
 }
 
 /// Returns `None` if the file has no Arrow schema.
-pub(crate) fn visit_arrow_schema<T>(
+pub(super) fn visit_arrow_schema<T>(
     metadata: &FileMetaData,
     visit: impl FnOnce(arrow_ipc::Schema<'_>) -> T,
 ) -> Result<Option<T>> {
@@ -71,13 +76,16 @@ pub(crate) fn visit_arrow_schema<T>(
     let create_error =
         || Error::corrupt(format!("metadata {ARROW_SCHEMA_META_KEY:?} is malformed"));
     let bytes = BASE64_STANDARD.decode(text).map_err(|_| create_error())?;
-    // A continuation marker and a length may precede the message.
-    let message = bytes.strip_prefix(&[0xff; 4]).and_then(|rest| rest.get(4..)).unwrap_or(&bytes);
-    let schema = arrow_ipc::root_as_message(message).ok().and_then(|it| it.header_as_schema());
-    schema.map(|schema| Some(visit(schema))).ok_or_else(create_error)
+    parse_arrow_schema(&bytes).map(|schema| Some(visit(schema))).ok_or_else(create_error)
 }
 
-fn find_value<'a>(metadata: &'a FileMetaData, key: &str) -> Option<&'a str> {
+pub(super) fn parse_arrow_schema(bytes: &[u8]) -> Option<arrow_ipc::Schema<'_>> {
+    // A continuation marker and a length may precede the message.
+    let message = bytes.strip_prefix(&[0xff; 4]).and_then(|rest| rest.get(4..)).unwrap_or(bytes);
+    arrow_ipc::root_as_message(message).ok()?.header_as_schema()
+}
+
+pub(super) fn find_value<'a>(metadata: &'a FileMetaData, key: &str) -> Option<&'a str> {
     metadata.key_value_metadata()?.iter().find(|entry| entry.key == key)?.value.as_deref()
 }
 
@@ -105,10 +113,7 @@ fn convert_type(field: Field<'_>) -> Option<LeafType> {
             .get(unit.0 as usize)
             .copied()
     };
-    let mut metadata = field.custom_metadata().into_iter().flatten();
-    if metadata.any(|entry| {
-        (entry.key(), entry.value()) == (Some("ARROW:extension:name"), Some("arrow.uuid"))
-    }) {
+    if find_extension_name(field) == Some(UUID_EXTENSION_NAME) {
         return Some(LeafType::Uuid);
     }
     Some(match field.type_type() {

@@ -4,14 +4,17 @@
 //! changes some values: it wraps INT96 timestamps and drops the months of an interval.
 
 mod declared;
+mod extension;
 mod hints;
 mod leaf;
+mod metadata;
 mod temporal;
 mod variant;
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
+use std::sync::Arc;
 
 use parquet::basic::{ConvertedType, LogicalType, Repetition};
 use parquet::file::metadata::FileMetaData;
@@ -20,11 +23,16 @@ use vlake_core::Result;
 
 use crate::page::{MaxLevels, PhysicalFormat};
 pub use declared::{DeclaredSchema, DeclaredType};
+pub(crate) use extension::Extension;
 use hints::Hints;
-pub(crate) use hints::{PANDAS_KEY, RangeIndex, visit_arrow_schema};
+pub(crate) use hints::{PANDAS_KEY, RangeIndex};
 pub(crate) use leaf::{
     LeafType, decode_number, encode_json_string, encode_partition_leaf, encode_partition_value,
     write_float, write_serialized,
+};
+pub(crate) use metadata::{
+    create_pandas_entry, create_piece_metadata, filter_metadata, filter_schema,
+    has_foreign_dictionary, has_foreign_metadata,
 };
 pub(crate) use temporal::{TimeUnit, format_date, format_timestamp, get_utc_zone, parse_zone};
 pub(crate) use variant::{Shredded, TypedValue};
@@ -53,6 +61,7 @@ pub(crate) struct Node {
     /// Indexes into [`FileSchema::leaves`].
     pub leaves: Range<usize>,
     pub shape: Shape,
+    pub extension: Option<Arc<Extension>>,
 }
 
 /// The elements of a list or a map have one more of each level than its node.
@@ -90,7 +99,9 @@ impl FileSchema {
                 .hints
                 .extend(leaf_hints.into_iter().filter(|it| it.len() == leaf_count).flatten());
             builder.hints.resize(builder.leaves.len() + leaf_count, None);
-            (field.name().to_owned(), builder.build_field(field, MaxLevels::default()))
+            let mut node = builder.build_field(field, MaxLevels::default());
+            hints.extensions.get(field.name()).inspect(|tree| tree.attach(&mut node));
+            (field.name().to_owned(), node)
         };
         let fields = descriptor.root_schema().get_fields().iter().map(|field| &**field);
         let columns: Vec<_> = fields.map(build_column).collect();
@@ -175,7 +186,8 @@ impl Builder<'_> {
             }
             Repetition::REPEATED => {
                 let element = self.build_value(field, levels.get_element_levels());
-                Node { levels, leaves: element.leaves.clone(), shape: Shape::List(element.into()) }
+                let leaves = element.leaves.clone();
+                Node { levels, leaves, shape: Shape::List(element.into()), extension: None }
             }
         }
     }
@@ -191,7 +203,7 @@ impl Builder<'_> {
         } else {
             self.build_group(field, levels)
         };
-        Node { levels, leaves: start..self.leaves.len(), shape }
+        Node { levels, leaves: start..self.leaves.len(), shape, extension: None }
     }
 
     /// Follows the rules for lists and maps in Parquet's LogicalTypes.md, also those for old writers.

@@ -18,6 +18,7 @@ use super::vector_chunk::get_flat_values;
 use crate::InputRules;
 use crate::errors::create_decoder_error;
 use crate::page::ByteReader;
+use crate::schema::filter_schema;
 
 const CONTINUATION_MARKER: [u8; 4] = [0xff; 4];
 
@@ -152,7 +153,7 @@ fn measure_value(value: &dyn Array) -> u64 {
     }
 }
 
-/// The batches have types that Parquet can store.
+/// The batches have types that Parquet can store, and only allowed metadata.
 pub(super) fn decode_stream(
     content: Bytes,
 ) -> Result<(SchemaRef, impl Iterator<Item = Result<RecordBatch>>)> {
@@ -167,7 +168,7 @@ pub(super) fn decode_stream(
         fields.collect::<Result<Vec<_>>>()?,
         reader.schema().metadata().clone(),
     );
-    let schema = Arc::new(schema);
+    let schema = Arc::new(filter_schema(&schema));
     let convert_array = move |(array, field): (&ArrayRef, &FieldRef)| {
         let options = CastOptions { safe: false, ..Default::default() };
         cast_with_options(array, field.data_type(), &options).map_err(|error| {

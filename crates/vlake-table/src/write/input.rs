@@ -5,8 +5,9 @@ use bytes::Bytes;
 use vlake_catalog::{Column, DataFile};
 use vlake_core::{Result, RowFormat};
 
+use super::footer_filter::FilteredFile;
 use super::json::JsonRows;
-use super::{arrow, json, parquet};
+use super::{arrow, footer_filter, json, parquet};
 use crate::errors::{catch_decoder_panic, convert_input_error};
 use crate::inspect::{Inspector, locate_footer};
 use crate::{InputRules, TableOptions};
@@ -55,7 +56,7 @@ pub(super) fn estimate_memory_bytes(
     options: &TableOptions,
 ) -> Result<usize> {
     match format {
-        RowFormat::Parquet => Ok(0),
+        RowFormat::Parquet => footer_filter::estimate_memory_bytes(content),
         RowFormat::Json => Ok(json::estimate_memory_bytes(content)),
         RowFormat::ArrowStream => {
             let size = arrow::measure_stream(content)?;
@@ -83,7 +84,7 @@ pub(super) struct MeasuredRows {
 }
 
 enum Rows {
-    Parquet(Bytes),
+    Parquet(FilteredFile),
     Arrow(Bytes),
     Json(JsonRows),
 }
@@ -91,13 +92,15 @@ enum Rows {
 impl MeasuredRows {
     pub fn new(rules: &InputRules, format: RowFormat, content: Bytes) -> Result<Self> {
         let (sizes, rows) = match format {
-            RowFormat::Parquet => (ValueSizes::default(), Rows::Parquet(content)),
+            RowFormat::Parquet => {
+                (ValueSizes::default(), Rows::Parquet(FilteredFile::new(content)?))
+            }
             RowFormat::ArrowStream => {
                 (arrow::measure_values(rules, content.clone())?, Rows::Arrow(content))
             }
             RowFormat::Json => {
                 let rows = JsonRows::parse(rules, content)?;
-                (rows.measure_values(), Rows::Json(rows))
+                (rows.measure_values(rules), Rows::Json(rows))
             }
         };
         rules.options.check_decoded_size(sizes.vector_bytes.saturating_add(sizes.other_bytes))?;
@@ -106,15 +109,18 @@ impl MeasuredRows {
 
     /// The further memory of [`Self::encode`].
     pub fn estimate_memory_bytes(&self) -> usize {
-        let array_bytes =
-            if matches!(self.rows, Rows::Json(_)) { self.sizes.other_bytes } else { 0 };
-        array_bytes as usize + parquet::estimate_memory_bytes(self.sizes)
+        let input_bytes = match &self.rows {
+            Rows::Parquet(file) => file.estimate_memory_bytes(),
+            Rows::Arrow(_) => 0,
+            Rows::Json(_) => self.sizes.other_bytes as usize,
+        };
+        input_bytes + parquet::estimate_memory_bytes(self.sizes)
     }
 
     /// Returns a Parquet file that is not yet validated.
     pub fn encode(self, rules: &InputRules) -> Result<Bytes> {
         match self.rows {
-            Rows::Parquet(content) => Ok(content),
+            Rows::Parquet(file) => Ok(file.encode()),
             Rows::Arrow(content) => {
                 let (schema, batches) = arrow::decode_stream(content)?;
                 parquet::encode_batches(rules, schema, batches, self.sizes)

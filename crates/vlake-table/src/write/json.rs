@@ -1,7 +1,8 @@
 //! `{"rows": [{"id": 1, "vector": [0.5, 1], "title": "a"}, ...]}` as an Arrow batch.
 //!
-//! A column whose values are all booleans, all integers, all numbers or all strings gets that type.
-//! Any other column is stored as JSON text, so that a search returns each value as it was sent.
+//! An attribute gets its own type. Another column whose values are all booleans, all integers, all numbers
+//! or all strings gets that type. Any other column is stored as JSON text, so that a search returns
+//! each value as it was sent.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -21,6 +22,7 @@ use serde_json::value::RawValue;
 use vlake_catalog::TableSettings;
 use vlake_core::{Error, ErrorKind, IdType, Result};
 
+use super::attribute_columns::build_flat_array;
 use super::input::ValueSizes;
 use super::parquet::count_vector_entries;
 use crate::InputRules;
@@ -37,7 +39,7 @@ const CELL_SIZE_BYTES: u16 = 48;
 const MAX_EXACT_INTEGER: u64 = 1 << f64::MANTISSA_DIGITS;
 
 /// The text of a column's values that are not null, each with its row.
-type Cells<'a> = [(usize, &'a str)];
+pub(super) type Cells<'a> = [(usize, &'a str)];
 
 /// The memory of [`JsonRows`]. Each number of a vector follows a comma, and each other
 /// value follows a colon.
@@ -104,10 +106,15 @@ impl JsonRows {
         Ok(rows.parsed)
     }
 
-    pub fn measure_values(&self) -> ValueSizes {
+    pub fn measure_values(&self, rules: &InputRules) -> ValueSizes {
+        let lists = self.columns.iter().filter(|(name, _)| rules.attribute_columns.is_list(name));
+        let list_bytes =
+            lists.flat_map(|(_, cells)| cells).flat_map(|it| &self.content[it.1.clone()]);
+        // Each element of a list but its first follows a comma.
+        let element_count = list_bytes.filter(|byte| **byte == b',').count();
         let value_sizes = self.columns.values().flatten().map(|(_, range)| range.len());
         let sizes = value_sizes.chain(self.columns.keys().map(String::len));
-        let slot_bytes = self.row_count * self.columns.len() * size_of::<u64>();
+        let slot_bytes = (self.row_count * self.columns.len() + element_count) * size_of::<u64>();
         let has_nulls = self.has_vector.as_slice().is_some();
         let vector_entry_count =
             if has_nulls { count_vector_entries(self.vectors.len()) } else { 0 };
@@ -115,7 +122,7 @@ impl JsonRows {
             vector_bytes: size_of_val(self.vectors.as_slice()) as u64,
             other_bytes: (sizes.clone().sum::<usize>() + slot_bytes) as u64,
             max_value_bytes: sizes.max().unwrap_or(0) as u64,
-            max_entry_count: vector_entry_count.max(self.row_count as u64),
+            max_entry_count: vector_entry_count.max((self.row_count + element_count) as u64),
             field_count: self.columns.len() as u64,
         }
     }
@@ -133,12 +140,15 @@ impl JsonRows {
             IdType::Int64 => (
                 parse_cells::<_, Int64Array>(&id_cells, self.row_count, |text| {
                     text.parse::<i64>().ok()
-                }),
+                })
+                .map(|ids| Arc::new(ids) as ArrayRef),
                 "an int64",
             ),
-            IdType::String => {
-                (parse_cells::<_, StringArray>(&id_cells, self.row_count, parse_string), "a string")
-            }
+            IdType::String => (
+                parse_cells::<_, StringArray>(&id_cells, self.row_count, parse_string)
+                    .map(|ids| Arc::new(ids) as ArrayRef),
+                "a string",
+            ),
         };
         let ids = ids.map_err(|(row, text)| {
             let message = format!("id {text:.100} is not {expected_type}, the table's id_type");
@@ -162,7 +172,7 @@ impl JsonRows {
         ];
         let mut arrays = vec![ids, vectors];
         for (name, cells) in self.columns {
-            let (field, array) = build_column(&name, &get_cells(cells), self.row_count);
+            let (field, array) = build_column(rules, &name, &get_cells(cells), self.row_count);
             fields.push(field);
             arrays.push(array);
         }
@@ -171,26 +181,27 @@ impl JsonRows {
     }
 }
 
-fn build_column(name: &str, cells: &Cells<'_>, row_count: usize) -> (Field, ArrayRef) {
+fn build_column(
+    rules: &InputRules,
+    name: &str,
+    cells: &Cells<'_>,
+    row_count: usize,
+) -> (Field, ArrayRef) {
     let is_inexact_integer = |(_, cell): &(usize, &str)| {
         let digits = cell.trim_start_matches('-');
         digits.bytes().all(|byte| byte.is_ascii_digit())
             && !digits.parse::<u64>().is_ok_and(|value| value <= MAX_EXACT_INTEGER)
     };
-    let array = parse_cells::<_, StringArray>(cells, row_count, parse_string)
-        .or_else(|_| {
-            parse_cells::<_, BooleanArray>(cells, row_count, |text| text.parse::<bool>().ok())
-        })
-        .or_else(|_| {
-            parse_cells::<_, Int64Array>(cells, row_count, |text| text.parse::<i64>().ok())
-        })
-        .or_else(|error| match cells.iter().any(is_inexact_integer) {
-            true => Err(error),
-            false => parse_cells::<_, Float64Array>(cells, row_count, |text| {
-                text.parse::<f64>().ok().filter(|value| value.is_finite())
-            }),
+    let parse_float = |text: &str| text.parse::<f64>().ok().filter(|value| value.is_finite());
+    let array = (rules.attribute_columns.build_array(name, cells, row_count))
+        .or_else(|| build_flat_array::<_, StringArray>(cells, row_count, parse_string))
+        .or_else(|| build_flat_array::<bool, BooleanArray>(cells, row_count, |it| it.parse().ok()))
+        .or_else(|| build_flat_array::<i64, Int64Array>(cells, row_count, |it| it.parse().ok()))
+        .or_else(|| match cells.iter().any(is_inexact_integer) {
+            true => None,
+            false => build_flat_array::<_, Float64Array>(cells, row_count, parse_float),
         });
-    if let Ok(array) = array {
+    if let Some(array) = array {
         return (Field::new(name, array.data_type().clone(), true), array);
     }
     let mut texts = vec![None; row_count];
@@ -200,19 +211,19 @@ fn build_column(name: &str, cells: &Cells<'_>, row_count: usize) -> (Field, Arra
 }
 
 /// Fails with the row and the text of the first cell that is not a `T`.
-fn parse_cells<'a, T: Clone, A: arrow_array::Array + From<Vec<Option<T>>> + 'static>(
+pub(super) fn parse_cells<'a, T: Clone, A: From<Vec<Option<T>>>>(
     cells: &Cells<'a>,
     row_count: usize,
-    parse: fn(&str) -> Option<T>,
-) -> Result<ArrayRef, (usize, &'a str)> {
+    parse: impl Fn(&str) -> Option<T>,
+) -> Result<A, (usize, &'a str)> {
     let mut values = vec![None; row_count];
     for &(row, cell) in cells {
         values[row] = Some(parse(cell).ok_or((row, cell))?);
     }
-    Ok(Arc::new(A::from(values)))
+    Ok(A::from(values))
 }
 
-fn parse_string(text: &str) -> Option<String> {
+pub(super) fn parse_string(text: &str) -> Option<String> {
     serde_json::from_str(text).ok()
 }
 

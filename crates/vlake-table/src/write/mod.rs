@@ -5,12 +5,14 @@
 //! write stages them again under new names.
 
 mod arrow;
+mod attribute_columns;
 mod cpu_queue;
 mod deleted_rows;
 mod delta_pages;
 mod file_change;
 mod filled_rows;
 mod fingerprints;
+mod footer_filter;
 mod gate;
 mod hashed_rows;
 mod input;
@@ -45,6 +47,7 @@ use vlake_storage::Store;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::TableOptions;
+pub use attribute_columns::AttributeColumns;
 use cpu_queue::CpuQueue;
 pub use file_change::{AddedFile, FileChange};
 use gate::OpenGate;

@@ -9,7 +9,6 @@ use parquet::arrow::arrow_writer::{ArrowRowGroupWriterFactory, compute_leaves};
 use parquet::arrow::{ArrowSchemaConverter, ArrowWriter};
 use parquet::basic::Compression;
 use parquet::errors::{ParquetError, Result as ParquetResult};
-use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::SchemaDescriptor;
@@ -20,7 +19,7 @@ use super::input::ValueSizes;
 use super::vector_chunk::{encode_vector_chunk, get_flat_values};
 use crate::InputRules;
 use crate::errors::create_decoder_error;
-use crate::schema::PANDAS_KEY;
+use crate::schema::{PANDAS_KEY, create_pandas_entry};
 
 /// The `f32` size of a row group's vectors. One row group is buffered at a time.
 const ROW_GROUP_SIZE_BYTES: usize = 16 << 20;
@@ -115,9 +114,8 @@ struct FileWriter<'a> {
 impl<'a> FileWriter<'a> {
     fn new(rules: &'a InputRules, schema: SchemaRef, output: Vec<u8>) -> ParquetResult<Self> {
         // It may name a range index, which is then a column.
-        let pandas_metadata = schema.metadata().get(PANDAS_KEY);
-        let entries = pandas_metadata
-            .map(|text| vec![KeyValue::new(PANDAS_KEY.to_owned(), text.to_string())]);
+        let pandas_text = schema.metadata().get(PANDAS_KEY).map(String::as_str);
+        let entries = create_pandas_entry(pandas_text).map(|entry| vec![entry]);
         let properties = create_properties(rules, &ArrowSchemaConverter::new().convert(&schema)?);
         let writer = ArrowWriter::try_new(
             output,

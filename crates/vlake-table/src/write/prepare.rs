@@ -18,7 +18,7 @@ use super::{Write, Writer};
 use crate::errors::{catch_decoder_panic, convert_input_error};
 use crate::partition_notation::check_partition_notations;
 use crate::read::{OpenFile, Source};
-use crate::{InputRules, Reader, Residency, VectorBatch, check_id_types};
+use crate::{AttributeColumns, InputRules, Reader, Residency, VectorBatch, check_id_types};
 
 const ID_BATCH_SIZE_BYTES: usize = 1 << 20;
 /// The batches that are decoded at once, to build a file index or to collect ids.
@@ -80,6 +80,7 @@ impl Writer {
         Ok(match write {
             Write::Append { format, content } | Write::Upsert { format, content } => {
                 let size_bytes = content.len();
+                rules.attribute_columns = AttributeColumns::new(head);
                 // A compressed body says little about the cost of decoding it.
                 let decode = |priority| {
                     timer.run_as_work(

@@ -21,8 +21,10 @@ use super::replacement::ReplacementPlan;
 use super::validate::{MemoryShare, Validation};
 use super::{ParquetSplitter, WriteGate, Writer};
 use crate::errors::{add_file_context, catch_decoder_panic};
+use crate::inspect::{FOOTER_EXPANSION_FACTOR, decode_footer};
 use crate::layout::FileLayout;
 use crate::read::{OpenFile, Source};
+use crate::schema::{has_foreign_dictionary, has_foreign_metadata};
 use crate::{InputRules, RowPositions};
 
 /// A larger file becomes several copies, which bounds the memory of its decoded values.
@@ -44,6 +46,26 @@ pub struct PurgedFile {
 }
 
 impl Writer {
+    /// Whether the file may hold values that none of its rows has, so that a purge must copy it even if
+    /// it has no deleted row.
+    pub async fn may_hold_foreign_values(&self, record: &DataFile) -> Result<bool> {
+        let file = OpenFile::new(record, Source::Store(self.store.clone()))?;
+        let range = file.layout.footer.clone();
+        let memory_bytes = FOOTER_EXPANSION_FACTOR * (range.end - range.start) as usize;
+        let _reservation =
+            self.memory_budget.reserve(file.measure_request(&range) + memory_bytes).await;
+        let footer = file.fetch_range(range).await?;
+        let inspect_footer = move || {
+            let metadata = decode_footer(&footer.verify()?)?;
+            let metadata = metadata.file_metadata();
+            Ok(has_foreign_metadata(metadata) || has_foreign_dictionary(metadata))
+        };
+        let compute = self.environment.get_compute();
+        let result =
+            compute.run(Priority::Background, || catch_decoder_panic(inspect_footer)).await;
+        result.map_err(|error| file.add_context(error))
+    }
+
     /// Replaces `files` of `head` in one commit. Rows that are deleted meanwhile stay deleted. Fails
     /// with `Conflict` if another write has replaced one of them, and with `Fenced`.
     pub async fn rewrite_files(

@@ -10,13 +10,13 @@ use std::sync::Arc;
 
 use arrow_schema::{DataType as ArrowType, Field, Schema};
 use bytes::Bytes;
-use parquet::arrow::{ARROW_SCHEMA_META_KEY, ArrowSchemaConverter, encode_arrow_schema};
+use parquet::arrow::ArrowSchemaConverter;
 use parquet::basic::LogicalType;
 use parquet::data_type::{
     BoolType, ByteArray, ByteArrayType, DataType, DoubleType, Int32Type, Int64Type,
 };
 use parquet::errors::{ParquetError, Result as ParquetResult};
-use parquet::file::metadata::{FileMetaData, KeyValue, ParquetMetaData};
+use parquet::file::metadata::{FileMetaData, ParquetMetaData};
 use parquet::file::properties::WriterPropertiesPtr;
 use parquet::file::reader::{ChunkReader, FileReader, SerializedFileReader};
 use parquet::file::writer::SerializedFileWriter;
@@ -31,7 +31,7 @@ use super::parquet::create_properties;
 use crate::errors::{catch_decoder_panic, create_decoder_error};
 use crate::inspect::{decode_footer, list_column_chunks, locate_footer, reject_concatenation};
 use crate::lake_table::reject_iceberg_data_file;
-use crate::schema::{FileSchema, PANDAS_KEY, RangeIndex, visit_arrow_schema};
+use crate::schema::{FileSchema, RangeIndex, create_piece_metadata};
 use crate::{ConstantColumn, InputRules};
 
 enum AddedColumn {
@@ -110,7 +110,10 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
         let metadata = decode_footer(&read_range(footer.start, footer.end)?)?;
         list_column_chunks(&metadata, footer.start)?;
         let file_metadata = metadata.file_metadata();
-        let schema = FileSchema::parse(file_metadata)?;
+        let schema = match rules.is_copy {
+            true => FileSchema::for_committed_file(file_metadata),
+            false => FileSchema::parse(file_metadata)?,
+        };
         let constants = constants.iter().cloned().map(AddedColumn::Constant);
         let mut added_columns: Vec<_> = constants
             .filter(|column| !schema.list_names().contains(&&**column.get_field().name()))
@@ -129,8 +132,9 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
         let added_schema =
             Schema::new(added_columns.iter().map(AddedColumn::get_field).collect::<Vec<_>>());
         let output_schema = extend_schema(file_metadata, &added_schema).map_err(convert_error)?;
-        let properties = create_properties(rules, &output_schema)
-            .set_key_value_metadata(Some(extend_metadata(file_metadata, &added_schema)?));
+        let properties = create_properties(rules, &output_schema).set_key_value_metadata(Some(
+            create_piece_metadata(file_metadata, &added_schema.fields),
+        ));
         Ok(Self {
             rules: rules.clone(),
             size_bytes,
@@ -293,22 +297,6 @@ fn remove_unknown_types(field: &TypePtr) -> ParquetResult<TypePtr> {
             .build(),
     };
     known_field.map(Arc::new)
-}
-
-/// The pandas metadata describes the whole file, so a piece does not get it.
-fn extend_metadata(metadata: &FileMetaData, added: &Schema) -> Result<Vec<KeyValue>> {
-    let mut entries = metadata.key_value_metadata().cloned().unwrap_or_default();
-    entries.retain(|entry| entry.key != PANDAS_KEY);
-    // A schema with a type that the library lacks stays as it is.
-    if let Some(Ok(mut schema)) =
-        visit_arrow_schema(metadata, arrow_ipc::convert::try_fb_to_schema)?
-    {
-        schema.fields = schema.fields.iter().chain(&added.fields).cloned().collect();
-        schema.metadata.remove(PANDAS_KEY);
-        entries.retain(|entry| entry.key != ARROW_SCHEMA_META_KEY);
-        entries.push(KeyValue::new(ARROW_SCHEMA_META_KEY.to_owned(), encode_arrow_schema(&schema)));
-    }
-    Ok(entries)
 }
 
 /// A timestamp stays text, which converts to it.

@@ -1,0 +1,134 @@
+//! Stores the JSON values of an attribute with its type, so that all files of a table have one schema.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow_array::builder::{ListBuilder, StringBuilder};
+use arrow_array::{
+    Array, ArrayRef, BooleanArray, Date32Array, Float32Array, Float64Array, Int64Array,
+    StringArray, TimestampMicrosecondArray, TimestampNanosecondArray,
+};
+use arrow_schema::{DataType, Field};
+use vlake_catalog::Snapshot;
+use vlake_filter::{Attribute, AttributeType, TypeSet, Value, decode_float};
+
+use super::json::{Cells, parse_cells, parse_string};
+use crate::attributes::convert_json;
+
+/// The types with which JSON rows store the attributes of a table, by name.
+#[derive(Clone, Default)]
+pub struct AttributeColumns(BTreeMap<Arc<str>, (AttributeType, Option<Arc<str>>)>);
+
+impl AttributeColumns {
+    pub fn new(snapshot: &Snapshot) -> Self {
+        let describe_attribute = |attribute: &Attribute| {
+            let column = snapshot.get_columns().get_column(&attribute.name);
+            let float32_only = TypeSet::from_iter([AttributeType::Float32]);
+            let value_type = match attribute.value_type? {
+                // Beside other types, a float32 is returned with the digits of the equal float64.
+                AttributeType::Float32
+                    if column
+                        .is_some_and(|it| it.natural_types.unite(float32_only) != float32_only) =>
+                {
+                    AttributeType::Float64
+                }
+                value_type => value_type,
+            };
+            Some((attribute.name.clone(), (value_type, column.and_then(|it| it.time_zone.clone()))))
+        };
+        Self(snapshot.get_attributes().iter().filter_map(describe_attribute).collect())
+    }
+
+    pub(super) fn is_list(&self, name: &str) -> bool {
+        matches!(self.0.get(name), Some((AttributeType::StringList, _)))
+    }
+
+    /// Returns `None` if `name` is not an attribute, or if a value does not fit its type. The column
+    /// then keeps its JSON type, and validation decides whether the attribute accepts it.
+    pub(super) fn build_array(
+        &self,
+        name: &str,
+        cells: &Cells<'_>,
+        row_count: usize,
+    ) -> Option<ArrayRef> {
+        let (value_type, zone) = self.0.get(name)?;
+        let parse_number =
+            |text: &str| match convert_json(text.as_bytes(), *value_type, &mut Vec::new()) {
+                Some(Value::Number(number)) => Some(number),
+                _ => None,
+            };
+        let parse_integer = |text: &str| i64::try_from(parse_number(text)?).ok();
+        let parse_float = |text: &str| parse_number(text).map(decode_float);
+        let build_float64 = || build_flat_array::<_, Float64Array>(cells, row_count, parse_float);
+        match value_type {
+            AttributeType::Boolean => {
+                build_flat_array::<_, BooleanArray>(cells, row_count, |text| {
+                    Some(parse_number(text)? != 0)
+                })
+            }
+            AttributeType::Integer => {
+                build_flat_array::<_, Int64Array>(cells, row_count, parse_integer)
+            }
+            AttributeType::Float32 => {
+                build_flat_array::<_, Float32Array>(cells, row_count, |text| {
+                    narrow_float(parse_float(text)?)
+                })
+                .or_else(build_float64)
+            }
+            AttributeType::Float64 => build_float64(),
+            AttributeType::Date => build_flat_array::<_, Date32Array>(cells, row_count, |text| {
+                parse_number(text)?.try_into().ok()
+            }),
+            AttributeType::Timestamp => {
+                let parse_micros = |text: &str| {
+                    let nanos = parse_number(text).filter(|nanos| nanos % 1000 == 0)?;
+                    i64::try_from(nanos / 1000).ok()
+                };
+                Some(
+                    match parse_cells::<_, TimestampMicrosecondArray>(
+                        cells,
+                        row_count,
+                        parse_micros,
+                    ) {
+                        Ok(array) => Arc::new(array.with_timezone_opt(zone.clone())),
+                        Err(_) => {
+                            let array: TimestampNanosecondArray =
+                                parse_cells(cells, row_count, parse_integer).ok()?;
+                            Arc::new(array.with_timezone_opt(zone.clone()))
+                        }
+                    },
+                )
+            }
+            AttributeType::String => {
+                build_flat_array::<_, StringArray>(cells, row_count, parse_string)
+            }
+            AttributeType::StringList => build_list_array(cells, row_count),
+        }
+    }
+}
+
+pub(super) fn build_flat_array<T: Clone, A: Array + From<Vec<Option<T>>> + 'static>(
+    cells: &Cells<'_>,
+    row_count: usize,
+    parse: impl Fn(&str) -> Option<T>,
+) -> Option<ArrayRef> {
+    Some(Arc::new(parse_cells::<T, A>(cells, row_count, parse).ok()?))
+}
+
+fn build_list_array(cells: &Cells<'_>, row_count: usize) -> Option<ArrayRef> {
+    let element = Field::new("element", DataType::Utf8, true);
+    let mut builder = ListBuilder::new(StringBuilder::new()).with_field(element);
+    let mut cells = cells.iter().peekable();
+    for row in 0..row_count {
+        let cell = cells.next_if(|(cell_row, _)| *cell_row == row);
+        let list = cell.map(|(_, text)| serde_json::from_str::<Vec<Option<String>>>(text));
+        builder.append_option(list.transpose().ok()?);
+    }
+    Some(Arc::new(builder.finish()))
+}
+
+/// Returns `None` if a search would return the float32 with other digits.
+fn narrow_float(value: f64) -> Option<f32> {
+    let narrow = value as f32;
+    (narrow.to_string().parse() == Ok(value)).then_some(narrow)
+}

@@ -1,0 +1,180 @@
+"""Stored files keep the types of their columns, and no metadata that could hold an erased value."""
+
+import base64
+import io
+import json
+from datetime import UTC, date, datetime
+from urllib.request import Request, urlopen
+
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from conftest import fetch_json, run_node
+
+import vlake
+
+ROWS = {"id": [0, 1], "vector": [[1.0, 0.0], [0.0, 1.0]]}
+PARQUET_TYPE = "application/vnd.apache.parquet"
+SECRET = "secret"
+
+
+@pytest.fixture(scope="module")
+def node(tmp_path_factory):
+    store = tmp_path_factory.mktemp("store")
+    with run_node(store) as (_, url), vlake.connect(url) as connection:
+        yield store, url, connection
+
+
+def append_content(url, table, content, content_type=PARQUET_TYPE):
+    headers = {"Content-Type": content_type}
+    urlopen(Request(f"{url}/v1/tables/{table.name}/append", content, headers)).close()
+
+
+def encode_parquet(rows):
+    file = io.BytesIO()
+    rows.write_parquet(file) if isinstance(rows, pl.DataFrame) else pq.write_table(rows, file)
+    return file.getvalue()
+
+
+def list_paths(store, url, table):
+    return [store / it["path"] for it in fetch_json(f"{url}/v1/tables/{table.name}/files")["files"]]
+
+
+def has_secret_in_footer(path):
+    content = path.read_bytes()
+    footer = content[-8 - int.from_bytes(content[-8:-4], "little") :]
+    # The Arrow schema is in base64, so the text has one of three alignments.
+    texts = [base64.b64encode(b"-" * shift + SECRET.encode() * 3)[4:16] for shift in range(3)]
+    return any(text in footer for text in [SECRET.encode(), *texts])
+
+
+@pytest.mark.parametrize("is_parquet", [False, True])
+def test_append_keeps_only_allowed_metadata(node, is_parquet):
+    store, url, connection = node
+    table, metadata = connection.create_table(f"allowed-{is_parquet}", 2), {"note": SECRET * 3}
+    frame = pd.DataFrame({"vector": ROWS["vector"]}, pd.RangeIndex(2, name="id"))
+    frame["month"] = pd.period_range("2024-05", periods=2, freq="M")
+    rows = pa.table(frame)
+    struct_type = pa.struct([pa.field("label", pa.string(), metadata=metadata)])
+    field = pa.field("items", pa.list_(struct_type), metadata=metadata)
+    rows = rows.append_column(field, pa.array([[{"label": "a"}], []], field.type))
+    pandas_text = json.dumps(rows.schema.pandas_metadata | {"attributes": metadata})
+    rows = rows.replace_schema_metadata(metadata | {"pandas": pandas_text})
+    if is_parquet:
+        append_content(url, table, encode_parquet(rows))
+    else:
+        stream = io.BytesIO()
+        with pa.ipc.new_stream(stream, rows.schema) as writer:
+            writer.write_table(rows)
+        append_content(url, table, stream.getvalue(), "application/vnd.apache.arrow.stream")
+    [path] = list_paths(store, url, table)
+    assert not has_secret_in_footer(path)
+    pd.testing.assert_frame_equal(pq.read_table(path).to_pandas().drop(columns="items"), frame)
+    assert table.get([0], columns=["items"])["items"].to_pylist() == [[{"label": "a"}]]
+    assert table.purge().rewritten_file_count == 0
+
+
+def test_filtered_schema_keeps_a_type_that_the_arrow_library_lacks(node):
+    store, url, connection = node
+    table, labels = connection.create_table("wide", 2), pl.Enum(["public", SECRET * 3])
+    columns = {"label": pl.Series(["public"] * 2, dtype=labels)}
+    columns["wide"] = pl.Series([1 << 100, -1], dtype=pl.Int128)
+    append_content(url, table, encode_parquet(pl.DataFrame(ROWS | columns)))
+    for expected in [[1 << 100, -1], [1 << 100]]:
+        [path] = list_paths(store, url, table)
+        assert not has_secret_in_footer(path)
+        assert pl.read_parquet(path)["wide"].to_list() == expected
+        assert table.get([0], columns=["wide"])["wide"].to_pylist() == [1 << 100]
+        table.delete([1])
+        table.purge()
+
+
+@pytest.mark.parametrize("writer", ["polars", "pyarrow"])
+def test_purge_erases_an_enum_value_from_a_file_without_deleted_rows(node, writer):
+    store, url, connection = node
+    table, label_type = connection.create_table(writer, 2), pl.Enum(["public", SECRET])
+    for ids, labels in [([0, 1], [SECRET, "public"]), ([2, 3], ["public"] * 2)]:
+        rows = pl.DataFrame(ROWS | {"id": ids, "label": pl.Series(labels, dtype=label_type)})
+        append_content(url, table, encode_parquet(rows if writer == "polars" else rows.to_arrow()))
+    table.delete([0])
+    assert table.purge().rewritten_file_count == 2
+    for path in list_paths(store, url, table):
+        assert SECRET not in pq.read_table(path)["label"].chunk(0).dictionary.to_pylist()
+        assert not pq.read_schema(path).field("label").metadata
+    assert table.get([1, 2, 3], columns=["label"])["label"].to_pylist() == ["public"] * 3
+    assert table.purge().rewritten_file_count == 0
+
+
+PERIODS = pa.array(pd.period_range("2024-05", periods=2, freq="M"))
+TENSOR_TYPE = pa.fixed_shape_tensor(pa.float32(), [1, 2])
+EXTENSION_VALUES = {
+    "period": PERIODS,
+    "interval": pa.array(pd.interval_range(0, 2)),
+    "bool8": pa.bool8().wrap_array(pa.array([1, None], pa.int8())),
+    "tensor": TENSOR_TYPE.wrap_array(pa.array([[1, 2], [3, 4]], TENSOR_TYPE.storage_type)),
+    "list": pa.ListArray.from_arrays([0, 2, 2], PERIODS),
+    "struct": pa.StructArray.from_arrays([PERIODS], ["month"]),
+}
+
+
+@pytest.mark.parametrize("name", EXTENSION_VALUES)
+def test_extension_type_is_restored_after_each_kind_of_write(node, name):
+    store, url, connection = node
+    rows = pa.table(ROWS | {"value": EXTENSION_VALUES[name]})
+    (store / f"{name}.parquet").write_bytes(encode_parquet(rows))
+    table = connection.create_table(f"extension-{name}", 2)
+    table.append(rows)
+    table.delete([0])
+    table.purge()
+    append_content(url, table, encode_parquet(rows))
+    table.add_files([f"{name}.parquet"])
+    expected = rows["value"].take([0, 0, 1, 1, 1])
+    assert table.get([0, 1], columns=["value"])["value"].equals(expected)
+
+
+def test_unknown_extension_type_is_returned_as_its_storage(node):
+    table = node[2].create_table("unknown", 2)
+    field = pa.field("value", pa.int16(), metadata={"ARROW:extension:name": "example.unknown"})
+    values = pa.array([1, 2], field.type)
+    table.append(pa.table(ROWS).append_column(field, values))
+    assert table.get([0, 1], columns=["value"])["value"].equals(pa.chunked_array([values]))
+
+
+def test_json_append_stores_each_attribute_with_its_type(node):
+    store, url, connection = node
+    instant = datetime(2024, 1, 2, 1, tzinfo=UTC).replace(tzinfo=None)
+    cases = {
+        "boolean": (True, pa.scalar(True)),
+        "integer": (3.0, pa.scalar(3)),
+        "float32": (0.1, pa.scalar(0.1, pa.float32())),
+        "float64": (2, pa.scalar(2.0)),
+        "date": ("2024-01-02", pa.scalar(date(2024, 1, 2))),
+        "timestamp": ("2024-01-02T03:00:00+02:00", pa.scalar(instant, pa.timestamp("us"))),
+        "string": ("a", pa.scalar("a")),
+        "string_list": (["US", None], pa.scalar(["US", None])),
+    }
+    types = {name: name for name in cases}
+    table = connection.create_table("typed", 2, attributes=list(types), attribute_types=types)
+    values = {name: value for name, (value, _) in cases.items()}
+    for rows in [[{}, values], [dict.fromkeys(cases)]]:
+        content = json.dumps({"rows": [{"id": 1, "vector": [1, 0]} | row for row in rows]})
+        append_content(url, table, content.encode(), "application/json")
+    stored = pa.concat_tables(pq.read_table(path) for path in list_paths(store, url, table))
+    for name, (_, expected) in cases.items():
+        assert stored[name].type == expected.type
+        assert stored[name].to_pylist() == [None, expected.as_py(), None]
+
+
+def test_json_append_keeps_the_digits_that_the_usual_type_lacks(node):
+    _, url, connection = node
+    types = {"a": "float32", "b": "timestamp"}
+    table = connection.create_table("digits", 2, attributes=list(types), attribute_types=types)
+    values = {"a": 0.123456789012, "b": "2024-01-02T03:04:05.123456789"}
+    content = json.dumps({"rows": [{"id": 1, "vector": [1, 0]} | values]})
+    append_content(url, table, content.encode(), "application/json")
+    body = json.dumps({"ids": [1], "columns": list(values)}).encode()
+    request = Request(f"{url}/v1/tables/digits/get", body, {"Content-Type": "application/json"})
+    with urlopen(request) as response:
+        assert json.load(response)["rows"][0]["columns"] == values
