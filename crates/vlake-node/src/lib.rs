@@ -200,13 +200,20 @@ impl Node {
         Ok(Self { shared: Arc::new(shared) })
     }
 
-    /// True once the node has loaded its shards, until it drains. False also while all its store
+    /// Succeeds once the node has loaded its shards, until it drains. Fails also while all its store
     /// requests fail, and while it is degraded and the other query nodes can take its traffic.
-    pub fn is_ready(&self) -> bool {
+    pub fn check_readiness(&self) -> Result<()> {
         let cluster = &self.shared.cluster;
-        *self.shared.is_ready.borrow()
-            && !self.shared.limited_store.is_failing()
-            && !cluster.get_view().is_outlier(Role::Query, cluster.get_address())
+        let cause = if !*self.shared.is_ready.borrow() {
+            "is loading its shards, or draining"
+        } else if self.shared.limited_store.is_failing() {
+            "fails to reach the store"
+        } else if cluster.get_view().is_outlier(Role::Query, cluster.get_address()) {
+            "is degraded: its process stalls, or its cache disk is slow"
+        } else {
+            return Ok(());
+        };
+        Err(Error::unavailable(format!("the node {cause}")))
     }
 
     pub async fn wait_until_ready(&self) {

@@ -138,18 +138,21 @@ impl Node {
 
     pub async fn wait_until_ready(&mut self) -> Result<()> {
         let deadline = Instant::now() + CALL_TIMEOUT;
+        let mut cause = String::new();
         while Instant::now() < deadline {
             let process = self.process.as_mut().context("the node was not started")?;
             if let Some(status) = process.try_wait()? {
                 bail!("node {} exited with {status}; see {}", self.index, self.log_path.display());
             }
             let response = self.http_client.get(format!("{}/readyz", self.url)).send().await;
-            if response.is_ok_and(|response| response.status().is_success()) {
-                return Ok(());
-            }
+            cause = match response {
+                Ok(response) if response.status().is_success() => return Ok(()),
+                Ok(response) => response.text().await.unwrap_or_default(),
+                Err(error) => error.to_string(),
+            };
             sleep(Duration::from_millis(20)).await;
         }
-        bail!("node {} is not ready after {CALL_TIMEOUT:?}", self.index)
+        bail!("node {} is not ready after {CALL_TIMEOUT:?}: {cause}", self.index)
     }
 
     fn send_signal(&self, signal: Signal) -> Result<()> {

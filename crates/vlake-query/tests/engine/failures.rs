@@ -247,7 +247,10 @@ async fn degraded_owner_is_not_ready_and_gets_no_scan() {
     let nodes = cluster.start_query_nodes(3, 64 << 20).await;
     let expected = cluster.search_all(&cluster.writer).await;
     nodes[0].node.get_cluster().set_degraded(true).await;
-    assert_eq!(nodes.iter().map(|it| it.node.is_ready()).collect::<Vec<_>>(), [false, true, true]);
+    assert_eq!(
+        nodes.iter().map(|it| it.node.check_readiness().is_ok()).collect::<Vec<_>>(),
+        [false, true, true]
+    );
     cluster.network.set_link_hook(|_, target| {
         Some(if target == "query-0" { Duration::from_millis(5) } else { Duration::ZERO })
     });

@@ -256,7 +256,7 @@ async fn start_node(
     let transport = network.create_transport(&environment, &options.address);
     let node = Node::start(environment, store.clone(), transport, options).await.unwrap();
     node.get_query_engine().wait_until_warm().await;
-    while !node.is_ready() {
+    while node.check_readiness().is_err() {
         sleep(Duration::from_millis(1)).await;
     }
     TestNode { node, store }

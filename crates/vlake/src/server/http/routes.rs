@@ -558,12 +558,7 @@ async fn check_health() -> Json<Value> {
     responses((status = 200, description = "OK", body = Object), Errors),
 )]
 async fn check_readiness(services: Context) -> ApiResult<Json<Value>> {
-    if !services.node.is_ready() {
-        return Err(Error::unavailable(
-            "the node is loading its shards, degraded, draining or failing to reach the store",
-        )
-        .into());
-    }
+    services.node.check_readiness()?;
     Ok(check_health().await)
 }
 
