@@ -320,3 +320,27 @@ def test_filter_on_a_new_attribute_works_before_the_rebuild(tmp_path: Path):
         table = vlake.connect(url, retry_timeout=1).open_table("media")
         table.set_attributes(["year"])
         assert table.search([1], filter="year = 2020").num_rows == 1
+
+
+@pytest.mark.parametrize("attribute", ["blocked_region", "rights.blocked_regions"])
+def test_filter_on_an_attribute_that_no_file_has_is_refused(create_table, attribute):
+    table = create_table(2, attributes=[attribute, "year"])
+    name = f'"{attribute}"'
+    condition = f"{name} IS NULL OR NOT array_contains({name}, 'US')"
+    assert len(table.search([1, 0], filter=condition)) == 0
+    regions = {"blocked_regions": ["US"]}
+    table.append([{"id": 1, "vector": [1, 0], "year": 2020, "rights": regions, **regions}])
+    for text in [condition, f"NOT (year = 1 AND {name} IN ('a', 'b'))", f"year < {name}"]:
+        for is_exact in [False, True]:
+            with pytest.raises(vlake.InvalidArgumentError, match="no file of the table has"):
+                table.search([1, 0], filter=text, exact=is_exact)
+    assert len(table.search([1, 0], filter="year = 2020")) == 1
+
+
+def test_attribute_with_a_declared_type_or_only_nulls_is_null(create_table):
+    table = create_table(
+        2, attributes=["expires", "deleted_at"], attribute_types={"expires": "date"}
+    )
+    deleted_at = pa.array([None], pa.timestamp("us"))
+    table.append(pa.table({"id": [1], "vector": [[1.0, 0.0]], "deleted_at": deleted_at}))
+    assert len(table.search([1, 0], filter="expires IS NULL AND deleted_at IS NULL")) == 1

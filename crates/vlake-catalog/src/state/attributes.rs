@@ -99,7 +99,7 @@ impl Attributes {
                 .checked_add(1)
                 .ok_or_else(|| Error::invalid_argument("the table has used all attribute ids"))?;
             // From now on the set records the types of the column, even when it is full.
-            columns.insert(&Column::new(name.clone()));
+            columns.insert(&Column::new_absent(name.clone()));
             let value_type = select_type(name, *value_type, is_declared, columns)?;
             undeclared_ids.extend((!is_declared).then_some(self.last_id));
             list.push(Attribute { id: self.last_id, name: name.clone(), value_type });

@@ -37,6 +37,8 @@ pub enum ArrowType {
     Described(Arc<str>),
     /// The files disagree, or the type has no description.
     Unknown,
+    /// No file has had the column. The set records it because it is an attribute.
+    Absent,
 }
 
 impl Column {
@@ -52,8 +54,13 @@ impl Column {
         }
     }
 
+    /// An attribute that no file has had.
+    pub(crate) fn new_absent(name: Arc<str>) -> Self {
+        Self { arrow_type: ArrowType::Absent, ..Self::new(name) }
+    }
+
     pub fn has_values(&self) -> bool {
-        self.arrow_type != ArrowType::Null
+        !matches!(self.arrow_type, ArrowType::Null | ArrowType::Absent)
     }
 
     /// The column that has the values of both.
@@ -65,7 +72,8 @@ impl Column {
             convertible_types: self.convertible_types.intersect(other.convertible_types),
             time_zone: self.time_zone.clone().or(other.time_zone.clone()),
             arrow_type: match (&self.arrow_type, &other.arrow_type) {
-                (ArrowType::Null, arrow_type) | (arrow_type, ArrowType::Null) => arrow_type.clone(),
+                (ArrowType::Absent, other) | (other, ArrowType::Absent) => other.clone(),
+                (ArrowType::Null, other) | (other, ArrowType::Null) => other.clone(),
                 (first, second) if first == second => first.clone(),
                 _ => ArrowType::Unknown,
             },
@@ -102,6 +110,12 @@ impl ColumnSet {
 
     pub fn get_column(&self, name: &str) -> Option<&Column> {
         self.columns.get(name)
+    }
+
+    /// Whether `name` is an attribute that no file has had, not even with only nulls.
+    pub fn is_absent_attribute(&self, name: &str) -> bool {
+        self.unrecorded_file_end == 0
+            && self.get_column(name).is_some_and(|column| column.arrow_type == ArrowType::Absent)
     }
 
     pub fn is_text_partition(&self, name: &str) -> bool {

@@ -87,7 +87,7 @@ pub(super) fn bind_expression(
 }
 
 /// Returns `None` for a literal. As in SQL, case matters only between names that differ in nothing else.
-fn resolve_name<'a>(
+pub(super) fn resolve_name<'a>(
     operand: &Operand,
     attributes: &'a [Attribute],
 ) -> Result<Option<&'a Attribute>> {

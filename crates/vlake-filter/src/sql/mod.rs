@@ -31,6 +31,42 @@ impl Filter {
     pub fn bind(&self, attributes: &[Attribute]) -> Result<Predicate> {
         bind::bind_expression(&self.0, true, attributes, false)
     }
+
+    /// Fails with `InvalidArgument` if the filter names one of `attributes` for which `is_absent` holds.
+    /// All its values would be null, so a misspelled attribute would match rows without an error.
+    pub fn check_presence(
+        &self,
+        attributes: &[Attribute],
+        is_absent: impl Fn(&Attribute) -> bool,
+    ) -> Result<()> {
+        if !attributes.iter().any(&is_absent) {
+            return Ok(());
+        }
+        let mut expressions = vec![&self.0];
+        while let Some(expression) = expressions.pop() {
+            let mut operands = Vec::new();
+            match expression {
+                Expression::And(inner) | Expression::Or(inner) => expressions.extend(inner),
+                Expression::Not(inner) | Expression::Group(inner, _) => expressions.push(inner),
+                Expression::Compare(left, _, right) | Expression::Contains(left, right) => {
+                    operands.extend([left, right]);
+                }
+                Expression::IsNull(operand) => operands.push(operand),
+            }
+            for operand in operands {
+                let attribute = bind::resolve_name(operand, attributes)?;
+                if let Some(Attribute { name, .. }) = attribute.filter(|it| is_absent(it)) {
+                    let message = format!(
+                        "no file of the table has a top-level column for the attribute {name:?}; \
+                         correct the table's attributes, or declare the attribute's type with \
+                         attribute_types to read it as null"
+                    );
+                    return Err(create_error(operand.location, message));
+                }
+            }
+        }
+        Ok(())
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -94,6 +94,12 @@ impl Criteria {
         let has_alias = id_attribute.name != alias.name && !snapshot.get_columns().has_column("id");
         let mut names = [&attributes[..], &[id_attribute]].concat();
         names.extend(has_alias.then_some(alias));
+        // An application may search its table before the first write.
+        filter.check_presence(&names, |attribute| {
+            attribute.value_type.is_none()
+                && snapshot.get_row_count() > 0
+                && snapshot.get_columns().is_absent_attribute(&attribute.name)
+        })?;
         Ok(Selection::new(Some(filter.bind(&names)?), returns_attributes))
     }
 }

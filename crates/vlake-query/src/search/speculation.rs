@@ -118,5 +118,7 @@ fn differs_by_appends(older: &Snapshot, newer: &Snapshot) -> bool {
             && older.get_uuid() == newer.get_uuid()
             && older.get_last_delete_snapshot() == newer.get_last_delete_snapshot()
             && older.get_attributes() == newer.get_attributes()
+            // The first rows can make a filter invalid, if they lack one of its attributes.
+            && (older.get_row_count() > 0 || newer.get_row_count() == 0)
             && describe_index(older) == describe_index(newer)
 }

@@ -72,8 +72,11 @@ async fn added_attribute_is_filtered_in_the_data_files_until_a_rebuild_has_store
     let error = search(&request).await.unwrap_err();
     assert!(error.to_string().contains(r#"column "title" is not an attribute"#), "{error}");
 
-    let status = set_attributes(&cluster, &["title", "absent"]).await.unwrap();
+    append_row(&cluster, 4001, json!({"absent": null})).await.unwrap();
+    let status = set_attributes(&cluster, &["title", "absent", "misspelled"]).await.unwrap();
     assert_eq!(status.pending_attributes, ["title"]);
+    let error = search(&create_request(&cluster, "misspelled IS NULL", K)).await.unwrap_err();
+    assert!(error.to_string().contains("no file of the table has"), "{error}");
     let pinned = SearchRequest { snapshot: Some(status.snapshot), ..request.clone() };
     let expected = search(&SearchRequest { exact: true, ..pinned.clone() }).await.unwrap().results;
     assert_eq!(expected.len(), 2);

@@ -304,9 +304,9 @@ fn select_replaced_columns(
     let values = files.iter().flat_map(|file| file.partition_values.iter().flatten());
     let partition_names: BTreeSet<&str> = values.map(|(name, _)| &**name).collect();
     let has_other_type = |column: &Column| {
-        let recorded_type = recorded_columns.get_column(&column.name).map(|it| &it.arrow_type);
+        let recorded = recorded_columns.get_column(&column.name);
         matches!(column.arrow_type, ArrowType::Described(_))
-            && recorded_type.is_some_and(|it| *it != ArrowType::Null && *it != column.arrow_type)
+            && recorded.is_some_and(|it| it.has_values() && it.arrow_type != column.arrow_type)
     };
     (columns.iterate_names().filter_map(|name| columns.get_column(name)))
         .filter(|column| partition_names.contains(&*column.name) || has_other_type(column))
