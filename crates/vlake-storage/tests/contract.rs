@@ -37,6 +37,15 @@ async fn directory_store_keeps_the_contract() {
 }
 
 #[tokio::test]
+#[ignore = "needs Ceph; run it through .ci/with-ceph"]
+async fn ceph_keeps_the_contract() {
+    let [store] = open_s3_clients("VLAKE_TEST_CEPH_ENDPOINT");
+    let store = limit_store(store);
+    check_contract(store.clone()).await;
+    assert!(!store.has_blocking_reads(), "Ceph must take the code path of Amazon S3");
+}
+
+#[tokio::test]
 #[ignore = "needs the S3 server that .ci/run starts"]
 async fn minio_keeps_the_contract() {
     let store = limit_store(open_minio_store());
@@ -82,7 +91,11 @@ fn open_minio_store() -> Arc<dyn Store> {
 }
 
 fn open_minio_clients<const COUNT: usize>() -> [Arc<dyn Store>; COUNT] {
-    let endpoint = std::env::var("VLAKE_TEST_S3_ENDPOINT").expect("VLAKE_TEST_S3_ENDPOINT is set");
+    open_s3_clients("VLAKE_TEST_S3_ENDPOINT")
+}
+
+fn open_s3_clients<const COUNT: usize>(endpoint_variable: &str) -> [Arc<dyn Store>; COUNT] {
+    let endpoint = std::env::var(endpoint_variable).expect(endpoint_variable);
     let location = format!("s3://lake/contract/{:x}/", Environment::for_system(1).generate_id());
     let options = S3Options::for_endpoint(&endpoint, "testkey", "testsecret");
     std::array::from_fn(|_| open_store(&location, &options).unwrap())

@@ -81,14 +81,25 @@ async fn guarantees_hold_under_faults_on_a_directory_with_fan_out() {
     assert!(report.get_count("scans sent to peers") > 0, "{report}");
 }
 
+async fn run_check_on_s3(endpoint_variable: &str, seed: &str) {
+    let endpoint = std::env::var(endpoint_variable).expect(endpoint_variable);
+    let store = format!("s3://lake/history-{}", std::process::id());
+    let keys = ["--s3-access-key", "testkey", "--s3-secret-key", "testsecret"];
+    let arguments =
+        ["--seed", seed, "--store", &store, "--s3-endpoint", &endpoint, "--store-proxy"];
+    run_check(&[&arguments[..], &keys].concat(), &[]).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs MinIO; run it through .ci/with-minio"]
 async fn guarantees_hold_under_faults_on_minio() {
-    let endpoint = std::env::var("VLAKE_TEST_S3_ENDPOINT").unwrap();
-    let store = format!("s3://lake/history-{}", std::process::id());
-    let keys = ["--s3-access-key", "testkey", "--s3-secret-key", "testsecret"];
-    let arguments = ["--seed", "2", "--store", &store, "--s3-endpoint", &endpoint, "--store-proxy"];
-    run_check(&[&arguments[..], &keys].concat(), &[]).await;
+    run_check_on_s3("VLAKE_TEST_S3_ENDPOINT", "2").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs Ceph; run it through .ci/with-ceph"]
+async fn guarantees_hold_under_faults_on_ceph() {
+    run_check_on_s3("VLAKE_TEST_CEPH_ENDPOINT", "3").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,66 @@
+#!/usr/bin/env python3
+"""Prints the name and the command of each test job, with the longest jobs first.
+
+Together they run `cargo test --workspace`, the tests that need an S3 server, and the Python tests.
+"""
+
+import json
+import shlex
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+CARGO_TEST = "cargo test --locked --workspace"
+PYTEST = ".tools/python/bin/pytest --quiet -p no:cacheprovider --durations 5"
+HISTORY_CHECK = "guarantees_hold_under_faults"
+# The test targets that take minutes, each with the number of jobs that share its tests.
+SHARD_COUNTS = {"recall": 2, "history": 2, "end_to_end": 6, "indexer": 1, "index": 1}
+PYTHON_SHARD_COUNT = 2
+
+Job = tuple[str, str]
+
+
+def read_output(command: str) -> str:
+    return subprocess.check_output(shlex.split(command), text=True)
+
+
+def list_shards(target: str, shard_count: int) -> Iterator[Job]:
+    command = f"{CARGO_TEST} --test {target}"
+    lines = read_output(f"{command} --quiet -- --list --format terse").splitlines()
+    names = [line.removesuffix(": test") for line in lines]
+    for index in range(shard_count):
+        shard = shlex.join(names[index::shard_count])
+        yield f"{target}-{index + 1}", f"{command} -- --exact {shard}"
+
+
+def list_other_targets() -> Iterator[Job]:
+    packages = json.loads(read_output("cargo metadata --no-deps --format-version 1"))["packages"]
+    targets = [target for package in packages for target in package["targets"] if target["test"]]
+    for kind, name in sorted({(target["kind"][0], target["name"]) for target in targets}):
+        if kind not in ("lib", "bin") and name not in SHARD_COUNTS:
+            yield name, f"{CARGO_TEST} --{kind} {name}"
+    yield "unit", f"{CARGO_TEST} --lib --bins"
+    yield "doc", f"{CARGO_TEST} --doc"
+
+
+def list_jobs() -> Iterator[Job]:
+    files = sorted(map(str, Path("python/tests").glob("test_*.py")))
+    for index in range(PYTHON_SHARD_COUNT):
+        shard = shlex.join(files[index::PYTHON_SHARD_COUNT])
+        yield f"python-{index + 1}", f"{PYTEST} --numprocesses 4 --dist worksteal {shard}"
+    for server in ("minio", "ceph"):
+        command = f".ci/with-{server} {CARGO_TEST} --tests -- --ignored"
+        yield f"history-{server}", f"{command} {HISTORY_CHECK}_on_{server}"
+        yield f"rust-{server}", f"{command} {server} --skip {HISTORY_CHECK}"
+    for target, shard_count in SHARD_COUNTS.items():
+        yield from list_shards(target, shard_count)
+    yield "python-minio", f".ci/with-minio {PYTEST} python -k minio"
+    yield from list_other_targets()
+    files = ["python/tests/test_table.py", "python/tests/test_filters.py"]
+    old_libraries = f"env PYTHONPATH={Path('.tools/old-libraries').resolve()}"
+    yield "python-old-libraries", f"{old_libraries} {PYTEST} --numprocesses 2 {shlex.join(files)}"
+    yield "lint-python", ".ci/lint-python"
+
+
+for job in list_jobs():
+    print(*job)
