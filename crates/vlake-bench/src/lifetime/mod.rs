@@ -25,7 +25,7 @@ use vlake_cluster::Role;
 use vlake_core::Environment;
 use vlake_node::Node;
 use vlake_storage::Store;
-use vlake_workload::live::QueryMix;
+use vlake_workload::live::{DEFAULT_POOL_SIZE, QueryMix, QueryPool};
 use vlake_workload::{Dataset, RowSource, Vectors};
 
 use self::cluster::Cluster;
@@ -169,7 +169,8 @@ async fn measure_lifetime(
     let dataset = Arc::new(Dataset::generate(arguments.seed, arguments.dimension.get()));
     load_table(arguments, store.clone(), &dataset).await?;
 
-    let queries = QueryMix::new(&dataset, CROSS_MODAL_FRACTION, 0.0)?;
+    let queries =
+        QueryMix::new(QueryPool::read(&dataset, DEFAULT_POOL_SIZE), CROSS_MODAL_FRACTION, 0.0)?;
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(arguments.seed);
     let values = (0..arguments.queries.get()).flat_map(|_| queries.sample_query(&mut rng).1);
     let shape = (arguments.queries.get(), arguments.dimension.get());

@@ -17,7 +17,9 @@ use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
 use vlake_client::VectorEncoding;
-use vlake_workload::live::{LiveTable, LoadOptions, Report, SearchSummary, Target};
+use vlake_workload::live::{
+    DEFAULT_POOL_SIZE, LiveTable, LoadOptions, Report, SearchSummary, Target,
+};
 
 use self::cluster::{ClusterArguments, LocalCluster, Usage};
 use self::events::Event;
@@ -93,6 +95,10 @@ pub struct Arguments {
     /// The share of in-distribution searches that are about one topic.
     #[arg(long, default_value_t = 0.0)]
     viral_fraction: f64,
+    /// The distinct queries of each class, among which searches choose by Zipf's law. They take 8 bytes for each
+    /// dimension.
+    #[arg(long, default_value_t = DEFAULT_POOL_SIZE)]
+    query_pool: usize,
     /// Sends vectors as JSON numbers instead of base64.
     #[arg(long)]
     json_numbers: bool,
@@ -168,6 +174,7 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     target.addresses.extend(cluster.get_query_addresses());
     ensure!(!target.addresses.is_empty(), "neither --address nor --query-node is given");
     let (mut table, setup) = setup::prepare_table(arguments, target).await?;
+    table.load_query_pool(arguments.query_pool);
     let file_hashes = match arguments.no_final_checks {
         true => None,
         false => Some(FileHashes::compute(arguments, &table).await?),

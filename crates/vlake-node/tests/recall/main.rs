@@ -2,6 +2,7 @@
 
 mod composed;
 mod distribution;
+mod search_paths;
 mod table;
 
 use rand::rngs::Xoshiro256PlusPlus;

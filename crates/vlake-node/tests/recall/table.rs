@@ -12,6 +12,7 @@ use vlake_cluster::{LocalNetwork, Role};
 use vlake_core::{Environment, Metric, RowId};
 use vlake_index::Model;
 use vlake_node::{Node, NodeOptions};
+use vlake_query::QueryOptions;
 use vlake_storage::{MemoryStore, Store};
 use vlake_table::{FileChange, WriteOptions};
 use vlake_workload::live::create_record_batch;
@@ -72,12 +73,25 @@ impl TestTable {
         Self::build_with_options(metric, rows, |value| value, enable_monitor).await
     }
 
+    /// A table with the default budget of the monitor.
+    pub async fn build_with_default_monitor(metric: Metric, rows: Vectors) -> Self {
+        let enable_monitor = |options: &mut NodeOptions| {
+            options.query.monitor_cpu_share = QueryOptions::default().monitor_cpu_share;
+        };
+        Self::build_with_options(metric, rows, |value| value, enable_monitor).await
+    }
+
+    /// Searches for each of `queries`, with `interval` of simulated time between them.
+    pub async fn send_load(&self, queries: &Vectors, interval: Duration) {
+        for query in queries.rows() {
+            self.search("load", query, 10).await;
+            sleep(interval).await;
+        }
+    }
+
     /// Searches for each of `queries`, slowly enough for the monitor to sample it.
     pub async fn send_traffic(&self, queries: &Vectors) {
-        for query in queries.rows() {
-            self.search("traffic", query, 10).await;
-            sleep(Duration::from_secs(1)).await;
-        }
+        self.send_load(queries, Duration::from_secs(1)).await;
     }
 
     pub async fn read_model(&self) -> Model {

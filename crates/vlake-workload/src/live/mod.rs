@@ -28,7 +28,7 @@ use tokio::time::Instant;
 use vlake_client::VectorEncoding;
 
 pub use self::history::History;
-pub use self::queries::QueryMix;
+pub use self::queries::{DEFAULT_POOL_SIZE, QueryMix, QueryPool};
 use self::readiness::Readiness;
 pub use self::report::{
     Latencies, LatencySummary, NodeReport, Report, SearchSummary, Window, summarize_windows,
@@ -116,6 +116,11 @@ impl LiveTable {
         LoadOptions::default().commit_row_count.min(remaining_count / count_commits(duration))
     }
 
+    /// Later runs draw their searches from `size` distinct queries of each class.
+    pub fn load_query_pool(&mut self, size: usize) {
+        self.query_pool = Some(QueryPool::read(&self.dataset, size));
+    }
+
     pub async fn run_load(&mut self, options: &LoadOptions) -> Result<Recording> {
         let (available_count, LoadOptions { commit_row_count, duration, .. }) =
             (self.dataset.get_row_count(), options);
@@ -125,8 +130,11 @@ impl LiveTable {
             "appends of {commit_row_count} rows for {duration:?} need {row_count} rows, but the data \
              set has {available_count}"
         );
+        let pool = self
+            .query_pool
+            .get_or_insert_with(|| QueryPool::read(&self.dataset, DEFAULT_POOL_SIZE));
         let queries =
-            QueryMix::new(&self.dataset, options.cross_modal_fraction, options.viral_fraction)?;
+            QueryMix::new(pool.clone(), options.cross_modal_fraction, options.viral_fraction)?;
         let run = Arc::new(Run {
             options: options.clone(),
             target: self.target.clone(),

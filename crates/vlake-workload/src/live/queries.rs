@@ -1,5 +1,7 @@
 //! Skewed query traffic in which no vector is sent twice.
 
+use std::sync::Arc;
+
 use anyhow::{Result, ensure};
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -7,30 +9,49 @@ use rand_distr::{StandardNormal, Zipf};
 
 use crate::{Dataset, QueryClass, Vectors};
 
-/// The number of distinct queries of each class, if the data set has as many.
-const POOL_SIZE: usize = 20_000;
+/// The number of distinct queries of each class, unless a run asks for another.
+pub const DEFAULT_POOL_SIZE: usize = 20_000;
 const ZIPF_EXPONENT: f64 = 1.0;
 /// The norm of the Gaussian noise that each search adds, relative to that of its query.
 const NOISE_NORM: f32 = 0.1;
 
-pub struct QueryMix {
+/// The queries to which searches add their noise, most popular first.
+pub struct QueryPool {
     in_distribution: Vectors,
     cross_modal: Vectors,
+}
+
+impl QueryPool {
+    /// Reads `size` queries of each class, or as many as `dataset` has.
+    pub fn read(dataset: &Dataset, size: usize) -> Arc<Self> {
+        let (in_distribution, cross_modal) = rayon::join(
+            || dataset.read_queries(QueryClass::InDistribution, size),
+            || dataset.read_queries(QueryClass::CrossModal, size),
+        );
+        Arc::new(Self { in_distribution, cross_modal })
+    }
+}
+
+pub struct QueryMix {
+    pool: Arc<QueryPool>,
     cross_modal_fraction: f64,
     viral_fraction: f64,
 }
 
 impl QueryMix {
-    pub fn new(dataset: &Dataset, cross_modal_fraction: f64, viral_fraction: f64) -> Result<Self> {
-        let in_distribution = dataset.read_queries(QueryClass::InDistribution, POOL_SIZE);
-        let cross_modal = dataset.read_queries(QueryClass::CrossModal, POOL_SIZE);
-        ensure!(!in_distribution.is_empty(), "the data set has no queries");
+    pub fn new(
+        pool: Arc<QueryPool>,
+        cross_modal_fraction: f64,
+        viral_fraction: f64,
+    ) -> Result<Self> {
+        ensure!(!pool.in_distribution.is_empty(), "the data set has no queries");
         ensure!(
             (0.0..=1.0).contains(&cross_modal_fraction),
             "cross_modal_fraction {cross_modal_fraction} is not between 0 and 1"
         );
-        let cross_modal_fraction = if cross_modal.is_empty() { 0.0 } else { cross_modal_fraction };
-        Ok(Self { in_distribution, cross_modal, cross_modal_fraction, viral_fraction })
+        let cross_modal_fraction =
+            if pool.cross_modal.is_empty() { 0.0 } else { cross_modal_fraction };
+        Ok(Self { pool, cross_modal_fraction, viral_fraction })
     }
 
     /// The share of searches that are of `class`.
@@ -43,8 +64,8 @@ impl QueryMix {
 
     pub fn sample_query(&self, rng: &mut Xoshiro256PlusPlus) -> (QueryClass, Vec<f32>) {
         let (class, pool) = match rng.random_bool(self.cross_modal_fraction) {
-            true => (QueryClass::CrossModal, &self.cross_modal),
-            false => (QueryClass::InDistribution, &self.in_distribution),
+            true => (QueryClass::CrossModal, &self.pool.cross_modal),
+            false => (QueryClass::InDistribution, &self.pool.in_distribution),
         };
         let ranks = Zipf::new(pool.nrows() as f64, ZIPF_EXPONENT).expect("the pool has queries");
         let is_viral =

@@ -19,7 +19,7 @@ use vlake_client::{
 };
 use vlake_core::SnapshotId;
 
-use super::History;
+use super::{History, QueryPool};
 use crate::{Dataset, RowSource, Vectors};
 
 const RETENTION_SECONDS: u64 = 60;
@@ -48,6 +48,7 @@ pub struct LiveTable {
     pub(super) dataset: Arc<Dataset>,
     pub(super) history: History,
     pub(super) clients: Vec<Client>,
+    pub(super) query_pool: Option<Arc<QueryPool>>,
     call_count: AtomicUsize,
     append_window: UploadWindow,
     refusal_count: AtomicU64,
@@ -67,6 +68,7 @@ impl LiveTable {
             dataset,
             history,
             clients,
+            query_pool: None,
             call_count,
             append_window,
             refusal_count,
