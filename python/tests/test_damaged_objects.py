@@ -42,7 +42,6 @@ def test_backup_with_a_damaged_record_can_be_repeated_after_verify(tmp_path):
         table.backup(backup)
 
 
-@pytest.mark.xfail(strict=True, raises=vlake.VlakeError, reason="checkpoints reuse the chunk")
 def test_next_checkpoints_replace_a_damaged_tombstone_chunk(tmp_path):
     with run_node(tmp_path, "--roles", "query,ingest") as (_, url):
         table = create_table_with_rows(url, retention_seconds=1)

@@ -1,7 +1,7 @@
 """Every release must open the tables and the backup of format versions 2 and 3.
 
-`write_format_fixture.py` wrote them, with the commits 081f52b and f488cb4. The fixture of version 1
-is in the crate vlake-node.
+`write_format_fixture.py` wrote them, with the commits 081f52b, f488cb4 and c75ed3f. The fixture of
+version 1 is in the crate vlake-node.
 """
 
 import json
@@ -25,7 +25,7 @@ ALL_IDS = range(400)
 ONLY_FORMAT_2 = pytest.mark.parametrize("directory", ["format-2"], indirect=True)
 
 
-@pytest.fixture(params=["format-2", "format-3"])
+@pytest.fixture(params=["format-2", "format-3", "format-3-c75ed3f"])
 def directory(request, tmp_path):
     # The copies get the current time, so no snapshot has expired.
     source = FIXTURES / request.param

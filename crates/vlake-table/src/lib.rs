@@ -24,7 +24,6 @@ mod lake_table;
 mod layout;
 mod options;
 mod page;
-mod partition_notation;
 mod positions;
 mod read;
 mod scan;

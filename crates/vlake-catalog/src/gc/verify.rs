@@ -84,6 +84,7 @@ impl Table {
         problems.extend(restore_file_list(&self.inner.log, head.get_state()).await?);
         let (snapshot, damaged_paths) = (head.get_id(), BTreeSet::new());
         let mut report = VerifyReport { snapshot, object_count: 0, problems, damaged_paths };
+        self.check_tombstone_chunks(&head, &mut report).await?;
         let mut suspects: Option<Failures> = None;
         loop {
             let checked = self.check_snapshots(&head, scope, suspects.as_ref(), &mut report).await;
@@ -112,6 +113,31 @@ impl Table {
             }
             return Ok(report);
         }
+    }
+
+    /// Apart from the other objects, which cannot be listed if the replay needs a damaged chunk.
+    async fn check_tombstone_chunks(
+        &self,
+        head: &Snapshot,
+        report: &mut VerifyReport,
+    ) -> Result<()> {
+        let log = &self.inner.log;
+        for chunk in head.get_state().tombstone_chunks.iter() {
+            let Err(error) =
+                log.objects.replay_limits.run_inspection(chunk.verify_batches(log)).await
+            else {
+                continue;
+            };
+            match self.explain_read_error(head, error).await {
+                error if error.kind() == ErrorKind::SnapshotExpired => {}
+                error if !error.is_damage() => return Err(error),
+                error => {
+                    report.damaged_paths.insert(chunk.path.clone());
+                    report.problems.push(error.to_string());
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Checks the reachable objects or, given the `suspects` of an earlier head, returns those of
@@ -154,12 +180,6 @@ impl Table {
         }
         if suspects.is_none() {
             report.object_count = object_count;
-            for chunk in head.get_state().tombstone_chunks.iter() {
-                match limits.run_inspection(chunk.verify_batches(log)).await {
-                    Err(error) if error.is_damage() => failures.push(((&chunk.path).into(), error)),
-                    result => drop(result?),
-                }
-            }
         }
         Ok(failures)
     }

@@ -14,6 +14,8 @@
 mod format_v1;
 mod format_v3;
 pub(crate) mod references;
+mod tombstone_checks;
+pub(crate) mod upgrade;
 
 use std::collections::BTreeMap;
 

@@ -1,14 +1,17 @@
 //! Checks an object of format version 1 or 2, which has no hash of its path, against what its reference
-//! records. See journal/bug-replaced-deletion-vectors-return-deleted-rows.md.
+//! records. Backups, and tables before their upgrade, have such objects.
+//! See journal/bug-replaced-deletion-vectors-return-deleted-rows.md.
 
 use std::any::Any;
 use std::ops::Range;
 use std::sync::Arc;
 
-use vlake_core::FileId;
+use vlake_core::{FileId, SnapshotId};
 
-use crate::log::files::FileChunk;
-use crate::log::keys::KeyChunkBounds;
+use crate::log::files::{FileChunk, compute_staged_snapshots};
+use crate::log::keys::{Key, KeyChunk, KeyRun};
+use crate::log::path_table::{BLOCK_PATH_COUNT, PathTable};
+use crate::log::paths::find_staged_snapshot;
 use crate::log::tombstone_chunks::TombstoneChunk;
 use crate::state::State;
 use crate::state::tombstones::TombstoneBatch;
@@ -74,5 +77,75 @@ impl State {
         merged
             .chain(others.map(|it| (it.path.clone(), Reference::SizeBytes(it.size_bytes))))
             .collect()
+    }
+}
+
+impl FileChunk {
+    fn matches_files(&self, files: &[DataFile]) -> bool {
+        files.len() == self.file_ids.len()
+            && compute_staged_snapshots(files) == self.staged_snapshots
+    }
+
+    fn matches_paths(&self, paths: &PathTable) -> bool {
+        let is_in_range = |path: String| {
+            find_staged_snapshot(&path).is_none_or(|seen| self.staged_snapshots.contains(&seen))
+        };
+        (0..self.file_ids.len())
+            .step_by(BLOCK_PATH_COUNT)
+            .chain([self.file_ids.len() - 1])
+            .all(|index| paths.get_path(index).is_some_and(is_in_range))
+    }
+}
+
+/// What a [`KeyRun`] records about one of its chunks.
+#[derive(Clone, Debug)]
+pub(crate) struct KeyChunkBounds {
+    first_key: Key,
+    /// The first key of the next chunk.
+    end_key: Option<Key>,
+    run_chunk_count: usize,
+    run_record_count: usize,
+    last_snapshot: SnapshotId,
+}
+
+impl KeyChunkBounds {
+    fn matches_chunk(&self, KeyChunk(records): &KeyChunk) -> bool {
+        // All chunks of a run have one length, except that the last may be shorter.
+        let (length, other_count) = (records.len(), self.run_chunk_count - 1);
+        let rest = self.run_record_count.checked_sub(length);
+        let is_length_valid = rest.is_some_and(|rest| match self.end_key {
+            Some(_) => length * (other_count - 1) < rest && rest <= length * other_count,
+            None => rest >= length * other_count && rest.is_multiple_of(other_count),
+        });
+        is_length_valid
+            && records.first().is_some_and(|(key, _)| *key == self.first_key)
+            && records.iter().all(|(key, record)| {
+                self.end_key.is_none_or(|end| *key < end)
+                    && record.get_snapshot() <= self.last_snapshot
+            })
+    }
+}
+
+impl KeyRun {
+    pub fn get_reference(&self, index: usize) -> Reference {
+        Reference::Keys(KeyChunkBounds {
+            first_key: self.chunks[index].0,
+            end_key: self.chunks.get(index + 1).map(|(key, _)| *key),
+            run_chunk_count: self.chunks.len(),
+            run_record_count: self.record_count,
+            last_snapshot: self.last_snapshot,
+        })
+    }
+
+    pub fn list_references(&self) -> Vec<(Arc<str>, Reference)> {
+        let chunks = self.chunks.iter().enumerate();
+        chunks.map(|(index, (_, path))| (path.clone(), self.get_reference(index))).collect()
+    }
+}
+
+impl TombstoneChunk {
+    fn matches_batches(&self, batches: &[TombstoneBatch]) -> bool {
+        let last = batches.last().map(|batch| (batch.snapshot, batch.file_id_end));
+        last == Some((self.last_snapshot, self.last_file_id_end))
     }
 }

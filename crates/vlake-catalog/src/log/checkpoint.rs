@@ -7,12 +7,13 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use serde::{Deserialize, Serialize};
 use vlake_core::envelope::Format;
-use vlake_core::{Error, ErrorKind, FileId, Result, SnapshotId};
+use vlake_core::{Deadline, Error, ErrorKind, FileId, Result, SnapshotId};
 
 use crate::log::files::{DeletionMerge, FileChunk};
 use crate::log::keys::{self, KeyRun};
 use crate::log::objects::{FORMAT_VERSION, Objects, StoredObject};
 use crate::log::tombstone_chunks::{self, TombstoneChunk};
+use crate::state::command::Change;
 use crate::state::{CheckpointRef, ObjectUse, State};
 use crate::{CatalogOptions, Operation, Snapshot, Table};
 
@@ -38,7 +39,28 @@ pub(crate) struct Checkpoint {
     tombstone_chunks: Vec<TombstoneChunk>,
 }
 
+/// How many leading key runs and tombstone chunks of its parent a checkpoint may keep.
+#[derive(Clone, Copy)]
+pub(crate) struct ReuseLimits {
+    key_run_count: usize,
+    tombstone_chunk_count: usize,
+}
+
+impl ReuseLimits {
+    const ALL: Self = Self { key_run_count: usize::MAX, tombstone_chunk_count: usize::MAX };
+    pub const NOTHING: Self = Self { key_run_count: 0, tombstone_chunk_count: 0 };
+}
+
 impl Checkpoint {
+    pub fn get_snapshot(&self) -> SnapshotId {
+        self.snapshot
+    }
+
+    /// Whether `state` comes from this checkpoint's root.
+    pub fn is_installed(&self, state: &State) -> bool {
+        state.checkpoint.root.as_ref() == Some(&self.root)
+    }
+
     pub fn is_due(state: &State, options: &CatalogOptions) -> bool {
         state.id - state.checkpoint.snapshot >= options.checkpoint_interval
             || state.tail_files.len() >= 4 * options.chunk_file_count
@@ -47,9 +69,15 @@ impl Checkpoint {
 
     /// Stages all objects of a checkpoint of `state`.
     pub async fn write(objects: &Objects, state: &State) -> Result<Self> {
+        Self::write_with(objects, state, ReuseLimits::ALL).await
+    }
+
+    pub async fn write_with(objects: &Objects, state: &State, limits: ReuseLimits) -> Result<Self> {
+        let write_keys = keys::write_run(objects, state, limits.key_run_count);
         let ((new_file_chunks, deletions), (kept_key_run_count, new_key_run)) =
-            future::try_join(write_files(objects, state), keys::write_run(objects, state)).await?;
-        let (tombstone_chunks, tombstones) = tombstone_chunks::write_chunks(objects, state).await?;
+            future::try_join(write_files(objects, state), write_keys).await?;
+        let (tombstone_chunks, tombstones) =
+            tombstone_chunks::write_chunks(objects, state, limits.tombstone_chunk_count).await?;
         let checkpoint = Self {
             parent_snapshot: state.checkpoint.snapshot,
             snapshot: state.id,
@@ -68,7 +96,7 @@ impl Checkpoint {
 
     /// Replaces parts of `state`, which is at `self.snapshot` or later, by references to chunks.
     pub fn install(&self, state: &mut State) -> Result<()> {
-        if state.checkpoint.root.as_ref() == Some(&self.root) {
+        if self.is_installed(state) {
             // A replay that started from this checkpoint's root has reached its publication.
             return Ok(());
         }
@@ -116,20 +144,26 @@ impl Checkpoint {
 }
 
 impl Table {
-    /// Commits checkpoints until the head needs no root in `damaged_paths`. That takes two, because a
-    /// checkpoint keeps its parent.
+    /// Commits checkpoints until the head needs no root or tombstone chunk in `damaged_paths`. That takes
+    /// two, because a checkpoint keeps its parent.
     pub async fn replace_damaged_roots(&self, damaged_paths: &BTreeSet<Arc<str>>) -> Result<()> {
-        let has_damaged_root = |head: &Snapshot| {
-            let State { checkpoint, recovery_objects, .. } = head.get_state();
-            let mut paths = checkpoint.root.iter().chain(recovery_objects.iter().map(|it| &it.1));
-            paths.any(|path| path.ends_with(State::EXTENSION) && damaged_paths.contains(path))
+        let needs_damaged_object = |head: &Snapshot| {
+            let State { checkpoint, recovery_objects, tombstone_chunks, .. } = head.get_state();
+            (checkpoint.root.iter().chain(recovery_objects.iter().map(|it| &it.1)))
+                .chain(tombstone_chunks.iter().map(|chunk| &chunk.path))
+                .any(|path| !path.ends_with(Change::EXTENSION) && damaged_paths.contains(path))
         };
         let mut head = self.get_cached_head()?;
-        if !has_damaged_root(&head) || self.should_defer_commits(&head).await? {
+        if !needs_damaged_object(&head) || self.should_defer_commits(&head).await? {
             return Ok(());
         }
-        while has_damaged_root(&head) {
-            match self.write_checkpoint(&head).await {
+        while needs_damaged_object(&head) {
+            let (objects, state) = (&self.inner.log.objects, head.get_state());
+            let chunks = state.tombstone_chunks.iter();
+            let intact_count = chunks.take_while(|it| !damaged_paths.contains(&it.path)).count();
+            let limits = ReuseLimits { tombstone_chunk_count: intact_count, ..ReuseLimits::ALL };
+            let checkpoint = Checkpoint::write_with(objects, state, limits).await?;
+            match self.submit(&head, Change::Checkpoint(checkpoint), None, Deadline::NONE).await {
                 Err(error) if error.kind() != ErrorKind::Conflict => return Err(error),
                 _ => head = self.get_fresh_head().await?,
             }

@@ -13,7 +13,7 @@ use vlake_core::{Error, FileId, Result, SnapshotId};
 use crate::legacy::references::Reference;
 use crate::log::keys::{self, Key, KeyRecord};
 use crate::log::objects::{FORMAT_VERSION, Objects, REQUEST_CONCURRENCY, StoredObject};
-use crate::log::path_table::{BLOCK_PATH_COUNT, PathTable};
+use crate::log::path_table::PathTable;
 use crate::log::paths::{Scope, find_staged_snapshot};
 use crate::state::{ObjectUse, State};
 use crate::{DataFile, ObjectRef, Snapshot, Table};
@@ -56,25 +56,20 @@ impl FileChunk {
         snapshots.is_none_or(|it| it.range(self.staged_snapshots.clone()).next().is_some())
     }
 
-    pub fn matches_files(&self, files: &[DataFile]) -> bool {
-        files.len() == self.file_ids.len()
-            && compute_staged_snapshots(files) == self.staged_snapshots
-    }
-
-    pub fn matches_paths(&self, paths: &PathTable) -> bool {
-        let is_in_range = |path: String| {
-            find_staged_snapshot(&path).is_none_or(|seen| self.staged_snapshots.contains(&seen))
-        };
-        (0..self.file_ids.len())
-            .step_by(BLOCK_PATH_COUNT)
-            .chain([self.file_ids.len() - 1])
-            .all(|index| paths.get_path(index).is_some_and(is_in_range))
-    }
-
     /// Stages the chunk of `file_ids`, which are in the tail of `state`.
     pub async fn write(objects: &Objects, state: &State, file_ids: Range<FileId>) -> Result<Self> {
         // File indexes below the watermark stay recorded: older snapshots still reference them.
         let files: Vec<DataFile> = iterate_tail(state, &file_ids).cloned().collect();
+        Self::write_files(objects, state, file_ids, files).await
+    }
+
+    /// Stages a chunk of `files`, without deletion vectors.
+    pub async fn write_files(
+        objects: &Objects,
+        state: &State,
+        file_ids: Range<FileId>,
+        files: Vec<DataFile>,
+    ) -> Result<Self> {
         let staged_snapshots = compute_staged_snapshots(&files);
         let paths = Arc::new(PathTable::new(&files));
         let writes = (objects.stage(state, Arc::new(files)), objects.stage(state, paths));
@@ -83,7 +78,7 @@ impl FileChunk {
     }
 }
 
-fn compute_staged_snapshots(files: &[DataFile]) -> Range<SnapshotId> {
+pub(crate) fn compute_staged_snapshots(files: &[DataFile]) -> Range<SnapshotId> {
     let index_paths = files.iter().filter_map(|file| Some(&file.index.as_ref()?.path));
     let paths = files.iter().map(|file| &file.path).chain(index_paths);
     let staged = paths.filter_map(|path| find_staged_snapshot(path)).map(|seen| seen..seen + 1);

@@ -15,7 +15,6 @@ use vlake_core::envelope::Format;
 use vlake_core::{Environment, Error, ErrorKind, FileId, Result, SnapshotId};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use crate::legacy::references::Reference;
 use crate::log::objects::{FORMAT_VERSION, Objects, REQUEST_CONCURRENCY, StoredObject};
 use crate::state::{ObjectUse, State};
 use crate::{IdempotencyKey, Receipt};
@@ -136,7 +135,7 @@ impl KeyRecord {
 type Records = Vec<(Key, KeyRecord)>;
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct KeyChunk(Records);
+pub(crate) struct KeyChunk(pub Records);
 
 impl StoredObject for KeyChunk {
     const FORMAT: Format = Format { name: "key chunk", magic: *b"VLKY", version: FORMAT_VERSION };
@@ -147,57 +146,13 @@ impl StoredObject for KeyChunk {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct KeyRun {
     /// No record is newer.
-    last_snapshot: SnapshotId,
-    record_count: usize,
+    pub last_snapshot: SnapshotId,
+    pub record_count: usize,
     /// The first key and the path of each chunk, in key order.
-    chunks: Vec<(Key, Arc<str>)>,
-}
-
-/// What a [`KeyRun`] records about one of its chunks.
-#[derive(Clone, Debug)]
-pub(crate) struct KeyChunkBounds {
-    first_key: Key,
-    /// The first key of the next chunk.
-    end_key: Option<Key>,
-    run_chunk_count: usize,
-    run_record_count: usize,
-    last_snapshot: SnapshotId,
-}
-
-impl KeyChunkBounds {
-    pub fn matches_chunk(&self, KeyChunk(records): &KeyChunk) -> bool {
-        // All chunks of a run have one length, except that the last may be shorter.
-        let (length, other_count) = (records.len(), self.run_chunk_count - 1);
-        let rest = self.run_record_count.checked_sub(length);
-        let is_length_valid = rest.is_some_and(|rest| match self.end_key {
-            Some(_) => length * (other_count - 1) < rest && rest <= length * other_count,
-            None => rest >= length * other_count && rest.is_multiple_of(other_count),
-        });
-        is_length_valid
-            && records.first().is_some_and(|(key, _)| *key == self.first_key)
-            && records.iter().all(|(key, record)| {
-                self.end_key.is_none_or(|end| *key < end)
-                    && record.get_snapshot() <= self.last_snapshot
-            })
-    }
+    pub chunks: Vec<(Key, Arc<str>)>,
 }
 
 impl KeyRun {
-    fn get_reference(&self, index: usize) -> Reference {
-        Reference::Keys(KeyChunkBounds {
-            first_key: self.chunks[index].0,
-            end_key: self.chunks.get(index + 1).map(|(key, _)| *key),
-            run_chunk_count: self.chunks.len(),
-            run_record_count: self.record_count,
-            last_snapshot: self.last_snapshot,
-        })
-    }
-
-    pub fn list_references(&self) -> Vec<(Arc<str>, Reference)> {
-        let chunks = self.chunks.iter().enumerate();
-        chunks.map(|(index, (_, path))| (path.clone(), self.get_reference(index))).collect()
-    }
-
     pub fn list_objects(&self) -> impl Iterator<Item = ObjectUse> {
         self.chunks.iter().map(|(_, path)| path.into())
     }
@@ -235,17 +190,22 @@ pub(crate) async fn find_records(
 }
 
 /// Merges `state.recent_keys` with the runs that are not much larger. Returns the number of runs
-/// that stay, and the run that replaces the others. Holds a few chunks in memory at a time.
-pub(crate) async fn write_run(objects: &Objects, state: &State) -> Result<(usize, KeyRun)> {
+/// that stay, at most `max_kept_count`, and the run that replaces the others. Holds a few chunks in
+/// memory at a time.
+pub(crate) async fn write_run(
+    objects: &Objects,
+    state: &State,
+    max_kept_count: usize,
+) -> Result<(usize, KeyRun)> {
     let mut record_count = state.recent_keys.len();
     let mut kept_count = state.key_runs.len();
     let recent = state.recent_keys.iter().map(|(key, record)| (*key, *record)).collect();
     let mut cursors = vec![Cursor::new(stream::iter([Ok(recent)]).boxed())];
     while let Some(run) = state.key_runs[..kept_count].last()
-        && run.record_count <= record_count * RUN_SIZE_RATIO
+        && (kept_count > max_kept_count || run.record_count <= record_count * RUN_SIZE_RATIO)
     {
         (kept_count, record_count) = (kept_count - 1, record_count + run.record_count);
-        let read = move |(path, reference): (Arc<str>, Reference)| async move {
+        let read = move |(path, reference): (Arc<str>, _)| async move {
             Ok(objects.read::<KeyChunk>(&path, reference).await?.0)
         };
         cursors

@@ -353,7 +353,11 @@ impl Log {
                 name.iter().try_for_each(|name| self.check_table_name(name))?;
                 let (name, settings) = (self.table.to_string(), settings.clone());
                 let identity = Identity { name, uuid: *uuid, created_snapshot: id, settings };
-                let mut state = State { entry_nonce: loaded.entry.nonce, ..State::new(identity) };
+                let mut state = State {
+                    entry_nonce: loaded.entry.nonce,
+                    is_upgraded: loaded.entry.rules_version >= FIRST_TAGGED_VERSION,
+                    ..State::new(identity)
+                };
                 state.attributes.define(
                     attributes,
                     &state.identity.settings,
@@ -521,6 +525,8 @@ pub(crate) fn is_large_batch<'a>(
     mut commands: impl Iterator<Item = &'a Command>,
 ) -> bool {
     state.tombstones.count_ids() > MAX_INLINE_TOMBSTONE_COUNT
-        || commands
-            .any(|it| it.side_object.is_some() || matches!(*it.change, Change::Checkpoint(_)))
+        || commands.any(|it| {
+            it.side_object.is_some()
+                || matches!(*it.change, Change::Checkpoint(_) | Change::Upgrade(_))
+        })
 }

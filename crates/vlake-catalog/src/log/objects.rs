@@ -19,6 +19,7 @@ use crate::CatalogOptions;
 use crate::gc::age::StoreClock;
 use crate::legacy::references::Reference;
 use crate::legacy::{FIRST_TAGGED_VERSION, LegacyObject};
+use crate::log::paths::{HASHED_PREFIX, requires_path_hash};
 use crate::log::replay_queue::{ReplayLimits, charge_replay};
 use crate::log::snapshot_caches::LargeSnapshotCaches;
 use crate::state::State;
@@ -47,16 +48,22 @@ pub(crate) trait StoredObject: Serialize + LegacyObject + Send + Sync + 'static 
         Self::FORMAT.seal(payload)
     }
 
+    /// Verifies the envelope and the path hash, and returns the format version and the encoded value.
+    fn open<'a>(path: &str, sealed: &'a [u8]) -> Result<(u32, &'a [u8])> {
+        let (version, payload) = Self::FORMAT.open_any_version(sealed)?;
+        let value = match version {
+            PATH_HASH_VERSION.. => payload.strip_suffix(&hash_path(path)),
+            _ => Some(payload).filter(|_| !requires_path_hash(path)),
+        };
+        let create_error =
+            || Error::corrupt(format!("{} was written for another path", Self::FORMAT.name));
+        Ok((version, value.ok_or_else(create_error)?))
+    }
+
     fn decode(path: &str, sealed: &[u8]) -> Result<Self> {
-        let (version, mut payload) = Self::FORMAT.open_any_version(sealed)?;
-        if version >= PATH_HASH_VERSION {
-            payload = payload.strip_suffix(&hash_path(path)).ok_or_else(|| {
-                Error::corrupt(format!("{} was written for another path", Self::FORMAT.name))
-            })?;
-        }
-        match version {
-            FIRST_TAGGED_VERSION.. => Self::FORMAT.deserialize_tagged(payload),
-            _ => Self::deserialize_legacy(&Self::FORMAT, version, payload),
+        match Self::open(path, sealed)? {
+            (FIRST_TAGGED_VERSION.., payload) => Self::FORMAT.deserialize_tagged(payload),
+            (version, payload) => Self::deserialize_legacy(&Self::FORMAT, version, payload),
         }
     }
 }
@@ -187,6 +194,12 @@ impl Objects {
         Ok((self.decode(path, reference, content).await?, has_path_hash))
     }
 
+    /// Reads an object, and checks its checksum and its path hash without decoding it.
+    pub async fn check_envelope<T: StoredObject>(&self, path: &Arc<str>) -> Result<()> {
+        let (content, path) = (self.store.get(path).await?, path.clone());
+        self.run_job(true, move || T::open(&path, &content).map(drop)).await
+    }
+
     async fn decode<T: StoredObject>(
         &self,
         path: &str,
@@ -227,7 +240,11 @@ impl Objects {
 
     pub fn create_path<T: StoredObject>(&self, seen: &State) -> Arc<str> {
         let random = self.environment.generate_u64();
-        seen.get_namespace().format_staged_path(seen.id, random, T::EXTENSION)
+        seen.get_namespace().format_staged_path(
+            seen.id,
+            random,
+            &format!("{HASHED_PREFIX}{}", T::EXTENSION),
+        )
     }
 
     /// Writes `value` to a new path under `seen`.

@@ -32,6 +32,15 @@ pub(crate) fn format_clock_path(index: u32) -> String {
 /// Data files are grouped by `SEEN`, so that GC lists only those that the fence has just passed.
 pub(crate) const BUCKET_SNAPSHOT_COUNT: u64 = 1024;
 
+/// Starts the extension of a catalog object since format version 4. An object of version 1 or 2 has no
+/// hash of its path, so only the name can tell that it does not belong there.
+pub(crate) const HASHED_PREFIX: &str = "v4.";
+
+pub(crate) fn requires_path_hash(path: &str) -> bool {
+    let name = path.rsplit_once('/').map_or(path, |(_, name)| name);
+    name.split_once('.').is_some_and(|(_, extension)| extension.starts_with(HASHED_PREFIX))
+}
+
 /// What a staged object holds. It decides the directory and the extension.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ObjectKind {
@@ -55,7 +64,7 @@ impl ObjectKind {
             Self::Model => "model",
             Self::BaseRun => "base",
             Self::DeltaRun => "delta",
-            Self::DeletionVectors => "deletions",
+            Self::DeletionVectors => "v4.deletions",
             Self::GroundTruth => "ground-truth",
             Self::IdRun => "ids",
             Self::RowHashes => "row-hashes",
@@ -152,6 +161,7 @@ fn parse_managed_path(path: &str) -> Option<(Namespace<'_>, Scope)> {
         (_, "staged") => (namespace.format_staged_path(id, random, extension), Scope::Staged(id)),
         _ => (namespace.format_build_path(id, random, extension), Scope::Build(id)),
     };
+    let extension = extension.strip_prefix(HASHED_PREFIX).unwrap_or(extension);
     let is_extension_valid = extension.bytes().all(|it| it.is_ascii_lowercase() || it == b'-');
     (*expected == *path && is_extension_valid).then_some((namespace, scope))
 }

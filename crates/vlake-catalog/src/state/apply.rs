@@ -47,6 +47,7 @@ pub(crate) fn apply(state: &State, command: &Command) -> Result<(State, Receipt)
             raise_watermarks(&mut next, watermarks)?;
         }
         Change::Checkpoint(checkpoint) => checkpoint.install(&mut next)?,
+        Change::Upgrade(upgrade) => upgrade.install(&mut next)?,
         Change::RecordSweep { oldest_snapshot } => {
             next.removals.forget_garbage(*oldest_snapshot);
             next.collect_purges(*oldest_snapshot);
@@ -304,6 +305,9 @@ fn apply_write(state: &mut State, write: Write<'_>) -> Result<()> {
         add_tombstones(state, replaced_ids, state.pending.list_later_files());
     }
     let file_ids = append_files(state, files)?;
+    if is_registration && files.iter().any(|file| file.partition_values.is_none()) {
+        state.attributes.check_notations(|name| state.columns.is_text_partition(name))?;
+    }
     let is_acknowledged = limits.is_some_and(|limits| limits.is_acknowledged);
     if let Some(replacement) = replacement {
         replacement.delete_added_rows(state, file_ids.start);

@@ -34,7 +34,7 @@ pub(crate) struct Attributes {
     missing_in_generation: Arc<[AttributeId]>,
     /// The same for the registered build.
     missing_in_build: Arc<[AttributeId]>,
-    /// The attributes whose types no request has declared. Version 2 did not record them.
+    /// The attributes whose types no request has declared.
     undeclared_ids: Arc<[AttributeId]>,
 }
 
@@ -128,6 +128,22 @@ impl Attributes {
         }
     }
 
+    pub fn mark_as_inferred(&mut self, ids: &[AttributeId]) {
+        let is_inferred = |id: &AttributeId| ids.contains(id) || self.undeclared_ids.contains(id);
+        self.undeclared_ids = self.list.iter().map(|it| it.id).filter(is_inferred).collect();
+    }
+
+    /// Fails if an inferred integer attribute has a column that satisfies `is_text_partition`. Only an
+    /// upgraded table can have one, and it accepts every write that brings no partitions in paths.
+    pub fn check_notations(&self, is_text_partition: impl Fn(&str) -> bool) -> Result<()> {
+        let ambiguous = self.list.iter().find(|Attribute { id, name, value_type }| {
+            *value_type == Some(AttributeType::Integer)
+                && self.undeclared_ids.contains(id)
+                && is_text_partition(name)
+        });
+        ambiguous.map_or(Ok(()), |attribute| Err(create_notation_error(&attribute.name)))
+    }
+
     /// Checks the types after `columns` has taken those of new files, and infers the missing ones.
     pub fn update_types(&mut self, columns: &ColumnSet, is_entry_before_v3: bool) -> Result<()> {
         for index in 0..self.list.len() {
@@ -135,7 +151,8 @@ impl Attributes {
             if value_type.is_none() && !is_entry_before_v3 && !self.undeclared_ids.contains(id) {
                 self.undeclared_ids = self.undeclared_ids.iter().chain([id]).copied().collect();
             }
-            let is_declared = !self.undeclared_ids.contains(id);
+            // `check_notations` guards a type that is set.
+            let is_declared = value_type.is_some() || !self.undeclared_ids.contains(id);
             let new_type = select_type(name, *value_type, is_declared, columns)?;
             if new_type != *value_type {
                 Arc::make_mut(&mut self.list)[index].value_type = new_type;
@@ -173,7 +190,11 @@ impl Snapshot {
 
     /// Fails as a commit would whose files make `columns` the table's.
     pub fn check_attribute_types(&self, columns: &ColumnSet) -> Result<()> {
-        self.get_state().attributes.clone().update_types(columns, false)
+        let attributes = &self.get_state().attributes;
+        attributes.clone().update_types(columns, false)?;
+        attributes.check_notations(|name| {
+            columns.is_text_partition(name) && !self.get_columns().is_text_partition(name)
+        })
     }
 
     /// Whether the attribute has its type from its values, and not from a request.
@@ -232,6 +253,14 @@ pub(crate) fn validate_definitions(
     Ok(())
 }
 
+fn create_notation_error(name: &str) -> Error {
+    Error::invalid_argument(format!(
+        "attribute {name:?} has type integer from its earlier values, but a partition has another \
+         notation, such as leading zeros; set its type with attribute_types: to integer to read 01 \
+         as 1, or to string to keep them apart"
+    ))
+}
+
 /// Returns `required_type` if all values of the column convert to it, and otherwise infers a type.
 fn select_type(
     name: &str,
@@ -269,15 +298,6 @@ fn select_type(
          strings, of at most {MAX_ATTRIBUTE_VALUE_SIZE_BYTES} bytes"
     );
     Err(Error::invalid_argument(match (required_type, inferred_type) {
-        (Some(required), _)
-            if is_lossy(required) && column.convertible_types.contains(required) =>
-        {
-            format!(
-                "attribute {name:?} has type {required} from its earlier values, but a partition has \
-             another notation, such as leading zeros; set its type with attribute_types: to \
-             {required} to read 01 as 1, or to string to keep them apart"
-            )
-        }
         (Some(required), Some(inferred)) => format!(
             "attribute {name:?} has type {required}, but its column has values of {found}; convert \
              them, or set the attribute's type to {inferred} with attribute_types"

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use vlake_core::SnapshotId;
 
+use crate::legacy::upgrade::Upgrade;
 use crate::log::checkpoint::Checkpoint;
 use crate::log::keys::CommitKey;
 use crate::state::{ObjectUse, Watermarks};
@@ -21,6 +22,8 @@ pub(crate) enum Change {
     },
     /// Requires its parent to be the latest checkpoint.
     Checkpoint(Checkpoint),
+    /// Requires that the table is not upgraded, and has had no operation since the upgrade read it.
+    Upgrade(Box<Upgrade>),
     /// GC has deleted the removed files and the objects that only the snapshots before this had.
     RecordSweep {
         oldest_snapshot: SnapshotId,
@@ -64,6 +67,7 @@ impl Command {
         let mut objects: Vec<ObjectUse> = self.side_object.iter().map(Into::into).collect();
         match &*self.change {
             Change::Checkpoint(checkpoint) => objects.extend(checkpoint.list_objects()),
+            Change::Upgrade(upgrade) => objects.extend(upgrade.list_objects()),
             Change::RaiseWatermarks { .. } | Change::RecordSweep { .. } => {}
             Change::Operation(operation) => match operation {
                 Operation::PublishDeltas { deltas, .. } => {
@@ -116,6 +120,7 @@ impl Change {
             Self::Operation(operation) => operation.get_name(),
             Self::RaiseWatermarks { .. } => "expire",
             Self::Checkpoint(_) => "checkpoint",
+            Self::Upgrade(_) => "upgrade",
             Self::RecordSweep { .. } => "record_sweep",
         }
     }

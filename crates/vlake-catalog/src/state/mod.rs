@@ -74,6 +74,9 @@ pub(crate) struct State {
     /// The `rules_version` of the entry that `apply` is replaying.
     #[serde(skip)]
     pub replayed_rules_version: Option<u32>,
+    /// Whether the table was created in format version 4 or later, or has had its upgrade.
+    #[serde(default)]
+    pub is_upgraded: bool,
     /// The last entry that GC or a checkpoint did not cause.
     pub last_operation_snapshot: SnapshotId,
     pub identity: Arc<Identity>,
@@ -146,6 +149,7 @@ impl State {
             id,
             entry_nonce: 0,
             replayed_rules_version: None,
+            is_upgraded: true,
             last_operation_snapshot: id,
             identity: Arc::new(identity),
             watermarks: Watermarks { oldest_snapshot: id, fence: id, oldest_key_snapshot: id },

@@ -7,7 +7,6 @@ use tokio::time::{Instant, sleep};
 use vlake_catalog::{Catalog, CatalogOptions, Operation};
 use vlake_cluster::Role;
 use vlake_core::ErrorKind;
-use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 use vlake_storage::{Fault, LatencyProfile, RequestKind, Store};
 
 use crate::harness::*;
@@ -500,14 +499,6 @@ async fn table_opens_if_the_miss_of_its_backup_record_exceeds_the_request_timeou
 
 #[tokio::test(start_paused = true)]
 async fn table_opens_if_entries_and_side_objects_before_its_checkpoint_are_unreadable() {
-    #[derive(serde::Deserialize)]
-    struct Batch {
-        snapshot: u64,
-        file_id_end: u32,
-        invisible_files: vlake_catalog::FileSet,
-        #[serde(with = "vlake_core::tagged::packed")]
-        ids: Vec<vlake_core::RowId>,
-    }
     let fixture = Fixture::new().await;
     let node = fixture.start_node().await;
     node.append(&[1]).await;
@@ -532,25 +523,59 @@ async fn table_opens_if_entries_and_side_objects_before_its_checkpoint_are_unrea
         node.store.set_fault_hook(|_| None);
         failed_reads.try_iter().count()
     };
-    for version in [4, 2] {
-        if version == 2 {
-            for path in fixture.list_paths(".tombstones").await {
-                let content = fixture.store.get(&path).await.unwrap();
-                let (payload, trailer) = content.split_at(content.len() - TRAILER_SIZE_BYTES);
-                let format = Format { name: "", magic: *trailer.first_chunk().unwrap(), version };
-                // The last 8 bytes of the payload are the path hash.
-                let batches: Vec<Batch> =
-                    format.deserialize_tagged(&payload[..payload.len() - 8]).unwrap();
-                let batches = batches
-                    .iter()
-                    .map(|it| (it.snapshot, it.file_id_end, &it.invisible_files, &it.ids));
-                fixture.store.put(&path, format.encode(&Vec::from_iter(batches))).await.unwrap();
-            }
+    for paths in [&entry_paths, &side_object_paths] {
+        for is_stalled in [false, true] {
+            assert_eq!(count_failed_reads(paths, is_stalled).await, 0);
         }
-        for paths in [&entry_paths, &side_object_paths] {
-            for is_stalled in [false, true] {
-                assert_eq!(count_failed_reads(paths, is_stalled).await > 0, version == 2);
-            }
+    }
+}
+
+/// A table whose ids `0..100 * chunk_count` are deleted, in that many tombstone chunks.
+async fn create_tombstone_chunks(chunk_count: i64) -> (Fixture, Node) {
+    let fixture = Fixture::new().await;
+    let node = fixture.start_node().await;
+    node.append(&[1, 199, 5000]).await;
+    for start in (0..chunk_count).map(|index| index * 100) {
+        node.delete(&Vec::from_iter(start..start + 100)).await;
+    }
+    for _ in 0..3 {
+        node.force_checkpoint(&fixture.options).await;
+    }
+    // No replay can take the place of a chunk once the side objects are deleted.
+    node.expire_history().await;
+    assert_eq!(fixture.list_paths(".tombstones").await.len(), chunk_count as usize);
+    (fixture, node)
+}
+
+async fn flip_bit(fixture: &Fixture, path: &str) {
+    let mut content = fixture.store.get(path).await.unwrap().to_vec();
+    content[20] ^= 1;
+    fixture.store.put(path, content.into()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn checkpoints_find_and_replace_any_damaged_tombstone_chunk() {
+    for index in 0..3 {
+        let (fixture, node) = create_tombstone_chunks(3).await;
+        flip_bit(&fixture, &fixture.list_paths(".tombstones").await[index]).await;
+        for _ in 0..3 {
+            node.force_checkpoint(&fixture.options).await;
         }
+        assert_eq!(fixture.start_node().await.read_ids().await, [5000]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_tombstone_chunk_is_replaced_after_verify() {
+    for index in 0..3 {
+        let (fixture, node) = create_tombstone_chunks(3).await;
+        let path = fixture.list_paths(".tombstones").await.remove(index);
+        flip_bit(&fixture, &path).await;
+        let damaged_paths = node.table.verify().await.unwrap().damaged_paths;
+        assert!(damaged_paths.contains(&*path));
+        node.table.replace_damaged_roots(&damaged_paths).await.unwrap();
+        assert_eq!(fixture.start_node().await.read_ids().await, [5000]);
+        node.expire_history().await;
+        node.assert_verified().await;
     }
 }

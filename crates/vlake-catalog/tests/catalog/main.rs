@@ -14,4 +14,5 @@ mod rules;
 mod slow_loads;
 mod snapshots;
 mod toy_index;
+mod upgrade;
 mod write_admission;

@@ -10,4 +10,3 @@ mod purge;
 mod repair;
 mod standby;
 mod support;
-mod upgrade;

@@ -1,6 +1,5 @@
 //! The part of a write that does not depend on a snapshot: conversion and validation.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -16,7 +15,6 @@ use super::replacement::ReplacementPlan;
 use super::validate::{MemoryShare, Validation};
 use super::{Write, Writer};
 use crate::errors::{catch_decoder_panic, convert_input_error};
-use crate::partition_notation::check_partition_notations;
 use crate::read::{OpenFile, Source};
 use crate::{AttributeColumns, InputRules, Reader, Residency, VectorBatch, check_id_types};
 
@@ -97,13 +95,7 @@ impl Writer {
             Write::ChangeFiles(change) => {
                 // A registered file is never held in memory, so it may have any size.
                 rules.options.max_decoded_size_bytes = u64::MAX;
-                let write = self.prepare_file_change(&rules, head, change).await?;
-                if let PreparedWrite::Operation(Operation::RegisterFiles { files }) = &write {
-                    check_partition_notations(head, files, &BTreeMap::new()).await?;
-                } else if let PreparedWrite::Replacement(plan) = &write {
-                    check_partition_notations(head, &plan.files, &plan.removed_files).await?;
-                }
-                write
+                self.prepare_file_change(&rules, head, change).await?
             }
             Write::Delete { ids } => {
                 check_length("ids", ids.len(), MAX_DELETE_ID_COUNT)?;

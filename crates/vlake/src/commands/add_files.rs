@@ -177,7 +177,6 @@ async fn list_prefix(client: &Client, table: &str, prefix: &str) -> Result<Vec<S
 
 /// The first commit fixes the type of an attribute that has none. For each of those whose partitions
 /// suggest several types, this removes a file of each type from `file_sizes`, to be committed first.
-/// It also removes the files of [`find_second_notations`].
 fn take_mixed_partitions(
     file_sizes: &mut BTreeMap<String, u64>,
     table: &TableStatus,
@@ -197,30 +196,9 @@ fn take_mixed_partitions(
         }
     }
     let examples = examples.into_values().filter(|examples| examples.len() > 1).flatten();
-    let paths = examples.map(|(_, path)| path).chain(find_second_notations(file_sizes, table));
+    let paths = examples.map(|(_, path)| path);
     let paths = paths.filter(|path| file_sizes.remove(path).is_some());
     Some(Vec::from_iter(paths)).filter(|paths| !paths.is_empty())
-}
-
-/// For each integer attribute, two files whose partitions write one value differently, as `07` and `7` do.
-/// The node may have to refuse such a pair, and does not compare concurrent commits.
-fn find_second_notations(file_sizes: &BTreeMap<String, u64>, table: &TableStatus) -> Vec<String> {
-    let (mut first_files, mut pairs) = (BTreeMap::new(), BTreeMap::new());
-    for path in file_sizes.keys() {
-        for partition in parse_partitions(path) {
-            if table.attribute_types.get(&partition.name) == Some(&AttributeType::Integer)
-                && let Some(text) = partition.value
-                && let Ok(value) = text.parse::<i64>()
-            {
-                let entry = first_files.entry((partition.name.clone(), value));
-                let (first_text, first_path) = entry.or_insert_with(|| (text.clone(), path));
-                if *first_text != text {
-                    pairs.entry(partition.name).or_insert([*first_path, path]);
-                }
-            }
-        }
-    }
-    pairs.into_values().flatten().cloned().collect()
 }
 
 fn group_files(file_sizes: BTreeMap<String, u64>, batch_size_bytes: u64) -> Vec<Vec<String>> {

@@ -31,9 +31,6 @@ pub struct BulkArguments {
     /// The number of commits in flight
     #[arg(long, default_value = "4")]
     pub concurrency: NonZero<usize>,
-    /// Has no effect: the nodes limit the rows that are not yet indexed
-    #[arg(long = "max-uncovered-size", value_name = "SIZE", hide = true)]
-    _max_uncovered_size: Option<ByteSize>,
 }
 
 #[derive(Serialize)]
