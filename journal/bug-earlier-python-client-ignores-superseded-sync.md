@@ -1,5 +1,7 @@
 # An earlier client took a superseded sync for a successful one
 
+**Status.** Closed by [binding a table to its source](source-binding.md), which replaces the mechanism and the tests that are described below.
+
 **Found by** an independent tester of the fixes of sync (a model).
 
 **Symptom.** Beside a follower, `table.sync(iceberg=DIRECTORY)` of f488cb4 or d565877 returned without the commit that preceded the call.

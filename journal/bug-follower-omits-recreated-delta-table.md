@@ -1,5 +1,7 @@
 # A follower reported nothing when a Delta table was created again
 
+**Status.** Closed by [binding a table to its source](source-binding.md), which replaces the mechanism and the tests that are described below.
+
 **Found by** an independent tester of the clients and connectors (a model).
 
 **Symptom.** If the new table had the old one's version number, `follow` yielded nothing, and `--follow` printed nothing. The rows were right.

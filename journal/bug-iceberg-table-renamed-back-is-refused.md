@@ -1,4 +1,6 @@
-# An Iceberg table that is renamed back is refused as stale (open)
+# An Iceberg table that is renamed back is refused as stale
+
+**Status.** Closed by [binding a table to its source](source-binding.md), which replaces the mechanism and the tests that are described below.
 
 **Found by** an independent tester of the fixes of the clients (a model).
 

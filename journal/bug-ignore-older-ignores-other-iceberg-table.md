@@ -1,5 +1,7 @@
 # `ignore_older` ignored a switch to another Iceberg table
 
+**Status.** Closed by [binding a table to its source](source-binding.md), which replaces the mechanism and the tests that are described below.
+
 **Found by** an independent tester of the fixes of `vlake sync` (a model).
 
 **Symptom.** A request without `seen_snapshot` named a table whose last commit was earlier than that of the previous source. The sync reported no change.

@@ -1,4 +1,6 @@
-# An abandoned sync undoes a later sync that changed nothing (open)
+# An abandoned sync undoes a later sync that changed nothing
+
+**Status.** Closed by [binding a table to its source](source-binding.md), which replaces the mechanism and the tests that are described below.
 
 **Found by** an independent tester of the fixes of sync (a model).
 

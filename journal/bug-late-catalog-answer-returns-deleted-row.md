@@ -1,5 +1,7 @@
 # A late answer of the catalog undid a rollback
 
+**Status.** Closed by [binding a table to its source](source-binding.md), which replaces the mechanism and the tests that are described below.
+
 **Found by** an independent tester of the Delta and Iceberg connectors (a model).
 
 **Symptom.** A client whose answer was delayed brought back a row that another had already seen rolled back.

@@ -1,5 +1,7 @@
 # A late attempt of a sync undid a later sync
 
+**Status.** Closed by [binding a table to its source](source-binding.md), which replaces the mechanism and the tests that are described below.
+
 **Found by** an independent tester of the clients and connectors (a model).
 
 **Symptom.** A client synced one Iceberg metadata file and then a newer one, and both calls returned. The first had also been sent to a second node, after a

@@ -1,5 +1,7 @@
 # Python's `follow` raised when another Iceberg table got the name
 
+**Status.** Closed by [binding a table to its source](source-binding.md), which replaces the mechanism and the tests that are described below.
+
 **Found by** an independent tester of the fixes of the clients (a model).
 
 **Symptom.** After the source was created again, or a staged table was renamed to its name, `follow` raised `ValueError: Table UUID does not match`.

@@ -1,5 +1,7 @@
 # An Iceberg source that was created again during a delayed sync was refused
 
+**Status.** Closed by [binding a table to its source](source-binding.md), which replaces the mechanism and the tests that are described below.
+
 **Found by** an independent tester of the fixes of sync (a model).
 
 **Symptom.** A follower read table B from the catalog while its node restarted. B was dropped, and C was created in another directory. The node applied B and

@@ -1,4 +1,6 @@
-# A sync whose response is lost can apply its source twice (open)
+# A sync whose response is lost can apply its source twice
+
+**Status.** Closed by [binding a table to its source](source-binding.md), which replaces the mechanism and the tests that are described below.
 
 **Found by** an independent tester (a model), as a lead in the [fix of late syncs](bug-late-sync-by-file-returns-deleted-row.md).
 

@@ -1,5 +1,7 @@
 # A restored Iceberg table was ignored
 
+**Status.** Closed by [binding a table to its source](source-binding.md), which replaces the mechanism and the tests that are described below.
+
 **Found by** an independent tester of the Delta and Iceberg connectors (a model).
 
 **Symptom.** After `register_table` with an earlier metadata file, each sync through the catalog reported that nothing had changed.

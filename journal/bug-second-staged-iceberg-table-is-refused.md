@@ -1,4 +1,6 @@
-# A staged Iceberg table is refused after another swap (open)
+# A staged Iceberg table is refused after another swap
+
+**Status.** Closed by [binding a table to its source](source-binding.md), which replaces the mechanism and the tests that are described below.
 
 **Found by** an independent tester of the fixes of the clients (a model).
 

@@ -1,4 +1,6 @@
-# A stale response keeps a table on the dropped source if the client's clock is behind (open)
+# A stale response keeps a table on the dropped source if the client's clock is behind
+
+**Status.** Closed by [binding a table to its source](source-binding.md), which replaces the mechanism and the tests that are described below.
 
 **Found by** an independent tester of the second fixes of sync (a model).
 

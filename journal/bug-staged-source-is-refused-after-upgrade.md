@@ -1,5 +1,7 @@
 # An upgrade counted as the first sync of an Iceberg source
 
+**Status.** Closed by [binding a table to its source](source-binding.md), which replaces the mechanism and the tests that are described below.
+
 **Found by** an independent tester of the fixes of sync (a model).
 
 **Symptom.** 081f52b synced A, and B was staged afterwards. After an upgrade and another sync of A, B got A's name and was refused.

@@ -1,5 +1,7 @@
 # A stale replica of an Iceberg catalog brought deleted rows back
 
+**Status.** Closed by [binding a table to its source](source-binding.md), which replaces the mechanism and the tests that are described below.
+
 **Found by** an independent tester of the fixes of `vlake sync` (a model).
 
 **Symptom.** If a catalog answered a new request with a metadata file from before the synced one, the table went back to that version until the catalog

@@ -1,4 +1,6 @@
-# A stale replica of an Iceberg catalog brought a dropped table back (partly open)
+# A stale replica of an Iceberg catalog brought a dropped table back
+
+**Status.** Closed by [binding a table to its source](source-binding.md), which replaces the mechanism and the tests that are described below.
 
 **Found by** an independent tester of the clients and connectors (a model).
 

@@ -1,5 +1,7 @@
 # A stale response brought a dropped Iceberg table back after a swap back
 
+**Status.** Closed by [binding a table to its source](source-binding.md), which replaces the mechanism and the tests that are described below.
+
 **Found by** an independent tester of the fixes of the clients (a model).
 
 **Symptom.** A catalog's name moves from table A to B and back to A, whose later commits are all synced. One stale response names B. The sync succeeds, and

@@ -1,4 +1,6 @@
-# A stale response keeps an upgraded table on the dropped source, even after a current one (open)
+# A stale response keeps an upgraded table on the dropped source, even after a current one
+
+**Status.** Closed by [binding a table to its source](source-binding.md), which replaces the mechanism and the tests that are described below.
 
 **Found by** an independent tester of the second fixes of sync (a model).
 

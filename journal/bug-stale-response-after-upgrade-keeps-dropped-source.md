@@ -1,4 +1,6 @@
-# A stale response after an upgrade kept a table on the dropped source (partly open)
+# A stale response after an upgrade kept a table on the dropped source
+
+**Status.** Closed by [binding a table to its source](source-binding.md), which replaces the mechanism and the tests that are described below.
 
 **Found by** an independent tester of the fixes of sync (a model).
 

@@ -1,5 +1,7 @@
 # One stale response of a catalog kept a follower on a dropped table
 
+**Status.** Closed by [binding a table to its source](source-binding.md), which replaces the mechanism and the tests that are described below.
+
 **Found by** an independent tester of the fixes of the clients (a model).
 
 **Symptom.** After [a stale response had undone a swap](bug-stale-catalog-replica-returns-dropped-table.md), the follower refused every current one.

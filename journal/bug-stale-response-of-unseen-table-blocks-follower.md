@@ -1,4 +1,6 @@
-# One stale response for an unseen Iceberg table kept a follower on it (partly open)
+# One stale response for an unseen Iceberg table kept a follower on it
+
+**Status.** Closed by [binding a table to its source](source-binding.md), which replaces the mechanism and the tests that are described below.
 
 **Found by** an independent tester of the fixes of the clients (a model).
 

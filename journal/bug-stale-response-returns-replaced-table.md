@@ -1,5 +1,7 @@
 # A stale response brought back an Iceberg table that a sync had replaced
 
+**Status.** Closed by [binding a table to its source](source-binding.md), which replaces the mechanism and the tests that are described below.
+
 **Found by** an independent tester of the fixes of the clients (a model).
 
 **Symptom.** A and then B were written, and the first sync found A. B got A's name and was synced. A stale response for A was applied, and searches returned A's

@@ -1,4 +1,6 @@
-# A stale response undoes the swap of a table that was synced under its staging name (open)
+# A stale response undoes the swap of a table that was synced under its staging name
+
+**Status.** Closed by [binding a table to its source](source-binding.md), which replaces the mechanism and the tests that are described below.
 
 **Found by** an independent tester of the fixes of sync (a model).
 

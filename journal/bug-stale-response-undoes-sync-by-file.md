@@ -1,5 +1,7 @@
 # After a sync by metadata file, one stale response brought the dropped source back
 
+**Status.** Closed by [binding a table to its source](source-binding.md), which replaces the mechanism and the tests that are described below.
+
 **Found by** an independent tester of the fixes of the clients (a model).
 
 **Symptom.** Staged table B replaced A and was synced by its file. A stale response for A was applied, and each current response for B was then refused.

@@ -14,8 +14,7 @@ vacuum. Refusing such directories stopped the wrong answers, but left a lake's m
 | A node syncs when it is called, and the client repeats the call | Chosen. The commit is a compare-and-set on the source's version, so any number of clients and nodes may race. |
 
 A REST catalog is the exception: the client asks it, so that no request can make a node call a URL. Two clients can then deliver its
-answers out of order, which would bring a deleted row back for a second. They therefore send `ignore_older`. The order was first
-Iceberg's last sequence number, which [failed in both directions](bug-late-catalog-answer-returns-deleted-row.md).
+answers out of order, which would bring a deleted row back for a second. A table is therefore [bound to its source](source-binding.md), and only moves forward in it.
 
 The newest `NNNNN-UUID.metadata.json` of a directory may belong to a failed commit, so such a directory is refused and not guessed at.
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shlex
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -13,6 +14,7 @@ from urllib.parse import parse_qs, urlsplit
 
 import numpy as np
 import pyarrow as pa
+import pytest
 from conftest import BINARY, run_node, wait_until
 from deltalake import DeltaTable, QueryBuilder
 from pyiceberg.catalog.sql import SqlCatalog
@@ -154,6 +156,36 @@ def assert_equal_rows(table, source_rows):
     columns = [name for name in expected[0] if name != "id"] if expected else []
     assert search_rows(table, columns, exact=True) == expected
     assert search_rows(table, columns) == expected
+
+
+def assert_refused(table, error_type, read_rows=search_rows, **source):
+    """Check that a sync fails and changes nothing. Return the message."""
+    version, rows = table.get_status().source, read_rows(table)
+    with pytest.raises(error_type, match="nothing changed") as refusal:
+        table.sync(**source)
+    new_version = table.get_status().source
+    assert (new_version, new_version.epoch) == (version, version.epoch)
+    assert read_rows(table) == rows
+    return str(refusal.value)
+
+
+def count_rows(table):
+    """A `read_rows` for a table whose files the source has deleted, which no search can read."""
+    return table.get_status().row_count
+
+
+def run_named_command(lake, message):
+    """Run the command at the end of the `message` of a refusal."""
+    program, *arguments = shlex.split(message.rpartition(", run: ")[2])
+    assert (program, "--replace-source" in arguments) == ("vlake", True), message
+    result = lake.run_command(*arguments)
+    assert result.returncode == 0, result.stderr
+
+
+def replace_after_refusal(lake, table, error_type, read_rows=search_rows, **source):
+    """Check that a sync is refused, and is accepted after the command that it names."""
+    run_named_command(lake, assert_refused(table, error_type, read_rows, **source))
+    assert not table.sync(**source).is_changed
 
 
 @contextmanager

@@ -3,7 +3,7 @@
 import dataclasses
 import json
 import threading
-from contextlib import closing
+from contextlib import closing, nullcontext
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
@@ -16,6 +16,7 @@ from lake_support import (
     create_source,
     open_catalog,
     run_lake,
+    run_named_command,
     search_rows,
     serve_rest_catalog,
 )
@@ -87,11 +88,14 @@ def create_versions(lake, source_format):
     return old_location, source.metadata_location
 
 
-def sync_source(lake, client, source_format, location):
+def sync_source(lake, client, source_format, location, replace_source=False):
     if client == "python":
-        lake.connection.open_table("items").sync(**{source_format: location})
+        lake.connection.open_table("items").sync(
+            **{source_format: location}, replace_source=replace_source
+        )
     else:
-        result = lake.run_command("sync", "items", f"--{source_format}", location)
+        options = ["--replace-source"] if replace_source else []
+        result = lake.run_command("sync", "items", f"--{source_format}", location, *options)
         assert result.returncode == 0, result.stderr
 
 
@@ -99,30 +103,52 @@ def list_ids(table):
     return [row["id"] for row in search_rows(table)]
 
 
+def get_error(response):
+    status, content = response
+    return status, json.loads(content)["error"]["code"]
+
+
+# The old Delta version is another table, and the old Iceberg version an earlier file.
+REFUSALS = {"delta": (409, "source_mismatch"), "iceberg": (409, "stale_metadata")}
+
+
 @pytest.mark.parametrize("client", ["python", "command"])
 @pytest.mark.parametrize("source_format", ["delta", "iceberg"])
 def test_late_attempt_does_not_undo_a_later_sync(lake, proxy, client, source_format):
     table = lake.create_table("items")
-    for location in create_versions(lake, source_format):
-        sync_source(proxy.lake, client, source_format, location)
-    status, content = send_request(lake, proxy.requests[0])
-    assert list_ids(table) == [1]
-    assert (status, json.loads(content)["is_superseded"]) == (200, True)
-
-
-@pytest.mark.parametrize("client", ["python", "command"])
-@pytest.mark.parametrize("source_format", ["delta", "iceberg"])
-def test_running_call_repeats_its_superseded_attempt(lake, proxy, client, source_format):
-    table = lake.create_table("items")
     old_location, new_location = create_versions(lake, source_format)
-    proxy.before_request = lambda: table.sync(**{source_format: old_location})
-    sync_source(proxy.lake, client, source_format, new_location)
+    sync_source(proxy.lake, client, source_format, old_location)
+    sync_source(proxy.lake, client, source_format, new_location, source_format == "delta")
+    assert get_error(send_request(lake, proxy.requests[0])) == REFUSALS[source_format]
     assert list_ids(table) == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the repeat counts as a new call")
 @pytest.mark.parametrize("client", ["python", "command"])
-def test_call_whose_response_is_lost_does_not_apply_its_source_twice(lake, proxy, client):
+def test_call_that_an_earlier_version_overtakes_applies_its_own(lake, proxy, client):
+    table = lake.create_table("items")
+    old_location, new_location = create_versions(lake, "iceberg")
+    proxy.before_request = lambda: table.sync(iceberg=old_location)
+    sync_source(proxy.lake, client, "iceberg", new_location)
+    assert list_ids(table) == [1]
+
+
+@pytest.mark.parametrize("replace_source", [False, True])
+def test_call_that_another_source_overtakes_is_refused(lake, proxy, replace_source):
+    table = lake.create_table("items")
+    old_location, new_location = create_versions(lake, "delta")
+    proxy.before_request = lambda: table.sync(delta=old_location)
+    with pytest.raises(vlake.SourceMismatchError) as refusal:
+        sync_source(proxy.lake, "python", "delta", new_location, replace_source)
+    assert list_ids(table) == [1, 2]
+    run_named_command(lake, str(refusal.value))
+    assert list_ids(table) == [1]
+
+
+@pytest.mark.parametrize("replace_source", [False, True])
+@pytest.mark.parametrize("client", ["python", "command"])
+def test_call_whose_response_is_lost_does_not_apply_its_source_twice(
+    lake, proxy, client, replace_source
+):
     table = lake.create_table("items")
     old_location, new_location = create_versions(lake, "delta")
     observed_ids = []
@@ -130,44 +156,59 @@ def test_call_whose_response_is_lost_does_not_apply_its_source_twice(lake, proxy
     def sync_and_drop_first_response():
         if not observed_ids:
             observed_ids.append(list_ids(table))
-            table.sync(delta=new_location)
+            table.sync(delta=new_location, replace_source=True)
             observed_ids.append(list_ids(table))
             raise ConnectionAbortedError
 
     proxy.before_response = sync_and_drop_first_response
-    sync_source(proxy.lake, client, "delta", old_location)
-    if observed_ids != [[1, 2], [1]]:
-        pytest.fail(f"the two syncs have given the ids {observed_ids}")
+    # A repeated replacement is recognized by its key. A repeated plain sync is of another source.
+    refusal = pytest.raises((vlake.SourceMismatchError, AssertionError), match="--replace-source")
+    with nullcontext() if replace_source else refusal:
+        sync_source(proxy.lake, client, "delta", old_location, replace_source)
+    assert (observed_ids, len(proxy.requests)) == ([[1, 2], [1]], 2)
     assert list_ids(table) == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the later sync commits nothing")
+@pytest.mark.parametrize("replace_source", [False, True])
 @pytest.mark.parametrize("source_format", ["delta", "iceberg"])
-def test_late_attempt_does_not_undo_a_later_sync_that_changed_nothing(lake, source_format):
+def test_late_attempt_does_not_undo_a_later_sync_that_changed_nothing(
+    lake, source_format, replace_source
+):
     table = lake.create_table("items")
     old_location, new_location = create_versions(lake, source_format)
-    snapshot = table.sync(**{source_format: new_location}).snapshot
-    body = {source_format: str(old_location), "seen_snapshot": snapshot, "handles_superseded": True}
-    table.sync(**{source_format: new_location})
-    send_sync_request(lake, body)
+    result = table.sync(**{source_format: new_location})
+    body = {source_format: str(old_location), "seen_snapshot": result.snapshot}
+    if replace_source:
+        body |= {"replace_source": True, "expected_epoch": result.source.epoch}
+    table.sync(**{source_format: new_location}, replace_source=replace_source)
+    response = send_sync_request(lake, body)
+    assert get_error(response) == REFUSALS["delta" if replace_source else source_format]
     assert list_ids(table) == [1]
+    run_named_command(lake, json.loads(response[1])["error"]["message"])
+    assert list_ids(table) == [1, 2]
 
 
-@pytest.mark.parametrize("source_format", ["delta", "iceberg"])
-def test_client_that_ignores_is_superseded_gets_its_source(lake, source_format):
-    table = lake.create_table("items")
-    old_location, new_location = create_versions(lake, source_format)
-    body = {source_format: str(new_location), "seen_snapshot": table.get_status().snapshot}
-    table.sync(**{source_format: old_location})
-    assert send_sync_request(lake, body)[0] == 200
-    assert list_ids(table) == [1]
+@pytest.mark.parametrize("fields", [{"replace_source": True}, {"expected_epoch": 0}])
+def test_replacement_needs_both_of_its_fields(lake, fields):
+    table, (location, _) = lake.create_table("items"), create_versions(lake, "delta")
+    response = send_sync_request(lake, {"delta": str(location)} | fields)
+    assert (get_error(response), table.get_status().source) == ((400, "invalid_argument"), None)
 
 
-@pytest.mark.parametrize("client", ["python", "command"])
-def test_source_that_is_created_again_during_a_delayed_sync_is_followed(lake, proxy, client):
+def test_key_of_a_replacement_is_refused_for_another_source(lake):
+    table, responses = lake.create_table("items"), []
+    for location in create_versions(lake, "delta"):
+        body = json.dumps({"delta": str(location), "replace_source": True, "expected_epoch": 0})
+        headers = {"Content-Type": "application/json", "Idempotency-Key": "key"}
+        responses.append(send_request(lake, ("POST", "/v1/tables/items/sync", body, headers)))
+    assert (responses[0][0], get_error(responses[1])) == (200, (409, "idempotency_key_reused"))
+    assert list_ids(table) == [1, 2]
+
+
+def test_source_that_is_created_again_during_a_delayed_sync_needs_a_replacement(lake, proxy):
     table = lake.create_table("items")
     catalog = open_catalog(lake.warehouse.parent, lake.warehouse.as_uri())
-    source = create_source(catalog, "items", create_rows([1]))
+    create_source(catalog, "items", create_rows([1]))
 
     def recreate_source():
         proxy.before_request = lambda: None
@@ -178,22 +219,10 @@ def test_source_that_is_created_again_during_a_delayed_sync_is_followed(lake, pr
     proxy.before_request = recreate_source
     with serve_rest_catalog(catalog) as url:
         arguments = ["--iceberg", f"{url}/tables/items", "--catalog-credential", "vlake:secret"]
-        for expected_ids in [[1], [2]]:
-            if client == "python":
-                proxy.lake.connection.open_table("items").sync(iceberg=source)
-            else:
-                result = proxy.lake.run_command("sync", "items", *arguments)
-                assert result.returncode == 0, result.stderr
-            assert list_ids(table) == expected_ids
-
-
-def test_call_that_is_always_superseded_fails(lake, proxy):
-    table = lake.create_table("items")
-    old_location, new_location = create_versions(lake, "delta")
-    proxy.before_request = lambda: [table.sync(delta=it) for it in (new_location, old_location)]
-    with pytest.raises(vlake.UnavailableError, match="another sync"):
-        sync_source(proxy.lake, "python", "delta", new_location)
-    assert proxy.lake.run_command("sync", "items", "--delta", new_location).returncode == 3
+        steps = [([], 0, [1]), ([], 1, [1]), (["--replace-source"], 0, [2]), ([], 0, [2])]
+        for options, exit_code, expected_ids in steps:
+            result = proxy.lake.run_command("sync", "items", *arguments, *options)
+            assert (result.returncode, list_ids(table)) == (exit_code, expected_ids), result.stderr
 
 
 @pytest.mark.parametrize("client", ["python", "command"])

@@ -19,10 +19,13 @@ from lake_support import (
     S3_ENDPOINT,
     S3_VARIABLES,
     assert_equal_rows,
+    assert_refused,
     check_followed_steps,
+    count_rows,
     create_rows,
     create_tenant_rows,
     read_delta,
+    replace_after_refusal,
     run_lake,
     search_rows,
 )
@@ -205,7 +208,7 @@ def test_backup_of_a_following_table_survives_restores_and_vacuums(lake, tmp_pat
         assert restored_lake.run_command("verify", "saved").returncode == 0
 
 
-def test_source_that_was_created_again_replaces_the_rows(lake):
+def test_source_that_was_created_again_needs_a_replacement(lake):
     directory, table = lake.warehouse / "again", lake.create_table("again")
     for ids in [[1], [2]]:
         shutil.rmtree(directory, ignore_errors=True)
@@ -214,11 +217,15 @@ def test_source_that_was_created_again_replaces_the_rows(lake):
         file, commit = next(directory.glob("*.parquet")), next(directory.glob("*/*.json"))
         commit.write_text(commit.read_text().replace(file.name, "part-0.parquet"))
         file.rename(directory / "part-0.parquet")
+        if ids != [1]:
+            replace_after_refusal(
+                lake, table, vlake.SourceMismatchError, count_rows, delta=directory
+            )
         assert table.sync(delta=directory).source.version == "0"
         assert_equal_rows(table, create_rows(ids))
 
 
-def test_source_that_was_created_again_within_the_same_second_replaces_the_rows(lake):
+def test_source_that_was_created_again_within_the_same_second_needs_a_replacement(lake):
     directory, table = lake.warehouse / "same second", lake.create_table("same_second")
     for ids in [[1], [2]]:
         shutil.rmtree(directory, ignore_errors=True)
@@ -226,8 +233,26 @@ def test_source_that_was_created_again_within_the_same_second_replaces_the_rows(
         commit = next(directory.glob("_delta_log/*.json"))
         commit.write_text(commit.read_text().ljust(4000))
         os.utime(commit, (1_700_000_000, 1_700_000_000))
+        if ids != [1]:
+            assert_refused(table, vlake.SourceMismatchError, count_rows, delta=directory)
+            # The next commit must not be applied to the files of the previous source.
+            write_deltalake(directory, create_rows([3]), mode="append")
+            ids.append(3)
+            replace_after_refusal(
+                lake, table, vlake.SourceMismatchError, count_rows, delta=directory
+            )
         table.sync(delta=directory)
         assert_equal_rows(table, create_rows(ids))
+
+
+def test_copy_of_the_source_in_another_directory_needs_a_replacement(lake):
+    directory, table = lake.warehouse / "original", lake.create_table("original")
+    write_deltalake(directory, create_rows([1]))
+    table.sync(delta=directory)
+    copy = shutil.copytree(directory, lake.warehouse / "it's a $COPY")
+    write_deltalake(copy, create_rows([2]), mode="append")
+    replace_after_refusal(lake, table, vlake.SourceMismatchError, delta=copy)
+    assert_equal_rows(table, create_rows([1, 2]))
 
 
 def test_file_that_is_written_again_with_the_same_size_is_registered_again(lake):
@@ -421,7 +446,7 @@ def test_following_table_refuses_other_writes_until_it_is_detached(lake):
 def test_unsupported_and_damaged_sources_are_refused_with_their_cause(lake, tmp_path):
     table = lake.create_table("refusals")
 
-    def assert_refused(directory, cause):
+    def assert_command_fails(directory, cause):
         result = lake.run_command("sync", table.name, "--delta", directory)
         assert (result.returncode, cause in result.stderr) == (1, True), result.stderr
 
@@ -429,25 +454,25 @@ def test_unsupported_and_damaged_sources_are_refused_with_their_cause(lake, tmp_
         write_deltalake(lake.warehouse / name, create_rows(range(5)), **options)
         return lake.warehouse / name
 
-    assert_refused("absent", "no file in _delta_log")
-    assert_refused("gs://bucket/table", "neither in a directory nor on S3")
+    assert_command_fails("absent", "no file in _delta_log")
+    assert_command_fails("gs://bucket/table", "neither in a directory nor on S3")
     write_deltalake(tmp_path, create_rows(range(5)))
-    assert_refused(tmp_path, "below no --source")
+    assert_command_fails(tmp_path, "below no --source")
     mapped = create_source("mapped", configuration={"delta.columnMapping.mode": "name"})
-    assert_refused(mapped, "column mapping")
+    assert_command_fails(mapped, "column mapping")
     protocol = {"minReaderVersion": 3, "minWriterVersion": 7}
     protocol |= {"readerFeatures": ["futureFeature"], "writerFeatures": ["futureFeature"]}
     commit_delta_actions(directory := create_source("future"), [{"protocol": protocol}])
-    assert_refused(directory, "futureFeature")
+    assert_command_fails(directory, "futureFeature")
     (file := next(create_source("lost").glob("*.parquet"))).unlink()
-    assert_refused(file.parent, file.name)
+    assert_command_fails(file.parent, file.name)
     directory = create_source("damaged", configuration=DELETION_VECTORS)
     set_delta_deletion_vectors(directory, [1])
     vector_file = next(directory.glob("*.bin"))
     vector_file.write_bytes(vector_file.read_bytes()[:-1] + b"?")
-    assert_refused(directory, "checksum")
+    assert_command_fails(directory, "checksum")
     write_deltalake(lake.store / table.name, create_rows(range(5)))
-    assert_refused(table.name, "a vacuum would delete them")
+    assert_command_fails(table.name, "a vacuum would delete them")
     assert table.get_status().file_count == 0
 
 

@@ -6,13 +6,11 @@ import gzip
 import json
 import os
 import subprocess
-import time
 import uuid
-from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
-from urllib.request import Request, urlopen
+from urllib.request import urlopen
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -23,12 +21,15 @@ from lake_support import (
     S3_ENDPOINT,
     S3_VARIABLES,
     assert_equal_rows,
+    assert_refused,
     check_followed_steps,
     create_rows,
     create_source,
     create_tenant_rows,
     open_catalog,
+    replace_after_refusal,
     run_lake,
+    run_named_command,
     search_rows,
     serve_rest_catalog,
 )
@@ -121,7 +122,7 @@ def test_metadata_file_names_one_version(lake, catalog, format_version):
     assert table.sync(iceberg=source.metadata_location).added_file_count == 1
     assert not table.sync(iceberg=source).is_changed
     assert_equal_rows(table, rows[5:])
-    table.sync(iceberg=old_location)
+    replace_after_refusal(lake, table, vlake.StaleMetadataError, iceberg=old_location)
     assert_equal_rows(table, rows)
     refusal = lake.run_command("sync", name, "--iceberg", old_location, "--follow")
     assert (refusal.returncode, "is one version" in refusal.stderr) == (1, True)
@@ -151,24 +152,8 @@ def test_late_answer_of_a_catalog_brings_no_deleted_row_back(lake, catalog, form
 
     late_source.refresh = delay_answer
     assert not table.sync(iceberg=late_source).is_changed
-    assert not sync_without_seen_snapshot(lake, table, late_location)["is_changed"]
+    assert_refused(table, vlake.StaleMetadataError, iceberg=late_location)
     assert_equal_rows(table, create_rows(range(1, 9)))
-
-
-def sync_without_seen_snapshot(lake, table, location):
-    body = json.dumps({"iceberg": location, "ignore_older": True}).encode()
-    headers = {"Content-Type": "application/json"}
-    with urlopen(Request(f"{lake.url}/v1/tables/{table.name}/sync", body, headers)) as response:
-        return json.load(response)
-
-
-def test_ignore_older_does_not_compare_the_times_of_two_sources(lake, catalog):
-    table = lake.create_table("switch")
-    older_source = create_source(catalog, "switch_older", create_rows([7, 8]))
-    newer_source = create_source(catalog, "switch_newer", create_rows([1]))
-    for source in [newer_source, older_source]:
-        assert sync_without_seen_snapshot(lake, table, source.metadata_location)["is_changed"]
-        assert_equal_rows(table, source.scan().to_arrow())
 
 
 @pytest.mark.parametrize("format_version", [1, 2])
@@ -186,235 +171,8 @@ def test_stale_replica_of_a_catalog_brings_no_deleted_row_back(
     table.sync(iceberg=source)
     with pytest.raises(vlake.StaleMetadataError, match="stale replica"):
         table.sync(iceberg=stale_source)
-    response = sync_without_seen_snapshot(lake, table, stale_source.metadata_location)
-    assert "stale replica" in response["stale_metadata_message"]
+    assert_refused(table, vlake.StaleMetadataError, iceberg=stale_source.metadata_location)
     assert_equal_rows(table, create_rows(range(1, 9)))
-
-
-def test_stale_replica_of_a_catalog_brings_no_dropped_table_back(lake, catalog):
-    table = lake.create_table("dropped")
-    dropped_source = create_source(catalog, "dropped", create_rows([1, 2]))
-    table.sync(iceberg=dropped_source)
-    dropped_source.refresh = lambda: None
-    catalog.drop_table("media.dropped")
-    table.sync(iceberg=create_source(catalog, "dropped", create_rows([7])))
-    with pytest.raises(vlake.StaleMetadataError, match="stale replica"):
-        table.sync(iceberg=dropped_source)
-    assert_equal_rows(table, create_rows([7]))
-    table.sync(iceberg=dropped_source.metadata_location)
-    assert_equal_rows(table, create_rows([1, 2]))
-
-
-@pytest.mark.parametrize("was_synced", [False, True])
-def test_stale_replica_brings_no_dropped_table_of_another_location_back(lake, catalog, was_synced):
-    name = f"relocated{int(was_synced)}"
-    table, dropped_source = lake.create_table(name), create_source(catalog, name, create_rows([1]))
-    if was_synced:
-        table.sync(iceberg=dropped_source)
-    dropped_source.refresh = lambda: None
-    catalog.drop_table(f"media.{name}")
-    location = (lake.warehouse / f"{name}-successor").as_uri()
-    source = create_source(catalog, name, create_rows([7]), location=location)
-    table.sync(iceberg=source)
-    source.append(create_rows([8]))
-    table.sync(iceberg=source.metadata_location)
-    with pytest.raises(vlake.StaleMetadataError, match="stale replica"):
-        table.sync(iceberg=dropped_source)
-    with serve_rest_catalog(Mock(load_table=lambda _: dropped_source)) as url:
-        arguments = ["--iceberg", f"{url}/tables/{name}", "--catalog-credential", "vlake:secret"]
-        assert "stale replica" in lake.run_command("sync", name, *arguments).stderr
-    assert_equal_rows(table, create_rows([7, 8]))
-
-
-@pytest.mark.parametrize("is_last_commit_synced", [True, False])
-def test_stale_replica_does_not_undo_the_rename_of_a_staged_table(
-    lake, catalog, is_last_commit_synced
-):
-    name = f"swap{int(is_last_commit_synced)}"
-    table, old_source = lake.create_table(name), create_source(catalog, name, create_rows([1]))
-    table.sync(iceberg=old_source)
-    create_source(catalog, f"{name}_staged", create_rows([7]))
-    old_source.append(create_rows([2]))
-    if is_last_commit_synced:
-        table.sync(iceberg=old_source)
-    old_source.refresh = lambda: None
-    catalog.drop_table(f"media.{name}")
-    table.sync(iceberg=catalog.rename_table(f"media.{name}_staged", f"media.{name}"))
-    with pytest.raises(vlake.StaleMetadataError):
-        table.sync(iceberg=old_source)
-    assert_equal_rows(table, create_rows([7]))
-
-
-def create_dropped_source(catalog, name):
-    """Return the response of a stale replica for a table that no sync has seen."""
-    location = f"{catalog.properties['warehouse']}/{name}-dropped"
-    source = create_source(catalog, name, create_rows([4]), location=location)
-    source.refresh = lambda: None
-    catalog.drop_table(f"media.{name}")
-    return source
-
-
-def test_stale_response_of_an_unseen_table_that_is_newer_than_the_source_is_refused(lake, catalog):
-    table = lake.create_table("unseen")
-    table.sync(iceberg=create_source(catalog, "unseen", create_rows([1])))
-    create_source(catalog, "unseen_staged", create_rows([7]))
-    catalog.drop_table("media.unseen")
-    dropped_source = create_dropped_source(catalog, "unseen")
-    source = catalog.rename_table("media.unseen_staged", "media.unseen")
-    table.sync(iceberg=source)
-    for _ in range(2):
-        with pytest.raises(vlake.StaleMetadataError):
-            table.sync(iceberg=dropped_source)
-        assert_equal_rows(table, create_rows([7]))
-        table.sync(iceberg=source)
-    source.append(create_rows([8]))
-    table.sync(iceberg=source)
-    with pytest.raises(vlake.StaleMetadataError, match="sync the metadata file by name"):
-        table.sync(iceberg=dropped_source)
-    assert_equal_rows(table, create_rows([7, 8]))
-
-
-def test_refused_staged_table_is_followed_after_a_sync_of_its_file(lake, catalog):
-    table = lake.create_table("remedy")
-    create_source(catalog, "remedy_staged", create_rows([7]))
-    old_source = create_source(catalog, "remedy", create_rows([1]))
-    table.sync(iceberg=old_source)
-    old_source.refresh = lambda: None
-    catalog.drop_table("media.remedy")
-    source = catalog.rename_table("media.remedy_staged", "media.remedy")
-    table.sync(iceberg=source.metadata_location)
-    table.sync(iceberg=source)
-    with pytest.raises(vlake.StaleMetadataError):
-        table.sync(iceberg=old_source)
-    assert_equal_rows(table, create_rows([7]))
-
-
-@pytest.mark.parametrize("remedy", ["commit", "file"])
-def test_stale_response_does_not_undo_the_swap_of_a_table_staged_before_the_first_sync(
-    lake, catalog, remedy
-):
-    name = f"prestaged_{remedy}"
-    table, old_source = lake.create_table(name), create_source(catalog, name, create_rows([1]))
-    create_source(catalog, f"{name}_staged", create_rows([7]))
-    table.sync(iceberg=old_source)
-    old_source.refresh = lambda: None
-    catalog.drop_table(f"media.{name}")
-    source = catalog.rename_table(f"media.{name}_staged", f"media.{name}")
-    # A stale replica that names a dropped predecessor gives the same response.
-    with pytest.raises(vlake.StaleMetadataError, match="sync the metadata file by name"):
-        table.sync(iceberg=source)
-    if remedy == "commit":
-        source.transaction().set_properties(owner="media").commit_transaction()
-    table.sync(iceberg=source.metadata_location if remedy == "file" else source)
-    for _ in range(2):
-        with pytest.raises(vlake.StaleMetadataError):
-            table.sync(iceberg=old_source)
-        assert_equal_rows(table, create_rows([7]))
-        table.sync(iceberg=source)
-
-
-def test_table_that_is_created_again_in_its_directory_is_followed_despite_clock_skew(lake, catalog):
-    table, old_source = lake.create_table("skew"), create_source(catalog, "skew", create_rows([1]))
-    old_source.refresh = lambda: None
-    catalog.drop_table("media.skew")
-    source = create_source(catalog, "skew", create_rows([7]))
-    # On the node's clock, both tables precede the first sync.
-    for it in [old_source, source]:
-        table.sync(iceberg=it)
-    assert_equal_rows(table, create_rows([7]))
-
-
-AMBIGUOUS_RESPONSE = pytest.mark.xfail(
-    strict=True,
-    raises=vlake.StaleMetadataError,
-    reason="a stale replica that names a dropped table gives the same answer",
-)
-
-
-@AMBIGUOUS_RESPONSE
-def test_current_response_undoes_a_stale_one_after_a_rename_back(lake, catalog):
-    table = lake.create_table("interim")
-    table.sync(iceberg=create_source(catalog, "interim", create_rows([1])))
-    catalog.rename_table("media.interim", "media.interim_backup")
-    dropped_source = create_dropped_source(catalog, "interim")
-    source = catalog.rename_table("media.interim_backup", "media.interim")
-    table.sync(iceberg=dropped_source)
-    table.sync(iceberg=source)
-    assert_equal_rows(table, create_rows([1]))
-
-
-@AMBIGUOUS_RESPONSE
-def test_table_that_is_renamed_back_is_followed(lake, catalog):
-    table = lake.create_table("returned")
-    create_source(catalog, "returned", create_rows([1]))
-    catalog.rename_table("media.returned", "media.returned_backup")
-    table.sync(iceberg=create_source(catalog, "returned", create_rows([2])))
-    catalog.drop_table("media.returned")
-    table.sync(iceberg=catalog.rename_table("media.returned_backup", "media.returned"))
-    assert_equal_rows(table, create_rows([1]))
-
-
-def test_stale_response_after_a_swap_does_not_block_the_current_one(lake, catalog):
-    table, old_source = lake.create_table("undo"), create_source(catalog, "undo", create_rows([1]))
-    table.sync(iceberg=old_source)
-    create_source(catalog, "undo_staged", create_rows([7]))
-    old_source.append(create_rows([2]))
-    old_source.refresh = lambda: None
-    catalog.drop_table("media.undo")
-    new_source = catalog.rename_table("media.undo_staged", "media.undo")
-    table.sync(iceberg=new_source)
-    with pytest.raises(vlake.StaleMetadataError):
-        table.sync(iceberg=old_source)
-    table.sync(iceberg=new_source)
-    assert_equal_rows(table, create_rows([7]))
-
-
-@AMBIGUOUS_RESPONSE
-def test_older_table_of_the_same_name_in_another_catalog_is_followed(lake, catalog, tmp_path):
-    table = lake.create_table("twin")
-    (tmp_path / "other").mkdir()
-    with open_catalog(tmp_path / "other", (lake.warehouse / "other").as_uri()) as other_catalog:
-        other_source = create_source(other_catalog, "twin", create_rows([7]))
-        table.sync(iceberg=create_source(catalog, "twin", create_rows([1])))
-        table.sync(iceberg=other_source)
-    assert_equal_rows(table, create_rows([7]))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the source keeps its staging name")
-def test_stale_response_does_not_undo_the_swap_of_a_table_that_was_synced_before(lake, catalog):
-    table, old_source = (
-        lake.create_table("trial"),
-        create_source(catalog, "trial", create_rows([1])),
-    )
-    table.sync(iceberg=old_source)
-    table.sync(iceberg=create_source(catalog, "trial_staged", create_rows([7])))
-    old_source.refresh = lambda: None
-    catalog.drop_table("media.trial")
-    table.sync(iceberg=catalog.rename_table("media.trial_staged", "media.trial"))
-    with suppress(vlake.StaleMetadataError):
-        table.sync(iceberg=old_source)
-    assert_equal_rows(table, create_rows([7]))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client's time is recorded")
-def test_stale_response_does_not_undo_a_swap_if_the_client_clock_is_behind(
-    lake, catalog, monkeypatch
-):
-    clock = SimpleNamespace(time_ns=lambda: time.time_ns() - 3600 * 10**9)
-    monkeypatch.setattr("vlake._sync.time", clock)
-    table = lake.create_table("skewed")
-    old_source = create_source(catalog, "skewed", create_rows([1]))
-    table.sync(iceberg=old_source)
-    create_source(catalog, "skewed_staged", create_rows([7]))
-    old_source.append(create_rows([2]))
-    old_source.refresh = lambda: None
-    catalog.drop_table("media.skewed")
-    source = catalog.rename_table("media.skewed_staged", "media.skewed")
-    table.sync(iceberg=source)
-    for it in [old_source, source]:
-        with suppress(vlake.StaleMetadataError):
-            table.sync(iceberg=it)
-    assert_equal_rows(table, create_rows([7]))
 
 
 def test_column_gets_its_new_type_after_an_empty_version(lake, catalog):
@@ -423,65 +181,11 @@ def test_column_gets_its_new_type_after_an_empty_version(lake, catalog):
         prices = pa.array([price], pa.decimal128(precision, 2))
         rows = create_rows([1]).append_column("price", prices)
         source = catalog.create_table("media.retyped", rows.schema)
-        table.sync(iceberg=source)
+        table.sync(iceberg=source, replace_source=True)
         source.append(rows)
         table.sync(iceberg=source)
         assert table.get([1], columns=["price"])["price"].to_pylist() == [price]
         catalog.drop_table("media.retyped")
-
-
-def test_table_that_was_synced_under_its_staging_name_is_followed(lake, catalog):
-    table = lake.create_table("preview")
-    staged_source = create_source(catalog, "preview_staged", create_rows([7]))
-    source = create_source(catalog, "preview", create_rows([1]))
-    for it in [source, staged_source, source]:
-        assert table.sync(iceberg=it).is_changed
-    catalog.drop_table("media.preview")
-    table.sync(iceberg=catalog.rename_table("media.preview_staged", "media.preview"))
-    assert_equal_rows(table, create_rows([7]))
-
-
-@AMBIGUOUS_RESPONSE
-def test_table_that_was_staged_before_the_first_sync_is_followed(lake, catalog):
-    table = lake.create_table("early")
-    create_source(catalog, "early_staged", create_rows([7]))
-    table.sync(iceberg=create_source(catalog, "early", create_rows([1])))
-    catalog.drop_table("media.early")
-    table.sync(iceberg=catalog.rename_table("media.early_staged", "media.early"))
-    assert_equal_rows(table, create_rows([7]))
-
-
-@AMBIGUOUS_RESPONSE
-def test_second_staged_table_is_followed_after_a_swap(lake, catalog):
-    table, source = lake.create_table("second"), create_source(catalog, "second", create_rows([1]))
-    table.sync(iceberg=source)
-    for id in [7, 8]:
-        create_source(catalog, f"second_staged{id}", create_rows([id]))
-    source.append(create_rows([2]))
-    table.sync(iceberg=source)
-    for id in [7, 8]:
-        catalog.drop_table("media.second")
-        table.sync(iceberg=catalog.rename_table(f"media.second_staged{id}", "media.second"))
-        assert_equal_rows(table, create_rows([id]))
-
-
-def test_stale_response_after_a_swap_back_returns_no_dropped_table(lake, catalog):
-    table = lake.create_table("back")
-    table.sync(iceberg=create_source(catalog, "back", create_rows([1])))
-    create_source(catalog, "back_green", create_rows([7]))
-    blue_source = catalog.rename_table("media.back", "media.back_blue")
-    green_source = catalog.rename_table("media.back_green", "media.back")
-    table.sync(iceberg=green_source)
-    green_source.refresh = lambda: None
-    blue_source.append(create_rows([2]))
-    catalog.drop_table("media.back")
-    blue_source = catalog.rename_table("media.back_blue", "media.back")
-    table.sync(iceberg=blue_source)
-    blue_source.append(create_rows([3]))
-    table.sync(iceberg=blue_source)
-    with pytest.raises(vlake.StaleMetadataError):
-        table.sync(iceberg=green_source)
-    assert [row["id"] for row in search_rows(table, [])] == [1, 2, 3]
 
 
 def test_command_follower_waits_for_a_stale_replica(lake, catalog, tmp_path):
@@ -532,7 +236,7 @@ def test_python_follower_waits_for_a_stale_replica(lake, catalog, caplog):
 
 @pytest.mark.parametrize("client", ["python", "command"])
 @pytest.mark.parametrize("has_newer_commit", [False, True])
-def test_table_that_is_registered_again_from_an_earlier_file_is_followed(
+def test_table_that_is_registered_again_from_an_earlier_file_needs_a_replacement(
     lake, catalog, client, has_newer_commit
 ):
     name = f"restore_{client}{int(has_newer_commit)}"
@@ -560,10 +264,9 @@ def test_table_that_is_registered_again_from_an_earlier_file_is_followed(
         source = catalog.register_table(f"media.{name}", location)
         if has_newer_commit:
             source.delete("id = 0")
-        else:
-            assert f'by name: vlake sync {name} --iceberg "{location}"' in sync_through_catalog()
-            assert_equal_rows(table, create_rows([0, 2, 3]))
-            lake.run_command("sync", name, "--iceberg", location).check_returncode()
+        message = sync_through_catalog()
+        assert_equal_rows(table, create_rows([0, 2, 3]))
+        run_named_command(lake, message)
         assert sync_through_catalog() == ""
         assert_equal_rows(table, create_rows([1] if has_newer_commit else [0, 1]))
 
@@ -609,8 +312,8 @@ def test_command_follower_waits_while_the_catalog_lacks_its_table(lake, catalog)
         with subprocess.Popen(command, stdout=pipe, stderr=pipe, text=True) as follower:
             try:
                 follower.stdout.readline()
-                create_source(catalog, "gap_staged", create_rows([7]))
-                catalog.drop_table("media.gap")
+                staged_source = catalog.rename_table("media.gap", "media.gap_staged")
+                staged_source.overwrite(create_rows([7]))
                 assert any(line.startswith("warning: no source table") for line in follower.stderr)
                 catalog.rename_table("media.gap_staged", "media.gap")
                 follower.stdout.readline()
@@ -627,24 +330,6 @@ def test_python_follower_waits_while_the_catalog_lacks_its_table(lake, catalog):
     source.append(create_rows([2]))
     source.refresh = Mock(side_effect=[NoSuchTableError("media.python_gap"), None])
     assert next(versions).added_file_count == 1
-
-
-@pytest.mark.parametrize("is_staged", [False, True])
-def test_python_follower_follows_each_table_that_gets_the_name(lake, catalog, is_staged):
-    name = f"successor{int(is_staged)}"
-    table, source = lake.create_table(name), create_source(catalog, name, create_rows([1]))
-    versions = table.follow(iceberg=source, interval_seconds=0)
-    next(versions)
-    for row_id in [7, 8]:
-        catalog.drop_table(f"media.{name}")
-        create_source(catalog, f"{name}_staged" if is_staged else name, create_rows([row_id]))
-        if is_staged:
-            catalog.rename_table(f"media.{name}_staged", f"media.{name}")
-        next(versions)
-        assert_equal_rows(table, create_rows([row_id]))
-    catalog.load_table(f"media.{name}").append(create_rows([9]))
-    next(versions)
-    assert_equal_rows(table, create_rows([8, 9]))
 
 
 def test_hint_of_a_catalog_supersedes_a_numbered_metadata_file(lake, catalog):

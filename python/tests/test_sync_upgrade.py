@@ -8,7 +8,17 @@ from urllib.request import Request, urlopen
 import pyarrow as pa
 import pytest
 from deltalake import DeltaTable, write_deltalake
-from lake_support import DIMENSION, assert_equal_rows, create_rows, run_lake, search_rows
+from lake_support import (
+    DIMENSION,
+    assert_equal_rows,
+    assert_refused,
+    create_rows,
+    create_source,
+    open_catalog,
+    run_lake,
+    run_named_command,
+    search_rows,
+)
 from write_sync_fixture import ESCAPED_STRUCT, PARTITIONS, create_rows_with_null_vector
 
 import vlake
@@ -38,6 +48,31 @@ def test_struct_with_an_escaped_field_name_keeps_its_type(lake):
     location = max(lake.store.glob("in/escaped/metadata/*.json")).relative_to(lake.store)
     table.sync(iceberg=location)
     assert table.get([1], columns=["details"])["details"].to_pylist() == [ESCAPED_STRUCT]
+
+
+@pytest.mark.parametrize("is_current_first", [False, True])
+@pytest.mark.parametrize("directory", ["store/in/escaped", "warehouse/dropped"])
+def test_stale_response_of_another_table_is_refused_after_an_upgrade(
+    lake, tmp_path, directory, is_current_first
+):
+    table = lake.connection.open_table("escaped")
+    location = max(lake.store.glob("in/escaped/metadata/*.json")).relative_to(lake.store)
+    with open_catalog(tmp_path, lake.warehouse.as_uri()) as catalog:
+        other_location = str(tmp_path / directory)
+        other_source = create_source(catalog, "escaped", create_rows([7]), location=other_location)
+        if is_current_first:
+            table.sync(iceberg=location)
+        message = assert_refused(table, vlake.SourceMismatchError, iceberg=other_source)
+    table.sync(iceberg=location)
+    assert search_rows(table) == [{"id": 1}]
+    run_named_command(lake, message)
+    assert search_rows(table) == [{"id": 7}]
+
+
+def test_earlier_metadata_file_is_refused_after_an_upgrade(lake):
+    location = min(lake.store.glob("in/escaped/metadata/*.json")).relative_to(lake.store)
+    table = lake.connection.open_table("escaped")
+    assert_refused(table, vlake.StaleMetadataError, iceberg=location)
 
 
 def test_partition_columns_get_their_types(lake):

@@ -28,6 +28,12 @@ pub enum ErrorCode {
     SnapshotNotFound,
     /// No live row has the `id` of a search.
     RowNotFound,
+    /// The lake table of a sync, or one of its files, does not exist.
+    SourceNotFound,
+    /// The lake table of a sync is not the one that the table follows.
+    SourceMismatch,
+    /// The version of a sync does not descend from the synced one.
+    StaleMetadata,
     /// No call has this path.
     RouteNotFound,
     MethodNotAllowed,
@@ -48,6 +54,8 @@ impl ErrorCode {
     pub fn get_http_status(self) -> u16 {
         match self {
             Self::InvalidArgument => 400,
+            Self::SourceNotFound => 400,
+            Self::SourceMismatch | Self::StaleMetadata => 409,
             Self::Unauthenticated => 401,
             Self::PermissionDenied => 403,
             Self::TableNotFound
@@ -79,6 +87,9 @@ impl From<ErrorKind> for ErrorCode {
             ErrorKind::TableNotFound => Self::TableNotFound,
             ErrorKind::SnapshotNotFound => Self::SnapshotNotFound,
             ErrorKind::RowNotFound => Self::RowNotFound,
+            ErrorKind::SourceNotFound => Self::SourceNotFound,
+            ErrorKind::SourceMismatch => Self::SourceMismatch,
+            ErrorKind::StaleMetadata => Self::StaleMetadata,
             ErrorKind::TableExists => Self::TableExists,
             ErrorKind::IdempotencyKeyReused => Self::IdempotencyKeyReused,
             ErrorKind::SnapshotExpired => Self::SnapshotExpired,

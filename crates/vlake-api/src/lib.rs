@@ -49,8 +49,6 @@ pub const LOAD_HASH_HEADER: &str = "vlake-load-hash";
 pub const SEEN_SNAPSHOT_HEADER: &str = "vlake-seen-snapshot";
 /// A snapshot after which no delete without ids may have committed.
 pub const LOAD_SNAPSHOT_HEADER: &str = "vlake-load-snapshot";
-/// Begins the message of a sync that has found no table at the location of its source.
-pub const ABSENT_SOURCE_PREFIX: &str = "no source table: ";
 pub const MAX_IDEMPOTENCY_KEY_SIZE_BYTES: usize = 256;
 
 pub const MAX_BODY_SIZE_BYTES: usize = 256 << 20;

@@ -19,26 +19,17 @@ pub struct SyncRequest {
     /// Leaves out the rows whose vector is null, in place of refusing the version.
     #[serde(default, skip_serializing_if = "is_default")]
     pub skip_null_vectors: bool,
-    /// Changes nothing if the table has a later version than the `iceberg` file. For a file that a
-    /// catalog has named, since another client may have asked it later.
+    /// Accepts another source than the one that the table follows, or an earlier version. It always
+    /// commits, and begins a new epoch. Needs `expected_epoch`.
     #[serde(default, skip_serializing_if = "is_default")]
-    pub ignore_older: bool,
-    /// The name of the `iceberg` table in its catalog, as `namespace.table`. With `ignore_older`, the
-    /// file is also compared with the synced ones of other tables that had this name.
+    pub replace_source: bool,
+    /// The `source.epoch` of the table's status, or 0 if it has no source. With another epoch, a call with
+    /// `replace_source` changes nothing and fails with `source_mismatch`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub catalog_identifier: Option<String>,
-    /// When the client received the catalog's response, in Unix milliseconds. Another table that gets
-    /// the name needs a commit after this time, or after the node's if that is earlier.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub catalog_response_time_ms: Option<i64>,
-    /// A snapshot that the client has seen before it asked a catalog. The call fails if the table was
-    /// detached or dropped after it. With `ignore_older` or `handles_superseded`, every sync after it
-    /// counts as later.
+    pub expected_epoch: Option<u64>,
+    /// A snapshot that the client has seen. The call fails if the table was detached or dropped after it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub seen_snapshot: Option<u64>,
-    /// The client repeats the call after a response with `is_superseded`. Needs `seen_snapshot`.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub handles_superseded: bool,
 }
 
 /// The version of a lake table that a table is equal to.
@@ -48,6 +39,8 @@ pub struct SourceStatus {
     pub location: String,
     /// A Delta version, or an Iceberg snapshot id.
     pub version: String,
+    /// Increases with each first sync and each `replace_source`.
+    pub epoch: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -61,12 +54,4 @@ pub struct SyncResponse {
     pub removed_file_count: u64,
     /// Rows that were deleted from files that stay.
     pub deleted_row_count: u64,
-    /// True if the call has changed nothing, because another sync has followed `seen_snapshot`. A repeat
-    /// with this response's `snapshot` as `seen_snapshot` applies the source.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub is_superseded: bool,
-    /// Present if `ignore_older` has prevented the sync, because `iceberg` is older than the synced
-    /// metadata file. It names the possible causes and the remedy, and a client must report it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub stale_metadata_message: Option<String>,
 }

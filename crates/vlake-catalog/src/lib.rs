@@ -51,10 +51,8 @@ pub use state::id_runs::{IdRun, RowPosition};
 pub use state::operation::{IdempotencyKey, Operation, Receipt};
 pub use state::origins::RowOrigins;
 pub use state::pending::{BacklogLimits, FileSet, PendingWrite, PendingWrites, WriteRoute};
-pub use state::replacement::{
-    CarriedDeletes, IdFilter, IdHash, RemovedFile, Replacement, SourceChange, SourceVersion,
-    hash_id,
-};
+pub use state::replacement::{CarriedDeletes, IdFilter, IdHash, RemovedFile, Replacement, hash_id};
+pub use state::source::{SourceBinding, SourceChange, SourceVersion};
 pub use state::types::{
     BaseExtension, BaseRun, Build, BuildFailure, BuildOutput, DataFile, DeltaRun, FoldRound,
     Generation, ObjectRef, PartitionValue, Purge, RunObject, TableSettings,

@@ -104,6 +104,11 @@ impl Snapshot {
         self.get_state().files_with_skipped_rows.contains(file_id)
     }
 
+    /// Also counts the files that have been removed.
+    pub fn has_files_with_skipped_rows(&self) -> bool {
+        !self.get_state().files_with_skipped_rows.is_empty()
+    }
+
     pub fn get_uncovered_row_count(&self) -> u64 {
         self.get_state().get_uncovered_row_count()
     }

@@ -98,9 +98,9 @@ impl Connection {
         Ok(serde_json::from_slice(&self.fetch(request).await?)?)
     }
 
-    /// For a call that reports its work and has no idempotency key: only its first attempt can report it.
+    /// For a call that reports its work: only its first attempt can report it.
     pub async fn run_job<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T> {
-        Self { keeps_stalled_attempts: true, ..self.clone() }.fetch_json(request).await
+        Self { keeps_stalled_attempts: true, ..self.clone() }.write(request, None).await
     }
 
     pub async fn write<T: DeserializeOwned>(

@@ -18,6 +18,12 @@ pub enum ErrorKind {
     SnapshotNotFound,
     /// No live row has the id.
     RowNotFound,
+    /// The lake table of a sync, or one of its files, does not exist.
+    SourceNotFound,
+    /// The lake table of a sync is not the one to which the table is bound.
+    SourceMismatch,
+    /// The version of a sync is not known to be the synced one or a later one.
+    StaleMetadata,
     TableExists,
     IdempotencyKeyReused,
     SnapshotExpired,

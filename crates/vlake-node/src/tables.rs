@@ -216,7 +216,11 @@ pub(crate) fn create_key(key: Option<String>, content: &str) -> Option<Idempoten
 }
 
 pub fn describe_source(source: &vlake_catalog::SourceVersion) -> vlake_api::SourceStatus {
-    vlake_api::SourceStatus { location: source.location.clone(), version: source.version.clone() }
+    vlake_api::SourceStatus {
+        location: source.location.clone(),
+        version: source.version.clone(),
+        epoch: source.get_epoch(),
+    }
 }
 
 fn describe_recall(calibration: &Calibration) -> Option<RecallStatus> {

@@ -3,11 +3,13 @@
 //! A sync lists the version's files and deleted positions (`delta`, `iceberg`), compares them with the
 //! table's (`plan`), and commits the difference together with the version. That commit names the snapshot
 //! that it was planned on, and conflicts with every later write. So of concurrent syncs one commits, and
-//! the others of the same Delta directory plan again, unless the table was detached or dropped. Any other
-//! sync could undo a later one, so only a client that still waits for it repeats it.
+//! the others plan again, unless the table was detached or dropped. None can undo another, because the
+//! table's `binding` admits only later versions of one source.
 
+mod binding;
 mod delta;
 mod iceberg;
+mod legacy;
 mod listing;
 mod locations;
 mod parquet_file;
@@ -22,19 +24,21 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use vlake_api::{SyncRequest, SyncResponse, TableStatus};
-use vlake_catalog::{Snapshot, SourceVersion};
+use vlake_catalog::{IdempotencyKey, Snapshot, SourceVersion};
 use vlake_core::{Deadline, Error, ErrorKind, Result, SnapshotId};
 use vlake_node::{Node, describe_source};
 use vlake_table::{FileChange, SourceChange, WriteOptions};
+use xxhash_rust::xxh3::xxh3_128;
 
-use crate::listing::{Base, Listing, ListingOutcome};
+use crate::binding::SyncBase;
+use crate::listing::Listing;
 pub use crate::locations::StoreLocation;
 use crate::reader::{LakeReader, convert_damage, create_incomplete_source_error};
 
 /// How often a sync starts again because the table or the source has changed under it.
 const MAX_ATTEMPT_COUNT: usize = 10;
-/// The end of the message with which a registration refuses a missing data file.
-const MISSING_FILE_SUFFIX: &str = "does not exist in the store";
+/// A listing fails if a cleanup of the source deletes its files. This many failures in a row are final.
+const MAX_FAILED_LISTING_COUNT: usize = 3;
 /// Binds the idempotency key of a detachment, whose commit depends on the source that the table has.
 const DETACH_REQUEST_HASH: u128 = u128::from_be_bytes(*b"detach_source\0\0\0");
 
@@ -70,8 +74,19 @@ impl Synchronizer {
     }
 
     /// Returns when the version is visible. A sync runs to its end even if the caller gives up, and the
-    /// repeated call waits for it, so it may take longer than a client's timeout.
-    pub async fn sync_table(&self, table: &str, request: SyncRequest) -> Result<SyncResponse> {
+    /// repeated call waits for it, so it may take longer than a client's timeout. Only `replace_source`
+    /// uses `idempotency_key`: any other repeat finds its version, or a later one.
+    pub async fn sync_table(
+        &self,
+        table: &str,
+        request: SyncRequest,
+        idempotency_key: Option<String>,
+    ) -> Result<SyncResponse> {
+        check_request(&request)?;
+        let key = idempotency_key.filter(|_| request.replace_source).map(|key| IdempotencyKey {
+            key,
+            content_hash: xxh3_128(serde_json::json!(request).to_string().as_bytes()),
+        });
         let arrived_at = Instant::now();
         let head = self.read_head(table).await?;
         let first_snapshot = head.get_id();
@@ -88,7 +103,7 @@ impl Synchronizer {
         let (sender, receiver) = tokio::sync::oneshot::channel();
         let (synchronizer, table) = (self.clone(), table.to_owned());
         self.node.get_environment().spawn(async move {
-            let result = synchronizer.run_attempts(&table, &request, seen_snapshot).await;
+            let result = synchronizer.run_attempts(&table, &request, key, seen_snapshot).await;
             let error = result.as_ref().err().cloned();
             *turn = error.map(|error| FailedSync {
                 request,
@@ -113,7 +128,7 @@ impl Synchronizer {
         for _ in 0..MAX_ATTEMPT_COUNT {
             // A table without a source may have a first sync running, which this commit ends too.
             let expected = self.open_settled_head(table).await?.get_source().cloned();
-            let source = Some(SourceChange { expected, new: None, planned_snapshot: None });
+            let source = Some(SourceChange { expected, ..SourceChange::default() });
             let change = FileChange { source, ..FileChange::default() };
             match self.node.change_files(table, change, options.clone()).await {
                 Ok(_) => return self.node.get_table_status(table).await,
@@ -139,84 +154,54 @@ impl Synchronizer {
         &self,
         table: &str,
         request: &SyncRequest,
+        key: Option<IdempotencyKey>,
         seen_snapshot: SnapshotId,
     ) -> Result<SyncResponse> {
-        let mut failure: Option<FailedAttempt> = None;
-        let mut preferred_base = Base::Proven;
-        // Every sync after it counts as later. For a client that ignores `is_superseded` it is the head of the
-        // first attempt, which includes the syncs that arrived earlier at this node.
-        let mut start_snapshot = can_report_superseded(request).then_some(seen_snapshot);
-        // A fingerprint can have this time, and the attempts compare their fingerprints.
-        let started_at_ms = self.node.get_environment().get_unix_time().as_millis() as i64;
-        // A request may have waited for this node while the catalog's table was replaced.
-        let observed_at_ms =
-            request.catalog_response_time_ms.map_or(started_at_ms, |it| it.min(started_at_ms));
+        let (mut failure, mut failed_listing_count) = (None::<FailedAttempt>, 0);
         for _ in 0..MAX_ATTEMPT_COUNT {
             let head = self.open_settled_head(table).await?;
-            check_attachment(&head, seen_snapshot)?;
-            let start_snapshot = *start_snapshot.get_or_insert(head.get_id());
-            let later_version =
-                head.get_source().filter(|_| !head.is_unchanged_since(start_snapshot));
-            let is_of_catalog = request.ignore_older && request.iceberg.is_some();
-            if let Some(version) = later_version
-                && is_of_catalog
-                && request.seen_snapshot.is_some()
-            {
-                return report_superseded_sync(request, &head, version);
+            if let Some(response) = self.find_earlier_response(&head, key.as_ref()).await? {
+                return Ok(response);
             }
+            check_attachment(&head, seen_snapshot)?;
             let (store, budget) = self.node.get_write_resources();
             let reader = LakeReader::new(store, self.store_location.clone(), budget);
             let previous = failure.take().filter(|it| head.is_unchanged_since(it.snapshot));
-            let base = match &previous {
-                Some(previous) if previous.error.kind() == ErrorKind::Conflict => Base::None,
-                _ => preferred_base,
+            let mut base = SyncBase::new(&head, request)?;
+            // A conflict on an unchanged table means that only a full listing tells the change.
+            let (has_conflict, previous) = match previous {
+                Some(previous) if previous.error.kind() == ErrorKind::Conflict => (true, None),
+                previous => (false, previous),
             };
-            let is_upgrade = base == Base::Proven && head.get_source().is_some_and(is_of_format_2);
-            let listing =
-                list_version(&reader, request, head.get_source(), base, observed_at_ms).await;
-            let (version, error) = match listing {
-                Ok(outcome @ (ListingOutcome::Unchanged | ListingOutcome::Stale)) => {
-                    let version = head.get_source().expect("both outcomes need a synced version");
-                    let stale_metadata_message = (request.iceberg.as_deref())
-                        .filter(|_| matches!(outcome, ListingOutcome::Stale))
-                        .map(|location| format_stale_metadata_message(table, location));
-                    let response = describe_change(&head, version, &FileChange::default());
-                    return Ok(SyncResponse { stale_metadata_message, ..response });
+            base.is_incremental &= !has_conflict;
+            let (version, error) = match list_version(&reader, request, base).await {
+                Ok(None) => {
+                    let version = head.get_source().expect("only a synced version is unchanged");
+                    return Ok(describe_change(&head, version, &FileChange::default()));
                 }
-                Ok(ListingOutcome::Changed(listing)) => {
-                    // The age of a catalog's file is checked, and a Delta directory gives its newest version.
-                    if let Some(version) = later_version
-                        && !is_of_catalog
-                        && (request.delta.is_none() || listing.version.location != version.location)
-                    {
-                        return report_superseded_sync(request, &head, version);
-                    }
+                Ok(Some(listing)) => {
+                    failed_listing_count = 0;
                     let version = Some(listing.version.clone());
-                    if let Some(previous) = previous.filter(|it| {
-                        it.version == version && it.error.kind() != ErrorKind::Conflict
-                    }) {
+                    if let Some(previous) = previous.filter(|it| it.version == version) {
                         return Err(previous.error);
                     }
-                    match self.commit_version(request, reader, &head, *listing).await {
+                    match self.commit_version(request, key.as_ref(), reader, &head, listing).await {
                         Ok(response) => return Ok(response),
                         Err(error) => (version, error),
                     }
                 }
-                Err(error) if is_upgrade && error.kind() == ErrorKind::TooLarge => (None, error),
-                Err(error)
-                    if error.kind() != ErrorKind::InvalidArgument
-                        || previous.is_some_and(|it| it.error.to_string() == error.to_string()) =>
-                {
-                    return Err(error);
+                Err(error) => {
+                    failed_listing_count += 1;
+                    let may_be_transient = matches!(
+                        error.kind(),
+                        ErrorKind::InvalidArgument | ErrorKind::SourceNotFound
+                    );
+                    if !may_be_transient || failed_listing_count == MAX_FAILED_LISTING_COUNT {
+                        return Err(error);
+                    }
+                    (None, error)
                 }
-                Err(error) => (None, error),
             };
-            if is_upgrade && error.kind() == ErrorKind::TooLarge {
-                tracing::warn!(table, %error, "keeping the files that an earlier release has synced");
-                preferred_base = Base::Format2;
-            }
-            // With another base, the same version need not fail.
-            let version = version.filter(|_| !is_upgrade || preferred_base == Base::Proven);
             failure = Some(FailedAttempt { snapshot: head.get_id(), version, error });
         }
         let FailedAttempt { snapshot, version, error } = failure.expect("every attempt has failed");
@@ -226,9 +211,25 @@ impl Synchronizer {
         Err(if is_final { error } else { create_contention_error(table).with_source(error) })
     }
 
+    /// The response to the repeat of a replacement that `head` already includes.
+    async fn find_earlier_response(
+        &self,
+        head: &Snapshot,
+        key: Option<&IdempotencyKey>,
+    ) -> Result<Option<SyncResponse>> {
+        let Some(key) = key else { return Ok(None) };
+        let table = self.node.get_catalog().open_table(head.get_table_name()).await?;
+        if table.find_receipt(head, key).await?.is_none() {
+            return Ok(None);
+        }
+        let version = head.get_source().ok_or_else(|| create_detachment_error(head))?;
+        Ok(Some(describe_change(head, version, &FileChange::default())))
+    }
+
     async fn commit_version(
         &self,
         request: &SyncRequest,
+        key: Option<&IdempotencyKey>,
         reader: LakeReader,
         head: &Snapshot,
         listing: Listing,
@@ -241,15 +242,14 @@ impl Synchronizer {
         if !response.is_changed && head.get_source() == Some(&version) {
             return Ok(response);
         }
-        let options =
-            WriteOptions { skips_null_vectors: request.skip_null_vectors, ..Default::default() };
-        let write = self.node.change_files(head.get_table_name(), change, options);
-        match write.await {
+        let options = WriteOptions {
+            skips_null_vectors: request.skip_null_vectors,
+            request_hash: key.map(|key| key.content_hash),
+            ..key.map(|key| key.key.clone()).into()
+        };
+        match self.node.change_files(head.get_table_name(), change, options).await {
             Ok(receipt) => Ok(SyncResponse { snapshot: receipt.snapshot, ..response }),
-            Err(error)
-                if error.kind() == ErrorKind::InvalidArgument
-                    && error.to_string().ends_with(MISSING_FILE_SUFFIX) =>
-            {
+            Err(error) if error.kind() == ErrorKind::SourceNotFound => {
                 Err(create_incomplete_source_error(&error))
             }
             Err(error) => Err(error),
@@ -273,44 +273,35 @@ impl Synchronizer {
     }
 }
 
-/// Fails if the table was dropped or detached after `seen_snapshot`. A sync would undo the operator's act.
-fn check_attachment(head: &Snapshot, seen_snapshot: SnapshotId) -> Result<()> {
-    let (table, detach_snapshot) = (head.get_table_name(), head.get_last_detach_snapshot());
-    head.check_not_recreated(seen_snapshot)?;
-    if detach_snapshot > seen_snapshot {
-        return Err(Error::invalid_argument(format!(
-            "table {table:?} was detached from its source in snapshot {detach_snapshot}, after this \
-             sync began; a new sync attaches it again"
-        )));
+fn check_request(request: &SyncRequest) -> Result<()> {
+    if request.delta.is_some() == request.iceberg.is_some() {
+        return Err(Error::invalid_argument("a sync needs either delta or iceberg"));
+    }
+    if request.replace_source != request.expected_epoch.is_some() {
+        return Err(Error::invalid_argument(
+            "replace_source and expected_epoch need each other: send the source.epoch of the \
+             table's status, or 0 if it has no source",
+        ));
     }
     Ok(())
 }
 
-/// Earlier clients send `seen_snapshot` with every source, but check `is_superseded` only for a catalog.
-fn can_report_superseded(request: &SyncRequest) -> bool {
-    request.seen_snapshot.is_some()
-        && (request.handles_superseded || request.ignore_older && request.iceberg.is_some())
-}
-
-/// Another sync has brought `head` to `version`. A client that may ignore `is_superseded` gets an error
-/// after which it repeats the call.
-fn report_superseded_sync(
-    request: &SyncRequest,
-    head: &Snapshot,
-    version: &SourceVersion,
-) -> Result<SyncResponse> {
-    if !can_report_superseded(request) {
-        return Err(Error::unavailable(format!(
-            "another sync has changed table {:?} during this one: repeat it",
-            head.get_table_name()
-        )));
+/// Fails if the table was dropped or detached after `seen_snapshot`. A sync would undo the operator's act.
+fn check_attachment(head: &Snapshot, seen_snapshot: SnapshotId) -> Result<()> {
+    head.check_not_recreated(seen_snapshot)?;
+    if head.get_last_detach_snapshot() > seen_snapshot {
+        return Err(create_detachment_error(head));
     }
-    let response = describe_change(head, version, &FileChange::default());
-    Ok(SyncResponse { is_superseded: true, ..response })
+    Ok(())
 }
 
-fn is_of_format_2(version: &SourceVersion) -> bool {
-    delta::is_of_format_2(version) || iceberg::find_format_2_schema_id(version).is_some()
+fn create_detachment_error(head: &Snapshot) -> Error {
+    Error::invalid_argument(format!(
+        "table {:?} was detached from its source in snapshot {}, after this sync began; a new sync \
+         attaches it again",
+        head.get_table_name(),
+        head.get_last_detach_snapshot()
+    ))
 }
 
 fn create_contention_error(table: &str) -> Error {
@@ -319,38 +310,16 @@ fn create_contention_error(table: &str) -> Error {
     ))
 }
 
-fn format_stale_metadata_message(table: &str, location: &str) -> String {
-    format!(
-        "Iceberg metadata file {location:?} is older than a sync of table {table:?}, so nothing \
-         changed. Either a stale replica of the catalog has answered, or the source was restored \
-         from that file or replaced by the table of that file, and has had no commit since. To \
-         apply that, commit to the source, or sync the metadata file by name: \
-         vlake sync {table} --iceberg {location:?}"
-    )
-}
-
+/// Returns `None` if `base` has the requested version.
 async fn list_version(
     reader: &LakeReader,
     request: &SyncRequest,
-    previous: Option<&SourceVersion>,
-    base: Base,
-    observed_at_ms: i64,
-) -> Result<ListingOutcome> {
-    let (reader, request, previous) = (reader.clone(), request.clone(), previous.cloned());
-    let list = move || match (&request.delta, &request.iceberg) {
-        (Some(location), None) => {
-            let listing = delta::list_version(&reader, location, previous.as_ref(), base)?;
-            Ok(listing.map(Box::new).map_or(ListingOutcome::Unchanged, ListingOutcome::Changed))
-        }
-        (None, Some(location)) => iceberg::list_version(
-            &reader,
-            location,
-            previous.as_ref(),
-            &request,
-            base,
-            observed_at_ms,
-        ),
-        _ => Err(Error::invalid_argument("a sync needs either delta or iceberg")),
+    base: SyncBase,
+) -> Result<Option<Listing>> {
+    let (reader, request) = (reader.clone(), request.clone());
+    let list = move || match &request.delta {
+        Some(location) => delta::list_version(&reader, location, &base),
+        None => iceberg::list_version(&reader, &request.iceberg.unwrap_or_default(), &base),
     };
     let result = tokio::task::spawn_blocking(list).await.map_err(|error| {
         Error::invalid_argument("the source's metadata cannot be decoded").with_source(error)
@@ -370,7 +339,5 @@ fn describe_change(head: &Snapshot, version: &SourceVersion, change: &FileChange
         added_file_count: add.len() as u64,
         removed_file_count: remove.len() as u64,
         deleted_row_count: delete_positions.iter().map(|(_, positions)| positions.len()).sum(),
-        is_superseded: false,
-        stale_metadata_message: None,
     }
 }

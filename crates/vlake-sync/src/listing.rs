@@ -30,6 +30,8 @@ pub(crate) struct SourceFile {
 
 pub(crate) struct Listing {
     pub version: SourceVersion,
+    /// As in [`vlake_catalog::SourceChange`].
+    pub ancestor_ids: Vec<u64>,
     /// By absolute location, as the source writes it.
     pub files: BTreeMap<String, SourceFile>,
     /// With `Some`, `files` has only those that changed since the table's version, and these have left
@@ -41,26 +43,6 @@ pub(crate) struct Listing {
     pub declared_columns: Vec<String>,
     /// For a format that identifies columns by number.
     pub column_names: Option<ColumnNames>,
-}
-
-/// How the requested version relates to the synced one.
-pub(crate) enum ListingOutcome {
-    Unchanged,
-    /// With `ignore_older`, the Iceberg metadata file is older than the synced one.
-    Stale,
-    Changed(Box<Listing>),
-}
-
-/// Where a listing may start.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Base {
-    /// At the table's version, if its fingerprint proves that the source still has it.
-    Proven,
-    /// Also at a version with the weaker fingerprint of format version 2. Such a table's files have no
-    /// identity and are all registered again, unless that needs too much memory.
-    Format2,
-    /// At the first file.
-    None,
 }
 
 /// A fingerprint is the source's unique id, and after it whatever its format needs to resume.

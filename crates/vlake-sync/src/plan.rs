@@ -84,6 +84,7 @@ pub(crate) async fn plan_change(
         expected: head.get_source().cloned(),
         new: Some(listing.version),
         planned_snapshot: Some(head.get_id()),
+        ancestor_ids: listing.ancestor_ids,
     });
     Ok(change)
 }

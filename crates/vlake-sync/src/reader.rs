@@ -8,7 +8,6 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use vlake_api::ABSENT_SOURCE_PREFIX;
 use vlake_catalog::canonicalize_registered_path;
 use vlake_core::{Error, ErrorKind, MemoryBudget, Reservation, Resource, Result};
 use vlake_storage::{ObjectMetadata, Store};
@@ -114,9 +113,9 @@ impl LakeReader {
         Ok(())
     }
 
-    /// Returns `None` if `attempt`, which reads only what has changed, has failed in a way that a full
-    /// listing may avoid. The memory that it has kept is then released.
-    pub fn try_incremental<T>(
+    /// Returns `None` if `attempt`, which reads files that a sync can do without, has failed because of
+    /// those files. The memory that it has kept is then released.
+    pub fn try_optional_read<T>(
         &self,
         attempt: impl FnOnce() -> Result<Option<T>>,
     ) -> Result<Option<T>> {
@@ -127,7 +126,10 @@ impl LakeReader {
         match attempt().map_err(convert_damage) {
             Ok(None) => {}
             Err(error)
-                if matches!(error.kind(), ErrorKind::InvalidArgument | ErrorKind::TooLarge) => {}
+                if matches!(
+                    error.kind(),
+                    ErrorKind::InvalidArgument | ErrorKind::SourceNotFound | ErrorKind::TooLarge
+                ) => {}
             result => return result,
         }
         let mut state = self.state.lock();
@@ -183,9 +185,9 @@ impl LakeReader {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
-        let _reservation = self.reserve_memory((range.end - range.start) as usize)?;
+        let reservation = self.reserve_memory((range.end - range.start) as usize)?;
         let content = self.store.get_range(&path, range).await?;
-        Ok(Bytes::from_owner(ReservedBytes { content, _reservation }))
+        Ok(attach_reservation(content, reservation))
     }
 
     pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
@@ -210,9 +212,18 @@ pub(crate) fn convert_damage(error: Error) -> Error {
     }
 }
 
-/// A follower waits after this error, because the source's owner may be deleting it to create it again.
 pub(crate) fn create_incomplete_source_error(cause: &Error) -> Error {
-    Error::invalid_argument(format!("{ABSENT_SOURCE_PREFIX}a file is missing: {cause}"))
+    create_absent_source_error(format!("a file is missing: {cause}"))
+}
+
+/// A follower waits after this error, because the source's owner may be moving or repairing it.
+pub(crate) fn create_absent_source_error(message: String) -> Error {
+    Error::new(ErrorKind::SourceNotFound, format!("no source table: {message}"))
+}
+
+/// Releases `reservation` when the last reference to `content` is dropped.
+pub(crate) fn attach_reservation(content: Bytes, reservation: Reservation) -> Bytes {
+    Bytes::from_owner(ReservedBytes { content, _reservation: reservation })
 }
 
 struct ReservedBytes {

@@ -95,7 +95,7 @@ impl Fixture {
     }
 
     async fn sync_table(&self) -> Result<SyncResponse> {
-        self.synchronizer.sync_table("items", self.request.clone()).await
+        self.synchronizer.sync_table("items", self.request.clone(), None).await
     }
 
     /// Runs `interference` while a sync waits for its first request for `path`. As on another node, that
@@ -120,7 +120,7 @@ impl Fixture {
             interference.await;
             drop(resume_sender);
         };
-        tokio::join!(other.sync_table("items", self.request.clone()), interfere).0
+        tokio::join!(other.sync_table("items", self.request.clone(), None), interfere).0
     }
 
     async fn get_version_and_file_count(&self) -> (Option<String>, u64) {
@@ -219,24 +219,40 @@ async fn sync_that_loses_against_an_older_version_plans_again() {
 
 #[tokio::test]
 async fn running_sync_does_not_undo_the_sync_of_another_source() {
-    for (has_seen_snapshot, handles_superseded) in [(false, false), (true, false), (true, true)] {
+    for replace_source in [false, true] {
         let mut fixture = Fixture::start(|options| options).await;
-        fixture.request.handles_superseded = handles_superseded;
-        let node = fixture.synchronizer.node.clone();
-        let snapshot = node.get_table_status("items").await.unwrap().snapshot;
-        fixture.request.seen_snapshot = has_seen_snapshot.then_some(snapshot);
+        fixture.request.replace_source = replace_source;
+        fixture.request.expected_epoch = replace_source.then_some(0);
         let path = format!("_delta_log/{:020}.json", 0);
         let content = fixture.store.get(&format!("source/{path}")).await.unwrap();
         fixture.store.put(&format!("other/{path}"), content).await.unwrap();
         fixture.append_files(1, 0..1).await;
         let request = SyncRequest { delta: Some("other".into()), ..SyncRequest::default() };
         let sync_other =
-            fixture.synchronizer.sync_table("items", request).map(|it| _ = it.unwrap());
-        let result = fixture.interrupt_sync("source/0.parquet", sync_other).await;
+            fixture.synchronizer.sync_table("items", request, None).map(|it| _ = it.unwrap());
+        let error = fixture.interrupt_sync("source/0.parquet", sync_other).await.unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::SourceMismatch, "{error}");
         assert_eq!(fixture.get_version_and_file_count().await, (Some("0".into()), 0));
-        let expected = if handles_superseded { Ok(true) } else { Err(ErrorKind::Unavailable) };
-        assert_eq!(result.map(|it| it.is_superseded).map_err(|error| error.kind()), expected);
     }
+}
+
+#[tokio::test]
+async fn earlier_version_of_a_delta_directory_needs_a_replacement() {
+    let mut fixture = Fixture::start(|options| options).await;
+    fixture.append_files(1, 0..1).await;
+    fixture.append_files(2, 1..2).await;
+    let epoch = fixture.sync_table().await.unwrap().source.epoch;
+    fixture.store.delete(&format!("source/_delta_log/{:020}.json", 2)).await.unwrap();
+    assert_eq!(fixture.sync_table().await.unwrap_err().kind(), ErrorKind::StaleMetadata);
+    assert_eq!(fixture.get_version_and_file_count().await, (Some("2".into()), 2));
+
+    (fixture.request.replace_source, fixture.request.expected_epoch) = (true, Some(epoch));
+    assert!(fixture.sync_table().await.unwrap().source.epoch > epoch);
+    assert_eq!(fixture.get_version_and_file_count().await, (Some("1".into()), 1));
+
+    (fixture.request.replace_source, fixture.request.expected_epoch) = (false, None);
+    fixture.append_files(2, 2..4).await;
+    assert_eq!(fixture.sync_table().await.unwrap().added_file_count, 2);
 }
 
 #[tokio::test]
@@ -250,27 +266,36 @@ async fn listing_that_fails_because_of_a_cleanup_is_repeated() {
 }
 
 #[tokio::test]
-async fn files_of_format_version_2_are_registered_again_unless_that_needs_too_much_memory() {
-    for (file_count, expected_added_count) in [(10, 10), (5000, 0)] {
+async fn files_of_format_version_2_are_registered_again_in_one_full_sync() {
+    for (file_count, expected) in [(10, Ok(10)), (5000, Err(ErrorKind::TooLarge))] {
         let fixture =
             Fixture::start(|options| NodeOptions { write_memory_bytes: 4 << 20, ..options }).await;
         fixture.append_files(1, 0..file_count).await;
         let commit = fixture.store.head(&format!("source/_delta_log/{:020}.json", 1)).await;
         let commit = commit.unwrap().unwrap();
         let fingerprint = format!("0/{} {}", commit.size_bytes, commit.modified_at.as_nanos());
-        let new =
-            Some(SourceVersion { location: "source".into(), version: "1".into(), fingerprint });
+        let new = Some(SourceVersion {
+            location: "source".into(),
+            version: "1".into(),
+            fingerprint,
+            binding: None,
+        });
         let paths = (0..file_count).map(|number| format!("source/{number}.parquet")).collect();
         let change = FileChange {
-            source: Some(SourceChange { expected: None, new, planned_snapshot: None }),
+            source: Some(SourceChange { new, ..SourceChange::default() }),
             ..FileChange::from_paths(paths, Vec::new())
         };
         fixture.synchronizer.node.change_files("items", change, None).await.unwrap();
-        assert_eq!(fixture.sync_table().await.unwrap().added_file_count, expected_added_count);
-        fixture.append_files(2, file_count..file_count + 1).await;
-        assert_eq!(fixture.sync_table().await.unwrap().added_file_count, 1);
-        let expected = (Some("2".into()), u64::from(file_count) + 1);
-        assert_eq!(fixture.get_version_and_file_count().await, expected);
+        let result = fixture.sync_table().await;
+        assert_eq!(result.map(|it| it.added_file_count).map_err(|it| it.kind()), expected);
+        assert_eq!(
+            fixture.get_version_and_file_count().await,
+            (Some("1".into()), file_count.into())
+        );
+        if expected.is_ok() {
+            fixture.append_files(2, file_count..file_count + 1).await;
+            assert_eq!(fixture.sync_table().await.unwrap().added_file_count, 1);
+        }
     }
 }
 
@@ -293,7 +318,7 @@ async fn listing_above_the_memory_budget_is_refused_and_releases_its_memory() {
         Fixture::start(|options| NodeOptions { write_memory_bytes: 4 << 20, ..options }).await;
     fixture.commit_files(1, 0..10_000).await;
     let error =
-        fixture.synchronizer.sync_table("items", fixture.request.clone()).await.unwrap_err();
+        fixture.synchronizer.sync_table("items", fixture.request.clone(), None).await.unwrap_err();
     assert_eq!(error.kind(), ErrorKind::TooLarge, "{error}");
     let (_, budget) = fixture.synchronizer.node.get_write_resources();
     assert!(budget.try_reserve(budget.get_capacity_bytes()).is_some());

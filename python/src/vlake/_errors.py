@@ -44,9 +44,21 @@ class SnapshotExpiredError(VlakeError):
 
 
 class StaleMetadataError(VlakeError):
-    """The catalog names an older Iceberg metadata file than the synced one. Nothing changed."""
+    """The source's version does not descend from the synced one. Nothing changed."""
 
     code = "stale_metadata"
+
+
+class SourceMismatchError(VlakeError):
+    """The lake table is not the one that the table follows. Nothing changed."""
+
+    code = "source_mismatch"
+
+
+class SourceNotFoundError(InvalidArgumentError):
+    """The lake table, or one of its files, does not exist. Nothing changed."""
+
+    code = "source_not_found"
 
 
 class UnavailableError(VlakeError):
@@ -56,6 +68,7 @@ class UnavailableError(VlakeError):
 
 
 _ERROR_TYPES = {error_type.code: error_type for error_type in VlakeError.__subclasses__()}
+_ERROR_TYPES[SourceNotFoundError.code] = SourceNotFoundError
 
 
 def create_error(code: str, message: str) -> VlakeError:

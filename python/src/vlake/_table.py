@@ -275,6 +275,7 @@ class Table:
         delta: DeltaLocation | None = None,
         iceberg: IcebergLocation | None = None,
         skip_null_vectors: bool = False,
+        replace_source: bool = False,
     ) -> SyncResult:
         """Make the table equal to the newest version of a lake table, in one commit.
 
@@ -282,9 +283,14 @@ class Table:
         catalog, or a PyIceberg table, which is refreshed. Locations are relative to the store, or
         lie in a source. From then on the table refuses other writes, until `detach_source`.
 
-        Raises `StaleMetadataError` if the catalog names an older metadata file than the synced one.
+        Raises `SourceMismatchError` for another source than the one that the table follows, and
+        `StaleMetadataError` for an earlier version. `replace_source` accepts both.
         """
-        return self._sync_after(self.get_status().snapshot, delta, iceberg, skip_null_vectors)
+        status = self.get_status()
+        epoch = status.source.epoch if status.source else 0
+        return self._sync_after(
+            status.snapshot, delta, iceberg, skip_null_vectors, epoch if replace_source else None
+        )
 
     def _sync_after(
         self,
@@ -292,12 +298,17 @@ class Table:
         delta: DeltaLocation | None,
         iceberg: IcebergLocation | None,
         skip_null_vectors: bool,
+        replaced_epoch: int | None = None,
     ) -> SyncResult:
         response = sync_table(
-            self._transport, self._path, delta, iceberg, skip_null_vectors, seen_snapshot
+            self._transport,
+            self._path,
+            delta,
+            iceberg,
+            skip_null_vectors,
+            seen_snapshot,
+            replaced_epoch,
         )
-        if message := response.get("stale_metadata_message"):
-            raise StaleMetadataError(message)
         source = _parse_record(SourceStatus, response["source"])
         return _parse_record(SyncResult, response | {"source": source})
 
@@ -311,8 +322,9 @@ class Table:
     ) -> Iterator[SyncResult]:
         """Call `sync` for as long as the result is iterated, and yield each new version.
 
-        Raises once the table has been detached or dropped. Logs a `StaleMetadataError` as a
-        warning, and continues. So it does if the source is absent after a successful sync.
+        Raises once the table has been detached or dropped, or the source is another lake table.
+        Logs a `StaleMetadataError` as a warning, and continues. So it does if the source is absent
+        after a successful sync.
         """
         status = self.get_status()
         source, snapshot = status.source, status.snapshot

@@ -134,9 +134,12 @@ class Transport:
             return response
 
     def _repeat_job(self, path: str, body: bytes, stalled_attempts: StalledAttempts) -> Any:
+        key = uuid.uuid4().hex
         while True:
             try:
-                return self.write(path, body, stalled_attempts=stalled_attempts)
+                return self.write(
+                    path, body, idempotency_key=key, stalled_attempts=stalled_attempts
+                )
             except UnavailableError as error:
                 if not isinstance(error.__cause__, TimeoutError):
                     raise

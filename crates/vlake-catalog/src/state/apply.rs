@@ -11,7 +11,7 @@ use crate::log::paths::{Scope, find_file_object_kind};
 use crate::state::command::{Change, Command};
 use crate::state::operation::count_rows;
 use crate::state::origins::NewRows;
-use crate::state::replacement::check_no_source;
+use crate::state::source::check_no_source;
 use crate::state::tombstones::TombstoneBatch;
 use crate::state::{State, Watermarks};
 use crate::{

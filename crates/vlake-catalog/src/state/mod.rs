@@ -15,6 +15,7 @@ pub(crate) mod pending;
 pub(crate) mod purges;
 pub(crate) mod removals;
 pub(crate) mod replacement;
+pub(crate) mod source;
 pub(crate) mod tombstones;
 pub(crate) mod types;
 

@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::state::State;
 use crate::state::apply::require;
+use crate::state::source::{SourceChange, check_no_source};
 use crate::state::tombstones::TombstoneBatch;
 use crate::{Column, DeletionVectors, FileSet};
 
@@ -91,24 +92,6 @@ impl IdFilter {
     }
 }
 
-/// A version of the lake table that a table follows. The catalog only compares it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SourceVersion {
-    pub location: String,
-    pub version: String,
-    /// Tells versions of the same name apart.
-    pub fingerprint: String,
-}
-
-/// A compare-and-set. `None` is a table that follows no source.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SourceChange {
-    pub expected: Option<SourceVersion>,
-    pub new: Option<SourceVersion>,
-    /// The snapshot whose files were compared with `new`. Every later or pending write conflicts.
-    pub planned_snapshot: Option<SnapshotId>,
-}
-
 impl Replacement {
     fn iterate_changed_files(&self) -> impl Iterator<Item = FileId> {
         self.removed_files.iter().map(|file| file.id).chain(self.deleted_rows.keys().copied())
@@ -132,20 +115,7 @@ impl Replacement {
         }
         match &self.source {
             None => check_no_source(state)?,
-            Some(SourceChange { expected, planned_snapshot, .. }) => {
-                if let Some(snapshot) = *planned_snapshot {
-                    require!(
-                        state.is_unchanged_since(snapshot),
-                        "the table has changed since planned_snapshot {snapshot}"
-                    );
-                }
-                let is_pending = state.pending.iterate_replacements().any(|it| it.source.is_some());
-                require!(!is_pending, "another version of the source is pending");
-                require!(
-                    state.source.as_deref() == expected.as_ref(),
-                    "the table is no longer at the expected version of its source"
-                );
-            }
+            Some(change) => change.check(state)?,
         }
         let pending: Vec<_> = state.pending.iterate_replacements().collect();
         for file_id in self.iterate_changed_files() {
@@ -225,17 +195,6 @@ impl Replacement {
 
     pub fn count_removed_rows(&self) -> u64 {
         self.removed_files.iter().map(|file| u64::from(file.row_count)).sum()
-    }
-}
-
-/// The rows of a table that follows a source change only with the source's version.
-pub(crate) fn check_no_source(state: &State) -> Result<()> {
-    match state.get_latest_source().or(state.source.as_deref()) {
-        None => Ok(()),
-        Some(SourceVersion { location, .. }) => Err(Error::invalid_argument(format!(
-            "table {:?} follows {location}: change the rows there, and sync",
-            state.identity.name
-        ))),
     }
 }
 

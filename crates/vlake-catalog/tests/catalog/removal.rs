@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use vlake_catalog::{CarriedDeletes, DataFile, Operation, PartitionValue, RemovedFile};
-use vlake_catalog::{Replacement, SourceChange, SourceVersion};
+use vlake_catalog::{Replacement, SourceBinding, SourceChange, SourceVersion};
 use vlake_core::{ErrorKind, FileId};
 use vlake_storage::Store;
 
@@ -65,13 +65,13 @@ async fn source_changes_only_from_the_expected_version_and_survives_a_checkpoint
     let create_version = |version: u32| SourceVersion {
         location: "lake".into(),
         version: version.to_string(),
-        fingerprint: String::new(),
+        ..SourceVersion::default()
     };
     let advance_source = |expected: Option<u32>, new: u32| Replacement {
         source: Some(SourceChange {
             expected: expected.map(create_version),
             new: Some(create_version(new)),
-            planned_snapshot: None,
+            ..SourceChange::default()
         }),
         ..Replacement::default()
     };
@@ -101,16 +101,64 @@ async fn source_changes_only_from_the_expected_version_and_survives_a_checkpoint
 }
 
 #[tokio::test(start_paused = true)]
+async fn source_only_moves_forward_within_its_epoch() {
+    use ErrorKind::{Conflict, SourceMismatch, StaleMetadata};
+    let fixture = Fixture::new().await;
+    let node = fixture.start_node().await;
+    // The epoch, the UUID, the commit id and its ancestors, the sequence number and the expected error.
+    let steps: [(_, _, &[u64], _, _); _] = [
+        (1, "a", &[10], 5, None),
+        (1, "a", &[11, 10], 5, None),
+        (1, "a", &[10], 5, Some(StaleMetadata)),
+        (1, "a", &[12, 10], 5, Some(StaleMetadata)),
+        (1, "b", &[12, 11], 6, Some(SourceMismatch)),
+        (1, "a", &[20, 19], 6, None),
+        (2, "a", &[19], 6, None),
+        (2, "a", &[21, 20, 19], 7, Some(StaleMetadata)),
+        (2, "a", &[30, 19], 6, None),
+        (1, "a", &[31, 30], 7, Some(Conflict)),
+        (3, "b", &[1], 0, None),
+    ];
+    for (epoch, uuid, commit_ids, sequence_number, expected_error) in steps {
+        let binding = Some(SourceBinding {
+            epoch,
+            uuid: uuid.into(),
+            commit_id: Some(commit_ids[0]),
+            max_sequence_number: Some(sequence_number),
+            abandoned_commit_ids: Vec::from_iter((epoch == 2).then_some(20)),
+            ..SourceBinding::default()
+        });
+        let expected = node.get_head().await.get_source().cloned();
+        let new = Some(SourceVersion { binding, ..SourceVersion::default() });
+        let source = Some(SourceChange {
+            expected: expected.clone(),
+            new: new.clone(),
+            ancestor_ids: commit_ids[1..].to_vec(),
+            ..SourceChange::default()
+        });
+        let replacement = Replacement { source, ..Replacement::default() };
+        let error = replace_files(&node, Vec::new(), replacement).await.err();
+        assert_eq!(error, expected_error, "{commit_ids:?}");
+        let head = fixture.start_node().await.get_head().await;
+        assert_eq!(head.get_source(), if error.is_none() { new } else { expected }.as_ref());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn source_change_conflicts_with_every_write_after_its_planned_snapshot() {
     let fixture = Fixture::new().await;
     let node = fixture.start_node().await;
     let change_source = async |new: Option<SourceVersion>, planned_snapshot| {
-        let source = Some(SourceChange { expected: None, new, planned_snapshot });
+        let source = Some(SourceChange { new, planned_snapshot, ..SourceChange::default() });
         replace_files(&node, Vec::new(), Replacement { source, ..Replacement::default() }).await
     };
     let attach = async |snapshot| {
         let [location, version, fingerprint] = ["lake", "0", ""].map(String::from);
-        change_source(Some(SourceVersion { location, version, fingerprint }), Some(snapshot)).await
+        change_source(
+            Some(SourceVersion { location, version, fingerprint, binding: None }),
+            Some(snapshot),
+        )
+        .await
     };
     let snapshot = node.get_head().await.get_id();
     node.append(&[1, 2]).await;

@@ -19,57 +19,45 @@ use delta_kernel::schema::{DataType, SchemaRef};
 use delta_kernel::table_features::ColumnMappingMode;
 use delta_kernel::{DeltaErrorCondition, KernelError, KernelResult, Snapshot, Version};
 use url::Url;
-use vlake_api::ABSENT_SOURCE_PREFIX;
-use vlake_catalog::SourceVersion;
+use vlake_catalog::{SourceBinding, SourceVersion};
 use vlake_core::{Error, ErrorKind, Result};
 use vlake_table::PartitionValue;
 
 use self::actions::{ActionColumns, COMMIT_COLUMNS, SCAN_COLUMNS, extract_actions};
 use self::engine::{DeltaEngine, format_directory_url, format_location};
-use crate::listing::{
-    Base, Listing, SourceFile, compute_hash, format_fingerprint, split_fingerprint,
-};
+use crate::binding::SyncBase;
+use crate::listing::{Listing, SourceFile, compute_hash, format_fingerprint, split_fingerprint};
 use crate::locations::format_directory;
-use crate::reader::{LakeReader, create_incomplete_source_error};
+use crate::reader::{LakeReader, create_absent_source_error, create_incomplete_source_error};
 
 /// A commit's `commitInfo` is at its start or at its end, and a commit can be larger than memory.
 const COMMIT_SAMPLE_SIZE_BYTES: u64 = 64 << 10;
 
-/// Returns `None` if `previous` is the newest version of the table at `location`.
+/// Returns `None` if `base` has the newest version of the table at `location`.
 pub(crate) fn list_version(
     reader: &LakeReader,
     location: &str,
-    previous: Option<&SourceVersion>,
-    base: Base,
+    base: &SyncBase,
 ) -> Result<Option<Listing>> {
-    let table = DeltaTable::open(reader, location)?;
-    if let Some(previous) = previous.filter(|previous| previous.location == table.name)
+    let table = DeltaTable::open(reader, location, base)?;
+    if let Some(previous) = &base.version
+        && base.is_incremental
+        && previous.location == table.name
         && let Ok(version) = previous.version.parse::<Version>()
     {
         let (table_id, commit) = split_fingerprint(previous);
-        let is_trusted = base == Base::Format2 && is_of_format_2(previous);
-        let is_synced_commit = |description: &String| {
-            description == commit || (is_trusted && description.starts_with(&format!("{commit} ")))
-        };
-        let find_commit =
-            || Ok::<_, Error>(table.describe_commit(version)?.filter(is_synced_commit));
+        let has_synced_commit =
+            || Ok::<_, Error>(table.describe_commit(version)?.as_deref() == Some(commit));
         let has_next_version = table.has_later_version(version)?;
-        if let Some(commit) = find_commit()? {
-            if !has_next_version {
-                let fingerprint = format_fingerprint(table_id, commit);
-                return Ok(is_trusted.then(|| Listing {
-                    version: SourceVersion { fingerprint, ..previous.clone() },
-                    files: BTreeMap::new(),
-                    removed_locations: Some(Vec::new()),
-                    entry_count: None,
-                    declared_columns: Vec::new(),
-                    column_names: None,
-                }));
+        if has_synced_commit()? {
+            // The fingerprint of an earlier release lacks the types of the schema.
+            if !has_next_version && previous.binding.is_some() {
+                return Ok(None);
             }
             // The checkpoint below the base may be gone, and a newer one may save the memory of many commits.
-            if let Some(listing) = reader.try_incremental(|| table.list_changes(version))?
+            if let Some(listing) = reader.try_optional_read(|| table.list_changes(version))?
                 && split_fingerprint(&listing.version).0 == table_id
-                && find_commit()?.is_some()
+                && has_synced_commit()?
             {
                 return Ok(Some(listing));
             }
@@ -78,24 +66,32 @@ pub(crate) fn list_version(
     table.list_all_files().map(Some)
 }
 
-/// Its fingerprint has only the size and the time of the commit.
-pub(crate) fn is_of_format_2(version: &SourceVersion) -> bool {
-    split_fingerprint(version).1.split(' ').count() == 2
+/// The log in a directory is linear, so a version number identifies and orders its commits.
+pub(crate) fn create_binding(uuid: &str, directory: &str, version: Version) -> SourceBinding {
+    SourceBinding {
+        uuid: uuid.to_owned(),
+        directory: Some(directory.to_owned()),
+        commit_id: Some(version),
+        max_sequence_number: Some(version as i64),
+        ..SourceBinding::default()
+    }
 }
 
-struct DeltaTable {
+struct DeltaTable<'a> {
+    base: &'a SyncBase,
     engine: DeltaEngine,
     /// The table's path, as the status shows it.
     name: String,
     root: Url,
 }
 
-impl DeltaTable {
-    fn open(reader: &LakeReader, location: &str) -> Result<Self> {
+impl<'a> DeltaTable<'a> {
+    fn open(reader: &LakeReader, location: &str, base: &'a SyncBase) -> Result<Self> {
         let name = reader.resolve_path(location)?;
         let root = format_directory_url(&reader.store_location.make_absolute(&name));
         let root = root.map_err(|error| reader.convert_error(&format!("{location:?}"), error))?;
         Ok(Self {
+            base,
             engine: DeltaEngine { reader: reader.clone(), preloaded_content: None },
             name,
             root,
@@ -145,6 +141,10 @@ impl DeltaTable {
             self.check(Snapshot::builder_for(&self.root).at_version(base_version).build(engine))?;
         let newest =
             self.check(Snapshot::builder_from(base).skip_new_checkpoints().build(engine))?;
+        if newest.version() == base_version {
+            let listing = self.list_files(&newest, std::iter::empty(), &COMMIT_COLUMNS)?;
+            return Ok(Some(Listing { removed_locations: Some(Vec::new()), ..listing }));
+        }
         let changes =
             self.check(newest.clone().incremental_scan_builder(base_version).build(engine))?;
         let Some(mut changes) = changes else { return Ok(None) };
@@ -162,8 +162,8 @@ impl DeltaTable {
     fn list_all_files(&self) -> Result<Listing> {
         let log_directory = self.get_log_directory();
         if self.engine.reader.list_names(&log_directory, "0")?.next().transpose()?.is_none() {
-            return Err(Error::invalid_argument(format!(
-                "{ABSENT_SOURCE_PREFIX}delta {:?} is not a Delta table: it has no file in _delta_log",
+            return Err(create_absent_source_error(format!(
+                "delta {:?} is not a Delta table: it has no file in _delta_log",
                 self.name
             )));
         }
@@ -187,6 +187,8 @@ impl DeltaTable {
         columns: &'static ActionColumns,
     ) -> Result<Listing> {
         let configuration = snapshot.table_configuration();
+        let binding = create_binding(configuration.metadata().id(), &self.name, snapshot.version());
+        let binding = Some(self.base.bind_version(binding, &[])?);
         if configuration.column_mapping_mode() != ColumnMappingMode::None {
             return Err(Error::invalid_argument(format!(
                 "Delta table {:?} uses column mapping (delta.columnMapping.mode), which vlake does not \
@@ -230,10 +232,12 @@ impl DeltaTable {
                 configuration.metadata().id(),
                 commit.unwrap_or_default(),
             )),
+            binding,
         };
         let declared_columns = schema.fields().map(|field| field.name().clone()).collect();
         Ok(Listing {
             version,
+            ancestor_ids: Vec::new(),
             files,
             removed_locations: None,
             entry_count: None,

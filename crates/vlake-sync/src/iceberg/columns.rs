@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::{
-    MappedField, NameMapping, NestedField, Schema, SchemaRef, StructType, TableMetadata, Type,
+    MappedField, NameMapping, NestedField, SchemaRef, StructType, TableMetadata, Type,
 };
 use parquet::basic::Repetition;
 use parquet::schema::types::{Type as StoredType, TypePtr};
@@ -246,11 +246,4 @@ fn find_element(list: &StoredType) -> &StoredType {
         [element] if !is_element && !is_repeated(element) => element,
         _ => repeated,
     }
-}
-
-pub(super) fn has_escaped_names(schema: &Schema) -> bool {
-    schema
-        .field_id_to_fields()
-        .values()
-        .any(|field| list_escaped_names(&field.name).next().is_some())
 }

@@ -3,16 +3,17 @@
 use std::collections::BTreeMap;
 use std::io::Read;
 
+use bytes::Bytes;
 use flate2::read::MultiGzDecoder;
 use iceberg::spec::TableMetadata;
 use serde::Deserialize;
 use serde_json::Value;
 use serde_json::value::RawValue;
-use vlake_api::ABSENT_SOURCE_PREFIX;
-use vlake_core::{Error, Result};
+use vlake_core::Result;
 
+use super::lineage::Commit;
 use crate::locations::format_directory;
-use crate::reader::LakeReader;
+use crate::reader::{LakeReader, attach_reservation, create_absent_source_error};
 
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 /// The memory that parsing takes for each byte of JSON.
@@ -22,8 +23,11 @@ const METADATA_SUFFIXES: [&str; 3] = [".gz.metadata.json", ".metadata.json.gz", 
 /// These fields grow with the number of snapshots, and a sync reads none of them.
 const UNUSED_FIELDS: [&str; 4] = ["snapshot-log", "refs", "statistics", "partition-statistics"];
 
-/// The content of a metadata file, and its location.
-type MetadataFile = (TableMetadata, String);
+pub(super) struct MetadataFile {
+    pub location: String,
+    pub metadata: TableMetadata,
+    pub commit: Commit,
+}
 
 /// What `version-hint.text` says.
 struct VersionHint {
@@ -52,14 +56,13 @@ pub(super) fn read_metadata(
     match list_candidates(reader, &directory)? {
         (Some(name), Some(hint)) if is_of_catalog(&hint.file_name) => {
             let numbered_file = read_file(&name)?;
-            let numbered_at_ms = numbered_file.0.last_updated_ms();
-            if has_ancestor(&numbered_file.0, &hint.file_name) {
+            let numbered_at_ms = numbered_file.commit.last_updated_ms;
+            if numbered_file.commit.has_ancestor(&hint.file_name) {
                 return Ok(numbered_file);
             }
             match read_file(&hint.file_name) {
-                Ok((hinted, _))
-                    if hinted.last_updated_ms() < numbered_at_ms
-                        && !has_ancestor(&hinted, &name) =>
+                Ok(MetadataFile { commit, .. })
+                    if commit.last_updated_ms < numbered_at_ms && !commit.has_ancestor(&name) =>
                 {
                     Ok(numbered_file)
                 }
@@ -72,9 +75,8 @@ pub(super) fn read_metadata(
         }
         (Some(name), _) => read_file(&name),
         (None, Some(hint)) => read_file(&hint.file_name),
-        (None, None) => Err(Error::invalid_argument(format!(
-            "{ABSENT_SOURCE_PREFIX}\
-             iceberg {location:?} is neither a *.metadata.json file nor a directory with \
+        (None, None) => Err(create_absent_source_error(format!(
+            "iceberg {location:?} is neither a *.metadata.json file nor a directory with \
              metadata/vN.metadata.json or metadata/version-hint.text. If a catalog manages the table, \
              only it knows the current version: pass that metadata file, or the table of the catalog"
         ))),
@@ -86,25 +88,36 @@ fn read_metadata_file(
     location: String,
     base_snapshot_id: Option<i64>,
 ) -> Result<MetadataFile> {
-    let subject = format!("Iceberg metadata {location:?}");
-    let (mut content, mut reservation) = (reader.read(&location, None)?, None);
-    if content.starts_with(&GZIP_MAGIC) {
-        let (mut decoder, mut text) = (MultiGzDecoder::new(&*content), Vec::new());
-        while (decoder.by_ref().take(DECOMPRESSION_STEP_BYTES))
-            .read_to_end(&mut text)
-            .map_err(|error| reader.convert_error(&subject, error))?
-            > 0
-        {
-            // One reservation of the whole size tells a file that is too large from a busy node.
-            drop(reservation);
-            reservation = Some(reader.reserve_memory(text.len())?);
-        }
-        content = text.into();
-    }
-    let convert_error = |error| reader.convert_error(&subject, error);
+    let content = read_text(reader, &location)?;
+    let convert_error = |error| reader.convert_error(&describe_file(&location), error);
     let fields = UsedFields::extract(&content, base_snapshot_id).map_err(convert_error)?;
     reader.keep_memory(fields.count_bytes() * EXPANSION_FACTOR)?;
-    Ok((fields.parse_metadata().map_err(convert_error)?, location))
+    let (metadata, commit) = fields.parse_metadata().map_err(convert_error)?;
+    Ok(MetadataFile { location, metadata, commit })
+}
+
+/// The decompressed content of a metadata file. Its memory stays reserved for as long as it is held.
+pub(super) fn read_text(reader: &LakeReader, location: &str) -> Result<Bytes> {
+    let content = reader.read(location, None)?;
+    if !content.starts_with(&GZIP_MAGIC) {
+        return Ok(content);
+    }
+    let (mut decoder, mut text) = (MultiGzDecoder::new(&*content), Vec::new());
+    let mut reservation = reader.reserve_memory(0)?;
+    while (decoder.by_ref().take(DECOMPRESSION_STEP_BYTES))
+        .read_to_end(&mut text)
+        .map_err(|error| reader.convert_error(&describe_file(location), error))?
+        > 0
+    {
+        // One reservation of the whole size tells a file that is too large from a busy node.
+        drop(reservation);
+        reservation = reader.reserve_memory(text.len())?;
+    }
+    Ok(attach_reservation(text.into(), reservation))
+}
+
+fn describe_file(location: &str) -> String {
+    format!("Iceberg metadata {location:?}")
 }
 
 /// The parts of a metadata file that a sync needs, as JSON text.
@@ -138,7 +151,7 @@ impl<'a> UsedFields<'a> {
         self.snapshots.iter().chain(self.other_fields.values()).map(|it| it.get().len()).sum()
     }
 
-    fn parse_metadata(&self) -> serde_json::Result<TableMetadata> {
+    fn parse_metadata(&self) -> serde_json::Result<(TableMetadata, Commit)> {
         let mut snapshots = serde_json::to_value(&self.snapshots)?;
         // Some writers omit the `operation` that the library requires. A sync reads no summary.
         for snapshot in
@@ -148,16 +161,13 @@ impl<'a> UsedFields<'a> {
         }
         let mut metadata = serde_json::to_value(&self.other_fields)?;
         metadata["snapshots"] = snapshots;
-        serde_json::from_value(metadata)
+        let commit = Commit::deserialize(&metadata)?;
+        Ok((serde_json::from_value(metadata)?, commit))
     }
 }
 
-fn get_file_name(location: &str) -> &str {
+pub(super) fn get_file_name(location: &str) -> &str {
     location.rsplit('/').next().unwrap_or_default()
-}
-
-fn has_ancestor(metadata: &TableMetadata, file_name: &str) -> bool {
-    metadata.metadata_log().iter().any(|it| get_file_name(&it.metadata_file) == file_name)
 }
 
 fn strip_metadata_suffix(name: &str) -> Option<&str> {

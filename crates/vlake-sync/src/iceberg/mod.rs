@@ -6,7 +6,7 @@
 mod columns;
 mod deletes;
 mod escaped_names;
-mod history;
+mod lineage;
 mod manifests;
 mod metadata;
 mod types;
@@ -15,20 +15,19 @@ use std::collections::{BTreeMap, HashSet};
 
 use iceberg::spec::{Snapshot, TableMetadata, Transform};
 use serde::{Deserialize, Serialize};
-use vlake_api::SyncRequest;
 use vlake_catalog::SourceVersion;
 use vlake_core::{Error, Result};
-use vlake_table::{DeclaredSchema, PartitionValue};
+use vlake_table::PartitionValue;
 
 pub(crate) use self::columns::ColumnNames;
 use self::deletes::apply_deletes;
-use self::history::{History, Observation};
+pub(crate) use self::lineage::identify_source;
 use self::manifests::{
     Entry, Manifest, convert_partition_value, read_manifest_list, reject_encryption,
 };
-use crate::listing::{
-    Base, Listing, ListingOutcome, SourceFile, compute_hash, format_fingerprint, split_fingerprint,
-};
+use self::metadata::MetadataFile;
+use crate::binding::SyncBase;
+use crate::listing::{Listing, SourceFile, compute_hash, format_fingerprint, split_fingerprint};
 use crate::reader::LakeReader;
 
 /// The version of a table that has no snapshot yet.
@@ -36,10 +35,8 @@ const NO_SNAPSHOT: &str = "none";
 const NAME_MAPPING_PROPERTY: &str = "schema.name-mapping.default";
 
 /// What a fingerprint has beside the table's id.
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct State {
-    #[serde(flatten)]
-    history: History,
     /// Of the schema and the name mapping.
     schema_hash: u64,
     /// Of what decides the paths under which the table has the snapshot's files.
@@ -48,12 +45,7 @@ struct State {
 
 /// Returns `None` for a Delta source, and for a fingerprint of format version 2.
 fn parse_state(version: &SourceVersion) -> Option<State> {
-    let fields: serde_json::Value = serde_json::from_str(split_fingerprint(version).1).ok()?;
-    let mut state = State::deserialize(&fields).ok()?;
-    if let Some(id) = fields["predecessor_id"].as_str() {
-        state.history.add_predecessor(compute_hash(&id));
-    }
-    Some(state)
+    serde_json::from_str(split_fingerprint(version).1).ok()
 }
 
 struct LiveFile {
@@ -61,38 +53,23 @@ struct LiveFile {
     sequence_number: i64,
 }
 
-/// Returns `Stale` only with `ignore_older`, if `previous` is a later version of the table at `location`.
+/// Returns `None` if `base` has the version at `location`.
 pub(crate) fn list_version(
     reader: &LakeReader,
     location: &str,
-    previous: Option<&SourceVersion>,
-    request: &SyncRequest,
-    base: Base,
-    observed_at_ms: i64,
-) -> Result<ListingOutcome> {
+    base: &SyncBase,
+) -> Result<Option<Listing>> {
+    let previous = base.version.as_ref();
     let synced_snapshot_id = previous.and_then(|it| it.version.parse().ok());
-    let (metadata, file_location) = metadata::read_metadata(reader, location, synced_snapshot_id)?;
+    let MetadataFile { location, metadata, commit } =
+        metadata::read_metadata(reader, location, synced_snapshot_id)?;
     let table = IcebergTable { reader, metadata: &metadata };
     let (schema, snapshot) = (metadata.current_schema().as_struct(), metadata.current_snapshot());
-    let (log, table_path) = (metadata.metadata_log(), reader.resolve_path(metadata.location())?);
-    let observation = Observation {
-        table_hash: compute_hash(&metadata.uuid().to_string()),
-        file_hash: hash_metadata_file(&file_location, metadata.last_updated_ms()),
-        ancestor_hashes: (log.iter())
-            .map(|it| hash_metadata_file(&it.metadata_file, it.timestamp_ms))
-            .collect(),
-        latest_update_ms: (log.iter().map(|it| it.timestamp_ms))
-            .fold(metadata.last_updated_ms(), i64::max),
-        identifier_hash: request.catalog_identifier.as_ref().map(compute_hash),
-        has_synced_location: previous.is_some_and(|it| it.location == table_path),
-        observed_at_ms,
-    };
-    let synced = previous.and_then(parse_state);
-    let synced_hash = previous.map(|it| compute_hash(&split_fingerprint(it).0));
-    let is_same_source = synced_hash == Some(observation.table_hash);
-    let synced_history = synced.as_ref().map(|it| &it.history);
+    let table_path = reader.resolve_path(metadata.location())?;
+    let source = identify_source(&metadata.uuid().to_string(), &table_path);
+    let (binding, ancestor_ids) = lineage::bind_commit(reader, base, source, &location, &commit)?;
+    let is_same_source = base.binding.as_ref().is_some_and(|it| it.is_same_source(&binding));
     let state = State {
-        history: History::record_sync(synced_history, synced_hash, &observation),
         schema_hash: compute_hash(&(
             serde_json::json!(schema).to_string(),
             metadata.properties().get(NAME_MAPPING_PROPERTY),
@@ -105,49 +82,29 @@ pub(crate) fn list_version(
         version: metadata.current_snapshot_id().map_or(NO_SNAPSHOT.to_owned(), |id| id.to_string()),
         fingerprint: declared_schema
             .extend_fingerprint(format_fingerprint(metadata.uuid(), serde_json::json!(state))),
+        binding: Some(binding),
     };
-    let synced_snapshot = synced_snapshot_id.and_then(|id| metadata.snapshot_by_id(id));
-    let (mut base_snapshot, mut has_checked_table_files) = (None, false);
-    if let (Some(previous), Some(synced), Some(synced_hash)) = (previous, synced, synced_hash) {
-        if is_same_source
-            && observation.has_synced_location
-            && previous.version == version.version
-            && synced == state
-            && DeclaredSchema::from_version(previous) == declared_schema
-        {
-            return Ok(ListingOutcome::Unchanged);
-        }
-        if request.ignore_older && synced.history.is_stale(synced_hash, &observation) {
-            return Ok(ListingOutcome::Stale);
-        }
-        has_checked_table_files = is_same_source && synced.schema_hash == state.schema_hash;
-        base_snapshot = synced_snapshot.filter(|it| {
-            has_checked_table_files && table.hash_paths(Some(it)) == synced.paths_hash
-        });
-    } else if let Some(previous) = previous.filter(|_| request.ignore_older)
-        && is_same_source
-        // A fingerprint of format version 2 has no timestamp.
-        && let Some(synced_number) = find_format_2_field(previous, "last_sequence_number")
-        && metadata.last_sequence_number() < synced_number
-    {
-        return Ok(ListingOutcome::Stale);
-    } else if let Some(previous) = previous.filter(|_| base == Base::Format2) {
-        has_checked_table_files = previous.location == version.location
-            && is_same_source
-            && find_format_2_schema_id(previous) == Some(metadata.current_schema_id().into())
-            && !columns::has_escaped_names(metadata.current_schema());
-        base_snapshot = synced_snapshot.filter(|_| has_checked_table_files);
+    if previous == Some(&version) {
+        return Ok(None);
     }
+    // The table's files have passed the check of their columns against the synced schema.
+    let checked_state = (previous.and_then(parse_state))
+        .filter(|synced| is_same_source && synced.schema_hash == state.schema_hash);
+    let has_checked_table_files = checked_state.is_some();
+    let base_snapshot =
+        synced_snapshot_id.and_then(|id| metadata.snapshot_by_id(id)).filter(|it| {
+            checked_state.is_some_and(|synced| synced.paths_hash == table.hash_paths(Some(it)))
+        });
     let column_names = Some(ColumnNames::new(&metadata, has_checked_table_files)?);
 
     let manifests = snapshot.map_or(Ok(Vec::new()), |snapshot| table.list_manifests(snapshot))?;
     let (data_manifests, delete_manifests) = split_manifests(&manifests);
     let entry_count: Option<usize> = data_manifests.iter().map(|it| it.live_entry_count).sum();
-    let base_snapshot = base_snapshot.filter(|_| base != Base::None && entry_count.is_some());
+    let base_snapshot = base_snapshot.filter(|_| base.is_incremental && entry_count.is_some());
     // The base's files may have been deleted by now.
     let list_changes =
         || base_snapshot.map_or(Ok(None), |base| table.list_changes(base, &manifests));
-    let (mut files, removed_locations) = match reader.try_incremental(list_changes)? {
+    let (mut files, removed_locations) = match reader.try_optional_read(list_changes)? {
         Some((files, removed_locations)) => (files, Some(removed_locations)),
         None => (table.list_data_files(&data_manifests)?, None),
     };
@@ -160,28 +117,15 @@ pub(crate) fn list_version(
     apply_deletes(reader, &deletes, &mut files)?;
     let files = files.into_iter().map(|(location, live)| (location, live.file)).collect();
     let declared_columns = schema.fields().iter().map(|field| field.name.clone()).collect();
-    Ok(ListingOutcome::Changed(Box::new(Listing {
+    Ok(Some(Listing {
         version,
+        ancestor_ids,
         files,
         removed_locations,
         entry_count,
         declared_columns,
         column_names,
-    })))
-}
-
-/// Only a fingerprint of format version 2 has it.
-pub(crate) fn find_format_2_schema_id(version: &SourceVersion) -> Option<i64> {
-    find_format_2_field(version, "schema_id")
-}
-
-fn find_format_2_field(version: &SourceVersion, name: &str) -> Option<i64> {
-    serde_json::from_str::<serde_json::Value>(split_fingerprint(version).1).ok()?[name].as_i64()
-}
-
-/// The directory is left out, because a client and the log may spell it differently.
-fn hash_metadata_file(location: &str, updated_at_ms: i64) -> u64 {
-    compute_hash(&(location.rsplit('/').next(), updated_at_ms))
+    }))
 }
 
 struct IcebergTable<'a> {

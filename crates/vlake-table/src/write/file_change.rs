@@ -151,7 +151,7 @@ impl Writer {
             Box::pin(self.check_skipped_files(head, &plan, &change, &deletion_vectors)).await?;
             Box::pin(self.carry_deletes(head, &mut plan, deletion_vectors)).await?;
         }
-        Ok(PreparedWrite::Replacement(plan))
+        Ok(PreparedWrite::Replacement(Box::new(plan)))
     }
 
     /// Fails with `Conflict` if one of the files is pending, unless `is_dry_run`.
@@ -273,8 +273,10 @@ impl Writer {
         if is_directory(&*self.store, path, metadata.as_ref()).await? {
             return Err(Error::invalid_argument("is a directory, and this call takes only files"));
         }
-        let metadata =
-            metadata.ok_or_else(|| Error::invalid_argument("does not exist in the store"))?;
+        let metadata = metadata.ok_or_else(|| match rules.lake_file {
+            Some(_) => Error::new(ErrorKind::SourceNotFound, "does not exist in the source"),
+            None => Error::invalid_argument("does not exist in the store"),
+        })?;
         let validation = Validation {
             compute: self.environment.get_compute(),
             priority: vlake_core::Priority::Background,

@@ -26,7 +26,7 @@ pub(super) enum PreparedWrite {
     /// Needs no staged object.
     Operation(Operation),
     Rows(PreparedRows),
-    Replacement(ReplacementPlan),
+    Replacement(Box<ReplacementPlan>),
 }
 
 impl PreparedWrite {

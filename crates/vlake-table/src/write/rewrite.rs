@@ -83,7 +83,8 @@ impl Writer {
             files.into_iter().map(|it| ((it.id, it.record), (it.id, it.deleted_rows))).unzip();
         let mut plan = ReplacementPlan::new(copies, false, removed_files, Replacement::default());
         plan.set_checked_snapshot(head, deleted_rows);
-        let (operation, prepared) = (plan.create_operation(), PreparedWrite::Replacement(plan));
+        let (operation, prepared) =
+            (plan.create_operation(), PreparedWrite::Replacement(Box::new(plan)));
         let permit = loop {
             gate.announce_replacement(head);
             match gate.admit_commit(table, head, prepared.count_rows()).await {

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use reqwest::{RequestBuilder, StatusCode, Url};
 use serde_json::Value;
-use vlake_client::{ABSENT_SOURCE_PREFIX, ClientError};
+use vlake_client::{ClientError, ErrorCode};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -60,16 +60,6 @@ impl CatalogTable {
         Ok(Some(Self { http, url: location.to_owned(), display_url, arguments }))
     }
 
-    /// Returns `namespace.table`, which all replicas of the catalog share.
-    pub fn parse_identifier(&self) -> String {
-        let path = self.url.split('?').next().unwrap_or_default().trim_end_matches('/');
-        let (_, identifier) = path.split_once("/namespaces/").unwrap_or_default();
-        // The levels of a namespace are separated by U+001F.
-        ["/tables/", "%1F", "%1f"]
-            .iter()
-            .fold(identifier.to_owned(), |text, it| text.replace(it, "."))
-    }
-
     pub async fn fetch_metadata_location(&mut self) -> Result<String> {
         let mut response = self.fetch_table().await;
         let is_unauthorized = |error: &ClientError| {
@@ -83,8 +73,10 @@ impl CatalogTable {
             self.arguments.catalog_token = Some(token.context("cannot use --catalog-credential")?);
             response = self.fetch_table().await;
         }
-        let is_absent = matches!(response, Err(ClientError::Api { status: 404, .. }));
-        let prefix = if is_absent { ABSENT_SOURCE_PREFIX } else { "" };
+        let mut prefix = "";
+        if let Err(ClientError::Api { status: 404, code, .. }) = &mut response {
+            (*code, prefix) = (ErrorCode::SourceNotFound, "no source table: ");
+        }
         let table =
             response.with_context(|| format!("{prefix}cannot load {}", self.display_url))?;
         let location = table["metadata-location"].as_str();

@@ -1,13 +1,11 @@
 //! `sync`.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::{ArgGroup, Args};
 use tokio::time::sleep;
-use vlake_client::{
-    ABSENT_SOURCE_PREFIX, Client, ClientError, ErrorCode, SyncRequest, SyncResponse,
-};
+use vlake_client::{Client, ClientError, ErrorCode, SyncRequest, SyncResponse};
 
 use super::Command;
 use super::bulk::show_index_progress;
@@ -16,8 +14,6 @@ use super::rest_catalog::{CatalogArguments, CatalogTable};
 
 /// How often a failed sync is repeated because the catalog has a newer version.
 const MAX_FAILURE_COUNT: usize = 3;
-/// How many responses with `is_superseded` make a sync fail.
-const MAX_SUPERSEDED_COUNT: usize = 20;
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("source").required(true)))]
@@ -35,6 +31,10 @@ pub struct Sync {
     /// Stop following the source. The table keeps its rows, and accepts writes again
     #[arg(long, group = "source", conflicts_with = "follow")]
     detach: bool,
+    /// Accept another source than the one that the table follows, or an earlier version of it. The table's
+    /// rows are replaced by those of that version
+    #[arg(long, conflicts_with_all = ["follow", "detach"])]
+    replace_source: bool,
     /// Keep syncing until the command is stopped, and print each new version
     #[arg(long)]
     follow: bool,
@@ -50,7 +50,7 @@ pub struct Sync {
 
 impl Command for Sync {
     async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let Self { table, delta, iceberg, skip_null_vectors, .. } = self;
+        let Self { table, delta, iceberg, skip_null_vectors, replace_source, .. } = self;
         if self.detach {
             let status = client.detach_source(&table).await?;
             return output.print(&status, |_| format!("table {table} follows no source"));
@@ -62,24 +62,11 @@ impl Command for Sync {
             "--iceberg {location:?} is one version, so --follow would find no other; name the table of a \
              REST catalog, or the directory of a table without a catalog"
         );
-        let ignore_older = catalog.is_some();
-        let mut request = SyncRequest {
-            delta,
-            iceberg,
-            skip_null_vectors,
-            ignore_older,
-            catalog_identifier: catalog.as_ref().map(CatalogTable::parse_identifier),
-            catalog_response_time_ms: None,
-            seen_snapshot: None,
-            handles_superseded: true,
-        };
+        let mut request =
+            SyncRequest { delta, iceberg, skip_null_vectors, replace_source, ..Default::default() };
         let (mut printed_source, mut printed_warning) = (None, None);
         loop {
             match sync_newest_version(client, &table, &mut request, catalog.as_mut()).await {
-                Ok(SyncResponse { stale_metadata_message: Some(message), .. }) => {
-                    ensure!(self.follow, message);
-                    print_new_warning(message, &mut printed_warning);
-                }
                 // Another follower, or an attempt whose response was lost, may have made the change.
                 Ok(response)
                     if response.is_changed || printed_source.as_ref() != Some(&response.source) =>
@@ -88,11 +75,7 @@ impl Command for Sync {
                     (printed_source, printed_warning) = (Some(response.source), None);
                 }
                 Ok(_) => printed_warning = None,
-                // The source has existed, so its owner may be creating it again.
-                Err(error)
-                    if printed_source.is_some()
-                        && error.to_string().starts_with(ABSENT_SOURCE_PREFIX) =>
-                {
+                Err(error) if self.follow && should_wait(&error, printed_source.is_some()) => {
                     print_new_warning(error.to_string(), &mut printed_warning)
                 }
                 Err(error) if self.follow && is_retryable(&error) => {
@@ -108,8 +91,7 @@ impl Command for Sync {
     }
 }
 
-/// `request.seen_snapshot` stays a snapshot from before the next request to the catalog. By it the node
-/// recognizes a late answer, and a table that was detached or dropped while the command ran.
+/// By `request.seen_snapshot` the node recognizes a table that was detached or dropped while the command ran.
 async fn sync_newest_version(
     client: &Client,
     table: &str,
@@ -117,19 +99,20 @@ async fn sync_newest_version(
     mut catalog: Option<&mut CatalogTable>,
 ) -> Result<SyncResponse> {
     if request.seen_snapshot.is_none() {
-        request.seen_snapshot = Some(client.get_table_status(table).await?.snapshot);
+        let status = client.get_table_status(table).await?;
+        let epoch = status.source.map_or(0, |source| source.epoch);
+        request.expected_epoch = request.replace_source.then_some(epoch);
+        request.seen_snapshot = Some(status.snapshot);
     }
-    let (mut failure, mut failure_count, mut superseded_count) = (None, 0, 0);
+    let (mut failure, mut failure_count) = (None, 0);
     loop {
         if let Some(catalog) = &mut catalog {
             let location = Some(catalog.fetch_metadata_location().await?);
-            // The files of a version may be deleted once the catalog has a newer one.
+            // Once the catalog has a newer version, the previous one is stale and its files may be deleted.
             if let Some(error) = failure.take().filter(|_| location == request.iceberg) {
                 return Err(error);
             }
             request.iceberg = location;
-            request.catalog_response_time_ms =
-                UNIX_EPOCH.elapsed().ok().map(|time| time.as_millis() as i64);
         }
         let result = tokio::select! {
             response = client.sync_table(table, request) => response.map_err(Into::into),
@@ -138,12 +121,7 @@ async fn sync_newest_version(
         match result {
             Ok(response) => {
                 request.seen_snapshot = Some(response.snapshot);
-                // A second sync that comes in between has asked the catalog after this call began.
-                if !response.is_superseded || catalog.is_some() && superseded_count > 0 {
-                    return Ok(response);
-                }
-                superseded_count += 1;
-                ensure!(superseded_count < MAX_SUPERSEDED_COUNT, create_contention_error(table));
+                return Ok(response);
             }
             Err(error) if catalog.is_some() && failure_count < MAX_FAILURE_COUNT => {
                 (failure, failure_count) = (Some(error), failure_count + 1)
@@ -153,11 +131,13 @@ async fn sync_newest_version(
     }
 }
 
-fn create_contention_error(table: &str) -> ClientError {
-    let message = format!(
-        "another sync has changed table {table:?} during each of {MAX_SUPERSEDED_COUNT} attempts"
-    );
-    ClientError::Api { status: 503, code: ErrorCode::Unavailable, message, retry_after: None }
+/// A replica of the catalog may catch up, and a source that has existed may return.
+fn should_wait(error: &anyhow::Error, has_synced: bool) -> bool {
+    match error.downcast_ref().and_then(ClientError::get_code) {
+        Some(ErrorCode::StaleMetadata) => true,
+        Some(ErrorCode::SourceNotFound) => has_synced,
+        _ => false,
+    }
 }
 
 fn print_new_warning(message: String, printed_warning: &mut Option<String>) {

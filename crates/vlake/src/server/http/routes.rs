@@ -416,16 +416,17 @@ async fn verify_table(
 
 /// Makes the table equal to the newest version of a Delta or an Iceberg table, in one commit.
 #[utoipa::path(
-    post, path = "/v1/tables/{table}/sync", params(TablePath),
+    post, path = "/v1/tables/{table}/sync", params(TablePath, KeyHeader),
     request_body = SyncRequest,
     responses((status = 200, description = "OK", body = SyncResponse), Errors),
 )]
 async fn sync_table(
     services: Context,
     TableName(table): TableName,
+    IdempotencyKey(key): IdempotencyKey,
     JsonBody(request): JsonBody<SyncRequest>,
 ) -> ApiResult<Json<SyncResponse>> {
-    Ok(Json(services.synchronizer.sync_table(&table, request).await?))
+    Ok(Json(services.synchronizer.sync_table(&table, request, key).await?))
 }
 
 /// Ends the following of a Delta or an Iceberg table. The table keeps its rows, and accepts writes again.

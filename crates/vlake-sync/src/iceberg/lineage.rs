@@ -1,0 +1,154 @@
+//! Finds the ancestors of a metadata file, by which a binding orders it.
+//!
+//! A file's `metadata-log` names a limited number of its predecessors. The oldest of them has a log too,
+//! so the ancestry continues for as long as those files exist.
+
+use serde::Deserialize;
+use vlake_catalog::SourceBinding;
+use vlake_core::Result;
+
+use super::metadata::{get_file_name, read_text};
+use crate::binding::SyncBase;
+use crate::listing::compute_hash;
+use crate::reader::LakeReader;
+
+/// The most metadata files that one search for an ancestor reads.
+const MAX_READ_COUNT: usize = 256;
+/// Those nearest to the fork are kept, because each later commit of the branch descends from them.
+const MAX_ABANDONED_COMMIT_COUNT: usize = 1024;
+/// Stands for the UUID that a table of format version 1 may lack.
+pub(super) const NIL_UUID: &str = "00000000-0000-0000-0000-000000000000";
+
+/// The fields of a metadata file that give its position in the table's history.
+#[derive(Clone, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(super) struct Commit {
+    pub last_updated_ms: i64,
+    /// Always 0 in format version 1.
+    #[serde(default)]
+    pub last_sequence_number: i64,
+    /// The oldest entry first.
+    metadata_log: Option<Vec<LogEntry>>,
+}
+
+#[derive(Clone, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct LogEntry {
+    metadata_file: String,
+    timestamp_ms: i64,
+}
+
+impl Commit {
+    pub fn has_ancestor(&self, file_name: &str) -> bool {
+        self.iterate_log().any(|entry| get_file_name(&entry.metadata_file) == file_name)
+    }
+
+    /// From the parent backwards.
+    fn iterate_log(&self) -> impl Iterator<Item = &LogEntry> {
+        self.metadata_log.iter().flatten().rev()
+    }
+}
+
+/// A binding without a position. `directory` identifies a table that has no UUID.
+pub(crate) fn identify_source(uuid: &str, directory: &str) -> SourceBinding {
+    let directory = (uuid == NIL_UUID).then(|| directory.to_owned());
+    SourceBinding { uuid: uuid.to_owned(), directory, ..SourceBinding::default() }
+}
+
+/// Returns the binding after a sync of `commit`, which is the file at `location` of the table `source`,
+/// and the ids of its ancestors. Fails if `base` does not admit it.
+pub(super) fn bind_commit(
+    reader: &LakeReader,
+    base: &SyncBase,
+    source: SourceBinding,
+    location: &str,
+    commit: &Commit,
+) -> Result<(SourceBinding, Vec<u64>)> {
+    let commit_id = compute_commit_id(location, commit.last_updated_ms);
+    let mut new = SourceBinding {
+        commit_id: Some(commit_id),
+        metadata_path: Some(reader.resolve_path(location)?),
+        max_sequence_number: Some(commit.last_sequence_number),
+        ..source
+    };
+    let Some(current) = base.binding.as_ref().filter(|current| current.is_same_source(&new)) else {
+        return Ok((base.bind_version(new, &[])?, Vec::new()));
+    };
+    // Sequence numbers order the commits of one branch, unless they are equal.
+    let is_ordered = current.abandoned_commit_ids.is_empty()
+        && current.max_sequence_number.is_some_and(|it| it != commit.last_sequence_number);
+    let ancestor_ids = match current.is_known_commit(commit_id) && base.new_epoch.is_none() {
+        true => Vec::new(),
+        false => {
+            let max_read_count = if is_ordered { 0 } else { MAX_READ_COUNT };
+            list_ancestors(reader, commit, max_read_count, |id| current.commit_id == Some(id))?
+        }
+    };
+    if base.new_epoch.is_some() {
+        let kept_ids = [&[commit_id][..], &ancestor_ids].concat();
+        new.abandoned_commit_ids = list_abandoned_commits(reader, current, &kept_ids)?;
+    } else {
+        new.abandoned_commit_ids = current.abandoned_commit_ids.clone();
+    }
+    new.max_sequence_number = new.max_sequence_number.max(current.max_sequence_number);
+    Ok((base.bind_version(new, &ancestor_ids)?, ancestor_ids))
+}
+
+/// The commits that are abandoned once the commit and the ancestors in `kept_ids` replace `current`.
+fn list_abandoned_commits(
+    reader: &LakeReader,
+    current: &SourceBinding,
+    kept_ids: &[u64],
+) -> Result<Vec<u64>> {
+    let is_kept = |commit_id: u64| kept_ids.contains(&commit_id);
+    let mut commit_ids = Vec::from_iter(current.commit_id);
+    if let Some(path) = current.metadata_path.as_ref().filter(|_| !current.commit_id.is_some_and(is_kept))
+        && let Some(commit) = read_commit(reader, path)?
+        // A restored table writes the names `vN.metadata.json` again.
+        && current.commit_id == Some(compute_commit_id(path, commit.last_updated_ms))
+    {
+        commit_ids.extend(list_ancestors(reader, &commit, MAX_READ_COUNT, is_kept)?);
+    }
+    let commit_ids = commit_ids.iter().rev().chain(&current.abandoned_commit_ids).copied();
+    Ok(commit_ids.filter(|id| !is_kept(*id)).take(MAX_ABANDONED_COMMIT_COUNT).collect())
+}
+
+/// The commit ids from the parent of `commit` backwards, up to the first that `is_last`.
+fn list_ancestors(
+    reader: &LakeReader,
+    commit: &Commit,
+    max_read_count: usize,
+    is_last: impl Fn(u64) -> bool,
+) -> Result<Vec<u64>> {
+    let (mut commit, mut commit_ids) = (commit.clone(), Vec::new());
+    for read_count in 0.. {
+        for entry in commit.iterate_log() {
+            let commit_id = compute_commit_id(&entry.metadata_file, entry.timestamp_ms);
+            reader.keep_memory(2 * size_of::<u64>())?;
+            commit_ids.push(commit_id);
+            if is_last(commit_id) {
+                return Ok(commit_ids);
+            }
+        }
+        let Some(oldest) = commit.iterate_log().last().filter(|_| read_count < max_read_count)
+        else {
+            break;
+        };
+        match read_commit(reader, &oldest.metadata_file)? {
+            Some(ancestor) if ancestor.last_updated_ms == oldest.timestamp_ms => commit = ancestor,
+            _ => break,
+        }
+    }
+    Ok(commit_ids)
+}
+
+/// `None` if the file was deleted, is damaged or lies outside the node's sources.
+fn read_commit(reader: &LakeReader, location: &str) -> Result<Option<Commit>> {
+    reader.try_optional_read(|| Ok(serde_json::from_slice(&read_text(reader, location)?).ok()))
+}
+
+/// The directory is left out, because a client and the log may spell it differently. The time is only
+/// compared for equality: it distinguishes two files that have had one name.
+fn compute_commit_id(location: &str, updated_at_ms: i64) -> u64 {
+    compute_hash(&(Some(get_file_name(location)), updated_at_ms))
+}
