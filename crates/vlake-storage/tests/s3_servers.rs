@@ -155,9 +155,9 @@ async fn start_server(server: Server) -> (Arc<Mutex<Server>>, Arc<dyn Store>) {
 #[tokio::test]
 async fn server_that_fails_only_the_last_race_is_refused_until_its_record_is_deleted() {
     let (server, store) =
-        start_server(Server { atomic_key_count: Some(32), ..Server::default() }).await;
+        start_server(Server { atomic_key_count: Some(64), ..Server::default() }).await;
     let environment = Environment::for_test(0);
-    for atomic_key_count in [Some(32), None] {
+    for atomic_key_count in [Some(64), None] {
         server.lock().atomic_key_count = atomic_key_count;
         let error = check_put_if_absent(&*store, &environment).await.unwrap_err();
         assert_eq!(error.kind(), ErrorKind::InvalidArgument);
@@ -174,7 +174,7 @@ async fn atomic_server_passes_with_any_status_for_a_conflict_and_keeps_no_object
             start_server(Server { conflict_status: Some(status), ..Server::default() }).await;
         check_put_if_absent(&*store, &Environment::for_test(0)).await.unwrap();
         let server = server.lock();
-        assert_eq!((server.objects.len(), server.conditional_keys.len()), (0, 33), "{status}");
+        assert_eq!((server.objects.len(), server.conditional_keys.len()), (0, 65), "{status}");
     }
 }
 

@@ -15,9 +15,10 @@ use super::S3Store;
 use super::errors::{convert_error, get_status};
 use crate::Store;
 
-/// A server that fails half of all races passes once in 4 billion starts.
-const RACE_COUNT: usize = 32;
-const WRITER_COUNT: u8 = 4;
+/// A server that fails a quarter of all races passes once in 100 million starts.
+const RACE_COUNT: usize = 64;
+/// On SeaweedFS, each further put of a race waits seconds for the lock.
+const WRITER_COUNT: u8 = 2;
 /// A put without a response by then counts as failed.
 const PUT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The key exists, another put of it is in flight, or the server limits the writes to one key.
