@@ -11,7 +11,8 @@ values under two names prove nothing: `is_public` may have become `is_private`.
 
 **Cost.** Such a compaction must leave out the deleted rows.
 
-**Limit.** Several live rows with one id and one vector that differ only in a renamed column all stay, but in the order of the new file.
+**Second fix.** Several live rows with one id and one vector that differed only in a renamed column all stayed, but in the order of the new file. That call
+now gets 400 too, also if the order is unchanged, which the node cannot tell.
 
-**Tests.** `test_compaction_with_a_renamed_column_returns_no_replaced_row` and `test_compaction_may_drop_the_column_that_tells_two_rows_apart` in
+**Tests.** `test_compaction_with_a_renamed_column_reorders_no_rows`, `test_compaction_with_a_renamed_column_returns_no_replaced_row` and `test_compaction_may_drop_the_column_that_tells_two_rows_apart` in
 `python/tests/test_row_matching.py`.

@@ -82,6 +82,20 @@ def test_compaction_with_a_renamed_column_returns_no_replaced_row(create_table, 
     assert table.get([1], columns=["visibility"])["visibility"].to_pylist() == ["private"]
 
 
+def test_compaction_with_a_renamed_column_reorders_no_rows(create_table, store):
+    table = create_table(2)
+    old_path = write_file(
+        store, f"{table.name}-old.parquet", create_rows([1, 1], status=["a", "b"])
+    )
+    table.add_files(old_path)
+    rows = create_rows([1, 1], state=["b", "a"])
+    with pytest.raises(vlake.InvalidArgumentError, match="their order cannot be kept"):
+        table.add_files(write_file(store, f"{table.name}.parquet", rows), remove=old_path)
+    rows = create_rows([1, 1], state=["b", "a"], status=["b", "a"])
+    table.add_files(write_file(store, f"{table.name}.parquet", rows), remove=old_path)
+    assert table.get([1], columns=["state"])["state"].to_pylist() == ["a", "b"]
+
+
 def test_compaction_may_drop_the_column_that_tells_two_rows_apart(create_table, store):
     table = create_table(2)
     path = write_file(store, f"{table.name}.parquet", create_rows([1, 1], job=[7, 7]))

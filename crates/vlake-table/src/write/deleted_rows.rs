@@ -435,7 +435,7 @@ impl<'a> Comparison<'a> {
                     _ => result = result.and(matcher.split_group(part, hash_exact)),
                 }
             }
-            // A renamed column may be all that tells a deleted row from the others.
+            // A renamed column may be all that tells a deleted row from the others, or two live rows apart.
             for part in &matcher.undecided_groups[first_part_index..] {
                 let has_distinct_rows = |side, names| {
                     let rows = part.iterate_rows().filter(|row| row.0 == side);
@@ -443,12 +443,16 @@ impl<'a> Comparison<'a> {
                         rows.map(|row| combine_hashes(&fingerprints[&row], names, |it| it.exact));
                     BTreeSet::from_iter(hashes).len() > 1
                 };
-                if !part.deleted.is_empty()
-                    && part.added.len() > part.live.len()
+                let hides_row = !part.deleted.is_empty() && part.added.len() > part.live.len();
+                let orders_rows = part.live.len() > 1 && matches!(compared, Compared::OtherColumns);
+                if (hides_row || orders_rows)
                     && has_distinct_rows(Side::Added, &added_names)
                     && has_distinct_rows(Side::Removed, &removed_names)
                 {
-                    result = result.and(Err(part.added[0]));
+                    match hides_row {
+                        true => result = result.and(Err(part.added[0])),
+                        false => return Err(self.create_order_error(part.added[0]).await?),
+                    }
                 }
             }
             if let Err(location) = result {
@@ -458,15 +462,30 @@ impl<'a> Comparison<'a> {
         Ok(())
     }
 
-    async fn create_ambiguity_error(&self, (index, row): Location) -> Result<Error> {
+    /// Returns the path and the id of an added row.
+    async fn locate_added_row(&self, (index, row): Location) -> Result<(&str, RowId)> {
         let file = &self.added_files[&index];
-        let ids = self.writer.create_reader(self.head).read_ids(file, vec![row]).await?;
+        let mut ids = self.writer.create_reader(self.head).read_ids(file, vec![row]).await?;
+        Ok((&file.path, ids.remove(0)))
+    }
+
+    async fn create_order_error(&self, location: Location) -> Result<Error> {
+        let (path, id) = self.locate_added_row(location).await?;
         Ok(Error::invalid_argument(format!(
-            "a row of {:?} has id {} and equals no row of remove that lacks a copy, so it may be a \
+            "several rows with id {} have one vector, and differ only in columns that have other \
+             names in {path:?} than in remove, so their order cannot be kept. Also keep such a \
+             column under its old name, or first replace these rows by an upsert",
+            RowIdRef::from(&id)
+        )))
+    }
+
+    async fn create_ambiguity_error(&self, location: Location) -> Result<Error> {
+        let (path, id) = self.locate_added_row(location).await?;
+        Ok(Error::invalid_argument(format!(
+            "a row of {path:?} has id {} and equals no row of remove that lacks a copy, so it may be a \
              new row or a changed copy of a deleted row with that id. First replace the files by \
              copies without their deleted_rows, or add that row in a request of its own",
-            file.path,
-            RowIdRef::from(&ids[0])
+            RowIdRef::from(&id)
         )))
     }
 }
