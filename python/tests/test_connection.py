@@ -151,6 +151,45 @@ def test_write_whose_response_is_lost_is_applied_once(url: str, create_table: Cr
     assert (post_count, table.get_status().row_count) == (3, 1)
 
 
+@pytest.mark.parametrize(
+    ("first_status", "expected_type"),
+    [
+        (429, vlake.UnavailableError),
+        (503, vlake.UnavailableError),
+        (504, vlake.NoResponseError),
+        (None, vlake.NoResponseError),
+    ],
+)
+def test_write_with_an_unanswered_attempt_raises_an_error_of_its_own(
+    create_table: CreateTable, first_status: int | None, expected_type: type
+) -> None:
+    table_status, statuses = dataclasses.asdict(create_table(2).get_status()), [first_status]
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_json(200, table_status)
+
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            status = statuses.pop() if statuses else 503
+            code = {429: "overloaded", 503: "unavailable"}.get(status)
+            if status is not None:
+                self.send_json(status, {"error": {"code": code, "message": ""}} if code else {})
+
+        def send_json(self, status: int, body: dict) -> None:
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(json.dumps(body).encode())
+
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        connection = vlake.connect(f"http://127.0.0.1:{server.server_port}", retry_timeout=0.3)
+        with pytest.raises(vlake.UnavailableError, match="idempotency_key") as raised:
+            connection.open_table("media").append(ROWS)
+        server.shutdown()
+    assert type(raised.value) is expected_type
+
+
 def test_backup_is_repeated_after_timeouts_but_not_after_a_refusal(
     create_table: CreateTable,
 ) -> None:

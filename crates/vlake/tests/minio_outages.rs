@@ -12,7 +12,7 @@ use tokio::net::TcpListener;
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::{sleep, timeout};
 use vlake_catalog::{Catalog, CatalogOptions, Operation, Receipt, Table, TableSettings};
-use vlake_core::{Environment, Result, RowId};
+use vlake_core::{Environment, ErrorKind, Result, RowId};
 use vlake_storage::{PutOutcome, S3Options, Store, check_put_if_absent, open_store};
 
 type Parameters = BTreeMap<String, String>;
@@ -29,6 +29,8 @@ struct MockMinio {
     /// The server is killed before it releases the locks of its reads.
     leaks_read_locks: bool,
     locked_keys: BTreeSet<String>,
+    /// As if each writer died between its put and its abort of the other uploads.
+    ignores_aborts: bool,
     /// Delays the next completion of [`ENTRY_PATH`], and gets the sender that ends the delay.
     completion_delay: Option<oneshot::Sender<oneshot::Sender<()>>>,
 }
@@ -131,6 +133,7 @@ async fn handle_request(
             server.uploads.push(None);
             response = format!("<Result><UploadId>{id}</UploadId></Result>").into_response();
         }
+        (Method::DELETE, Some(_)) if server.ignores_aborts => {}
         (method, Some(id)) => {
             server.uploads[id] = (method == Method::PUT).then(|| (key.into(), body))
         }
@@ -210,36 +213,60 @@ async fn put_that_is_delayed_over_two_outages_replaces_no_entry() {
     assert_eq!(content, expected, "the late request has replaced the entry");
 }
 
-/// See journal/bug-rolling-restart-of-minio-loses-acknowledged-writes.md.
+/// The store breaks an assumption of docs/guarantees.md here, so the loss can only be detected. See
+/// journal/bug-rolling-restart-of-minio-loses-acknowledged-writes.md.
 #[tokio::test]
-#[should_panic(expected = "the second commit has replaced the entry")]
-async fn commit_before_the_server_notices_a_second_outage_replaces_no_entry() {
+async fn entry_that_is_replaced_before_the_server_notices_an_outage_is_reported_by_its_writer() {
     let (server, store) = start_server().await;
     let (writer, behind) = open_two_writers(&store).await;
     delete_row(&behind, 1).await.unwrap();
     let path = format!("media/log/0/000/{}", delete_row(&writer, 2).await.unwrap().snapshot);
-    let expected = store.get(&path).await.unwrap();
+    let acknowledged = store.get(&path).await.unwrap();
     server.lock().await.unreadable_key = Some(path.clone());
     server.lock().await.is_outage_unnoticed = true;
-    drop(delete_row(&behind, 3).await);
-    let content = server.lock().await.objects[&path].clone();
-    assert_eq!(content, expected, "the second commit has replaced the entry");
+    delete_row(&behind, 3).await.unwrap();
+    server.lock().await.unreadable_key = None;
+    assert_ne!(store.get(&path).await.unwrap(), acknowledged, "the mock has kept the entry");
+
+    let error = delete_row(&writer, 4).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::Corrupt, "{error}");
+    let wait_for_failed_read = async {
+        loop {
+            match writer.get_fresh_head().await {
+                Ok(head) => {
+                    assert_eq!(head.get_id(), 3, "the writer has followed the other history")
+                }
+                Err(error) => return error,
+            }
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let error = timeout(Duration::from_secs(30), wait_for_failed_read).await.unwrap();
+    assert!(error.kind() == ErrorKind::Corrupt && error.to_string().contains(&path), "{error}");
 }
 
-/// See journal/bug-rolling-restart-of-minio-loses-acknowledged-writes.md.
+/// As the previous test. No node that has read the entry is left, but its successor has its nonce.
 #[tokio::test]
-#[should_panic(expected = "the late request has replaced the entry")]
-async fn delayed_put_replaces_no_entry_whose_writer_died_before_its_abort() {
+async fn entry_that_a_delayed_put_replaces_is_reported_if_it_has_a_successor() {
     let ((server, store), (sender, receiver)) = (start_server().await, oneshot::channel());
+    let (writer, late_writer) = open_two_writers(&store).await;
+    delete_row(&late_writer, 1).await.unwrap();
+    let late_entry = server.lock().await.objects.remove(ENTRY_PATH).unwrap();
     server.lock().await.completion_delay = Some(sender);
-    let put_during_delay = async {
+    server.lock().await.ignores_aborts = true;
+    let commit_during_delay = async {
         let _delay = receiver.await.unwrap();
-        let outcome = store.put_if_absent(ENTRY_PATH, "acknowledged".into()).await.unwrap();
-        assert_eq!(outcome, PutOutcome::Created);
+        assert_eq!(delete_row(&writer, 2).await.unwrap().snapshot, 2);
+        assert_eq!(delete_row(&writer, 3).await.unwrap().snapshot, 3);
         server.lock().await.unreadable_key = Some(ENTRY_PATH.into());
     };
-    drop(tokio::join!(store.put_if_absent(ENTRY_PATH, "late".into()), put_during_delay));
+    let (outcome, ()) =
+        tokio::join!(store.put_if_absent(ENTRY_PATH, late_entry), commit_during_delay);
+    assert_eq!(outcome.unwrap(), PutOutcome::Created, "the mock has kept the entry");
     server.lock().await.unreadable_key = None;
-    let content = store.get(ENTRY_PATH).await.unwrap();
-    assert_eq!(content, "acknowledged", "the late request has replaced the entry");
+
+    let catalog = Catalog::new(Environment::for_system(1), store, None, CatalogOptions::default());
+    let read_head = async { catalog.open_table("media").await?.get_fresh_head().await };
+    let error = read_head.await.expect_err("a new node answers without the delete");
+    assert_eq!(error.kind(), ErrorKind::Corrupt, "{error}");
 }

@@ -3,6 +3,7 @@
 from vlake._connection import Connection, connect
 from vlake._errors import (
     InvalidArgumentError,
+    NoResponseError,
     RowNotFoundError,
     SnapshotExpiredError,
     SourceMismatchError,
@@ -32,6 +33,7 @@ __all__ = [
     "ClassRecall",
     "Connection",
     "InvalidArgumentError",
+    "NoResponseError",
     "PurgeResult",
     "RebuildFailure",
     "RebuildProgress",

@@ -67,6 +67,10 @@ class UnavailableError(VlakeError):
     code = "unavailable"
 
 
+class NoResponseError(UnavailableError):
+    """An attempt got no response from a node, so a write may still commit after later ones."""
+
+
 _ERROR_TYPES = {error_type.code: error_type for error_type in VlakeError.__subclasses__()}
 _ERROR_TYPES[SourceNotFoundError.code] = SourceNotFoundError
 

@@ -19,6 +19,7 @@ import orjson
 
 from vlake._errors import (
     InvalidArgumentError,
+    NoResponseError,
     TooLargeError,
     UnavailableError,
     VlakeError,
@@ -162,6 +163,7 @@ class Transport:
         headers |= self._headers
         deadline = math.inf
         backoff_seconds = _MIN_BACKOFF_SECONDS
+        error_type = UnavailableError
         is_upload = path.partition("?")[0].endswith(("/append", "/upsert"))
 
         def send_request(node: _Node, queued_at: float) -> tuple[int, bytes]:
@@ -188,11 +190,14 @@ class Transport:
                         failure = _parse_error(status, content)
                         if status not in _RETRYABLE_STATUSES:
                             raise failure
+                # Only a node's own error response shows that the attempt has ended.
+                if getattr(failure, "code", None) not in ("unavailable", "overloaded"):
+                    error_type = NoResponseError
                 node.avoided_until = time.monotonic() + _AVOIDANCE_SECONDS
             # `retry_timeout` begins when all nodes have failed once.
             deadline = min(deadline, time.monotonic() + self._retry_timeout)
             if time.monotonic() + backoff_seconds > deadline:
-                raise UnavailableError(
+                raise error_type(
                     f"no node answered within {self._retry_timeout} s: {node.url}: {failure}"
                 ) from failure
             time.sleep(backoff_seconds * random.SystemRandom().uniform(0.5, 1.0))
