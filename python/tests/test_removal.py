@@ -427,12 +427,17 @@ def test_compaction_beside_its_input_is_recognized_by_its_comparable_columns(
         assert table.get([1])["file"].to_pylist() == ["in/b.parquet"]
 
 
-def test_export_with_a_numeric_name_is_no_iceberg_file(
+def test_export_of_duckdb_needs_a_flag_only_with_field_ids(
     create_table: CreateTable, store: Path
 ) -> None:
-    path = "10115-2024-02.parquet"
-    duckdb.sql(f"copy (select 1 id, [1.0::float] vector) to '{store / path}' (field_ids 'auto')")
-    assert create_table(1).add_files(path).row_count == 1
+    query, plain_path, path = "select 1 id, [1.0::float] vector", "plain.parquet", "ids.parquet"
+    duckdb.sql(f"copy ({query}) to '{store / plain_path}'")
+    assert create_table(1).add_files(plain_path).row_count == 1
+    duckdb.sql(f"copy ({query}) to '{store / path}' (field_ids 'auto')")
+    table = create_table(1)
+    with pytest.raises(vlake.InvalidArgumentError, match="allow_field_ids"):
+        table.add_files(path)
+    assert table.add_files(path, allow_field_ids=True).row_count == 1
 
 
 @pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="the id may be a new row")

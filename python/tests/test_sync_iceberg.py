@@ -550,42 +550,66 @@ def test_add_files_refuses_the_files_that_a_table_keeps_outside_its_directory(la
     assert_equal_rows(table, create_rows([0]))
 
 
+def write_with_field_ids(path, field_ids):
+    """The columns after `field_ids` get none."""
+    rows = create_rows([0])
+    fields = list(rows.schema)
+    for index, field_id in enumerate(field_ids[: len(fields)]):
+        fields[index] = fields[index].with_metadata({"PARQUET:field_id": str(field_id)})
+    path.parent.mkdir(exist_ok=True)
+    pq.write_table(pa.table(rows.columns, schema=pa.schema(fields)), path)
+
+
+@pytest.mark.parametrize("command", ["add-files", "ingest"])
 @pytest.mark.parametrize(
-    ("name", "has_field_ids", "is_refused"),
+    ("name", "field_ids", "is_refused"),
     [
-        ("00012-345-{}-0-00001", True, True),
-        ("20270101_120000_00042_ab3de-{}", True, True),
-        ("00012-345-{}-0-00001", False, False),
-        ("export-00000-0-{}", True, False),
-        ("part-00000-{}-c000", True, False),
-        ("12345678-1234-4abc-8def-0123456789ab", True, False),
-        ("20270101-120000-{}", True, False),
+        ("00012-345-{}-0-00001", range(1, 100), True),
+        ("20270101_120000_00042_ab3de-{}", range(1, 100), True),
+        ("export-00000-0-{}", range(1, 100), True),
+        ("{}", range(1, 100), True),
+        ("00012-345-{}-0-00001", [], False),
+        ("00012-345-{}-0-00001", [1], False),
     ],
 )
-def test_iceberg_data_file_is_recognized_by_its_name_and_field_ids(
-    lake, name, has_field_ids, is_refused
+def test_file_whose_columns_all_have_field_ids_needs_a_flag(
+    lake, command, name, field_ids, is_refused
 ):
-    rows, table = create_rows([0]), lake.create_table(f"named_{uuid.uuid4().hex}")
-    if has_field_ids:
-        pairs = enumerate(rows.schema, 1)
-        fields = [field.with_metadata({"PARQUET:field_id": str(id)}) for id, field in pairs]
-        rows = pa.table(rows.columns, schema=pa.schema(fields))
-    pq.write_table(rows, path := lake.warehouse / f"{name.format(uuid.uuid4())}.parquet")
-    result = lake.run_command("add-files", table.name, path)
+    table = lake.create_table(f"named_{uuid.uuid4().hex}")
+    write_with_field_ids(path := lake.warehouse / f"{name.format(uuid.uuid4())}.parquet", field_ids)
+    result = lake.run_command(command, table.name, path)
     assert (result.returncode, "Iceberg" in result.stderr) == (int(is_refused), is_refused)
+    if is_refused:
+        assert "--allow-field-ids" in result.stderr and table.get([0]).num_rows == 0
+        assert lake.run_command(command, table.name, path, "--allow-field-ids").returncode == 0
+    assert table.get([0]).num_rows == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the import changes nothing in or beside it"
-)
-def test_add_files_refuses_a_file_that_a_table_has_imported_from_elsewhere(lake, catalog):
+def test_allow_field_ids_covers_directories_and_replacements_and_appends_need_none(lake):
+    table, directory = lake.create_table("field_ids"), lake.warehouse / "field_ids"
+    for name, remove in [("a", []), ("b", [directory / "a.parquet"])]:
+        write_with_field_ids(directory / f"{name}.parquet", range(1, 100))
+        with pytest.raises(vlake.InvalidArgumentError, match="allow_field_ids"):
+            table.add_files(directory, remove=remove)
+        assert table.add_files(directory, remove=remove, allow_field_ids=True).row_count == 1
+    assert table.append(pq.read_table(directory / "a.parquet")).row_count == 1
+
+
+def test_add_files_registers_all_rows_of_a_file_that_a_table_has_imported(lake, catalog):
+    """The import changes nothing in or beside the file: see the assumptions in guarantees.md."""
     rows, path = create_rows([0, 1]), lake.warehouse / "adopted.parquet"
     pq.write_table(rows, path)
     source = catalog.create_table("media.adopted", rows.schema)
+    content = path.read_bytes()
     source.add_files([path.as_uri()])
     source.delete("id = 1")
-    with pytest.raises(vlake.InvalidArgumentError, match="Iceberg"):
-        lake.create_table("adopted").add_files(path)
+    assert path.read_bytes() == content
+    table = lake.create_table("adopted")
+    table.add_files(path)
+    assert_equal_rows(table, rows)
+    follower = lake.create_table("adopted_follower")
+    follower.sync(iceberg=source)
+    assert_equal_rows(follower, create_rows([0]))
 
 
 def import_file(source, location, size_bytes, *partition):

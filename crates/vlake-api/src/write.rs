@@ -35,6 +35,10 @@ pub struct AddFilesRequest {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[serde(deserialize_with = "deserialize_truncated::<MAX_PATH_COUNT, _, _>")]
     pub remove: Vec<String>,
+    /// Accepts files whose columns all have field ids, as those of Iceberg tables have. All their rows
+    /// are registered, also those that such a table has deleted.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub allow_field_ids: bool,
 }
 
 /// The query string of a flush.

@@ -195,7 +195,18 @@ impl Client {
         remove: Vec<String>,
         idempotency_key: Option<&str>,
     ) -> Result<WriteResponse> {
-        let request = self.create_write(table, "files").json(&AddFilesRequest { paths, remove });
+        let request = AddFilesRequest { paths, remove, allow_field_ids: false };
+        self.change_files(table, &request, idempotency_key).await
+    }
+
+    /// As [`Self::replace_files`], with all options of the request.
+    pub async fn change_files(
+        &self,
+        table: &str,
+        request: &AddFilesRequest,
+        idempotency_key: Option<&str>,
+    ) -> Result<WriteResponse> {
+        let request = self.create_write(table, "files").json(request);
         self.connection.write(request, idempotency_key).await
     }
 

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
-use parquet::schema::types::SchemaDescriptor;
+use parquet::schema::types::{BasicTypeInfo, SchemaDescriptor};
 use vlake_core::{Deadline, Environment, Error, ErrorKind, Result};
 use vlake_storage::{LimitedStore, S3Options, Store, open_store, split_source_path};
 
@@ -165,34 +165,18 @@ pub fn reject_metadata_file(path: &str) -> Result<()> {
     Ok(())
 }
 
-/// Whether the name of the file at `path` begins as those that Iceberg's writers choose:
-/// `PARTITION-TASK-` in its libraries, and `DATE_TIME_COUNTER_COORDINATOR-` in Trino.
-pub(crate) fn has_iceberg_data_name(path: &str) -> bool {
-    let name = path.rsplit('/').next().unwrap_or_default();
-    let count_digits =
-        |text: &str| text.bytes().all(|it| it.is_ascii_digit()).then_some(text.len());
-    let [first, second, _, ..] = Vec::from_iter(name.split('-'))[..] else { return false };
-    match Vec::from_iter(first.split('_').map(count_digits))[..] {
-        [Some(5)] => {
-            // The id of the writer's operation follows, so a name of numbers alone is another writer's.
-            let stem = name.split('.').next().unwrap_or_default();
-            matches!(count_digits(second), Some(1..)) && stem.contains(char::is_alphabetic)
-        }
-        [Some(8), Some(6), Some(5), _] => true,
-        _ => false,
-    }
-}
-
-/// Fails if the file has the name and the field ids of an Iceberg data file. Its table need not be
-/// above it (`write.data.path`), or where the node may list. Other writers set field ids too.
-pub(crate) fn reject_iceberg_data_file(path: &str, schema: &SchemaDescriptor) -> Result<()> {
-    let mut fields = schema.root_schema().get_fields().iter();
-    if has_iceberg_data_name(path) && fields.all(|field| field.get_basic_info().has_id()) {
+/// Fails if all columns of a file have field ids, as those of every Iceberg writer have. Its table need
+/// not be above it (`write.data.path`), or where the node may list.
+pub(crate) fn reject_field_ids(schema: &SchemaDescriptor) -> Result<()> {
+    let fields = schema.root_schema().get_fields();
+    // Some writers store -1 for a column without an id.
+    let has_id = |info: &BasicTypeInfo| info.has_id() && info.id() >= 0;
+    if !fields.is_empty() && fields.iter().all(|field| has_id(field.get_basic_info())) {
         return Err(Error::invalid_argument(
-            "it is a data file of an Iceberg table, as its name and its field ids show. It can hold \
-             deleted and replaced rows, which searches would return. Follow the table with vlake \
-             sync --iceberg. If the file is a copy that holds only current rows, give its name a \
-             prefix such as export-",
+            "all its columns have field ids, so it may be a data file of an Iceberg or Delta table, \
+             with deleted and replaced rows that searches would return. Follow that table with \
+             vlake sync. If all rows of the file are current, pass --allow-field-ids (in Python and \
+             over HTTP, allow_field_ids)",
         ));
     }
     Ok(())

@@ -237,6 +237,7 @@ class Table:
         remove: _Paths = (),
         defer: bool = False,
         skip_null_vectors: bool = False,
+        allow_field_ids: bool = False,
         idempotency_key: str | None = None,
     ) -> WriteResult:
         """Register Parquet files in place. `paths` are relative to the store, or lie in a source.
@@ -246,12 +247,16 @@ class Table:
 
         The files of `remove` leave the table, and all changes are then one commit. Rows that are
         deleted in them stay deleted in `paths`.
+
+        A file whose columns all have field ids may belong to an Iceberg table, and needs
+        `allow_field_ids`. All its rows are then registered.
         """
         added, removed = _convert_paths("paths", paths), _convert_paths("remove", remove)
         writer = TableWriter(
             self._transport, self._path, defer=defer, skip_null_vectors=skip_null_vectors
         )
-        return _parse_record(WriteResult, writer.add_files(added, removed, idempotency_key))
+        response = writer.add_files(added, removed, allow_field_ids, idempotency_key)
+        return _parse_record(WriteResult, response)
 
     def flush(self) -> WriteResult:
         """Wait until the rows of all deferred writes are visible."""

@@ -16,7 +16,6 @@ from vlake._errors import (
     TooLargeError,
     UnavailableError,
     VlakeError,
-    create_error,
 )
 from vlake._ipc import ARROW_STREAM_TYPE, encode_table, inline_values, split_table
 from vlake._transport import Transport, encode_json
@@ -74,15 +73,18 @@ class TableWriter:
             self._seen_snapshot = responses[0]["snapshot"]
         return _combine_responses(responses)
 
-    def add_files(self, paths: list[str], remove: list[str], key: str | None) -> Response:
+    def add_files(
+        self, paths: list[str], remove: list[str], allow_field_ids: bool, key: str | None
+    ) -> Response:
         """Register files in one commit or, if `paths` has a directory, the new ones in several.
 
         With `remove`, there is always one commit, for which the node searches the directories.
         """
+        options = {"allow_field_ids": True} if allow_field_ids else {}
         if remove:
-            return self._send_json("files", {"paths": paths, "remove": remove}, key)
+            return self._send_json("files", {"paths": paths, "remove": remove, **options}, key)
         try:
-            return self._send_json("files", {"paths": paths}, key)
+            return self._send_json("files", {"paths": paths, **options}, key)
         except InvalidArgumentError as error:
             if "is a directory" not in str(error):
                 raise
@@ -109,7 +111,7 @@ class TableWriter:
                 rest = _group_files({path: sizes[path] for path in sizes.keys() - examples})
                 batches = [examples + next(rest, [])] if len(batches) == 1 else [examples, *rest]
         for batch in batches:
-            responses.append(self._send_json("files", {"paths": batch}, None))
+            responses.append(self._send_json("files", {"paths": batch, **options}, None))
         return _combine_responses(responses)
 
     def flush(self) -> Response:
@@ -201,7 +203,8 @@ def _explain_resumption(
         raise
     except error_type as error:
         prefix = progress if error.code == _KEY_REUSED else advice
-        raise create_error(error.code, f"{prefix}: {error}") from error
+        error.args = (f"{prefix}: {error}",)
+        raise
 
 
 def _select_mixed_partitions(paths: list[str], names: set[str]) -> list[str]:

@@ -47,6 +47,8 @@ pub struct InputRules {
     pub attribute_columns: AttributeColumns,
     /// Leaves out the rows whose vector is null, in place of refusing them.
     pub skips_null_vectors: bool,
+    /// Refuses a file whose columns all have field ids, because it may belong to a lake table.
+    pub rejects_field_ids: bool,
     /// Messages number the rows from this one.
     pub first_row: u64,
     /// For a file that a sync registers.
@@ -64,6 +66,7 @@ impl InputRules {
             options: TableOptions::default(),
             attribute_columns: AttributeColumns::default(),
             skips_null_vectors: false,
+            rejects_field_ids: false,
             first_row: 0,
             lake_file: None,
             is_copy: false,
@@ -113,6 +116,9 @@ impl Inspector {
         let metadata = decode_footer(footer_content)?;
         let (chunks, position_count) = list_column_chunks(&metadata, footer.start)?;
         reject_concatenation(&metadata, &footer)?;
+        if rules.rejects_field_ids {
+            crate::lake_table::reject_field_ids(metadata.file_metadata().schema_descr())?;
+        }
         let field_names = rules.lake_file.as_ref().map_or(&[][..], |file| &file.field_names);
         let schema = FileSchema::parse(metadata.file_metadata())?.rename_fields(field_names);
         let options = &rules.options;

@@ -41,6 +41,9 @@ pub struct FileChange {
     /// One of `skipped_paths` whose directory has no file of the table, and so is no compaction's output.
     #[serde(skip)]
     pub unused_directory_file: Option<String>,
+    /// Accepts a file of `add` whose columns all have field ids. With `source`, they are always accepted.
+    #[serde(skip)]
+    pub allows_field_ids: bool,
     /// A dry run commits nothing, so it may plan the change of a pending file.
     #[serde(skip)]
     pub is_dry_run: bool,
@@ -203,6 +206,8 @@ impl Writer {
             reject_table_files(&*self.store, &paths).await?;
             self.options.enclosing_table_probe.reject_table_files(&paths).await?;
         }
+        let rejects_field_ids = change.source.is_none() && !change.allows_field_ids;
+        let rules = &InputRules { rejects_field_ids, ..rules.clone() };
         let monitor = &StallMonitor::new(self.store.clone());
         let validations =
             stream::iter(paths.into_iter().enumerate()).map(|(index, path)| async move {

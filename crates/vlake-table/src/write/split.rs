@@ -30,7 +30,7 @@ use super::leaf_buffer::{
 use super::parquet::create_properties;
 use crate::errors::{catch_decoder_panic, create_decoder_error};
 use crate::inspect::{decode_footer, list_column_chunks, locate_footer, reject_concatenation};
-use crate::lake_table::reject_iceberg_data_file;
+use crate::lake_table::reject_field_ids;
 use crate::schema::{FileSchema, RangeIndex, create_piece_metadata};
 use crate::{ConstantColumn, InputRules};
 
@@ -78,9 +78,9 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
         reject_concatenation(self.reader.metadata(), &self.footer)
     }
 
-    /// Fails if the file, which is at `path`, belongs to an Iceberg table. Its pieces have no name.
-    pub fn reject_iceberg_data_file(&self, path: &str) -> Result<()> {
-        reject_iceberg_data_file(path, self.reader.metadata().file_metadata().schema_descr())
+    /// Fails if all columns of the file have field ids. A piece can have further columns.
+    pub fn reject_field_ids(&self) -> Result<()> {
+        reject_field_ids(self.reader.metadata().file_metadata().schema_descr())
     }
 
     /// Leaves out the rows at `positions`, which ascend. Call it before the first piece.

@@ -8,8 +8,7 @@ use vlake_core::{Compute, Error, ErrorKind, MemoryBudget, Priority, Reservation,
 
 use crate::InputRules;
 use crate::errors::catch_decoder_panic;
-use crate::inspect::{Demand, FOOTER_EXPANSION_FACTOR, Inspector, decode_footer, locate_footer};
-use crate::lake_table::{has_iceberg_data_name, reject_iceberg_data_file};
+use crate::inspect::{Demand, FOOTER_EXPANSION_FACTOR, Inspector, locate_footer};
 use crate::read::{OpenFile, Source};
 
 /// One task's share of the memory budget.
@@ -79,17 +78,9 @@ impl Validation<'_> {
         memory.grow_to(base_bytes).await?;
         let footer_content = self.read_range(footer.clone()).await?;
         let create_inspector = {
-            let (rules, path) = (self.rules.clone(), self.file.path.clone());
-            let (footer, content) = (footer.clone(), footer_content.clone());
-            move || {
-                catch_decoder_panic(|| {
-                    if rules.lake_file.is_none() && has_iceberg_data_name(&path) {
-                        let metadata = decode_footer(&content)?;
-                        reject_iceberg_data_file(&path, metadata.file_metadata().schema_descr())?;
-                    }
-                    Inspector::new(&rules, footer, &content)
-                })
-            }
+            let (rules, footer, content) =
+                (self.rules.clone(), footer.clone(), footer_content.clone());
+            move || catch_decoder_panic(|| Inspector::new(&rules, footer, &content))
         };
         let inspector = self.compute.run(self.priority, create_inspector).await?;
         let inspector = self.inspect_content(inspector, memory, base_bytes).await?;

@@ -8,7 +8,8 @@ use futures::{StreamExt, stream};
 use serde_json::json;
 use vlake_catalog::canonicalize_registered_path;
 use vlake_client::{
-    AttributeType, Client, ListStoreFilesRequest, Registration, StoreFile, TableStatus,
+    AddFilesRequest, AttributeType, Client, ListStoreFilesRequest, Registration, StoreFile,
+    TableStatus,
 };
 use vlake_table::parse_partitions;
 
@@ -86,8 +87,9 @@ impl Command for AddFiles {
         };
         let commit_batch = async |paths: Vec<String>| {
             let path_count = paths.len() as u64;
-            let commit =
-                || writer.replace_files(&self.table, paths.clone(), self.remove.clone(), None);
+            let (remove, allow_field_ids) = (self.remove.clone(), self.bulk.allow_field_ids);
+            let request = AddFilesRequest { paths, remove, allow_field_ids };
+            let commit = || writer.change_files(&self.table, &request, None);
             let response = retry_refusals(commit).await?;
             bar.inc(path_count);
             Ok(response)

@@ -28,6 +28,10 @@ pub struct BulkArguments {
     /// Leave out the rows whose vector is null, in place of refusing their file
     #[arg(long)]
     pub skip_null_vectors: bool,
+    /// Accept Parquet files whose columns all have field ids, as those of Iceberg tables have. All their
+    /// rows are loaded, also those that such a table has deleted
+    #[arg(long)]
+    pub allow_field_ids: bool,
     /// The number of commits in flight
     #[arg(long, default_value = "4")]
     pub concurrency: NonZero<usize>,

@@ -83,6 +83,7 @@ impl Command for Ingest {
             files,
             rules: InputRules {
                 skips_null_vectors: self.bulk.skip_null_vectors,
+                rejects_field_ids: !self.bulk.allow_field_ids,
                 ..InputRules::new(get_settings(&table))
             },
             batch_size_bytes: self.bulk.get_batch_size_bytes(),

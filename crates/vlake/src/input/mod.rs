@@ -136,7 +136,9 @@ impl InputFile {
                     size_bytes,
                 )?;
                 pieces.reject_concatenation()?;
-                pieces.reject_iceberg_data_file(&self.name)?;
+                if rules.rejects_field_ids {
+                    pieces.reject_field_ids()?;
+                }
                 Ok(Box::new(pieces.map(|piece| Ok(Batch::from_piece(0, piece?)))))
             }
             FileFormat::Npy => {

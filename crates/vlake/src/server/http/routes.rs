@@ -242,7 +242,8 @@ async fn add_files(
     RowWrite(options): RowWrite,
     JsonBody(request): JsonBody<AddFilesRequest>,
 ) -> ApiResult<Json<WriteResponse>> {
-    let change = vlake_table::FileChange::from_paths(request.paths, request.remove);
+    let mut change = vlake_table::FileChange::from_paths(request.paths, request.remove);
+    change.allows_field_ids = request.allow_field_ids;
     Ok(Json(services.node.change_files(&table, change, options).await?))
 }
 
