@@ -10,4 +10,6 @@
 
 **Cost.** Fewer than one in a million UUIDs have none, and such a file is recognized only by its directory.
 
-**Test.** `test_export_with_a_numeric_name_is_no_iceberg_file` in `python/tests/test_removal.py`.
+**Superseded.** [No name counts any more](file-identity.md). Such a file needs `--allow-field-ids`.
+
+**Test.** `test_export_of_duckdb_needs_a_flag_only_with_field_ids` in `python/tests/test_removal.py`.

@@ -25,7 +25,8 @@ after its upload has started. So either the writer finds that upload, or the put
 In 548 races on one MinIO with four drives, an abort beside a completion left either the whole new object or the earlier state.
 The abort takes one more request for each commit, in the background, and needs `s3:ListBucketMultipartUploads`.
 
-**Open.**
+**What no client can prevent.** In both cases MinIO stores a put-if-absent over an existing object, which breaks an [assumption](../docs/guarantees.md#assumptions).
+A node that has read the replaced entry gives `data_loss`, and so does every node if that entry has a successor.
 
 - A late completion is not stopped if the entry's writer dies or loses the store between its put and the abort. An acknowledgment that waited for the abort would not help,
   because a repeat of the write on another node is acknowledged from the entry.
@@ -34,4 +35,4 @@ The abort takes one more request for each commit, in the background, and needs `
 
 **Tests.** `minio_entry_whose_drives_are_offline_is_neither_absent_nor_replaced`, `node_does_not_answer_before_an_entry_that_a_peer_has_announced` and
 `minio_completes_no_upload_of_a_key_after_their_abort`. On a mock of MinIO, `put_that_is_delayed_over_two_outages_replaces_no_entry` passes, and
-`commit_before_the_server_notices_a_second_outage_replaces_no_entry` and `delayed_put_replaces_no_entry_whose_writer_died_before_its_abort` are expected to fail.
+`entry_that_is_replaced_before_the_server_notices_an_outage_is_reported_by_its_writer` and `entry_that_a_delayed_put_replaces_is_reported_if_it_has_a_successor` check the detection.

@@ -198,6 +198,22 @@ def test_directory_with_a_touched_file_adds_only_the_new_ones(
     assert table.add_files("touched").row_count == 1
 
 
+def test_listing_records_the_tag_of_a_touched_file_only_with_a_write_token(tmp_path: Path) -> None:
+    flags = ["--token=writer", "--read-token=reader", "--roles=query,ingest"]
+    with run_node(tmp_path, *flags) as (_, url):
+        table = vlake.connect(url, token="writer").create_table("media", 2, metric="l2")
+        snapshot = table.add_files(write_export(tmp_path, "in/0.parquet", [1])).snapshot
+        # A copy has another inode, whatever the resolution of the file system's clock.
+        (tmp_path / "copy").write_bytes((tmp_path / "in/0.parquet").read_bytes())
+        (tmp_path / "copy").replace(tmp_path / "in/0.parquet")
+        for token, commit_count in [("reader", 0), ("writer", 1), ("writer", 1)]:
+            headers = {"Authorization": f"Bearer {token}"}
+            request = Request(f"{url}/v1/store/files?prefix=in&table=media", headers=headers)
+            with urlopen(request) as response:
+                assert b'"registered"' in response.read()
+            assert table.get_status().snapshot == snapshot + commit_count
+
+
 def write_region(store: Path, path: str, region: str, value: float = 1.0) -> str:
     (store / path).parent.mkdir(parents=True, exist_ok=True)
     rows = pa.table({"id": [0, 1], "vector": [[value, 0.0]] * 2, "region": [region] * 2})

@@ -335,9 +335,9 @@ pub struct StoreFile {
 pub enum Registration {
     /// The table lacks the path, and has not removed this content from it.
     New,
-    /// The table has a visible or pending file of this path and size.
+    /// The table has a visible or pending file of this path and content.
     Registered,
-    /// The table has a file of this path and another size.
+    /// The table has a file of this path and other content.
     Changed,
     /// The table has removed this file, whose content is unchanged. Only reported for a file that
     /// was found in a directory: a `prefix` that names it gives `new`.

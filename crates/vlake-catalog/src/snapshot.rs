@@ -35,7 +35,7 @@ impl Snapshot {
         &self.0.0
     }
 
-    fn get_objects(&self) -> &Objects {
+    pub(crate) fn get_objects(&self) -> &Objects {
         &self.0.1
     }
 

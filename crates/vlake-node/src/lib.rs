@@ -7,6 +7,7 @@ mod attributes;
 mod backup;
 mod columns;
 mod evictions;
+mod file_comparison;
 mod files;
 mod hints;
 mod index_role;
@@ -44,7 +45,6 @@ use crate::evictions::Evictions;
 use crate::hints::CacheWarmer;
 use crate::index_role::{IndexRole, IndexServices};
 pub use crate::options::{MemoryPlan, NodeOptions, create_request_budget};
-use crate::registration::VerifiedFiles;
 use crate::search::SearchCounters;
 pub use crate::tables::describe_source;
 
@@ -65,7 +65,6 @@ struct Shared {
     index_gate: IndexGate,
     query_engine: QueryEngine,
     evictions: Evictions,
-    verified_files: VerifiedFiles,
     max_compared_size_bytes: u64,
     search_counters: SearchCounters,
     write_budget: MemoryBudget,
@@ -183,7 +182,6 @@ impl Node {
             index_gate,
             query_engine,
             evictions,
-            verified_files: VerifiedFiles::default(),
             max_compared_size_bytes: options.max_compared_size_bytes,
             search_counters: SearchCounters::register(),
             verify_budget: MemoryBudget::new(

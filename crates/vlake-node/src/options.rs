@@ -35,8 +35,8 @@ pub struct NodeOptions {
     /// Bounds the results of all large searches in flight, apart from `exact` ones.
     pub result_memory_bytes: usize,
     pub exact_result_memory_bytes: usize,
-    /// One listing reads this many bytes of registered files with another timestamp whole, and then only
-    /// their footers. In a copy of a store, all files may have another timestamp.
+    /// A page of a listing ends before it would read more bytes of registered files, unless that is its
+    /// first such file. In a copy of a store, all files have another version tag.
     pub max_compared_size_bytes: u64,
     pub cluster: ClusterOptions,
     pub catalog: CatalogOptions,

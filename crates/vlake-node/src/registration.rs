@@ -3,79 +3,53 @@
 //! A path does not identify a file: a writer may reuse a name, and the files that a replacement has
 //! removed stay in their directory for the table's retention.
 
-use std::collections::{BTreeSet, HashSet};
-use std::hash::{BuildHasher, RandomState};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 use vlake_api::{ListStoreFilesRequest, MAX_PATH_COUNT, Registration, StoreFile, StoreFileList};
-use vlake_catalog::{DataFile, Snapshot, canonicalize_registered_path, is_managed_path};
+use vlake_catalog::{canonicalize_registered_path, is_managed_path};
 use vlake_core::{Error, ErrorKind, Result};
 use vlake_storage::ObjectMetadata;
 use vlake_table::{
-    AddedFile, FileChange, is_dataset_file, is_directory, measure_footer_size_bytes,
-    reject_metadata_file, reject_table_files,
+    AddedFile, FileChange, is_dataset_file, is_directory, reject_metadata_file, reject_table_files,
 };
 
 use crate::Node;
-use crate::files::READ_CONCURRENCY;
 
 const LOOKUP_CONCURRENCY: usize = 32;
-/// Their hashes take about 2 MiB.
-const MAX_VERIFIED_FILE_COUNT: usize = 200_000;
-/// The comparisons of one listing share this many permits. One takes a permit for each started
-/// `PERMIT_SIZE_BYTES` that it reads, but `READ_CONCURRENCY` large files always fit.
-const COMPARISON_PERMIT_COUNT: usize = 64;
-const PERMIT_SIZE_BYTES: u64 = 1 << 20;
-
-/// The objects that have passed all checksums of their record, which has another version tag or none.
-#[derive(Default)]
-pub(crate) struct VerifiedFiles {
-    hasher: RandomState,
-    hashes: Mutex<HashSet<u64>>,
-}
-
-impl VerifiedFiles {
-    fn contains_file(&self, record: &DataFile, version_tag: u64) -> bool {
-        self.hashes.lock().contains(&self.hash_file(record, version_tag))
-    }
-
-    fn insert_file(&self, record: &DataFile, version_tag: u64) {
-        let mut hashes = self.hashes.lock();
-        if hashes.len() == MAX_VERIFIED_FILE_COUNT {
-            hashes.clear();
-        }
-        hashes.insert(self.hash_file(record, version_tag));
-    }
-
-    fn hash_file(&self, record: &DataFile, version_tag: u64) -> u64 {
-        self.hasher.hash_one((&record.path, &record.layout, version_tag))
-    }
-}
 
 impl Node {
     /// Lists `prefix` if it is a file, and otherwise the `*.parquet` files below it that no table
-    /// has written. An empty `prefix` or `.` is the whole store.
-    pub async fn list_store_files(&self, request: ListStoreFilesRequest) -> Result<StoreFileList> {
+    /// has written. An empty `prefix` or `.` is the whole store. With `may_commit`, it records the
+    /// tags of the files that it has verified.
+    pub async fn list_store_files(
+        &self,
+        request: ListStoreFilesRequest,
+        may_commit: bool,
+    ) -> Result<StoreFileList> {
         let (store, prefix) = (&*self.shared.store, self.resolve_prefix(&request.prefix).await?);
         let object = if prefix.is_empty() { None } else { store.head(&prefix).await? };
         let is_named = object.is_some() && !is_directory(store, &prefix, object.as_ref()).await?;
-        let (objects, next_after) = match object.filter(|_| is_named) {
+        let (objects, mut next_after) = match object.filter(|_| is_named) {
             Some(object) => {
                 reject_table_files(store, &[prefix]).await?;
                 (vec![object], None)
             }
             None => self.list_directory(&prefix, request.after.as_deref()).await?,
         };
-        let files = match &request.table {
+        let registrations = match &request.table {
             Some(table) => {
-                let (_, head) = self.open_snapshot(table, None).await?;
-                self.find_registrations(&head, objects, is_named, &BTreeSet::new()).await?
+                let page = self
+                    .find_registrations(table, &objects, is_named, &BTreeSet::new(), may_commit)
+                    .await?;
+                if page.len() < objects.len() {
+                    next_after = Some(objects[page.len() - 1].path.clone());
+                }
+                page.into_iter().map(Some).collect()
             }
-            None => objects.into_iter().map(|object| describe_object(object, None)).collect(),
+            None => vec![None; objects.len()],
         };
+        let files = objects.into_iter().zip(registrations).map(describe_object).collect();
         Ok(StoreFileList { files, next_after })
     }
 
@@ -85,6 +59,7 @@ impl Node {
         &self,
         table: &str,
         change: FileChange,
+        may_commit: bool,
     ) -> Result<Option<FileChange>> {
         let store = &*self.shared.store;
         let lookups = stream::iter(change.add).map(|file| async move {
@@ -113,8 +88,13 @@ impl Node {
                 let message = format!("the store has no Parquet file under {path:?}");
                 return Err(Error::invalid_argument(message));
             }
-            let (_, head) = self.open_snapshot(table, None).await?;
-            let files = self.find_registrations(&head, objects, false, &removed_paths).await?;
+            let mut registrations = Vec::with_capacity(objects.len());
+            while let rest @ [_, ..] = &objects[registrations.len()..] {
+                let page =
+                    self.find_registrations(table, rest, false, &removed_paths, may_commit).await?;
+                registrations.extend(page.into_iter().map(Some));
+            }
+            let files = Vec::from_iter(objects.into_iter().zip(registrations).map(describe_object));
             let directory = format!("{prefix}/");
             let is_used = files.iter().any(|it| it.registration == Some(Registration::Registered))
                 || removed_paths.iter().any(|it| prefix.is_empty() || it.starts_with(&directory));
@@ -176,87 +156,8 @@ impl Node {
         }
         Ok((files, None))
     }
-
-    /// `removed_paths` count as removed. With `is_named`, a removed file counts as new.
-    async fn find_registrations(
-        &self,
-        head: &Snapshot,
-        objects: Vec<ObjectMetadata>,
-        is_named: bool,
-        removed_paths: &BTreeSet<String>,
-    ) -> Result<Vec<StoreFile>> {
-        let paths: Vec<String> = objects.iter().map(|object| object.path.clone()).collect();
-        let file_ids = head.find_latest_file_ids(&paths).await?;
-        let (reader, compared_size_bytes) = (self.create_reader(head), AtomicU64::new(0));
-        let permits = Semaphore::new(COMPARISON_PERMIT_COUNT);
-        let compare_content = async |record: &DataFile, is_whole: bool| {
-            let max_count = (COMPARISON_PERMIT_COUNT / READ_CONCURRENCY) as u64;
-            let whole_count =
-                if is_whole { record.size_bytes.div_ceil(PERMIT_SIZE_BYTES) } else { 1 };
-            let footer_count = measure_footer_size_bytes(record).div_ceil(PERMIT_SIZE_BYTES);
-            let count =
-                whole_count.min(max_count).max(footer_count.min(COMPARISON_PERMIT_COUNT as u64));
-            let _permits = permits.acquire_many(count as u32).await;
-            is_unchanged(match is_whole {
-                true => reader.verify_file(record).await,
-                false => reader.verify_footer(record).await,
-            })
-        };
-        let select_registration = async |index: usize| {
-            let Some(file_id) = file_ids[index] else { return Ok(Registration::New) };
-            let record = DataFile { index: None, ..head.get_file(file_id).await? };
-            let ObjectMetadata { ref path, size_bytes, version_tag, .. } = objects[index];
-            let has_same_size = record.size_bytes == size_bytes;
-            if head.get_removed_files().contains(file_id) || removed_paths.contains(path) {
-                let is_removed =
-                    !is_named && has_same_size && compare_content(&record, true).await?;
-                return Ok(if is_removed { Registration::Removed } else { Registration::New });
-            }
-            let reserve_bytes = || {
-                let add_size = |sum: u64| {
-                    Some(sum + size_bytes).filter(|sum| *sum <= self.shared.max_compared_size_bytes)
-                };
-                compared_size_bytes
-                    .fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_size)
-                    .is_ok()
-            };
-            let verified_files = &self.shared.verified_files;
-            let verify_content = async || {
-                let is_whole = reserve_bytes();
-                let is_equal = compare_content(&record, is_whole).await?;
-                if is_whole && is_equal {
-                    verified_files.insert_file(&record, version_tag);
-                }
-                Ok::<_, Error>(is_equal)
-            };
-            let is_registered = has_same_size
-                && (record.modified_at == Some((version_tag, 0))
-                    || verified_files.contains_file(&record, version_tag)
-                    || verify_content().await?);
-            Ok::<_, Error>(if is_registered {
-                Registration::Registered
-            } else {
-                Registration::Changed
-            })
-        };
-        let registrations = stream::iter(0..objects.len()).map(select_registration);
-        let registrations: Vec<_> =
-            registrations.buffered(COMPARISON_PERMIT_COUNT).try_collect().await?;
-        let files = objects.into_iter().zip(registrations);
-        Ok(files
-            .map(|(object, registration)| describe_object(object, Some(registration)))
-            .collect())
-    }
 }
 
-/// Whether an object has passed the `verification` of its checksums.
-fn is_unchanged(verification: Result<()>) -> Result<bool> {
-    match verification {
-        Err(error) if error.kind() == ErrorKind::Corrupt => Ok(false),
-        result => result.map(|()| true),
-    }
-}
-
-fn describe_object(object: ObjectMetadata, registration: Option<Registration>) -> StoreFile {
+fn describe_object((object, registration): (ObjectMetadata, Option<Registration>)) -> StoreFile {
     StoreFile { path: object.path, size_bytes: object.size_bytes, registration }
 }

@@ -93,7 +93,9 @@ impl Node {
                 ErrorKind::InvalidArgument if std::mem::take(&mut may_expand) => {
                     // The commit changes which files of a directory the table lacks.
                     options.request_hash = Some(Write::ChangeFiles(change.clone()).compute_hash());
-                    let expansion = Box::pin(self.expand_directories(table, change)).await?;
+                    let expansion =
+                        Box::pin(self.expand_directories(table, change, !options.is_dry_run))
+                            .await?;
                     change = expansion.ok_or(error)?;
                 }
                 _ => return Err(error),

@@ -26,7 +26,7 @@ async fn list_paths(node: &Node, prefix: &str) -> Vec<String> {
     let (mut request, mut paths) =
         (ListStoreFilesRequest { prefix: prefix.into(), ..Default::default() }, Vec::new());
     loop {
-        let page = node.list_store_files(request.clone()).await.unwrap();
+        let page = node.list_store_files(request.clone(), true).await.unwrap();
         paths.extend(page.files.into_iter().map(|file| file.path));
         let Some(after) = page.next_after else { return paths };
         request.after = Some(after);
@@ -82,7 +82,7 @@ async fn assert_rewrite_is_detected(max_compared_size_bytes: u64) {
     }
     let request =
         ListStoreFilesRequest { prefix: "export".into(), after: None, table: Some("media".into()) };
-    let files = node.list_store_files(request).await.unwrap().files;
+    let files = node.list_store_files(request, true).await.unwrap().files;
     assert_eq!(files[0].registration, Some(Registration::Changed), "the rewrite is not detected");
 }
 
@@ -92,14 +92,11 @@ async fn rewrite_that_keeps_the_footer_is_detected() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the rewrite is not detected")]
 async fn rewrite_that_keeps_the_footer_is_detected_beyond_the_compared_size() {
     assert_rewrite_is_detected(0).await;
 }
 
-/// An open bug: see journal/bug-add-files-skips-rewritten-file.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the unchanged file is read again")]
 async fn touched_file_is_not_compared_again_after_a_restart() {
     let (node, store) = start_node(std::iter::empty()).await;
     let request = serde_json::from_value(json!({"name": "media", "dimension": 2})).unwrap();
@@ -113,18 +110,62 @@ async fn touched_file_is_not_compared_again_after_a_restart() {
     store.put("export/a.parquet", content).await.unwrap();
     let request =
         ListStoreFilesRequest { prefix: "export".into(), after: None, table: Some("media".into()) };
-    let files = node.list_store_files(request.clone()).await.unwrap().files;
+    let files = node.list_store_files(request.clone(), true).await.unwrap().files;
     assert_eq!(files[0].registration, Some(Registration::Registered));
     store.set_fault_hook(|request| {
         let is_file_read = request.kind == RequestKind::Get && request.path == "export/a.parquet";
         is_file_read.then_some(Fault::Fail)
     });
-    node.list_store_files(request.clone()).await.unwrap();
+    node.list_store_files(request.clone(), true).await.unwrap();
     node.stop().await;
 
     let environment = Environment::for_test(2);
     let transport = LocalNetwork::new().create_transport(&environment, "node:2");
     let options = NodeOptions::new("node:2", &[Role::Ingest], 1 << 30);
     let node = Node::start(environment, Arc::new(store), transport, options).await.unwrap();
-    node.list_store_files(request).await.expect("the unchanged file is read again");
+    node.list_store_files(request, true).await.expect("the unchanged file is read again");
+}
+
+#[tokio::test(start_paused = true)]
+async fn page_ends_at_the_compared_size_and_verified_files_do_not_count_again() {
+    let (environment, store) = (Environment::for_test(1), Arc::new(MemoryStore::new()));
+    let transport = LocalNetwork::new().create_transport(&environment, "node:1");
+    let mut options = NodeOptions::new("node:1", &[Role::Ingest], 1 << 30);
+    options.max_compared_size_bytes = 0;
+    // The tags of the first pages move into the runs of the key index.
+    options.catalog.checkpoint_interval = 1;
+    let node = Node::start(environment, store.clone(), transport, options).await.unwrap();
+    let request = serde_json::from_value(json!({"name": "media", "dimension": 2})).unwrap();
+    node.create_table(request, None).await.unwrap();
+    let rows = json!({"rows": [{"id": 1, "vector": [1, 2]}]}).to_string();
+    node.append("media", RowFormat::Json, rows.into(), None).await.unwrap();
+    let content = store.get(&store.list_all("media/data").await.unwrap()[0].path).await.unwrap();
+    let paths = ["a", "b", "c"].map(|name| format!("export/{name}.parquet"));
+    let put_files = async || {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        for path in &paths {
+            store.put(path, content.clone()).await.unwrap();
+        }
+    };
+    put_files().await;
+    node.add_files("media", paths.to_vec(), None).await.unwrap();
+    put_files().await;
+    let mut damaged = content.to_vec();
+    damaged[4] ^= 1;
+    store.put(&paths[2], damaged.into()).await.unwrap();
+
+    let (registered, changed) = (Some(Registration::Registered), Some(Registration::Changed));
+    for expected_page_count in [3, 1] {
+        let (prefix, table) = ("export".into(), Some("media".into()));
+        let (mut request, mut pages) =
+            (ListStoreFilesRequest { prefix, after: None, table }, vec![]);
+        while pages.is_empty() || request.after.is_some() {
+            let page = node.list_store_files(request.clone(), true).await.unwrap();
+            pages.push(Vec::from_iter(page.files.iter().map(|file| file.registration)));
+            request.after = page.next_after;
+            tokio::time::sleep(Duration::from_secs(2)).await;
+        }
+        assert_eq!(pages.concat(), [registered, registered, changed]);
+        assert_eq!(pages.len(), expected_page_count);
+    }
 }

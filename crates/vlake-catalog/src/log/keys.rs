@@ -35,6 +35,11 @@ impl Key {
         Self(xxh3_128_with_seed(&first_file_id.to_le_bytes(), 2).to_be_bytes())
     }
 
+    /// Its record has the latest verified version tag of a registered file.
+    pub fn for_file_tag(file_id: FileId) -> Self {
+        Self(xxh3_128_with_seed(&file_id.to_le_bytes(), 7).to_be_bytes())
+    }
+
     /// It has a record if the write was acknowledged with its commit, before it was visible.
     pub fn for_acknowledged_write(first_file_id: FileId) -> Self {
         Self(xxh3_128_with_seed(&first_file_id.to_le_bytes(), 3).to_be_bytes())
@@ -110,13 +115,20 @@ pub(crate) enum KeyRecord {
         snapshot: SnapshotId,
         file_id: FileId,
     },
+    /// The latest tag under which a registered file has passed its checksums.
+    FileTag {
+        snapshot: SnapshotId,
+        version_tag: u64,
+    },
 }
 
 impl KeyRecord {
     pub fn get_snapshot(&self) -> SnapshotId {
         match self {
             Self::Commit { receipt, .. } => receipt.snapshot,
-            Self::Path { snapshot } | Self::File { snapshot, .. } => *snapshot,
+            Self::Path { snapshot }
+            | Self::File { snapshot, .. }
+            | Self::FileTag { snapshot, .. } => *snapshot,
         }
     }
 

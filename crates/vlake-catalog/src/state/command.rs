@@ -102,6 +102,7 @@ impl Command {
                 | Operation::RecordBuildFailure { .. }
                 | Operation::RecordColumns { .. }
                 | Operation::ReplaceColumns { .. }
+                | Operation::UpdateFileTags { .. }
                 | Operation::BeginFold { .. }
                 | Operation::RequestRebuild
                 | Operation::UpdateSettings { .. }

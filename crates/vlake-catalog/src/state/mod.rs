@@ -8,6 +8,7 @@ pub(crate) mod attributes;
 pub(crate) mod calibration;
 pub(crate) mod columns;
 pub(crate) mod command;
+pub(crate) mod file_tags;
 pub(crate) mod id_runs;
 pub(crate) mod operation;
 pub(crate) mod origins;

@@ -144,6 +144,10 @@ pub enum Operation {
     /// Replaces the summaries of `columns` by those of the files that are not removed, and abandons a
     /// registered build, which may read removed files. `file_id_end` must be the next file id.
     ReplaceColumns { file_id_end: FileId, columns: Vec<Column> },
+
+    /// Records, for each file id, a `version_tag` under which the file's object has passed all checksums.
+    /// It replaces the tag that an earlier such operation recorded, and changes no row.
+    UpdateFileTags { tags: Vec<(FileId, u64)> },
 }
 
 impl Operation {
@@ -175,6 +179,7 @@ impl Operation {
             Self::RequestPurge => "request_purge",
             Self::ResolveTombstones { .. } => "resolve_tombstones",
             Self::ReplaceColumns { .. } => "replace_columns",
+            Self::UpdateFileTags { .. } => "update_file_tags",
         }
     }
 

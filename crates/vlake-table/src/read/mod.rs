@@ -374,15 +374,6 @@ impl Reader {
         self.store.put(&index.path, content).await
     }
 
-    /// Reads the footer, and checks its checksum.
-    pub async fn verify_footer(&self, file: &DataFile) -> Result<()> {
-        let open_file = self.open_file(file)?;
-        let footer = open_file.fetch_range(open_file.layout.footer.clone()).await?;
-        let verification =
-            self.environment.get_compute().run(self.priority, move || footer.verify());
-        verification.await.map(drop).map_err(|error| open_file.add_context(error))
-    }
-
     fn open_file(&self, file: &DataFile) -> Result<Arc<OpenFile>> {
         OpenFile::new(file, Source::Store(self.store.clone()))
     }

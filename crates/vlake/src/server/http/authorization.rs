@@ -19,9 +19,18 @@ pub struct Tokens {
     pub own_addresses: Vec<String>,
 }
 
+/// A request extension: whether the request may commit. A `GET` can do so to save later work.
+#[derive(Clone, Copy)]
+pub(super) struct MayCommit(pub bool);
+
 impl Tokens {
     pub fn is_empty(&self) -> bool {
         self.read_write.is_empty() && self.read_only.is_empty()
+    }
+
+    pub(super) fn allows_commits(&self, headers: &HeaderMap) -> MayCommit {
+        let is_read_write = |token| contains_token(&self.read_write, token);
+        MayCommit(self.is_empty() || get_bearer_token(headers).is_some_and(is_read_write))
     }
 
     pub(super) fn authorize_request(&self, request: &Parts) -> Result<()> {

@@ -157,7 +157,8 @@ impl Api {
             let check = move || check_string_sizes(&content);
             self.services.compute.run(Priority::Foreground, check).await?;
         }
-        let request = Request::from_parts(parts.clone(), Body::from(content));
+        let mut request = Request::from_parts(parts.clone(), Body::from(content));
+        request.extensions_mut().insert(self.tokens.allows_commits(&parts.headers));
         let Ok(response) = self.router.clone().oneshot(request).await;
         Ok(response)
     }

@@ -9,7 +9,7 @@ use axum::http::{Method, StatusCode, Uri};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use futures::FutureExt;
 use serde_json::{Value, json};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -20,6 +20,7 @@ use vlake_api::*;
 use vlake_core::Error;
 
 use super::Services;
+use super::authorization::MayCommit;
 use super::body::SMALL_BODY_SIZE_BYTES;
 use super::extract::{EmptyBody, IdempotencyKey, JsonBody, Parameters, RowWrite, Rows, TableName};
 use super::response::{ApiError, ApiResult};
@@ -503,9 +504,10 @@ async fn sample_rows(
 )]
 async fn list_store_files(
     services: Context,
+    Extension(MayCommit(may_commit)): Extension<MayCommit>,
     Parameters(request): Parameters<ListStoreFilesRequest>,
 ) -> ApiResult<Json<StoreFileList>> {
-    Ok(Json(services.node.list_store_files(request).await?))
+    Ok(Json(services.node.list_store_files(request, may_commit).await?))
 }
 
 /// Lists the nodes of the cluster.

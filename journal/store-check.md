@@ -1,0 +1,64 @@
+# What a node checks of an S3-compatible server, and how it adapts
+
+An audit of object stores (by a model) found servers on which vlake lost commits, omitted files or failed uploads. Figures marked *audit* are those of its
+prototypes. Nothing here has run on Amazon S3, R2 or Google Cloud Storage.
+
+## Put-if-absent without a lock
+
+SeaweedFS 4.09 evaluates `If-None-Match` and then writes, without a lock. The check at start was one race of four puts. It passed 7 of 40 starts (*audit*), so a
+restart loop got through, and two nodes then lost an acknowledged append within 49 appends, in 3 of 3 runs (*audit*).
+
+| Check | Starts that passed on SeaweedFS 4.09 | Start on SeaweedFS 4.18 |
+| --- | --- | --- |
+| One race of 4 puts | 3 of 40 | 0.3 s |
+| And 32 races of 4 puts at once | 0 of 40 | 8.2 s |
+| And 64 races of 2 puts at once (chosen) | RESULT409 | RESULT418 |
+
+Each start had a new prefix, so the record of a failure played no part. The node and the server shared three cores of a busy machine.
+SeaweedFS 4.18 is atomic, but a put that meets a locked key sleeps before it tries again, so the number of puts in a race sets the time.
+
+- **The races run below the limiter.** Its minimum limit is 8 small requests, and a queue starts the puts of a race at different times.
+- **Only S3 pays.** A directory gets its atomicity from the kernel, and MinIO has [its own trials](bug-minio-with-two-pools-loses-acknowledged-appends.md). Both send no further request.
+- **A failure is recorded in the store.** moto failed 1 of 300 races (*audit*), and no check that fits in a start detects that reliably. With the record, one detection by any node stops all later starts.
+- **Not built: a record of a success.** It would make later starts free, but would survive a downgrade of the server and a copy of the store.
+- **Not built: withholding the last byte of each body** until all requests are sent. That exposed SeaweedFS 4.09 in 100 of 100 races (*audit*). `object_store` takes only
+  complete bodies, so it needs a second HTTP client with the same proxy and TLS settings.
+
+## The order of a listing
+
+A listing resumes after its last path: after a hedge, after a retry, and for the next page of `add-files`. SeaweedFS sorts by path segment, so `images/` precedes `images-v2/`.
+With one slow page, `add-files` registered 1,100 of 1,150 files on SeaweedFS 4.18 and exited with 0. It now registers all.
+
+| Option | Why not, or why |
+| --- | --- |
+| Repeat pages by their continuation token | The pages of `add-files` still resume by path. |
+| Detect a key that is out of order | By then, earlier keys were returned, and a listing that ends early never sees it. It remains as a second check: the listing fails, and later ones sort. |
+| Write two objects at start, and list them | A source is read-only, and can be the only S3 location of a node. |
+| **List after `DIRECTORY.~`** | Only in byte order does that return `DIRECTORY/...`. Any existing key will do, so it writes nothing. |
+
+Until the test has passed, a listing reads all its pages and sorts them. The test runs only if that would cost more: the first page is truncated, or the listing has an offset.
+A negative answer is not kept, because a directory that is deleted meanwhile gives one too.
+
+## Hedged parts
+
+The attempt that loses can still replace a part. Where ETags differ between attempts, the completion then gets `InvalidPart`: a 15 MB append got 503 on a mock. If that hits 0.1% of
+parts, which is a guess, 95% of the uploads of 24 GB fail (*audit*).
+
+| Option | Why not, or why |
+| --- | --- |
+| After `InvalidPart`, take the ETags from `ListParts` | It needs a further permission, and does not help on R2, where a failed attempt loses the part. |
+| Send the hedged parts again | They would stay in memory until the completion. |
+| Give each attempt its own part number | It halves the largest object, and a directory bucket requires consecutive numbers. |
+| **Hedge only after an ETag has equaled its part's MD5** | One hash for each process. The first parts of a process are not hedged, and none with other ETags. |
+
+A part that is repeated after a timeout can still be replaced by its first attempt. The upload then fails, and nothing is lost.
+
+## The clock object
+
+All nodes wrote `_cluster/clock`. R2 and Google Cloud Storage accept one write a second to a key, and 6 of 16 `gc` calls on three nodes got 503 on a mock of that (*audit*).
+One object for each process would need a rule for its deletion, and one node's own calls would still collide. Reusing a reading for a second would delay the expiry of snapshots.
+So there are 32 objects. A node starts at the one that its random writer id selects, and takes the next within a second.
+
+## Tests
+
+`crates/vlake-storage/tests/s3_servers.rs` has a server with each deviation.
