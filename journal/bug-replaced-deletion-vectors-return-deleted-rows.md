@@ -22,13 +22,13 @@ The objects of versions 1 and 2 have no hash. A read compares them with what the
 **Cost.** 8 bytes for each object. A read of an old tombstone chunk also reads two log entries with their side objects,
 [if the store returns them within 2 s](bug-unreadable-old-entry-blocks-table.md).
 
-**Open.** An old object is still accepted in place of one that agrees in these values, and the reference of a side object has only its path. A batch is not compared if its
+**Limit.** Until [the upgrade](format-4.md) of its table, an old object is accepted in place of one that agrees in these values, and the reference of a side object has only its path. A batch is not compared if its
 side object has been collected, or if its entry has an operation that can add the ids of earlier entries.
 
 No check can cover all of that. Take two tables of an earlier release whose histories differ in one id of a large delete without an idempotency key. Once GC has deleted
 that side object, only the tombstone chunk tells which id it was. So the first table with the second one's chunk is a store that this release could have written, and must open.
-A checksum that is computed after the upgrade would cover only later damage, and was not built.
+The upgrade rewrites every object with its hash, under a name that requires one, which covers all later damage.
 
 **Tests.** `catalog_object_with_the_content_of_another_one_is_damaged`, `test_old_catalog_object_with_the_content_of_another_one_is_damaged`,
 `test_old_deletion_vectors_with_the_content_of_others_are_damaged` and `test_old_tombstone_chunk_with_other_ids_of_the_same_snapshots_is_damaged`.
-`test_old_deletion_vectors_with_another_row_of_the_same_file_are_damaged` is an expected failure.
+`test_old_deletion_vectors_with_another_row_of_the_same_file_are_damaged` and `object_without_a_path_hash_is_damaged_in_an_upgraded_table` cover an upgraded table.

@@ -5,7 +5,8 @@
 //! ignoring it could change an answer, or erase the field in the next checkpoint.
 //!
 //! The same types travel between nodes as postcard, so they must not use `skip_serializing_if`,
-//! `flatten`, `tag` or `untagged`. MessagePack does not distinguish `Some(None)` from `None`.
+//! `flatten`, `tag` or `untagged`. MessagePack does not distinguish `Some(None)` from `None`, and the
+//! check for unknown names requires that the keys of a map are strings or integers.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -12,8 +12,8 @@ use vlake_indexer::{Indexer, IndexerOptions};
 use vlake_storage::Store;
 use vlake_table::SurveyBudget;
 
-use crate::columns::record_all_columns;
 use crate::hints::CacheWarmer;
+use crate::legacy::record_all_columns;
 
 /// A survey may take this fraction of the indexer's memory from the part of the limit that has no budget.
 const SURVEY_EXCESS_DIVISOR: usize = 8;

@@ -5,12 +5,12 @@
 
 mod attributes;
 mod backup;
-mod columns;
 mod evictions;
 mod file_comparison;
 mod files;
 mod hints;
 mod index_role;
+mod legacy;
 mod maintenance;
 mod options;
 mod purge;

@@ -21,7 +21,7 @@ use crate::blocks::BlockChecksums;
 use crate::ids::UUID_TEXT_SIZE_BYTES;
 use crate::page::{Codec, ColumnType, ValueType};
 use crate::positions::RowPositions;
-use crate::{LakeFile, format_v1};
+use crate::{LakeFile, legacy};
 
 const LAYOUT_FORMAT: Format = Format { name: "file layout", magic: *b"VLFL", version: 2 };
 /// The fields of version 2, then the [`LakeFile`], then the shifts of the ids and of the vectors.
@@ -155,7 +155,7 @@ impl FileLayout {
             (layout.ids.shifts, layout.vectors.shifts) = (id_shifts, vector_shifts);
             Self { lake_file: Some(lake_file), ..layout }
         } else {
-            LAYOUT_FORMAT.decode_or_upgrade(&file.layout, format_v1::upgrade_layout)?
+            LAYOUT_FORMAT.decode_or_upgrade(&file.layout, legacy::upgrade_layout)?
         };
         let position_count = file.row_count.checked_add(file.skipped_row_count);
         let is_valid = layout.blocks.is_consistent(file.size_bytes)

@@ -6,7 +6,7 @@ use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use roaring::RoaringBitmap;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use vlake_core::tagged::packed;
 use vlake_core::{FileId, RowId, SnapshotId};
 
@@ -62,8 +62,14 @@ pub struct CommitKey {
     pub content_hash: u64,
 }
 
-#[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize)]
+#[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 pub struct Key([u8; 16]);
+
+impl Serialize for Key {
+    fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
+        output.serialize_u128(u128::from_be_bytes(self.0))
+    }
+}
 
 #[derive(Deserialize, Serialize)]
 pub struct TableSettings {
@@ -689,7 +695,9 @@ pub struct Receipt {
 }
 
 #[derive(Deserialize, Serialize)]
-pub struct KeyChunk(Vec<(Key, KeyRecord)>);
+pub struct KeyChunk {
+    other_records: Vec<(Key, KeyRecord)>,
+}
 
 #[derive(Deserialize, Serialize)]
 pub struct PathTable<const V: u32> {

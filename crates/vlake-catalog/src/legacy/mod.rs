@@ -101,3 +101,6 @@ pub(crate) fn encode_records(version: u32, files: &[DataFile]) -> Option<Vec<u8>
         Some(content)
     })
 }
+
+#[cfg(test)]
+mod tests;

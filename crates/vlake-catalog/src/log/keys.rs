@@ -12,6 +12,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use vlake_core::envelope::Format;
+use vlake_core::tagged::packed;
 use vlake_core::{Environment, Error, ErrorKind, FileId, Result, SnapshotId};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
@@ -23,7 +24,10 @@ use crate::{IdempotencyKey, Receipt};
 const RUN_SIZE_RATIO: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct Key([u8; 16]);
+#[serde(from = "u128", into = "u128")]
+pub(crate) struct Key(KeyBytes);
+
+type KeyBytes = [u8; 16];
 
 impl Key {
     pub fn for_path(path: &str) -> Self {
@@ -43,6 +47,12 @@ impl Key {
     /// It has a record if the write was acknowledged with its commit, before it was visible.
     pub fn for_acknowledged_write(first_file_id: FileId) -> Self {
         Self(xxh3_128_with_seed(&first_file_id.to_le_bytes(), 3).to_be_bytes())
+    }
+}
+
+impl From<u128> for Key {
+    fn from(value: u128) -> Self {
+        Self(value.to_be_bytes())
     }
 }
 
@@ -146,8 +156,57 @@ impl KeyRecord {
 /// In key order.
 type Records = Vec<(Key, KeyRecord)>;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "StoredKeyChunk", into = "StoredKeyChunk")]
 pub(crate) struct KeyChunk(pub Records);
+
+/// The two common kinds of record are packed, because the names of their fields would triple the size
+/// of a chunk. Their tuples must never change: a record with more values goes into `other_records`.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+struct StoredKeyChunk {
+    /// The key, the content hash, and the receipt's snapshot, row count and first file id.
+    #[serde(with = "packed")]
+    commits: Vec<(KeyBytes, u64, SnapshotId, u64, FileId)>,
+    #[serde(with = "packed")]
+    files: Vec<(KeyBytes, SnapshotId, FileId)>,
+    other_records: Records,
+}
+
+impl From<KeyChunk> for StoredKeyChunk {
+    fn from(KeyChunk(records): KeyChunk) -> Self {
+        let mut chunk = Self::default();
+        for (key, record) in records {
+            match record {
+                KeyRecord::Commit { content_hash, receipt } => {
+                    let Receipt { snapshot, row_count, first_file_id } = receipt;
+                    chunk.commits.push((key.0, content_hash, snapshot, row_count, first_file_id));
+                }
+                KeyRecord::File { snapshot, file_id } => {
+                    chunk.files.push((key.0, snapshot, file_id))
+                }
+                _ => chunk.other_records.push((key, record)),
+            }
+        }
+        chunk
+    }
+}
+
+impl From<StoredKeyChunk> for KeyChunk {
+    fn from(StoredKeyChunk { commits, files, other_records: mut records }: StoredKeyChunk) -> Self {
+        records.reserve_exact(commits.len() + files.len());
+        for (key, content_hash, snapshot, row_count, first_file_id) in commits {
+            let receipt = Receipt { snapshot, row_count, first_file_id };
+            records.push((Key(key), KeyRecord::Commit { content_hash, receipt }));
+        }
+        for (key, snapshot, file_id) in files {
+            records.push((Key(key), KeyRecord::File { snapshot, file_id }));
+        }
+        // This sort merges the three sorted runs in linear time.
+        records.sort_by_key(|(key, _)| *key);
+        Self(records)
+    }
+}
 
 impl StoredObject for KeyChunk {
     const FORMAT: Format = Format { name: "key chunk", magic: *b"VLKY", version: FORMAT_VERSION };

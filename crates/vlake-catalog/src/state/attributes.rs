@@ -312,3 +312,51 @@ fn select_type(
         ),
     }))
 }
+
+#[cfg(test)]
+mod tests {
+    use vlake_core::{Environment, RowId};
+
+    use super::*;
+    use crate::log::keys::CommitKey;
+    use crate::state::apply::apply;
+    use crate::state::command::{Change, Command};
+    use crate::state::{Identity, State};
+    use crate::{ArrowType, DataFile, Operation};
+
+    fn apply_operation(state: &State, operation: Operation) -> Result<State> {
+        let key = CommitKey::new(&Environment::for_test(0), None);
+        let change = Arc::new(Change::Operation(operation));
+        apply(state, &Command { key, change, side_object: None }).map(|(state, _)| state)
+    }
+
+    #[tokio::test]
+    async fn inferred_integer_with_a_padded_partition_refuses_only_registrations() {
+        let declare_type = || {
+            let (name, value_type) = ("month".into(), Some(AttributeType::Integer));
+            let attributes = Some(vec![AttributeDefinition { name, value_type }]);
+            Operation::UpdateSettings { retention_seconds: None, attributes }
+        };
+        let register = |path: &str| {
+            let (is_text_partition, arrow_type) = (true, ArrowType::Unknown);
+            let column = Column { is_text_partition, arrow_type, ..Column::new("month".into()) };
+            let new_columns = Some(vec![column]);
+            let files = vec![DataFile { path: path.into(), new_columns, ..DataFile::default() }];
+            Operation::RegisterFiles { files }
+        };
+        let (name, settings) = ("media".to_owned(), TableSettings::new(8));
+        let state = State::new(Identity { name, uuid: 1, created_snapshot: 1, settings });
+        let state = apply_operation(&state, declare_type()).unwrap();
+        let mut state = apply_operation(&state, register("month=06/a")).unwrap();
+        state.attributes.mark_as_inferred(&[1]);
+
+        let error = apply_operation(&state, register("month=6/a")).unwrap_err();
+        assert!(error.to_string().contains("another notation"), "{error}");
+        let path = state.get_namespace().format_data_path(1, 1);
+        let (ids, files) =
+            ([RowId::Int64(1)].into(), vec![DataFile { path, ..DataFile::default() }]);
+        apply_operation(&state, Operation::Upsert { ids, files }).unwrap();
+        let state = apply_operation(&state, declare_type()).unwrap();
+        apply_operation(&state, register("month=6/a")).unwrap();
+    }
+}

@@ -76,12 +76,13 @@ async fn node_that_paused_for_longer_than_the_retention_catches_up_without_colle
     let (paused, node) = (fixture.start_node().await, fixture.start_node().await);
     paused.append(&[1, 5000]).await;
     node.commit(Operation::Delete { ids: create_ids(0..1000) }).await.unwrap();
+    let [side_object_path] = fixture.list_paths(".change").await.try_into().unwrap();
     // The first checkpoint keeps the side object in case its root is lost.
     for _ in 0..2 {
         node.force_checkpoint(&fixture.options).await;
     }
     node.expire_history().await;
-    assert_eq!(fixture.list_paths(".change").await, [""; 0]);
+    assert!(!fixture.contains(&side_object_path).await);
     assert_eq!(paused.read_ids().await, [5000]);
 }
 

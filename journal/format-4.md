@@ -1,0 +1,71 @@
+# Format version 4: tagged fields and one upgrade
+
+## The problem
+
+Catalog objects were postcard, which is positional. Every new field was a format change: 18 fields read a task-local version to decide whether
+they had bytes, and a reordered field would have decoded wrongly. Several changes that need new fields and operations were about to be built at once.
+Tables from before version 3 also had objects without a path hash, and attribute types of unknown origin, and both caused wrong answers.
+
+## The encoding
+
+| Option | For | Against |
+| --- | --- | --- |
+| Postcard, with a version for each change | Smallest and fastest | The problem above |
+| Protocol Buffers (`prost`), which a design review suggested | Small tags | A second set of about 55 types, with conversions in both directions. `prost` drops unknown fields silently. Not built |
+| MessagePack with structs as arrays | Nearly as small as postcard | A reordered field still decodes wrongly. Not built |
+| **MessagePack with names** (`rmp-serde`) | A new field is one `#[serde(default)]` | Larger and slower |
+
+CBOR was not measured. `serde_ignored` reports unknown fields for every type, so no type can forget to refuse them.
+
+The figures are the best of 40 repeats on one core, in the test profile, on a machine that was busy with builds. Two runs differed by up to 30%. A file record has a layout of
+300 bytes and a file index.
+
+| Object | Postcard, bytes | Tagged, bytes | Postcard, decode in ms | Tagged, decode in ms |
+| --- | --- | --- | --- | --- |
+| Log entry with one append | 542 | 885 | 0.0005 | 0.0023 |
+| File chunk, 4,096 records | 428 a record | 592 a record | 1.4 | 6.0 |
+| Key chunk, 4,096 receipts, with names | 34.5 a record | 114 a record | 0.34 | 3.4 |
+| **The same, packed** | 34.5 a record | 33.5 a record | 0.34 | 1.0 |
+| 262,144 ids, with names | 6 an id | 12 an id | 5.8 | 8.7 |
+| **The same, packed** | 6 an id | 6 an id | 5.7 | 5.4 |
+
+The packed key chunk's time includes a full sort of the test's random keys, whereas stored keys are sorted already.
+
+- At 100 commits a second, the log grows by 34 kB/s more. The records of 10 million files take 5.9 GB in place of 4.3 GB. A search reads path tables, whose
+  compressed paths have not changed, and blocks of 32 records. So file records keep their names: they are the type that gains fields most often.
+- The check for unknown fields is 40 to 50% of a file chunk's decode time, because it copies each name. `deny_unknown_fields` would be free, but each new type would have to remember it.
+- Messages between nodes stay postcard. That rules out `skip_serializing_if`, so absent fields are stored too, and a reader refuses an object with a new field even if it has its default.
+
+## Old versions
+
+Conversions that are written by hand would make each new field an edit of `legacy/`. Instead a frozen value is serialized with names and
+deserialized as the current type, so one default serves old objects of version 4 and those of versions 1 to 3. It is slow, until the upgrade: 10 ms for a file chunk, and 6.9 ms for a key chunk.
+The compiler does not check such a conversion, so a test generates every variant of the frozen types and converts it.
+
+The commit rules still ask `is_entry_before(3)` in several places. The upgrade cannot remove that: the snapshots before it and old backups are replayed,
+and must get the state that their writers derived.
+
+## The upgrade
+
+| Option | Result |
+| --- | --- |
+| Rewrite each object under its own path | A repeated backup would keep the old copy under that path, and no reader could tell that a path must have a hash now. Not built |
+| **A checkpoint that reuses nothing, and one log entry** | Atomic, idempotent and safe to race, like any checkpoint |
+
+A reader must refuse an object without a hash in an upgraded table, but it reads a root before it knows the table's state. So the name says it: `.v4.deletions`.
+
+An attribute of a table from before version 3 becomes inferred, unless the creating entry declared its type. A study proposed to mark all of them and to keep the rule as it was.
+Then a table that has `month=06` in such an attribute would have refused every write, deletes too. It now refuses only registrations, until the type is declared.
+
+## What failed
+
+- The plan was to delete the comparison of old objects with their references. It stays in `legacy/`: backups are never upgraded, and without it a search of one would again
+  return deleted rows from a foreign object. It also keeps the upgrade from giving such an object a valid hash.
+- Cache weights and the threshold for side objects first used the tagged size. Names take no memory, and three tests noticed the evictions and the extra side objects. Both use the postcard size.
+- `serde_ignored` fails on a map whose keys are arrays, as those of `recent_keys` were. No stored root has such a record, so only the generated values found it. A key is now a 128-bit integer.
+- The fixture `format-3` came from a commit before the release c75ed3f, so `format-3-c75ed3f` was added.
+
+## Limits
+
+`verify` restores a file chunk from the log only if the records encode to the checksums in its path table. A release that adds a field to a file record can therefore not
+restore the chunks that an earlier one wrote in version 4, unless it keeps their encoding. It reports the damage, and restores nothing wrong.
