@@ -1,8 +1,8 @@
 //! Thread pools for CPU work, which must not delay the I/O threads.
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -20,6 +20,10 @@ const STARVATION_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_COMPLETED_COUNT: u64 = 4;
 /// How long idle work then runs on the background threads.
 const FALLBACK_DURATION: Duration = Duration::from_secs(5);
+/// With fewer cores, the idle threads have only background priority. Other processes easily saturate
+/// so few, and a killed process keeps its ports until its starved threads have run. See
+/// journal/starved-nodes.md.
+const MIN_IDLE_POLICY_CORE_COUNT: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
@@ -35,7 +39,13 @@ pub struct Compute {
     job_delay: Option<Arc<JobDelay>>,
     /// Overrides the priority of every job.
     fixed_priority: Option<Priority>,
+    /// While the [`PriorityBoost`] exists, every job has foreground priority.
+    boost: Weak<()>,
 }
+
+/// See [`Compute::with_boost`].
+#[derive(Default)]
+pub struct PriorityBoost(Arc<()>);
 
 /// Takes the simulated time of a job that has recorded this much work.
 type JobDelay = dyn Fn(Priority, u64) -> BoxFuture<'static, ()> + Send + Sync;
@@ -59,7 +69,7 @@ impl Pools {
 impl Compute {
     /// Runs all work in the calling task, which keeps a simulation deterministic.
     pub fn inline() -> Self {
-        Self { pools: None, job_delay: None, fixed_priority: None }
+        Self { pools: None, job_delay: None, fixed_priority: None, boost: Weak::new() }
     }
 
     /// As [`Self::inline`], but a job returns only after `job_delay`, which gets its priority and
@@ -93,6 +103,15 @@ impl Compute {
         Self { fixed_priority: Some(priority), ..self.clone() }
     }
 
+    /// The same pools, on which every job has foreground priority until `boost` is dropped.
+    pub fn with_boost(&self, boost: &PriorityBoost) -> Self {
+        Self { boost: Arc::downgrade(&boost.0), ..self.clone() }
+    }
+
+    fn is_boosted(&self) -> bool {
+        self.boost.strong_count() > 0
+    }
+
     /// The number of jobs of one priority that run at once.
     pub fn get_thread_count(&self) -> usize {
         self.pools.as_ref().map_or(1, |pools| pools.foreground.current_num_threads())
@@ -104,7 +123,10 @@ impl Compute {
         priority: Priority,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let priority = self.fixed_priority.unwrap_or(priority);
+        let priority = match self.is_boosted() {
+            true => Priority::Foreground,
+            false => self.fixed_priority.unwrap_or(priority),
+        };
         let Some(pools) = &self.pools else {
             let Some(job_delay) = &self.job_delay else { return job() };
             let (output, value_count) = measure_cpu_work(job);
@@ -148,6 +170,7 @@ impl Compute {
         let pools = self
             .pools
             .as_ref()
+            .filter(|_| !self.is_boosted())
             .filter(|pools| pools.fallback_end.lock().is_none_or(|end| end <= Instant::now()));
         let Some(pools) = pools else { return self.run(Priority::Background, job).await };
         let (job, mut receiver) = attach_channel(job);
@@ -205,6 +228,9 @@ fn read_thread_cpu_time() -> Duration {
 /// for no niceness. A failure leaves the background priority.
 fn select_idle_policy() {
     lower_thread_priority();
+    if std::thread::available_parallelism().is_ok_and(|it| it.get() < MIN_IDLE_POLICY_CORE_COUNT) {
+        return;
+    }
     // SAFETY: `sched_param` holds only integers, and the call only reads it.
     #[cfg(target_os = "linux")]
     #[allow(unsafe_code)]
@@ -237,6 +263,16 @@ mod tests {
         };
         assert!(Compute::with_threads(1).add_timer(spin)().1 >= DURATION);
         assert_eq!(Compute::inline().add_timer(spin)().1, Duration::ZERO);
+    }
+
+    #[tokio::test]
+    async fn jobs_have_foreground_priority_until_the_boost_is_dropped() {
+        let boost = PriorityBoost::default();
+        let compute = Compute::with_threads(1).with_boost(&boost);
+        assert_eq!(compute.run_when_idle(get_thread_name).await, "foreground");
+        assert_eq!(compute.run(Priority::Background, get_thread_name).await, "foreground");
+        drop(boost);
+        assert_eq!(compute.run(Priority::Background, get_thread_name).await, "background");
     }
 
     #[tokio::test]

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, SeedableRng};
 
-use crate::{Compute, Priority, SearchActivity};
+use crate::{Compute, Priority, PriorityBoost, SearchActivity};
 
 /// The machine that a node runs on. The simulator's host can pause or end all of a node's tasks
 /// and skew its clock.
@@ -99,6 +99,11 @@ impl Environment {
     /// See [`Compute::with_priority`].
     pub fn with_priority(&self, priority: Priority) -> Self {
         Self { compute: self.compute.with_priority(priority), ..self.clone() }
+    }
+
+    /// See [`Compute::with_boost`].
+    pub fn with_boost(&self, boost: &PriorityBoost) -> Self {
+        Self { compute: self.compute.with_boost(boost), ..self.clone() }
     }
 
     pub fn get_search_activity(&self) -> &Arc<SearchActivity> {

@@ -21,7 +21,7 @@ mod types;
 
 pub use backlog::Backlog;
 pub use call_timer::CallTimer;
-pub use compute::{Compute, Priority};
+pub use compute::{Compute, Priority, PriorityBoost};
 pub use cpu_work::{measure_cpu_work, record_cpu_work};
 pub use deadline::Deadline;
 pub use environment::{Environment, Host};

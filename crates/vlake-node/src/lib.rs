@@ -34,7 +34,8 @@ use vlake_cluster::{
     Cluster, EvictionOwner, Member, MemberState, Role, Transport, get_api_address,
 };
 use vlake_core::{
-    CallTimer, Deadline, Environment, Error, ErrorKind, MemoryBudget, Result, SnapshotId,
+    CallTimer, Deadline, Environment, Error, ErrorKind, MemoryBudget, PriorityBoost, Result,
+    SnapshotId,
 };
 use vlake_indexer::IndexGate;
 use vlake_query::{QueryEngine, QueryOptions};
@@ -121,8 +122,9 @@ impl Node {
             .with_background_share(options.write_memory_bytes / backup::MEMORY_DIVISOR);
         let column_budgets =
             ColumnBudgets { results: result_budget.clone(), overflow: write_budget.clone() };
+        let boost = PriorityBoost::default();
         let query_engine = QueryEngine::start(
-            environment.clone(),
+            environment.with_boost(&boost),
             search_store.clone(),
             catalog.clone(),
             cluster.clone(),
@@ -142,7 +144,7 @@ impl Node {
         cluster.join(MemberState::Warming).await;
 
         let is_ready = watch::Sender::new(false);
-        let warm_up = warm_up(query_engine.clone(), cluster.clone(), is_ready.clone());
+        let warm_up = warm_up(query_engine.clone(), cluster.clone(), is_ready.clone(), boost);
         let _warm_up = environment.spawn_scoped(warm_up);
         let evictions = Evictions {
             store: store.clone(),
@@ -305,10 +307,18 @@ fn explain_expiry(error: Error, pinned: Option<SnapshotId>) -> Error {
     Error::unavailable("the call outlasted retention_seconds").with_source(error)
 }
 
-async fn warm_up(query_engine: QueryEngine, cluster: Cluster, is_ready: watch::Sender<bool>) {
+/// `boost` gives the first loads foreground priority: the node has no searches to yield to yet, and at a
+/// lower priority they would not keep up with the table's changes on saturated cores.
+async fn warm_up(
+    query_engine: QueryEngine,
+    cluster: Cluster,
+    is_ready: watch::Sender<bool>,
+    boost: PriorityBoost,
+) {
     /// Without its optional shards a node calls their owners, which costs more CPU time.
     const OPTIONAL_SHARD_TIMEOUT: Duration = Duration::from_secs(30);
     query_engine.wait_for_own_shards().await;
+    drop(boost);
     cluster.set_state(MemberState::Ready).await;
     timeout(OPTIONAL_SHARD_TIMEOUT, query_engine.wait_until_warm()).await.ok();
     is_ready.send_replace(true);

@@ -1,0 +1,41 @@
+# A node on cores that other processes saturate
+
+## Problem
+
+The history check with fan-out failed on a machine of two cores: a node was not ready 60 s after a fault. The check runs four nodes and
+its clients, so those cores are saturated. The question was whether the test or the product was at fault.
+
+It did not reproduce on two cores of an AMD EPYC (3 of 3 runs passed), but did on one. `/readyz` named four possible causes in one
+message, so the first step was to make it name the actual one.
+
+| One core, runs | Result |
+| --- | --- |
+| 2 of 4 | A restarted node was still loading its shards after 60 s |
+| 2 of 4 | A node had not exited 60 s after `SIGKILL` |
+
+## Causes
+
+**A starting node loaded its shards on `SCHED_IDLE` threads.** That priority [protects searches](build-priority.md), but a node that is not
+ready has none. Such a thread gets 0.3% of a core against one other thread, and less against twenty. The node is ready only when nothing is
+left to load, and the table's deltas and rebuilds added loads faster than it completed them.
+
+**A killed process ends only when each of its threads has run once more,** and the last one frees its memory and then its ports. We infer
+that this was a starved idle thread: the node's log had ended, and the failure went away with the policy. No kernel trace was taken.
+
+**Wrong guess.** The health monitor was the first suspect, because it takes a late wake-up for a slow machine. The logs of the run that we
+searched had no change of health.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A longer timeout in the test | Rejected: it hides a node that stays out of a cluster for as long as its machine is busy |
+| Wait only for the loads that were due at the start | Not built: after a swap the node would be ready with a cold index |
+| Foreground priority for the query engine's jobs until the node has its own shards | Chosen. A search that is sent to a node before it is ready now competes with its loads |
+| Leave `SCHED_IDLE` before the process ends | Impossible: it needs privileges, and `SIGKILL` runs no code |
+| No `SCHED_IDLE` in a process with fewer than four cores | Chosen. Its gain was measured on six cores, and comes from the choice of a core for a waking thread |
+
+The two changes were measured together. On one core, both of two complete runs passed through all faults. One of them had no violation. In
+the other, one call took 6.6 s, which the check reports: one core is too little for four nodes with a deadline of 3 s.
+
+A killed node with four or more cores can still linger while other processes saturate all of them.
