@@ -7,7 +7,30 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 use vlake_core::RowId;
 
-/// The id of a row, of the table's `id_type`.
+/// How a response writes `int64` ids.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ToSchema)]
+#[schema(rename_all = "lowercase")]
+pub enum IdFormat {
+    #[default]
+    Number,
+    /// Decimal strings, because JavaScript rounds numbers above 2^53.
+    String,
+}
+
+impl IdFormat {
+    pub fn format_ids<'a>(self, ids: impl IntoIterator<Item = &'a mut RowId>) {
+        if self == Self::Number {
+            return;
+        }
+        for id in ids {
+            if let RowId::Int64(value) = id {
+                *id = RowId::String(value.to_string().into());
+            }
+        }
+    }
+}
+
+/// The id of a row, of the table's `id_type`. An `int64` id may also be a decimal string.
 #[derive(Serialize, ToSchema)]
 #[serde(untagged)]
 pub enum Id<'a> {

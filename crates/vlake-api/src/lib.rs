@@ -19,6 +19,7 @@ mod write;
 pub use columns::ColumnValues;
 pub use error::{ErrorBody, ErrorCode, ErrorResponse};
 pub use get::{GetRequest, GetResponse, Row};
+pub use id::IdFormat;
 pub use operations::{
     BackupRequest, BackupResponse, ClusterStatus, Faults, LatencyProfile, NodeStatus, StoreLatency,
 };
@@ -43,6 +44,8 @@ pub use write::{
 };
 
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+/// Selects the [`IdFormat`] of a response.
+pub const ID_FORMAT_HEADER: &str = "vlake-id-format";
 /// Binds the idempotency key of a write to the whole load that it belongs to, in addition to its body.
 pub const LOAD_HASH_HEADER: &str = "vlake-load-hash";
 /// A snapshot of the table that a write is meant for.

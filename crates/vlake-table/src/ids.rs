@@ -104,18 +104,32 @@ impl Ids {
     }
 }
 
-/// `parameter` is `ids` for a list, whose element the error then names.
-pub fn check_id_types(id_type: IdType, ids: &[RowId], parameter: &str) -> Result<()> {
+/// Gives `ids` the type `id_type`. An `int64` id may be a decimal string, because JavaScript rounds
+/// numbers above 2^53. `parameter` is `ids` for a list, whose element the error then names.
+pub fn convert_ids(id_type: IdType, ids: &mut [RowId], parameter: &str) -> Result<()> {
     let is_string = id_type == IdType::String;
-    let Some(index) = ids.iter().position(|id| matches!(id, RowId::String(_)) != is_string) else {
-        return Ok(());
-    };
-    let name = if parameter == "ids" { format!("ids[{index}]") } else { parameter.to_owned() };
-    Err(Error::invalid_argument(format!(
-        "{name} is {}, but the table's id_type is {}",
-        RowIdRef::from(&ids[index]),
-        if is_string { "string" } else { "int64" }
-    )))
+    for (index, id) in ids.iter_mut().enumerate() {
+        if let RowId::String(text) = id
+            && !is_string
+            && let Some(value) = parse_decimal_id(text)
+        {
+            *id = RowId::Int64(value);
+        }
+        if matches!(id, RowId::String(_)) != is_string {
+            let name = if parameter == "ids" { format!("ids[{index}]") } else { parameter.into() };
+            return Err(Error::invalid_argument(format!(
+                "{name} is {}, but the table's id_type is {}",
+                RowIdRef::from(&*id),
+                if is_string { "string" } else { "int64" }
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Accepts only the canonical notation, so that `"007"` and `"7"` cannot name one row.
+pub(crate) fn parse_decimal_id(text: &str) -> Option<i64> {
+    text.parse::<i64>().ok().filter(|value| value.to_string() == text)
 }
 
 /// The lowercase form of RFC 9562.

@@ -36,7 +36,7 @@ pub use ground_truth::{GroundTruth, NeighborScan, TestQuery};
 pub use id_run::{
     IdBranch, IdChild, IdEntry, IdLeaf, IdRunEncoder, IdRunSummary, compute_id_key, select_keys,
 };
-pub use ids::{MAX_ID_SIZE_BYTES, check_id_types};
+pub use ids::{MAX_ID_SIZE_BYTES, convert_ids};
 pub use inspect::{InputRules, validate_vector};
 pub use lake_file::{FieldNames, LakeFile};
 pub use lake_table::{

@@ -40,10 +40,13 @@ _Paths = str | os.PathLike[str] | Iterable[str | os.PathLike[str]]
 
 @dataclass(frozen=True)
 class WriteResult:
-    """A write is visible in `snapshot` and in every later one. `row_count` rows were added."""
+    """A write is visible in `snapshot` and in every later one.
+
+    `row_count` rows were added. It is None after `delete` and `flush`, which count no rows.
+    """
 
     snapshot: int
-    row_count: int = 0
+    row_count: int | None = None
 
 
 @dataclass(frozen=True)

@@ -9,7 +9,7 @@ use vlake_catalog::{DataFile, RowPosition};
 use vlake_core::{
     Deadline, Error, ErrorKind, FileId, MemoryBudget, Reservation, Result, RowId, RowIdRef,
 };
-use vlake_table::{Reader, RowPositions, check_id_types};
+use vlake_table::{Reader, RowPositions, convert_ids};
 
 use super::Searcher;
 use super::attempts::Attempts;
@@ -67,7 +67,7 @@ impl FoundRows {
 pub(crate) async fn get_rows(
     searcher: &Arc<Searcher>,
     table_name: &str,
-    request: GetRequest,
+    mut request: GetRequest,
     deadline: Deadline,
     reservations: &[Reservation],
 ) -> Result<GetOutput> {
@@ -81,6 +81,7 @@ pub(crate) async fn get_rows(
         searcher.resources.options.column_budgets.overflow.exclude_reservations(reservations);
     loop {
         let (context, table, view) = attempts.open_view().await?;
+        convert_ids(view.snapshot.get_settings().id_type, &mut request.ids, "ids")?;
         let read = read_response(&context, &table, &view, &request, &budget);
         match context.run_until_deadline(read).await {
             Ok((response, reservation, positions)) => {
@@ -105,7 +106,6 @@ async fn read_response(
     budget: &MemoryBudget,
 ) -> Result<(GetResponse, Option<Reservation>, Vec<(FileId, u32)>)> {
     let (ids, settings) = (&request.ids, view.snapshot.get_settings());
-    check_id_types(settings.id_type, ids, "ids")?;
     let found = find_rows(context, table, view, ids).await?;
     // The caller has reserved the memory of one row for each id.
     let size_bytes = found.len().saturating_sub(ids.len())
@@ -175,8 +175,8 @@ pub(super) async fn read_query_row(
     view: &View,
     id: &RowId,
 ) -> Result<((FileId, u32), Vec<f32>)> {
-    let (snapshot, ids) = (&view.snapshot, std::slice::from_ref(id));
-    check_id_types(snapshot.get_settings().id_type, ids, "id")?;
+    let (snapshot, ids) = (&view.snapshot, &mut [id.clone()]);
+    convert_ids(snapshot.get_settings().id_type, ids, "id")?;
     let Some((_, RowPosition { file_id, row })) = find_rows(context, table, view, ids).await?.pop()
     else {
         let id = RowIdRef::from(id).to_string();

@@ -139,7 +139,7 @@ impl JsonRows {
         let (ids, expected_type) = match id_type {
             IdType::Int64 => (
                 parse_cells::<_, Int64Array>(&id_cells, self.row_count, |text| {
-                    text.parse::<i64>().ok()
+                    text.parse().ok().or_else(|| crate::ids::parse_decimal_id(&parse_string(text)?))
                 })
                 .map(|ids| Arc::new(ids) as ArrayRef),
                 "an int64",

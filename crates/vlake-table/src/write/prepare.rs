@@ -16,7 +16,7 @@ use super::validate::{MemoryShare, Validation};
 use super::{Write, Writer};
 use crate::errors::{catch_decoder_panic, convert_input_error};
 use crate::read::{OpenFile, Source};
-use crate::{AttributeColumns, InputRules, Reader, Residency, VectorBatch, check_id_types};
+use crate::{AttributeColumns, InputRules, Reader, Residency, VectorBatch, convert_ids};
 
 const ID_BATCH_SIZE_BYTES: usize = 1 << 20;
 /// The batches that are decoded at once, to build a file index or to collect ids.
@@ -97,9 +97,9 @@ impl Writer {
                 rules.options.max_decoded_size_bytes = u64::MAX;
                 self.prepare_file_change(&rules, head, change).await?
             }
-            Write::Delete { ids } => {
+            Write::Delete { mut ids } => {
                 check_length("ids", ids.len(), MAX_DELETE_ID_COUNT)?;
-                check_id_types(rules.settings.id_type, &ids, "ids")?;
+                convert_ids(rules.settings.id_type, &mut ids, "ids")?;
                 PreparedWrite::Operation(Operation::Delete { ids: ids.into() })
             }
         })

@@ -129,7 +129,7 @@ async fn bad_json_is_named() {
         (r#"{"id": 2, "vector": null}"#, "row 1: vector is null"),
         (r#"{"id": 2}"#, "row 1: column \"vector\" is missing"),
         (r#"{"id": null, "vector": [1, 2]}"#, "row 1: column \"id\" is null or missing"),
-        (r#"{"id": "2", "vector": [1, 2]}"#, "row 1: id \"2\" is not an int64"),
+        (r#"{"id": "02", "vector": [1, 2]}"#, "row 1: id \"02\" is not an int64"),
         (r#"{"id": 2.5, "vector": [1, 2]}"#, "row 1: id 2.5 is not an int64"),
         (r#"{"id": 2, "id": 3, "vector": [1, 2]}"#, "row 1: column \"id\" occurs twice"),
         (

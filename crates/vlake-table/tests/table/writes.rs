@@ -55,8 +55,8 @@ async fn upsert_and_delete_hide_only_earlier_rows() {
     let error = fixture.write(create_upsert(&[5, 6, 5])).await.unwrap_err();
     assert!(error.to_string().starts_with("row 2: id 5 is in row 0 too"), "{error}");
     let error =
-        fixture.write(Write::Delete { ids: vec![RowId::String("3".into())] }).await.unwrap_err();
-    assert_eq!(error.to_string(), "ids[0] is \"3\", but the table's id_type is int64");
+        fixture.write(Write::Delete { ids: vec![RowId::String("03".into())] }).await.unwrap_err();
+    assert_eq!(error.to_string(), "ids[0] is \"03\", but the table's id_type is int64");
     let error =
         fixture.write(Write::Delete { ids: vec![RowId::Int64(1); 1_000_001] }).await.unwrap_err();
     assert_eq!(error.kind(), ErrorKind::TooLarge);

@@ -43,7 +43,7 @@ impl Command for Delete {
         let ids = self.ids.read_ids(client, &self.table).await?;
         let id_count = ids.len();
         output.print(&client.delete(&self.table, ids, None).await?, |response| {
-            format!("deleted {id_count} ids in snapshot {}", response.snapshot)
+            format!("snapshot {} has no row with any of the {id_count} ids", response.snapshot)
         })
     }
 }

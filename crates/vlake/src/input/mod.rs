@@ -17,6 +17,7 @@ use arrow_array::RecordBatch;
 use arrow_ipc::writer::StreamWriter;
 use bytes::Bytes;
 use encoding_rs_io::DecodeReaderBytesBuilder;
+use serde::de::IgnoredAny;
 use vlake_api::{IdType, RowFormat, RowId};
 use vlake_catalog::Column;
 use vlake_table::{
@@ -196,6 +197,9 @@ impl InputFile {
             "{} is not text with one id on each line",
             self.name
         );
+        if self.is_json_document()? {
+            bail!("{} is a JSON array or object, and not text with one id on each line", self.name);
+        }
         let mut ids = Vec::new();
         for (line_number, line) in (1..).zip(self.decode_text()?.lines()) {
             let get_location = || format!("{}: line {line_number}", self.name);
@@ -207,6 +211,21 @@ impl InputFile {
             }
         }
         Ok(ids)
+    }
+
+    /// Whether the text begins with a JSON array or object, on one line or on several.
+    fn is_json_document(&self) -> Result<bool> {
+        let mut bytes = self.decode_text()?.bytes().map_while(Result::ok);
+        if !matches!(bytes.find(|byte| !byte.is_ascii_whitespace()), Some(b'[' | b'{')) {
+            return Ok(false);
+        }
+        // The value must end its line, so that an id such as `[1] title` stays an id.
+        let mut text = self.decode_text()?;
+        let values = serde_json::Deserializer::from_reader(&mut text);
+        let is_value = matches!(values.into_iter::<IgnoredAny>().next(), Some(Ok(_)));
+        let mut rest = Vec::new();
+        text.read_until(b'\n', &mut rest)?;
+        Ok(is_value && rest.trim_ascii().is_empty())
     }
 
     /// UTF-8, or UTF-16 with a byte order mark.

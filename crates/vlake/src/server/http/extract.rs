@@ -10,8 +10,8 @@ use http_body_util::BodyExt;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use vlake_api::{
-    IDEMPOTENCY_KEY_HEADER, LOAD_HASH_HEADER, LOAD_SNAPSHOT_HEADER, MAX_IDEMPOTENCY_KEY_SIZE_BYTES,
-    RowFormat, SEEN_SNAPSHOT_HEADER, WriteParameters,
+    ID_FORMAT_HEADER, IDEMPOTENCY_KEY_HEADER, IdFormat, LOAD_HASH_HEADER, LOAD_SNAPSHOT_HEADER,
+    MAX_IDEMPOTENCY_KEY_SIZE_BYTES, RowFormat, SEEN_SNAPSHOT_HEADER, WriteParameters,
 };
 use vlake_core::{Error, Priority, Result};
 use vlake_table::WriteOptions;
@@ -48,6 +48,26 @@ impl<S: Send + Sync> FromRequestParts<S> for IdempotencyKey {
             ))
         })?;
         Ok(Self(Some(key.to_owned())))
+    }
+}
+
+pub struct ResponseIdFormat(pub IdFormat);
+
+impl<S: Send + Sync> FromRequestParts<S> for ResponseIdFormat {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
+        Ok(Self(parse_id_format(parts)?))
+    }
+}
+
+pub fn parse_id_format(parts: &Parts) -> Result<IdFormat> {
+    match parts.headers.get(ID_FORMAT_HEADER) {
+        Some(value) if value == "string" => Ok(IdFormat::String),
+        Some(value) if value != "number" => Err(Error::invalid_argument(format!(
+            "Vlake-Id-Format is neither string nor number: {value:?}"
+        ))),
+        _ => Ok(IdFormat::Number),
     }
 }
 

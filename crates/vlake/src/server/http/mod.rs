@@ -150,7 +150,8 @@ impl Api {
         if let Some(table) = search::find_table(parts)
             && content.len() <= SMALL_BODY_SIZE_BYTES
         {
-            return search::search(&self.services.node, table, &content).await;
+            let id_format = extract::parse_id_format(parts)?;
+            return search::search(&self.services.node, table, &content, id_format).await;
         }
         if kind != CallKind::Rows && content.len() > MAX_STRING_SIZE_BYTES {
             let content = content.clone();

@@ -22,10 +22,12 @@ use vlake_core::Error;
 use super::Services;
 use super::authorization::MayCommit;
 use super::body::SMALL_BODY_SIZE_BYTES;
-use super::extract::{EmptyBody, IdempotencyKey, JsonBody, Parameters, RowWrite, Rows, TableName};
+use super::extract::{
+    EmptyBody, IdempotencyKey, JsonBody, Parameters, ResponseIdFormat, RowWrite, Rows, TableName,
+};
 use super::response::{ApiError, ApiResult};
 use super::row_stream::stream_rows;
-use super::search::encode_response;
+use super::search::{encode_response, encode_search_response};
 use crate::server::telemetry;
 
 type Context = State<Arc<Services>>;
@@ -48,6 +50,15 @@ struct KeyHeader {
     /// A repeat within 24 hours commits nothing more and returns the first answer.
     #[param(rename = "Idempotency-Key", nullable = false)]
     key: Option<String>,
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+#[expect(dead_code, reason = "only documents the parameter")]
+struct IdFormatHeader {
+    /// With `string`, the response has `int64` ids as decimal strings.
+    #[param(rename = "Vlake-Id-Format", nullable = false, inline)]
+    id_format: Option<IdFormat>,
 }
 
 #[derive(IntoResponses)]
@@ -292,17 +303,19 @@ async fn delete(
 
 /// Returns the live rows with the given ids.
 #[utoipa::path(
-    post, path = "/v1/tables/{table}/get", params(TablePath),
+    post, path = "/v1/tables/{table}/get", params(TablePath, IdFormatHeader),
     request_body = GetRequest,
     responses((status = 200, description = "OK", body = GetResponse), Errors),
 )]
 async fn get_rows(
     services: Context,
     TableName(table): TableName,
+    ResponseIdFormat(id_format): ResponseIdFormat,
     JsonBody(request): JsonBody<GetRequest>,
 ) -> ApiResult<Response> {
     let (mut answer, reservations, found_rows) =
         services.node.get_first_row_page(&table, request).await?;
+    id_format.format_ids(answer.rows.iter_mut().map(|row| &mut row.id));
     let values = answer.rows.iter().filter_map(|row| row.columns.as_ref());
     let has_large_values =
         values.map(|it| it.get_text().len()).sum::<usize>() > SMALL_BODY_SIZE_BYTES;
@@ -313,40 +326,46 @@ async fn get_rows(
     let (rows, found_rows) = (std::mem::take(&mut answer.rows), Arc::new(found_rows));
     let read_page = move |indexes| {
         let found_rows = found_rows.clone();
-        async move { found_rows.read_rows(indexes).await }.boxed()
+        async move {
+            let mut rows = found_rows.read_rows(indexes).await?;
+            id_format.format_ids(rows.iter_mut().map(|row| &mut row.id));
+            Ok(rows)
+        }
+        .boxed()
     };
     Ok(stream_rows(services.0, &answer, (rows, reservations), row_count, Box::new(read_page)))
 }
 
 /// Finds the nearest rows to a vector, or to the row with an id.
 #[utoipa::path(
-    post, path = "/v1/tables/{table}/search", params(TablePath),
+    post, path = "/v1/tables/{table}/search", params(TablePath, IdFormatHeader),
     request_body = SearchRequest,
     responses((status = 200, description = "OK", body = SearchResponse), Errors),
 )]
 async fn search(
     services: Context,
     TableName(table): TableName,
+    ResponseIdFormat(id_format): ResponseIdFormat,
     JsonBody(request): JsonBody<SearchRequest>,
 ) -> ApiResult<Response> {
-    let answer = services.node.search(&table, request).await?;
-    Ok(encode_response(answer, |answer| std::slice::from_ref(&answer.results)))
+    Ok(encode_search_response(services.node.search(&table, request).await?, id_format))
 }
 
 /// Finds the nearest rows to each of several vectors, on one snapshot.
 #[utoipa::path(
-    post, path = "/v1/tables/{table}/search-batch", params(TablePath),
+    post, path = "/v1/tables/{table}/search-batch", params(TablePath, IdFormatHeader),
     request_body = BatchSearchRequest,
     responses((status = 200, description = "OK", body = BatchSearchResponse), Errors),
 )]
 async fn search_batch(
     services: Context,
     TableName(table): TableName,
+    ResponseIdFormat(id_format): ResponseIdFormat,
     JsonBody(request): JsonBody<BatchSearchRequest>,
 ) -> ApiResult<Response> {
-    Ok(encode_response(services.node.search_batch(&table, request).await?, |answer| {
-        &answer.results
-    }))
+    let mut answer = services.node.search_batch(&table, request).await?;
+    id_format.format_ids(answer.results.iter_mut().flatten().map(|result| &mut result.id));
+    Ok(encode_response(answer, |answer| &answer.results))
 }
 
 /// Requests a new index generation.

@@ -9,7 +9,7 @@ use axum::http::{HeaderValue, Method};
 use axum::response::Response;
 use bytes::Bytes;
 use serde::Serialize;
-use vlake_api::{SearchRequest, SearchResult};
+use vlake_api::{IdFormat, SearchRequest, SearchResponse, SearchResult};
 use vlake_core::{Result, RowId};
 use vlake_node::Node;
 
@@ -29,9 +29,18 @@ pub fn find_table(request: &Parts) -> Option<&str> {
     (is_plain && request.method == Method::POST).then_some(table)
 }
 
-pub async fn search(node: &Node, table: &str, content: &[u8]) -> Result<Response> {
-    let answer = node.search(table, parse_request(content)?).await?;
-    Ok(encode_response(answer, |answer| std::slice::from_ref(&answer.results)))
+pub async fn search(
+    node: &Node,
+    table: &str,
+    content: &[u8],
+    id_format: IdFormat,
+) -> Result<Response> {
+    Ok(encode_search_response(node.search(table, parse_request(content)?).await?, id_format))
+}
+
+pub fn encode_search_response(mut answer: SearchResponse, id_format: IdFormat) -> Response {
+    id_format.format_ids(answer.results.iter_mut().map(|result| &mut result.id));
+    encode_response(answer, |answer| std::slice::from_ref(&answer.results))
 }
 
 pub fn encode_response<T: Serialize + Send + 'static>(
