@@ -1,4 +1,4 @@
-# `ingest` can reorder the rows that have one id (open)
+# `ingest` can reorder the rows that have one id
 
 **Found by** an independent tester of the clients and connectors (a model), as a lead.
 
@@ -11,3 +11,5 @@ the last of them, which is not the last of the input. No row is lost.
 larger than memory. Pass `--concurrency 1`.
 
 **Test.** `test_rows_with_one_id_keep_the_order_of_the_input` in `python/tests/test_ingest_order.py` is an expected failure. It passes with `--concurrency 1`.
+
+**Fixed later** by [loads in the log](loads.md): uploads stay concurrent, and commits are ordered. The test passes.

@@ -1,4 +1,4 @@
-# A keyed `ingest` of a large Parquet file by 0.1.0 gets 409 from a later command (open)
+# A keyed `ingest` of a large Parquet file by 0.1.0 gets 409 from a later command
 
 **Found by** an independent tester of upgrades (a model), and repeated once.
 
@@ -12,3 +12,5 @@ Finish such a load with the command of 0.1.0, or run it with `--upsert` and with
 
 **Test.** `test_keyed_ingest_of_the_first_release_can_be_repeated` in `python/tests/test_key_upgrade.py`, an expected failure on a store that 0.1.0 wrote.
 It fails CI if the repeat adds a row.
+
+**Closed later.** Since [loads are in the log](loads.md), the key of every earlier release's load is refused by design. The test requires that refusal, and no new row.

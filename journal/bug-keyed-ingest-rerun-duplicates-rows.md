@@ -20,3 +20,5 @@ load, because those releases recorded nothing.
 
 **Tests.** `test_keyed_ingest_with_other_files_commits_nothing`, `test_ingest_resumes_a_load_whose_key_is_bound_only_to_each_batch` and
 `test_keyed_ingest_checks_a_load_that_lacks_its_first_batch` in `python/tests/test_commands.py`.
+
+**Superseded.** [Loads in the log](loads.md) have replaced this fix, and the tests of its mechanism.

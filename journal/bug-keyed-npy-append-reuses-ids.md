@@ -15,3 +15,5 @@ command of the first run was of 081f52b.
 **Test.** `test_append_of_more_matrices_reuses_no_id_if_its_key_has_no_load_hash` in `python/tests/test_commands.py`.
 
 **Open.** The unchanged repeat is refused too. `test_keyed_matrix_whose_key_has_no_load_hash_can_be_repeated` is an expected failure.
+
+**Superseded.** [Loads in the log](loads.md) have replaced this fix, and the tests of its mechanism.

@@ -13,3 +13,5 @@
 **Cost.** One more upload of that batch. On such a node, a repeat needs `--first-id 0`, as with its own command.
 
 **Test.** `test_keyed_upsert_of_more_matrices_is_refused_if_the_node_ignores_the_load_hash` in `python/tests/test_commands.py`.
+
+**Superseded.** [Loads in the log](loads.md) have replaced this fix, and the tests of its mechanism.

@@ -11,3 +11,5 @@
 **Cost.** The repeat of an earlier release's upsert needs `--first-id 0`.
 
 **Test.** `test_keyed_upsert_of_more_matrices_overwrites_no_other_row` in `python/tests/test_commands.py`.
+
+**Superseded.** [Loads in the log](loads.md) have replaced this fix, and the tests of its mechanism.

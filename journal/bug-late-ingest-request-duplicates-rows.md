@@ -13,3 +13,5 @@ refused, or the late request does.
 **Cost.** One commit for each such load, whose key is then unusable.
 
 **Tests.** `test_late_request_of_a_stopped_ingest_duplicates_no_row` in `python/tests/test_commands.py`.
+
+**Superseded.** [Loads in the log](loads.md) have replaced this fix, and the tests of its mechanism.

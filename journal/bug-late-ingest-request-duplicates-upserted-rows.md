@@ -1,4 +1,4 @@
-# A late request of a stopped `ingest` duplicated the rows of `--upsert` (partly open)
+# A late request of a stopped `ingest` duplicated the rows of `--upsert`
 
 **Found by** an independent tester of the fixes of the clients (a model).
 
@@ -26,3 +26,6 @@ unless each upsert waits for the loads in progress, and so for a lease of a stop
 **Tests.** `test_late_request_duplicates_no_row_of_an_upsert`, `test_running_ingest_completes_beside_upserts` and
 `test_late_request_duplicates_no_row_of_an_upsert_on_another_machine` in `python/tests/test_commands.py`.
 `test_late_request_of_a_starved_batch_duplicates_no_row_of_an_upsert` is an expected failure.
+
+**Fixed later** by [loads in the log](loads.md), which replace the revocation and the fence. An upsert is refused beside an open load, and an aborted load accepts no part.
+The test of the starved batch passes.

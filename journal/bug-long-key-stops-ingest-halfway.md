@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_key_that_is_too_long_for_the_last_batch_commits_nothing` in `python/tests/test_commands.py`.
+
+**Superseded.** [Loads in the log](loads.md) have replaced this fix, and the tests of its mechanism.

@@ -9,3 +9,5 @@
 **Fix.** The client checks the key of the last part before the first commit, as `ingest` does.
 
 **Test.** `test_key_that_is_too_long_for_the_parts_commits_nothing` in `python/tests/test_resumption.py`.
+
+**Superseded.** [Loads in the log](loads.md) have replaced this fix, and the tests of its mechanism.

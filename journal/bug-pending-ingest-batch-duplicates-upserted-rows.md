@@ -11,3 +11,5 @@
 **Cost.** One more request, and that wait. At first it [also waited for a deferred load](bug-upsert-waits-for-deferred-load.md).
 
 **Test.** `test_upsert_waits_for_pending_writes_after_its_fence` in `python/tests/test_commands.py` checks the order of the requests.
+
+**Superseded.** [Loads in the log](loads.md) have replaced this fix, and the tests of its mechanism.

@@ -1,4 +1,4 @@
-# Python accepts a reused key whose write equals the first part (open)
+# Python accepts a reused key whose write equals the first part
 
 **Found by** an independent tester of searches (a model), in a change that made it more frequent and is undone.
 
@@ -9,3 +9,5 @@
 **Fix.** None was tried. Another key for the first part would let both the whole and its parts commit.
 
 **Test.** `test_key_of_a_write_is_refused_for_twice_its_rows[4000]` in `python/tests/test_resumption.py` is expected to fail.
+
+**Fixed later** by [loads in the log](loads.md), which bind the key to the digest of the whole input. The test passes.

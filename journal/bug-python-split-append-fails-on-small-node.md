@@ -15,3 +15,5 @@
 **Failed attempt.** The client also tried smaller parts after a 409 for the first one. Then [a reused key was accepted](bug-python-accepts-key-of-first-part.md) for inputs from 1 MiB on, so that is undone.
 
 **Tests.** `test_small_node_gets_smaller_parts_and_a_repeat_adds_no_row` in `python/tests/test_resumption.py`. `test_write_is_repeated_on_a_node_of_another_size` is expected to fail.
+
+**Later.** With [loads in the log](loads.md), a node of another size resumes a write in parts. Only a write that a larger node took as one request is still refused.

@@ -11,3 +11,5 @@
 **Cost.** One more request for a resumed load.
 
 **Tests.** `test_ingest_replaces_a_recorded_key_that_was_revoked` in `python/tests/test_commands.py`.
+
+**Superseded.** [Loads in the log](loads.md) have replaced this fix, and the tests of its mechanism.

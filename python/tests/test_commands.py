@@ -5,7 +5,7 @@ import json
 import re
 import subprocess
 import threading
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from datetime import datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import urlsplit
@@ -18,11 +18,6 @@ from conftest import BINARY, run_node
 
 import vlake
 from vlake._transport import Transport
-
-
-@pytest.fixture(autouse=True)
-def use_state_directory(monkeypatch, tmp_path):
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
 
 
 def write_row(path, row_id, **columns):
@@ -48,30 +43,23 @@ def send_request(url, request):
 
 
 @contextmanager
-def run_proxy(url, failing_index, *, awaited_index=None, omitted_header=None, forward=send_request):
-    """Yield the proxy's URL, and the requests of the batch `failing_index`, which it withholds.
-
-    It answers them with 502 once the batch `awaited_index` has committed.
-    """
-    withheld_requests, has_committed = [], threading.Event()
+def run_proxy(url, failing_index, *, forward=send_request):
+    """Yield the proxy's URL, and the requests of the batch `failing_index`, which get 502."""
+    withheld_requests = []
 
     class Handler(BaseHTTPRequestHandler):
         def forward_request(self):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            headers = {name: it for name, it in self.headers.items() if name != omitted_header}
-            request = (self.command, self.path, body, headers)
-            key = self.headers.get("Idempotency-Key", "")
-            if key.endswith(f"/{failing_index}"):
+            request = (self.command, self.path, body, dict(self.headers))
+            if self.headers.get("Idempotency-Key", "").endswith(f"/{failing_index}"):
                 withheld_requests.append(request)
-                assert awaited_index is None or has_committed.wait(120)
                 status, body = 502, b""
             else:
                 status, body = forward(url, request)
-            if key.endswith(f"/{awaited_index}"):
-                has_committed.set()
-            self.send_response(status)
-            self.end_headers()
-            self.wfile.write(body)
+            with suppress(ConnectionError):
+                self.send_response(status)
+                self.end_headers()
+                self.wfile.write(body)
 
         do_GET = do_POST = forward_request  # noqa: N815
 
@@ -89,53 +77,37 @@ def stop_ingest(url, table, directory, failing_index, **options):
 
 
 @pytest.mark.parametrize("change", ["add a file", "remove a file"])
-@pytest.mark.parametrize(
-    ("has_record", "omitted_header"), [(True, None), (False, None), (False, "vlake-load-hash")]
-)
-def test_keyed_ingest_with_other_files_commits_nothing(
-    create_table, url, tmp_path, monkeypatch, change, has_record, omitted_header
-):
-    """Releases before format version 3 have sent no `Vlake-Load-Hash`."""
+def test_keyed_ingest_with_other_files_commits_nothing(create_table, url, tmp_path, change):
     table, directory = create_table(1), tmp_path / "in"
     for row_id in [0, 2, 4]:
         write_row(directory / f"{row_id}.parquet", row_id)
-    key_flag, _ = stop_ingest(
-        url, table, directory, 1, awaited_index=2, omitted_header=omitted_header
-    )
-    assert list_ids(table) == [0, 4]
-    if not has_record:
-        monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other_machine"))
+    key_flag, _ = stop_ingest(url, table, directory, 1)
+    assert list_ids(table) == [0]
     write_row(new_path := tmp_path / "1.parquet", 1)
     paths = [directory / "0.parquet", *[new_path] * (change == "add a file")]
     paths.append(directory / ("2.parquet" if change == "add a file" else "4.parquet"))
     result = run_command(url, "ingest", table.name, *paths, key_flag, "--concurrency=1")
-    assert list_ids(table) == [0, 4]
+    assert list_ids(table) == [0]
     assert (result.returncode, "the key belongs to other rows" in result.stderr) == (1, True)
     run_command(url, "ingest", table.name, directory, key_flag).check_returncode()
     run_command(url, "ingest", table.name, new_path).check_returncode()
     assert list_ids(table) == [0, 1, 2, 4]
 
 
-def test_ingest_resumes_a_load_whose_key_is_bound_only_to_each_batch(create_table, url, tmp_path):
-    """Releases before format version 3 have left such loads."""
-    table = create_table(1)
-    for row_id in range(2):
-        write_row(tmp_path / f"in/{row_id}.parquet", row_id)
-    key_flag, _ = stop_ingest(url, table, tmp_path / "in", 1, omitted_header="vlake-load-hash")
-    run_command(url, "ingest", table.name, tmp_path / "in", key_flag).check_returncode()
-    assert list_ids(table) == [0, 1]
-
-
-def test_keyed_ingest_checks_a_load_that_lacks_its_first_batch(create_table, url, tmp_path):
-    """Releases before format version 3 have sent the first batches concurrently."""
+@pytest.mark.parametrize("flags", [[], ["--upsert"]])
+@pytest.mark.parametrize("batch_index", [0, 1])
+def test_key_of_a_load_of_an_earlier_release_is_refused(
+    create_table, url, tmp_path, batch_index, flags
+):
+    """Such a load has a key for each batch, and before format version 3 it may lack the first."""
     table, paths = create_table(1), [tmp_path / f"{row_id}.parquet" for row_id in range(2)]
     for row_id, path in enumerate(paths):
         write_row(path, row_id)
-    headers = {"Content-Type": "application/vnd.apache.parquet", "Idempotency-Key": "job/1"}
-    send_request(url, ("POST", f"/v1/tables/{table.name}/append", paths[1].read_bytes(), headers))
-    result = run_command(url, "ingest", table.name, paths[1], "--idempotency-key=job")
-    assert (list_ids(table), "the key belongs to other rows" in result.stderr) == ([1], True)
-    run_command(url, "ingest", table.name, *paths, "--idempotency-key=job").check_returncode()
+    table.append(pq.read_table(paths[batch_index]), idempotency_key=f"job/{batch_index}")
+    result = run_command(url, "ingest", table.name, *paths, "--idempotency-key=job", *flags)
+    assert (result.returncode, "an earlier release" in result.stderr) == (1, True)
+    assert list_ids(table) == [batch_index]
+    run_command(url, "ingest", table.name, *paths, "--upsert").check_returncode()
     assert list_ids(table) == [0, 1]
 
 
@@ -147,63 +119,17 @@ def test_keyed_ingest_of_a_matrix_can_be_repeated(create_table, url, tmp_path):
         assert (result.returncode, list_ids(table)) == (exit_code, [0, 1]), result.stderr
 
 
-@pytest.mark.parametrize("omitted_header", [None, "vlake-load-hash"])
-def test_keyed_upsert_of_more_matrices_overwrites_no_other_row(
-    create_table, url, tmp_path, omitted_header
-):
+@pytest.mark.parametrize("flags", [[], ["--upsert"]])
+def test_keyed_ingest_of_more_matrices_reuses_no_id(create_table, url, tmp_path, flags):
     table, paths = create_table(1), [tmp_path / "a.npy", tmp_path / "b.npy"]
     for path in paths:
         np.save(path, np.ones((2, 1), np.float32))
-    flags = ["--upsert", "--idempotency-key=job"]
-    with run_proxy(url, None, omitted_header=omitted_header) as (proxy_url, _):
-        run_command(proxy_url, "ingest", table.name, paths[0], *flags).check_returncode()
+    arguments = ["ingest", table.name, *flags, "--idempotency-key=job"]
+    run_command(url, *arguments, paths[0]).check_returncode()
     table.append([{"id": 2, "vector": [2.0]}])
-    result = run_command(url, "ingest", table.name, *paths, *flags)
-    assert (result.returncode, list_ids(table)) == (1, [0, 1, 2])
-
-
-def test_keyed_upsert_of_more_matrices_is_refused_if_the_node_ignores_the_load_hash(
-    create_table, url, tmp_path
-):
-    """Nodes before format version 3 ignore it."""
-    table, path = create_table(1), tmp_path / "a.npy"
-    np.save(path, np.ones((2, 1), np.float32))
-    np.save(tmp_path / "b.npy", np.ones((2, 1), np.float32))
-    arguments = ["ingest", table.name, "--upsert", "--idempotency-key=job", path]
-    with run_proxy(url, None, omitted_header="vlake-load-hash") as (proxy_url, _):
-        run_command(proxy_url, *arguments).check_returncode()
-        table.append([{"id": 2, "vector": [2.0]}])
-        result = run_command(proxy_url, *arguments, tmp_path / "b.npy")
-    assert ("pass --first-id" in result.stderr, list_ids(table)) == (True, [0, 1, 2])
-
-
-@pytest.mark.parametrize("is_node_upgraded", [False, True])
-def test_append_of_more_matrices_reuses_no_id_if_its_key_has_no_load_hash(
-    create_table, url, tmp_path, is_node_upgraded
-):
-    table, paths = create_table(1), [tmp_path / "a.npy", tmp_path / "b.npy"]
-    for path in paths:
-        np.save(path, np.ones((2, 1), np.float32))
-    arguments = ["ingest", table.name, "--idempotency-key=job", paths[0]]
-    with run_proxy(url, None, omitted_header="vlake-load-hash") as (proxy_url, _):
-        run_command(proxy_url, *arguments).check_returncode()
-        table.append([{"id": 2, "vector": [2.0]}])
-        node_url = url if is_node_upgraded else proxy_url
-        result = run_command(node_url, *arguments, paths[1])
+    for id_flags in [[], ["--first-id=0"]]:
+        result = run_command(url, *arguments, *paths, *id_flags)
         assert (result.returncode, list_ids(table)) == (1, [0, 1, 2])
-        assert "--first-id" in result.stderr
-        run_command(node_url, *arguments, "--first-id=0").check_returncode()
-    assert list_ids(table) == [0, 1, 2]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first run may have other files")
-def test_keyed_matrix_whose_key_has_no_load_hash_can_be_repeated(create_table, url, tmp_path):
-    table, path = create_table(1), tmp_path / "a.npy"
-    np.save(path, np.ones((2, 1), np.float32))
-    arguments = ["ingest", table.name, "--idempotency-key=job", path]
-    with run_proxy(url, None, omitted_header="vlake-load-hash") as (proxy_url, _):
-        run_command(proxy_url, *arguments).check_returncode()
-    assert (run_command(url, *arguments).returncode, list_ids(table)) == (0, [0, 1])
 
 
 def test_get_splits_a_batch_that_has_too_many_rows(create_table, url):
@@ -229,21 +155,7 @@ def test_late_batch_of_an_upsert_replaces_no_row_of_a_later_one(create_table, ur
     run_command(url, "ingest", table.name, path, "--upsert").check_returncode()
     expected = table.get([1])["file"]
     status, _ = send_request(url, late_requests[0])
-    assert (table.get([1])["file"], status) == (expected, 410)
-
-
-def test_upsert_waits_for_pending_writes_after_its_fence(create_table, url, tmp_path):
-    table, path, calls = create_table(1), tmp_path / "in/1.parquet", []
-    write_row(path, 1)
-
-    def record_call(url, request):
-        calls.append(request[1].split("?")[0].split("/")[-1])
-        return send_request(url, request)
-
-    with run_proxy(url, None, forward=record_call) as (proxy_url, _):
-        run_command(proxy_url, "ingest", table.name, path, "--upsert").check_returncode()
-    expected = ["delete", "flush", "upsert"]
-    assert [call for call in calls if call in expected] == expected
+    assert (table.get([1])["file"], status) == (expected, 409)
 
 
 def test_upsert_does_not_wait_for_a_deferred_append(tmp_path):
@@ -273,13 +185,12 @@ def test_late_batch_replaces_no_row_of_a_resumed_upsert(create_table, url, tmp_p
         return 502, b""
 
     with run_proxy(url, None, forward=delay_upsert) as (proxy_url, _):
-        run_command(proxy_url, *arguments, key_flag)
-        late_requests.clear()
         run_command(proxy_url, *arguments)
+        run_command(proxy_url, *arguments, key_flag)
     run_command(url, *arguments, key_flag).check_returncode()
     expected = table.get([1])["file"].to_pylist()
-    status, _ = send_request(url, late_requests[0])
-    assert (status, table.get([1])["file"].to_pylist()) == (410, expected)
+    statuses = [send_request(url, request)[0] for request in late_requests]
+    assert (statuses, table.get([1])["file"].to_pylist()) == ([409, 409], expected)
 
 
 def test_keyed_upsert_of_a_matrix_can_be_repeated(create_table, url, tmp_path):
@@ -291,11 +202,11 @@ def test_keyed_upsert_of_a_matrix_can_be_repeated(create_table, url, tmp_path):
     assert (result.returncode, list_ids(table)) == (0, [0, 1]), result.stderr
 
 
-def test_key_that_is_too_long_for_the_last_batch_commits_nothing(create_table, url, tmp_path):
+def test_key_that_is_too_long_commits_nothing(create_table, url, tmp_path):
     table = create_table(1)
     for row_id in range(11):
         write_row(tmp_path / f"in/{row_id}.parquet", row_id)
-    for size_bytes, expected_ids in [(254, []), (253, list(range(11)))]:
+    for size_bytes, expected_ids in [(257, []), (256, list(range(11)))]:
         run_command(
             url, "ingest", table.name, tmp_path / "in", "--idempotency-key", "k" * size_bytes
         )
@@ -393,80 +304,120 @@ def test_late_request_duplicates_no_row_of_an_upsert(create_table, url, tmp_path
         write_row(tmp_path / f"in/{row_id}.parquet", row_id)
     _, [late_request] = stop_ingest(url, table, tmp_path / "in", late_index)
     write_row(tmp_path / "in/3.parquet", 3)
-    run_command(url, "ingest", table.name, tmp_path / "in", "--upsert").check_returncode()
+    arguments = ["ingest", table.name, tmp_path / "in", "--upsert"]
+    result = run_command(url, *arguments)
+    assert (result.returncode, "--abort-load" in result.stderr) == (1, True)
+    assert list_ids(table) == list(range(late_index))
+    run_command(url, *arguments, "--abort-load").check_returncode()
     status, _ = send_request(url, late_request)
     assert (list_ids(table), status) == ([0, 1, 2, 3], 409)
 
 
-def fence_appends(table, fence_count):
-    """Return a proxy's `forward` that fences the first `fence_count` appends, as upserts would."""
-    fences = iter(range(fence_count))
-
-    def forward_request(url, request):
-        if "/append" in request[1] and next(fences, None) is not None:
-            send_request(url, ("POST", f"/v1/tables/{table.name}/delete", '{"ids": []}'))
-        return send_request(url, request)
-
-    return forward_request
-
-
-@pytest.mark.parametrize(("late_index", "fence_count"), [(0, 0), (1, 0), (1, 2), (1, 3)])
-def test_late_request_duplicates_no_row_of_an_upsert_on_another_machine(
-    create_table, url, tmp_path, monkeypatch, late_index, fence_count
-):
-    table, directory = create_table(1), tmp_path / "in"
-    for row_id in range(2):
-        write_row(directory / f"{row_id}.parquet", row_id)
-    forward = fence_appends(table, fence_count)
-    _, [late_request] = stop_ingest(url, table, directory, late_index, forward=forward)
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other_machine"))
-    run_command(url, "ingest", table.name, directory, "--upsert").check_returncode()
-    status, _ = send_request(url, late_request)
-    assert (list_ids(table), status) == ([0, 1], 410)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a starved batch has no fence")
 def test_late_request_of_a_starved_batch_duplicates_no_row_of_an_upsert(
-    create_table, url, tmp_path, monkeypatch
+    create_table, url, tmp_path
 ):
+    """The fourth attempt of a batch is delayed, after three were refused."""
     table, path, requests = create_table(1), tmp_path / "in/1.parquet", []
     write_row(path, 1)
-    forward_fenced = fence_appends(table, 3)
+    refusal = json.dumps({"error": {"code": "overloaded", "message": ""}}).encode()
 
     def delay_fourth_append(url, request):
-        requests.extend([request] * ("/append" in request[1]))
-        return (502, b"") if len(requests) > 3 else forward_fenced(url, request)
+        if "/append" not in request[1]:
+            return send_request(url, request)
+        requests.append(request)
+        return (502, b"") if len(requests) > 3 else (429, refusal)
 
     with run_proxy(url, None, forward=delay_fourth_append) as (proxy_url, _):
         run_command(proxy_url, "ingest", table.name, path)
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other_machine"))
-    run_command(url, "ingest", table.name, path, "--upsert").check_returncode()
-    status, _ = send_request(url, requests[3])
-    assert (list_ids(table), status) == ([1], 410)
+    run_command(url, "ingest", table.name, path, "--upsert", "--abort-load").check_returncode()
+    statuses = [send_request(url, request)[0] for request in requests]
+    assert (list_ids(table), statuses) == ([1], [409] * 4)
 
 
-@pytest.mark.parametrize("fence_count", [1, 1000])
-def test_running_ingest_completes_beside_upserts(create_table, url, tmp_path, fence_count):
-    table = create_table(1)
+def test_running_ingest_completes_beside_upserts(create_table, url, tmp_path):
+    table, exit_codes = create_table(1), []
     for row_id in range(3):
         write_row(tmp_path / f"in/{row_id}.parquet", row_id)
-    with run_proxy(url, None, forward=fence_appends(table, fence_count)) as (proxy_url, _):
-        run_command(proxy_url, "ingest", table.name, tmp_path / "in").check_returncode()
-    assert list_ids(table) == [0, 1, 2]
-    assert table.get_status().snapshot < 50
+    write_row(path := tmp_path / "9.parquet", 9)
+
+    def upsert_before_append(url, request):
+        if "/append" in request[1]:
+            table.upsert(pq.read_table(path))
+            table.delete([])
+            exit_codes.append(run_command(url, "ingest", table.name, path, "--upsert").returncode)
+        return send_request(url, request)
+
+    with run_proxy(url, None, forward=upsert_before_append) as (proxy_url, _):
+        arguments = ["ingest", table.name, tmp_path / "in", "--concurrency=1"]
+        run_command(proxy_url, *arguments).check_returncode()
+    assert (list_ids(table), exit_codes) == ([0, 1, 2, 9], [1, 1, 1])
 
 
-def test_ingest_replaces_a_recorded_key_that_was_revoked(create_table, url, tmp_path):
+def test_ingest_replaces_a_stopped_load_without_rows(create_table, url, tmp_path):
     table = create_table(1)
     write_row(tmp_path / "in/1.parquet", 1)
-    stop_ingest(url, table, tmp_path / "in", 0)
     write_row(other_path := tmp_path / "0.parquet", 0)
-    with run_proxy(url, 0) as (proxy_url, requests):
+    _, requests = stop_ingest(url, table, tmp_path / "in", 0)
+    with run_proxy(url, 0) as (proxy_url, other_requests):
         run_command(proxy_url, "ingest", table.name, tmp_path / "in", other_path)
-    [revocation] = requests
-    assert ("/delete" in revocation[1], send_request(url, revocation)[0]) == (True, 200)
-    result = run_command(url, "ingest", table.name, tmp_path / "in")
-    assert (result.returncode, list_ids(table)) == (0, [1]), result.stderr
+    run_command(url, "ingest", table.name, tmp_path / "in").check_returncode()
+    statuses = [send_request(url, request)[0] for request in requests + other_requests]
+    assert (statuses, list_ids(table), table.list_loads()) == ([409, 409], [1], [])
+
+
+@pytest.mark.parametrize("client", ["command", "python"])
+def test_stopped_load_is_listed_and_can_be_aborted(create_table, url, tmp_path, client):
+    table, key = create_table(1), "job/2027 ü%2F"
+    for row_id in range(2):
+        write_row(tmp_path / f"in/{row_id}.parquet", row_id)
+    arguments = ["ingest", table.name, tmp_path / "in", "--idempotency-key", key]
+    with run_proxy(url, 1) as (proxy_url, requests):
+        run_command(proxy_url, *arguments)
+    assert table.list_loads() == [vlake.LoadStatus(key, "open", False, 1, 2)]
+    assert re.search("append +open +1 of 2", run_command(url, "loads", table.name).stdout)
+    if client == "command":
+        run_command(url, "loads", table.name, "--abort", key).check_returncode()
+    else:
+        table.abort_load(key)
+    assert "was aborted" in run_command(url, *arguments).stderr
+    assert (send_request(url, requests[0])[0], list_ids(table), table.list_loads()) == (
+        409,
+        [0],
+        [],
+    )
+
+
+@pytest.mark.parametrize(("call", "exit_code"), [("job", 3), ("append", 3), ("finish", 0)])
+def test_ingest_whose_response_is_lost_adds_each_row_once(
+    create_table, url, tmp_path, call, exit_code
+):
+    table = create_table(1)
+    write_row(path := tmp_path / "1.parquet", 1)
+
+    def drop_response(url, request):
+        response = send_request(url, request)
+        return (502, b"") if request[1].endswith(f"/{call}") else response
+
+    with run_proxy(url, None, forward=drop_response) as (proxy_url, _):
+        result = run_command(proxy_url, "ingest", table.name, path, "--idempotency-key=job")
+    assert result.returncode == exit_code
+    if exit_code != 0:
+        run_command(url, "ingest", table.name, path).check_returncode()
+    assert (list_ids(table), table.list_loads()) == ([1], [])
+
+
+def test_file_that_changes_after_its_validation_is_not_committed(create_table, url, tmp_path):
+    table = create_table(1)
+    write_row(path := tmp_path / "1.parquet", 1)
+
+    def change_file(url, request):
+        if "/loads/" in request[1]:
+            write_row(path, 2)
+        return send_request(url, request)
+
+    with run_proxy(url, None, forward=change_file) as (proxy_url, _):
+        result = run_command(proxy_url, "ingest", table.name, path)
+    assert ("changed since its validation" in result.stderr, list_ids(table)) == (True, [])
 
 
 @pytest.mark.parametrize(

@@ -14,7 +14,7 @@ from conftest import BINARY
 
 @pytest.fixture
 def proxy_url(url):
-    """Delay the second batch until the third has committed, for at most 20 s."""
+    """Delay the second batch until the third has been answered, for at most 20 s."""
     has_third_batch = threading.Event()
 
     class Handler(BaseHTTPRequestHandler):
@@ -26,7 +26,7 @@ def proxy_url(url):
                 connection.request(self.command, self.path, body, dict(self.headers))
                 response = connection.getresponse()
                 content = response.read()
-            if b"third" in body and response.status == 200:
+            if b"third" in body:
                 has_third_batch.set()
             self.send_response(response.status)
             self.send_header("Content-Length", str(len(content)))
@@ -41,12 +41,11 @@ def proxy_url(url):
         server.shutdown()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="batches commit in any order")
 def test_rows_with_one_id_keep_the_order_of_the_input(create_table, proxy_url, tmp_path):
     table, titles = create_table(2), ["first", "second", "third"]
     paths = [tmp_path / f"{index}.jsonl" for index in range(len(titles))]
     for path, title in zip(paths, titles, strict=True):
         path.write_text(json.dumps({"id": 1, "vector": [1, 0], "title": title}))
     command = [BINARY, "ingest", table.name, *paths, "--url", proxy_url]
-    subprocess.run(command, check=True, env={"XDG_STATE_HOME": str(tmp_path)})
+    subprocess.run(command, check=True)
     assert table.get([1], columns=["title"])["title"].to_pylist() == titles

@@ -12,8 +12,7 @@ FIXTURE = Path(__file__).parent / "fixtures/keyed-writes"
 
 
 @pytest.fixture
-def directory(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+def directory(tmp_path: Path) -> Path:
     # The copies get the current time, so no key has expired.
     return shutil.copytree(FIXTURE, tmp_path / "copy", copy_function=shutil.copyfile)
 
@@ -25,13 +24,11 @@ def check_row_count(url: str) -> None:
         pytest.fail(f"the repeat has changed the table: {status}")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.1.0 sent the parts as Arrow")
-def test_keyed_ingest_of_the_first_release_can_be_repeated(directory: Path) -> None:
+def test_keyed_ingest_of_the_first_release_is_not_committed_again(directory: Path) -> None:
     with run_node(directory / "ingest/store") as (_, url):
         result = ingest_file(url, directory / "ingest")
         check_row_count(url)
-    assert "Idempotency-Key was already used" not in result.stderr
-    result.check_returncode()
+    assert (result.returncode, "an earlier release" in result.stderr) == (1, True)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="081f52b did not record `defer`")

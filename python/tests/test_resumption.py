@@ -106,7 +106,9 @@ def commit_faults(monkeypatch):
         if len(body or "") > 64 << 10 and (path, idempotency_key) not in used_keys:
             raise vlake.TooLargeError("the decoded data is too large")
         response = write(self, path, body, idempotency_key=idempotency_key, **options)
-        if path.endswith("/append"):
+        if "/loads/" in path:
+            used_keys.add((path.partition("/loads/")[0] + "/append", path.partition("/loads/")[2]))
+        if path.endswith(("/append", "/append?skip_null_vectors=true")):
             used_keys.add((path, idempotency_key))
             if faults and (fault := faults.pop(0)):
                 raise fault
@@ -197,13 +199,13 @@ def test_call_is_repeated_after_a_timeout_that_exceeds_retry_timeout(create_tabl
         node.shutdown()
 
 
-def test_key_that_is_too_long_for_the_parts_commits_nothing(create_table, commit_faults):
+def test_key_that_is_too_long_commits_nothing(create_table, commit_faults):
     table, rows = create_table(2), create_rows(3000)
     with pytest.raises(vlake.InvalidArgumentError) as error:
-        table.append(rows, idempotency_key="k" * 255)
+        table.append(rows, idempotency_key="k" * 257)
     assert table.get_status().row_count == 0
-    assert "allows 254" in str(error.value)
-    assert table.append(rows, idempotency_key="k" * 254).row_count == 3000
+    assert "1 to 256" in str(error.value)
+    assert table.append(rows, idempotency_key="k" * 256).row_count == 3000
 
 
 @pytest.mark.parametrize("row_count", [5000, 20_000])
@@ -221,8 +223,14 @@ def test_small_node_gets_smaller_parts_and_a_repeat_adds_no_row(tmp_path, row_co
         assert status.row_count + status.pending_row_count == row_count
 
 
-@pytest.mark.xfail(strict=True, raises=vlake.VlakeError, reason="the parts depend on the node")
-@pytest.mark.parametrize("memory_limits", [("128MiB", "1GiB"), ("1GiB", "128MiB")])
+_REFUSES_KEY = pytest.mark.xfail(
+    strict=True, raises=vlake.VlakeError, reason="the larger node has taken one request"
+)
+
+
+@pytest.mark.parametrize(
+    "memory_limits", [("128MiB", "1GiB"), pytest.param(("1GiB", "128MiB"), marks=_REFUSES_KEY)]
+)
 def test_write_is_repeated_on_a_node_of_another_size(tmp_path, memory_limits):
     vectors = np.random.default_rng(0).random((5000, 768), np.float32)
     rows = {"id": np.arange(5000), "vector": vectors}
@@ -241,12 +249,7 @@ def test_write_is_repeated_on_a_node_of_another_size(tmp_path, memory_limits):
             assert status.row_count + status.pending_row_count == 5000
 
 
-_ACCEPTS_KEY = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the earlier write equals the first part"
-)
-
-
-@pytest.mark.parametrize("row_count", [300, pytest.param(4000, marks=_ACCEPTS_KEY)])
+@pytest.mark.parametrize("row_count", [300, 4000])
 def test_key_of_a_write_is_refused_for_twice_its_rows(tmp_path, row_count):
     vectors = np.random.default_rng(0).random((2 * row_count, 768), np.float32)
     rows = {"id": np.arange(2 * row_count), "vector": vectors}
@@ -256,3 +259,66 @@ def test_key_of_a_write_is_refused_for_twice_its_rows(tmp_path, row_count):
         table.append(first_rows, idempotency_key="job", defer=True)
         with pytest.raises(vlake.VlakeError, match="other content"):
             table.append(rows, idempotency_key="job", defer=True)
+
+
+@pytest.mark.parametrize("part_size_bytes", [8 << 10, 32 << 10])
+def test_append_resumes_with_parts_of_another_size(
+    create_table, commit_faults, monkeypatch, part_size_bytes
+):
+    """The offsets of a load count the rows that are skipped, too."""
+    table = create_table(2)
+    rows = create_rows(4000, vector=[None, [1.0, 2.0]] * 2000)
+    parts = list(_writes.split_table(rows, (40 << 10) - part_size_bytes))
+    monkeypatch.setattr(_writes.TableWriter, "_split_rows", lambda *_: parts)
+    commit_faults[:] = [vlake.UnavailableError()]
+    with pytest.raises(vlake.UnavailableError):
+        table.append(rows, idempotency_key="job", skip_null_vectors=True)
+    parts[:] = _writes.split_table(rows, part_size_bytes)
+    assert table.append(rows, idempotency_key="job", skip_null_vectors=True).row_count == 2000
+    assert table.get(range(4000))["id"].to_pylist() == list(range(1, 4000, 2))
+
+
+def test_split_upsert_is_refused_beside_a_stopped_load(create_table, commit_faults):
+    table, rows = create_table(2), create_rows(3000)
+    commit_faults[:] = [vlake.UnavailableError()]
+    with pytest.raises(vlake.UnavailableError):
+        table.append(rows, idempotency_key="job")
+    with pytest.raises(vlake.LoadConflictError, match="job"):
+        table.upsert(rows)
+    table.abort_load("job")
+    assert table.upsert(rows).row_count == table.get(range(3000)).num_rows == 3000
+
+
+@pytest.mark.parametrize(
+    ("statuses", "error_type"),
+    [
+        ([503], vlake.UnavailableError),
+        ([None], vlake.NoResponseError),
+        ([None, 503], vlake.NoResponseError),
+        ([504], vlake.NoResponseError),
+    ],
+)
+def test_timeout_is_distinguished_from_503(create_table, statuses, error_type):
+    status = json.dumps(dataclasses.asdict(create_table(2).get_status())).encode()
+    remaining_statuses = list(statuses)
+
+    class FailingNode(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n" + status)
+
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            if code := remaining_statuses.pop(0):
+                self.send_error(code)
+            else:
+                # This returns when the client closes the connection.
+                self.rfile.read()
+
+    with HTTPServer(("127.0.0.1", 0), FailingNode) as node:
+        threading.Thread(target=node.serve_forever, daemon=True).start()
+        urls = [f"http://127.0.0.1:{node.server_port}"] * len(statuses)
+        table = vlake.connect(urls, timeout=2, retry_timeout=0).open_table("failing")
+        with pytest.raises(vlake.UnavailableError, match="idempotency_key=") as error:
+            table.append(create_rows(1))
+        assert (type(error.value), error.value.code) == (error_type, "unavailable")
+        node.shutdown()

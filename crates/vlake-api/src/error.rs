@@ -39,6 +39,11 @@ pub enum ErrorCode {
     MethodNotAllowed,
     TableExists,
     IdempotencyKeyReused,
+    LoadNotFound,
+    /// Another load is open, or another client has resumed or aborted this one.
+    LoadConflict,
+    /// Send the part again when the rows before it have committed.
+    PartOutOfOrder,
     SnapshotExpired,
     TooLarge,
     Overloaded,
@@ -61,9 +66,13 @@ impl ErrorCode {
             Self::TableNotFound
             | Self::SnapshotNotFound
             | Self::RowNotFound
+            | Self::LoadNotFound
             | Self::RouteNotFound => 404,
             Self::MethodNotAllowed => 405,
-            Self::TableExists | Self::IdempotencyKeyReused => 409,
+            Self::TableExists
+            | Self::IdempotencyKeyReused
+            | Self::LoadConflict
+            | Self::PartOutOfOrder => 409,
             Self::SnapshotExpired => 410,
             Self::TooLarge => 413,
             Self::Overloaded => 429,
@@ -92,6 +101,9 @@ impl From<ErrorKind> for ErrorCode {
             ErrorKind::StaleMetadata => Self::StaleMetadata,
             ErrorKind::TableExists => Self::TableExists,
             ErrorKind::IdempotencyKeyReused => Self::IdempotencyKeyReused,
+            ErrorKind::LoadNotFound => Self::LoadNotFound,
+            ErrorKind::LoadConflict => Self::LoadConflict,
+            ErrorKind::PartOutOfOrder => Self::PartOutOfOrder,
             ErrorKind::SnapshotExpired => Self::SnapshotExpired,
             ErrorKind::TooLarge => Self::TooLarge,
             ErrorKind::Overloaded => Self::Overloaded,

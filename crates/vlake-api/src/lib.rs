@@ -8,6 +8,7 @@ mod error;
 mod get;
 mod id;
 mod list;
+mod load;
 mod operations;
 mod purge;
 mod search;
@@ -20,6 +21,10 @@ pub use columns::ColumnValues;
 pub use error::{ErrorBody, ErrorCode, ErrorResponse};
 pub use get::{GetRequest, GetResponse, Row};
 pub use id::IdFormat;
+pub use load::{
+    FinishLoadRequest, LOAD_EPOCH_HEADER, LOAD_OFFSET_HEADER, LoadList, LoadState, LoadStatus,
+    MAX_DIGEST_SIZE_BYTES, MAX_FINGERPRINT_COUNT, OpenLoadRequest,
+};
 pub use operations::{
     BackupRequest, BackupResponse, ClusterStatus, Faults, LatencyProfile, NodeStatus, StoreLatency,
 };
@@ -50,8 +55,6 @@ pub const ID_FORMAT_HEADER: &str = "vlake-id-format";
 pub const LOAD_HASH_HEADER: &str = "vlake-load-hash";
 /// A snapshot of the table that a write is meant for.
 pub const SEEN_SNAPSHOT_HEADER: &str = "vlake-seen-snapshot";
-/// A snapshot after which no delete without ids may have committed.
-pub const LOAD_SNAPSHOT_HEADER: &str = "vlake-load-snapshot";
 pub const MAX_IDEMPOTENCY_KEY_SIZE_BYTES: usize = 256;
 
 pub const MAX_BODY_SIZE_BYTES: usize = 256 << 20;

@@ -15,6 +15,7 @@
 
 mod connection;
 mod error;
+mod load;
 mod window;
 
 use bytes::Bytes;
@@ -119,51 +120,6 @@ impl Client {
     ) -> Result<WriteResponse> {
         let request = attach_rows(self.create_write(table, "append"), format, body);
         self.connection.upload(request, idempotency_key).await
-    }
-
-    /// As [`Self::append`]. A repeat of `idempotency_key` also needs the same `load_hash`. It fails with
-    /// `SnapshotExpired` if a delete without ids has committed after `load_snapshot`.
-    pub async fn append_load_batch(
-        &self,
-        table: &str,
-        format: RowFormat,
-        body: Bytes,
-        idempotency_key: &str,
-        load_hash: Option<u128>,
-        load_snapshot: Option<u64>,
-    ) -> Result<WriteResponse> {
-        let request = attach_rows(self.create_write(table, "append"), format, body);
-        self.upload_load_batch(request, idempotency_key, load_hash, load_snapshot).await
-    }
-
-    /// As [`Self::upsert`], with the `load_hash` and the `load_snapshot` of [`Self::append_load_batch`].
-    pub async fn upsert_load_batch(
-        &self,
-        table: &str,
-        format: RowFormat,
-        body: Bytes,
-        idempotency_key: &str,
-        load_hash: Option<u128>,
-        load_snapshot: Option<u64>,
-    ) -> Result<WriteResponse> {
-        let request = attach_rows(self.create_write(table, "upsert"), format, body);
-        self.upload_load_batch(request, idempotency_key, load_hash, load_snapshot).await
-    }
-
-    async fn upload_load_batch(
-        &self,
-        mut request: RequestBuilder,
-        idempotency_key: &str,
-        load_hash: Option<u128>,
-        load_snapshot: Option<u64>,
-    ) -> Result<WriteResponse> {
-        if let Some(hash) = load_hash {
-            request = request.header(LOAD_HASH_HEADER, format!("{hash:032x}"));
-        }
-        if let Some(snapshot) = load_snapshot {
-            request = request.header(LOAD_SNAPSHOT_HEADER, snapshot);
-        }
-        self.connection.upload(request, Some(idempotency_key)).await
     }
 
     pub async fn upsert(

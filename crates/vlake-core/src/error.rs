@@ -26,6 +26,12 @@ pub enum ErrorKind {
     StaleMetadata,
     TableExists,
     IdempotencyKeyReused,
+    /// No load that can be continued has the key.
+    LoadNotFound,
+    /// The state of a load forbids the request. Nothing was committed.
+    LoadConflict,
+    /// The load lacks the rows before this part. Nothing was committed.
+    PartOutOfOrder,
     SnapshotExpired,
     /// The request exceeds a documented limit.
     TooLarge,

@@ -11,6 +11,7 @@ mod files;
 mod hints;
 mod index_role;
 mod legacy;
+mod loads;
 mod maintenance;
 mod options;
 mod purge;

@@ -74,6 +74,9 @@ impl Node {
     ) -> Result<WriteResponse> {
         let (handle, mut head) = self.open_snapshot(table, None).await?;
         let mut options = options.into();
+        if options.load_part.is_some() {
+            return Err(Error::invalid_argument("a registration cannot be a part of a load"));
+        }
         let mut may_flush = !options.is_dry_run;
         let mut may_expand = change.source.is_none() && !change.remove.is_empty();
         loop {

@@ -3,6 +3,7 @@
 from vlake._connection import Connection, connect
 from vlake._errors import (
     InvalidArgumentError,
+    LoadConflictError,
     NoResponseError,
     RowNotFoundError,
     SnapshotExpiredError,
@@ -19,6 +20,7 @@ from vlake._sync import SourceStatus, SyncResult
 from vlake._table import (
     BackupResult,
     ClassRecall,
+    LoadStatus,
     PurgeResult,
     RebuildFailure,
     RebuildProgress,
@@ -33,6 +35,8 @@ __all__ = [
     "ClassRecall",
     "Connection",
     "InvalidArgumentError",
+    "LoadConflictError",
+    "LoadStatus",
     "NoResponseError",
     "PurgeResult",
     "RebuildFailure",

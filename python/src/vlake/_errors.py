@@ -71,6 +71,12 @@ class NoResponseError(UnavailableError):
     """An attempt got no response from a node, so a write may still commit after later ones."""
 
 
+class LoadConflictError(VlakeError):
+    """Another load is open, or another client has resumed or aborted this one."""
+
+    code = "load_conflict"
+
+
 _ERROR_TYPES = {error_type.code: error_type for error_type in VlakeError.__subclasses__()}
 _ERROR_TYPES[SourceNotFoundError.code] = SourceNotFoundError
 

@@ -50,6 +50,20 @@ class WriteResult:
 
 
 @dataclass(frozen=True)
+class LoadStatus:
+    """A write in parts that has committed `next_row` of its `row_count` rows.
+
+    `state` is "open", or "expired" if the load has been idle for 24 hours.
+    """
+
+    key: str
+    state: str
+    upsert: bool
+    next_row: int
+    row_count: int
+
+
+@dataclass(frozen=True)
 class PurgeResult:
     """`registered_files` maps each file that its owner must rewrite to its deleted row count."""
 
@@ -142,6 +156,7 @@ class TableStatus:
 
 _Record = TypeVar(
     "_Record",
+    LoadStatus,
     WriteResult,
     BackupResult,
     RebuildProgress,
@@ -264,6 +279,15 @@ class Table:
     def flush(self) -> WriteResult:
         """Wait until the rows of all deferred writes are visible."""
         return _parse_record(WriteResult, TableWriter(self._transport, self._path).flush())
+
+    def list_loads(self) -> list[LoadStatus]:
+        """Return the writes in parts that are running or have stopped, oldest first."""
+        loads = self._transport.read(f"{self._path}/loads")["loads"]
+        return [_parse_record(LoadStatus, load) for load in loads]
+
+    def abort_load(self, key: str) -> None:
+        """End the load `key`, so that none of its parts commits later. Its committed rows stay."""
+        self._transport.write(f"{self._path}/loads/{quote(key, safe='')}", method="DELETE")
 
     def backup(self, to: str | os.PathLike[str]) -> BackupResult:
         """Copy the table to another store, or what an earlier copy there lacks.

@@ -11,7 +11,7 @@ import random
 import ssl
 import time
 import uuid
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -49,6 +49,15 @@ def check_body_size(size_bytes: int) -> None:
             f"the request has {size_bytes} bytes, and the limit is {MAX_BODY_SIZE_BYTES}: "
             "split it into several calls"
         )
+
+
+def select_key(key: str | None) -> str:
+    """Return the caller's idempotency key, or a random one."""
+    if key is None:
+        return uuid.uuid4().hex
+    if not (isinstance(key, str) and key.isascii() and key.isprintable()):
+        raise InvalidArgumentError(f"idempotency_key {key!r} is not printable ASCII text")
+    return key
 
 
 def encode_json(request: object) -> bytes:
@@ -106,14 +115,13 @@ class Transport:
         method: str = "POST",
         content_type: str = "application/json",
         seen_snapshot: int | None = None,
+        headers: Mapping[str, str] | None = None,
         stalled_attempts: StalledAttempts | None = None,
     ) -> Any:
         """Send a write. All attempts carry one idempotency key, so it is applied at most once."""
         check_body_size(0 if body is None else len(body))
-        key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
-        if not (isinstance(key, str) and key.isascii() and key.isprintable()):
-            raise InvalidArgumentError(f"idempotency_key {key!r} is not printable ASCII text")
-        headers = {"Content-Type": content_type, "Idempotency-Key": key}
+        key = select_key(idempotency_key)
+        headers = {"Content-Type": content_type, "Idempotency-Key": key, **(headers or {})}
         if seen_snapshot is not None:
             headers["Vlake-Seen-Snapshot"] = str(seen_snapshot)
         return self._call(method, path, body, headers, stalled_attempts)

@@ -2,30 +2,30 @@
 
 import contextlib
 import datetime
+import hashlib
 import re
-import uuid
 from collections.abc import Iterator
 from typing import Any
-from urllib.parse import unquote, urlencode
+from urllib.parse import quote, unquote, urlencode
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from vlake._errors import (
     InvalidArgumentError,
+    LoadConflictError,
     TooLargeError,
     UnavailableError,
     VlakeError,
 )
 from vlake._ipc import ARROW_STREAM_TYPE, encode_table, inline_values, split_table
-from vlake._transport import Transport, encode_json
+from vlake._transport import Transport, encode_json, select_key
 
 _PART_SIZE_BYTES = 16 << 20
 # A small node gets parts of `_PART_SIZE_BYTES` divided by the first of these that it takes.
 _PART_SIZE_DIVISORS = (1, 2, 4, 8, 16)
 _REGISTRATION_SIZE_BYTES = 256 << 20
 _REGISTRATION_FILE_COUNT = 1000
-_MAX_KEY_SIZE_BYTES = 256
 _KEY_REUSED = "idempotency_key_reused"
 
 Response = dict[str, Any]
@@ -42,14 +42,14 @@ class TableWriter:
         self._seen_snapshot: int | None = None
 
     def write_rows(self, call: str, rows: pa.Table, id_column: str, key: str | None) -> Response:
-        """Send `rows` in one commit if the node takes them, and otherwise in parts."""
-        key = uuid.uuid4().hex if key is None else key
+        """Send `rows` in one commit if the node takes them, and otherwise as a load."""
+        key = select_key(key)
         rows = inline_values(rows)
         try:
             with _explain_resumption("stopped without a response", key, UnavailableError):
                 return self._send_rows(call, rows, key)
         except VlakeError as error:
-            # The key may be that of the first part, from an earlier call with these rows.
+            # The key may be that of a load, from an earlier call with these rows.
             if error.code not in (TooLargeError.code, _KEY_REUSED):
                 raise
             min_size_bytes = _PART_SIZE_BYTES // _PART_SIZE_DIVISORS[-1]
@@ -57,21 +57,32 @@ class TableWriter:
                 raise
             with _explain_resumption("stopped before the first part", key, UnavailableError):
                 parts = self._split_rows(call, rows, id_column)
-            if len(parts) == 1:
-                raise
-        max_key_size_bytes = _MAX_KEY_SIZE_BYTES - len(f"/{len(parts) - 1}")
-        if len(key) > max_key_size_bytes:
-            raise InvalidArgumentError(
-                f"idempotency_key has {len(key)} bytes, but a write of {len(parts)} parts allows "
-                f"{max_key_size_bytes}"
-            )
-        responses = []
-        for index, part in enumerate(parts):
-            with _explain_resumption(f"stopped after {index} of {len(parts)} parts", key):
-                # The first part has the key itself, so the parts and the whole never both commit.
-                responses.append(self._send_rows(call, part, f"{key}/{index}" if index else key))
-            self._seen_snapshot = responses[0]["snapshot"]
-        return _combine_responses(responses)
+        return self._load_parts(call, parts, _compute_digest(rows), key)
+
+    def _load_parts(self, call: str, parts: list[pa.Table], digest: str, key: str) -> Response:
+        """Commit the rows of `parts` that the load `key` lacks."""
+        path, row_count = f"{self._path}/loads/{quote(key, safe='')}", sum(map(len, parts))
+        request = {"digest": digest, "row_count": row_count, "upsert": call == "upsert"}
+        with _explain_resumption("stopped before the first part", key):
+            load = self._transport.write(path, encode_json(request))
+        self._seen_snapshot, next_row, end_row = load["snapshot"], load["next_row"], 0
+        for part in parts:
+            end_row += part.num_rows
+            if end_row <= next_row:
+                continue
+            headers = {"Vlake-Load-Epoch": str(load["epoch"]), "Vlake-Load-Offset": str(next_row)}
+            # An earlier call may have had smaller parts.
+            rows = part.slice(part.num_rows - (end_row - next_row))
+            with _explain_resumption(f"stopped after {next_row} of {row_count} rows", key):
+                self._send_rows(call, rows, None, headers)
+            next_row = end_row
+        with _explain_resumption("stopped after the last part", key):
+            # An earlier call may have deferred its rows.
+            if call == "append" and load["next_row"] > 0 and not self._flags.get("defer"):
+                self.flush()
+            finish_request = encode_json({"digest": digest})
+            response: Response = self._transport.write(f"{path}/finish", finish_request)
+        return response
 
     def add_files(
         self, paths: list[str], remove: list[str], allow_field_ids: bool, key: str | None
@@ -134,7 +145,7 @@ class TableWriter:
         first_row = 0
         for part in parts:
             try:
-                self._send_rows(call, part, None, dry_run=True)
+                self._send_rows(call, part, None, None, dry_run=True)
             except (InvalidArgumentError, TooLargeError) as error:
                 message = f"nothing was committed; counting from row {first_row}: {error}"
                 raise type(error)(message) from error
@@ -145,12 +156,20 @@ class TableWriter:
             if pc.count_distinct(ids).as_py() < len(ids):
                 raise InvalidArgumentError("an id occurs twice, and an upsert takes each id once")
 
-    def _send_rows(self, call: str, rows: pa.Table, key: str | None, **flags: bool) -> Response:
+    def _send_rows(
+        self,
+        call: str,
+        rows: pa.Table,
+        key: str | None,
+        headers: dict[str, str] | None = None,
+        **flags: bool,
+    ) -> Response:
         response: Response = self._transport.write(
             self._format_path(call, **flags),
             encode_table(rows),
             idempotency_key=key,
             content_type=ARROW_STREAM_TYPE,
+            headers=headers,
             seen_snapshot=self._seen_snapshot,
         )
         return response
@@ -158,7 +177,7 @@ class TableWriter:
     def _send_json(self, call: str, request: object, key: str | None) -> Response:
         """Repeat the call while rows are pending: indexing a bulk load can outlast its timeouts."""
         body = None if request is None else encode_json(request)
-        key = uuid.uuid4().hex if key is None else key
+        key = select_key(key)
         while True:
             try:
                 response: Response = self._transport.write(
@@ -190,6 +209,14 @@ class TableWriter:
             query["after"] = page["next_after"]
 
 
+def _compute_digest(rows: pa.Table) -> str:
+    """Return a hash of `rows` that does not depend on the size of the parts that a node takes."""
+    digest = hashlib.sha256()
+    for part in split_table(rows, _PART_SIZE_BYTES):
+        digest.update(encode_table(part))
+    return digest.hexdigest()
+
+
 @contextlib.contextmanager
 def _explain_resumption(
     progress: str, key: str, error_type: type[VlakeError] = VlakeError
@@ -202,8 +229,8 @@ def _explain_resumption(
         interruption.args = (advice,)
         raise
     except error_type as error:
-        prefix = progress if error.code == _KEY_REUSED else advice
-        error.args = (f"{prefix}: {error}",)
+        is_final = error.code in (_KEY_REUSED, LoadConflictError.code)
+        error.args = (f"{progress if is_final else advice}: {error}",)
         raise
 
 

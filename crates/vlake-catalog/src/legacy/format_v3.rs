@@ -254,6 +254,7 @@ pub struct DataFile<const V: u32> {
     pub origins: SinceV3<V, Option<RowOrigins>>,
     pub modified_at: SinceV3<V, Option<(u64, u32)>>,
     pub column_set_revision: SinceV3<V, Option<u32>>,
+    #[serde(skip_serializing)]
     pub load_snapshot: SinceV3<V, Option<SnapshotId>>,
 }
 
@@ -524,6 +525,8 @@ pub struct State<const V: u32> {
     pub source: Option<SourceVersion>,
     pub last_write_snapshot: SinceV3<V, SnapshotId>,
     pub last_detach_snapshot: SinceV3<V, SnapshotId>,
+    #[serde(skip_serializing)]
+    #[expect(dead_code, reason = "only decoded")]
     pub load_fence_snapshot: SinceV3<V, SnapshotId>,
     pub purge: Option<Purge>,
     pub earlier_purges: SinceV3<V, Vec<Purge>>,

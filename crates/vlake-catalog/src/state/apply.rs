@@ -38,7 +38,6 @@ pub(crate) fn apply(state: &State, command: &Command) -> Result<(State, Receipt)
     match &*command.change {
         Change::Operation(operation) => {
             next.last_operation_snapshot = state.id;
-            apply_load_fence(&mut next, operation)?;
             apply_operation(&mut next, operation)?;
         }
         Change::RaiseWatermarks { watermarks, retention_seconds } => {
@@ -60,7 +59,10 @@ pub(crate) fn apply(state: &State, command: &Command) -> Result<(State, Receipt)
 
     let receipt = Receipt {
         snapshot: state.id,
-        row_count: count_rows(command.change.get_files()),
+        row_count: match &*command.change {
+            Change::Operation(Operation::ChangeLoad(change)) => state.count_finished_rows(change),
+            change => count_rows(change.get_files()),
+        },
         first_file_id: state.next_file_id,
     };
     let record = KeyRecord::Commit { content_hash: command.key.content_hash, receipt };
@@ -107,27 +109,6 @@ fn check_path(state: &State, path: &str, file_object_kind: Option<ObjectKind>) -
     }
 }
 
-/// Keeps a delayed batch of a stopped load from repeating or replacing the rows of a later upsert.
-fn apply_load_fence(state: &mut State, operation: &Operation) -> Result<()> {
-    match operation {
-        Operation::Delete { ids } if ids.is_empty() && !state.is_entry_before(3) => {
-            state.load_fence_snapshot = state.id;
-        }
-        Operation::Append { files }
-        | Operation::Upsert { files, .. }
-        | Operation::GatedWrite { files, .. } => {
-            let fence = state.load_fence_snapshot;
-            if let Some(seen) = files.iter().flat_map(|it| it.load_snapshot).find(|it| *it < fence)
-            {
-                let message = format!("load snapshot {seen} is below the load fence {fence}");
-                return Err(Error::new(ErrorKind::SnapshotExpired, message));
-            }
-        }
-        _ => {}
-    }
-    Ok(())
-}
-
 fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
     match operation {
         Operation::Append { files } => apply_write(state, Write { files, ..Write::default() })?,
@@ -140,7 +121,10 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
         Operation::Delete { ids } => {
             apply_write(state, Write { replaced_ids: Some(ids), ..Write::default() })?;
         }
-        Operation::GatedWrite { files, replaced_ids, is_registration, limits } => {
+        Operation::GatedWrite { files, replaced_ids, is_registration, limits, load_part } => {
+            if let Some(part) = load_part {
+                state.add_load_part(*part, files, replaced_ids.is_some())?;
+            }
             let (replaced_ids, is_registration) = (replaced_ids.as_ref(), *is_registration);
             let limits = Some(*limits);
             apply_write(
@@ -220,6 +204,7 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
             (generation.search_effort, calibration.recall) = (*search_effort, recall.clone());
             calibration.ground_truth = ground_truth.clone().or(calibration.ground_truth.take());
         }
+        Operation::ChangeLoad(change) => state.change_load(change)?,
         Operation::RequestRebuild => state.is_rebuild_requested = true,
         Operation::RequestPurge => state.request_purge(),
         Operation::UpdateSettings { retention_seconds, attributes } => {

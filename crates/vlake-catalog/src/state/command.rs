@@ -96,6 +96,7 @@ impl Command {
                 | Operation::Delete { .. }
                 | Operation::GatedWrite { .. }
                 | Operation::ReplaceFiles { .. }
+                | Operation::ChangeLoad(_)
                 | Operation::RequestPurge
                 | Operation::ResolveTombstones { .. }
                 | Operation::ReleaseWrite { .. }

@@ -10,6 +10,7 @@ pub(crate) mod columns;
 pub(crate) mod command;
 pub(crate) mod file_tags;
 pub(crate) mod id_runs;
+pub(crate) mod loads;
 pub(crate) mod operation;
 pub(crate) mod origins;
 pub(crate) mod pending;
@@ -33,6 +34,7 @@ use crate::log::paths::Namespace;
 use crate::log::tombstone_chunks::TombstoneChunk;
 use crate::state::attributes::Attributes;
 use crate::state::id_runs::IdRuns;
+use crate::state::loads::Loads;
 use crate::state::origins::NewRows;
 use crate::state::removals::Removals;
 use crate::state::tombstones::Tombstones;
@@ -111,8 +113,8 @@ pub(crate) struct State {
     pub last_write_snapshot: SnapshotId,
     /// The last such entry that set `source` to `None`.
     pub last_detach_snapshot: SnapshotId,
-    /// The last such entry with a delete without ids, which fences the requests that loads have sent.
-    pub load_fence_snapshot: SnapshotId,
+    #[serde(default)]
+    pub loads: Loads,
     /// The latest.
     pub purge: Option<Purge>,
     /// Oldest first: the last one that GC has collected, and those that are ahead of `purge`.
@@ -172,7 +174,7 @@ impl State {
             source: None,
             last_write_snapshot: 0,
             last_detach_snapshot: 0,
-            load_fence_snapshot: 0,
+            loads: Loads::default(),
             purge: None,
             earlier_purges: Vec::new(),
             tombstones: Tombstones::default(),

@@ -10,7 +10,7 @@ use vlake_core::{FileId, RowId, SnapshotId};
 
 use crate::{
     AttributeDefinition, BacklogLimits, BuildOutput, Column, DataFile, DeletionVectors, DeltaRun,
-    IdRun, MeasuredRecall, ObjectRef, Replacement, RunObject,
+    IdRun, LoadChange, LoadPart, MeasuredRecall, ObjectRef, Replacement, RunObject,
 };
 
 /// A change to a table.
@@ -52,7 +52,14 @@ pub enum Operation {
         replaced_ids: Option<Arc<[RowId]>>,
         is_registration: bool,
         limits: BacklogLimits,
+        /// Fails with `PartOutOfOrder` if the load lacks earlier rows, and with `LoadConflict` if it
+        /// has these rows or another epoch.
+        #[serde(default)]
+        load_part: Option<LoadPart>,
     },
+
+    /// Begins, resumes or ends a load.
+    ChangeLoad(LoadChange),
 
     /// Makes the pending write that begins at `first_file_id` visible without an index. Deltas may
     /// have skipped a deferred one, so its `files` are appended again, its first ids become void, and
@@ -161,6 +168,7 @@ impl Operation {
             Self::GatedWrite { is_registration: true, .. } => "register_files",
             Self::GatedWrite { replaced_ids: Some(_), .. } => "upsert",
             Self::GatedWrite { .. } => "append",
+            Self::ChangeLoad(_) => "change_load",
             Self::ReleaseWrite { .. } => "release_write",
             Self::PublishDeltas { .. } => "publish_delta",
             Self::MergeDeltas { .. } => "merge_deltas",
@@ -199,7 +207,16 @@ impl Operation {
             }
             operation => return operation,
         };
-        Self::GatedWrite { files, replaced_ids, is_registration, limits }
+        Self::GatedWrite { files, replaced_ids, is_registration, limits, load_part: None }
+    }
+
+    /// Makes an append or an upsert a part of a load. Call it after [`Self::with_limits`].
+    pub fn with_load_part(self, part: LoadPart) -> Self {
+        let mut operation = self.with_limits(BacklogLimits::UNLIMITED);
+        if let Self::GatedWrite { load_part, .. } = &mut operation {
+            *load_part = Some(part);
+        }
+        operation
     }
 
     /// The data files that the operation adds to the table.

@@ -35,6 +35,13 @@ impl BacklogLimits {
     /// Defers an append of any size, whose writer then returns.
     pub const ZERO: Self =
         Self { max_uncovered_row_count: 0, max_delta_row_count: 0, is_acknowledged: true };
+
+    /// Makes a write of any size visible with its commit.
+    pub const UNLIMITED: Self = Self {
+        max_uncovered_row_count: u64::MAX,
+        max_delta_row_count: u64::MAX,
+        is_acknowledged: false,
+    };
 }
 
 /// How the rows of a write become visible.

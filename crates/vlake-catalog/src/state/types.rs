@@ -81,8 +81,6 @@ pub struct DataFile {
     pub modified_at: Option<(u64, u32)>,
     /// The revision of the table's columns that `new_columns` was compared with, if any.
     pub column_set_revision: Option<u32>,
-    /// For a batch of a load. Its append fails if a delete without ids has committed after this snapshot.
-    pub load_snapshot: Option<SnapshotId>,
 }
 
 /// The value of a column in all rows of a file. It is stored, so add variants at the end only.

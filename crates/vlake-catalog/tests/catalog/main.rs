@@ -6,6 +6,7 @@ mod garbage;
 mod harness;
 mod idle;
 mod lifecycle;
+mod loads;
 mod log_damage;
 mod model;
 mod pending;

@@ -13,16 +13,18 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::RngExt;
 use tokio::time::sleep;
-use vlake_catalog::{CatalogOptions, Operation, Receipt, Snapshot};
+use vlake_catalog::{CatalogOptions, LoadChange, LoadPart, Operation, Receipt, Snapshot};
 use vlake_cluster::Role;
 use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 use vlake_storage::{Fault, LatencyProfile};
 
 use crate::harness::{Fixture, Node, create_ids, create_key};
+use crate::loads::create_begin;
 use crate::toy_index::{Row, SHARD_COUNT, ToyIndex};
 
 const WRITE_COUNT: u64 = 25;
 const ID_COUNT: i64 = 40;
+const LOAD_PART_COUNT: u64 = 8;
 
 struct Write {
     receipt: Receipt,
@@ -166,6 +168,68 @@ async fn commit_write(
     node.table.commit_with_key(&head, operation, Some(&create_key(name, 1))).await
 }
 
+/// Two clients send random parts of one load, which has one row in each, and take it from each other.
+async fn run_load(history: &History, nodes: &[Node]) {
+    let commit_change = async |name: &str, operation: Operation| {
+        let mut rng = nodes[0].environment.create_rng();
+        loop {
+            let table = &nodes[rng.random_range(0..nodes.len())].table;
+            let (operation, key) = (operation.clone(), create_key(name, 1));
+            let Ok(head) = table.get_fresh_head().await else { continue };
+            match table.commit_with_key(&head, operation, Some(&key)).await {
+                Err(error) if error.kind() == ErrorKind::Unavailable => {}
+                result => return result,
+            }
+        }
+    };
+    commit_change("begin", create_begin("load", LOAD_PART_COUNT, false)).await.unwrap();
+    let receipts = Mutex::new(BTreeMap::new());
+    let run_client = async |client_index: u64| {
+        let mut rng = nodes[0].environment.create_rng();
+        for attempt_index in 0u64.. {
+            let node = &nodes[rng.random_range(0..nodes.len())];
+            let Ok(head) = node.table.get_fresh_head().await else { continue };
+            let load = head.find_load("load").unwrap();
+            let (name, epoch) = (format!("load-{client_index}-{attempt_index}"), load.epoch);
+            if load.is_complete() {
+                return;
+            }
+            if rng.random_ratio(1, 4) {
+                let change = LoadChange::Resume { epoch, request_id: client_index };
+                if let Err(error) = commit_change(&name, Operation::ChangeLoad(change)).await {
+                    history.check_error(node, None, error).await;
+                }
+                continue;
+            }
+            let first_row = (load.next_row + rng.random_range(0..4) / 3).min(LOAD_PART_COUNT - 1);
+            let ids = vec![first_row as i64];
+            let Ok(file) = node.get_index().stage_file(&head, &ids).await else { continue };
+            let append = Operation::Append { files: vec![file] };
+            sleep(draw_delay(&mut rng)).await;
+            match commit_change(&name, append.with_load_part(LoadPart { epoch, first_row })).await {
+                Ok(receipt) => {
+                    assert_eq!(receipts.lock().insert(first_row, receipt), None);
+                    let write = Write { receipt, deleted_ids: Vec::new(), added_ids: Some(ids) };
+                    history.writes.lock().push(write);
+                }
+                Err(error)
+                    if matches!(
+                        error.kind(),
+                        ErrorKind::LoadConflict | ErrorKind::PartOutOfOrder
+                    ) =>
+                {
+                    history.count_event(format!("{:?}", error.kind()));
+                }
+                Err(error) => history.check_error(node, None, error).await,
+            }
+        }
+    };
+    join_all((0..2).map(run_client)).await;
+    let receipts = receipts.into_inner();
+    assert!(receipts.keys().copied().eq(0..LOAD_PART_COUNT));
+    assert!(receipts.values().is_sorted_by_key(|receipt| receipt.first_file_id));
+}
+
 /// Plans a random operation on `head`, which will often be stale by the time it commits.
 async fn plan_index_operation(node: &Node, head: &Snapshot, choice: u32) -> Result<Operation> {
     let (index, generation) = (node.get_index(), head.get_generation());
@@ -292,7 +356,9 @@ async fn run_schedule(seed: u64) -> BTreeSet<String> {
     let (history, index) =
         (Arc::new(History::default()), ToyIndex { store: fixture.store.clone() });
     let writers = async {
-        join_all((0..3).map(|writer_index| run_writer(&history, &nodes, writer_index))).await;
+        let writers =
+            join_all((0..3).map(|writer_index| run_writer(&history, &nodes, writer_index)));
+        futures::join!(writers, run_load(&history, &nodes));
         history.is_stopped.store(true, Ordering::Relaxed);
     };
     futures::join!(
@@ -322,7 +388,7 @@ fn random_schedules_match_the_model() {
     }
     let operations = ["publish_delta", "merge_deltas", "fold_shard", "publish_generation"];
     let errors = ["Conflict", "Fenced", "SnapshotExpired", "Unavailable"];
-    for event in operations.into_iter().chain(errors) {
+    for event in operations.into_iter().chain(errors).chain(["LoadConflict", "PartOutOfOrder"]) {
         assert!(events.contains(event), "no schedule reached {event}");
     }
 }

@@ -4,6 +4,7 @@ mod admission;
 mod backup;
 mod backup_damage;
 mod empty_table;
+mod loads;
 mod log_damage;
 mod memory;
 mod purge;

@@ -20,6 +20,7 @@ mod json;
 mod leaf_buffer;
 mod lost_rows;
 mod parquet;
+mod part_order;
 mod prepare;
 mod replacement;
 mod rewrite;
@@ -37,7 +38,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, future};
 use vlake_catalog::{
-    Catalog, DataFile, IdempotencyKey, ObjectKind, ObjectRef, Operation, Receipt, Snapshot, Table,
+    Catalog, DataFile, IdempotencyKey, LoadPart, ObjectKind, ObjectRef, Operation, Receipt,
+    Snapshot, Table,
 };
 use vlake_core::{
     CallTimer, Deadline, Environment, Error, ErrorKind, MemoryBudget, Priority, Result, RowFormat,
@@ -53,6 +55,7 @@ pub use file_change::{AddedFile, FileChange};
 use gate::OpenGate;
 pub use gate::{CommitPermit, WriteGate};
 pub use input::{RowCounts, convert_rows, validate_rows};
+use part_order::{PartOrder, wait_for_predecessor_commit};
 use prepare::{PreparedRows, PreparedWrite};
 pub use rewrite::PurgedFile;
 pub use split::ParquetSplitter;
@@ -88,8 +91,8 @@ pub struct WriteOptions {
     pub load_hash: u128,
     /// The write fails with `TableNotFound` if the table was created after this snapshot.
     pub seen_snapshot: Option<u64>,
-    /// See [`DataFile::load_snapshot`].
-    pub load_snapshot: Option<u64>,
+    /// Makes an append or an upsert a part of a load.
+    pub load_part: Option<LoadPart>,
 }
 
 impl From<Option<String>> for WriteOptions {
@@ -115,6 +118,7 @@ pub struct Writer {
     memory_budget: MemoryBudget,
     observer: Option<Arc<dyn WriteObserver>>,
     options: TableOptions,
+    part_order: PartOrder,
 }
 
 impl Writer {
@@ -128,7 +132,17 @@ impl Writer {
         options: TableOptions,
     ) -> Self {
         let cpu_queue = CpuQueue::new(environment.get_compute().get_thread_count());
-        Self { environment, store, catalog, cpu_queue, memory_budget, observer, options }
+        let part_order = PartOrder::default();
+        Self {
+            environment,
+            store,
+            catalog,
+            cpu_queue,
+            memory_budget,
+            observer,
+            options,
+            part_order,
+        }
     }
 
     /// Validates, stages and commits `write`, and starts again if it is fenced. After
@@ -220,7 +234,7 @@ impl Writer {
         let mut prepared =
             Box::pin(self.prepare_write(timer, head, write, skips_null_vectors)).await?;
         if let PreparedWrite::Rows(rows) = &mut prepared {
-            rows.file.load_snapshot = options.load_snapshot;
+            rows.load_part = options.load_part;
             Box::pin(filled_rows::record_skipped_ids(head, &mut rows.file, None)).await?;
         }
         if let PreparedWrite::Operation(Operation::RegisterFiles { files }) = &mut prepared {
@@ -237,6 +251,15 @@ impl Writer {
         let operation = Box::pin(staging).await?;
         // A slow committer is no lack of capacity in the store.
         drop(staging_permits);
+        let part_guard = match options.load_part {
+            None => None,
+            Some(part) => {
+                let row_count = operation.get_files().iter().map(DataFile::count_input_rows).sum();
+                let wait =
+                    self.part_order.wait_for_predecessor(table, head.get_uuid(), part, row_count);
+                Some(Box::pin(timer.run_as_work(wait)).await?)
+            }
+        };
         let permit = match permit {
             Some(permit) => permit,
             None => {
@@ -248,6 +271,7 @@ impl Writer {
         if deadline == Deadline::NONE && !small_call_deadline.is_expired() {
             deadline = small_call_deadline;
         }
+        part_guard.iter().for_each(|guard| guard.record_submission());
         Box::pin(self.commit_write(table, head, (operation, prepared), key, permit, deadline)).await
     }
 
@@ -263,13 +287,27 @@ impl Writer {
     ) -> Result<Receipt> {
         let (uuid, mut staged_operation) = (head.get_uuid(), Some(operation));
         let mut fenced_count = 0;
+        let load_part =
+            if let PreparedWrite::Rows(rows) = &prepared { rows.load_part } else { None };
         while fenced_count < MAX_ATTEMPT_COUNT {
             let operation = match staged_operation.take() {
                 Some(operation) => operation,
                 None => self.stage_operation(table, &head, &prepared, true).await?,
             };
             let operation = permit.limits.into_iter().fold(operation, Operation::with_limits);
-            let error = match table.commit_with_deadline(&head, operation, key, deadline).await {
+            let operation = load_part.into_iter().fold(operation, Operation::with_load_part);
+            let commit = |operation| table.commit_with_deadline(&head, operation, key, deadline);
+            let result = match load_part {
+                None => commit(operation).await,
+                Some(part) => match commit(operation.clone()).await {
+                    Err(error) if error.kind() == ErrorKind::PartOutOfOrder => {
+                        wait_for_predecessor_commit(table, part).await?;
+                        commit(operation).await
+                    }
+                    result => result,
+                },
+            };
+            let error = match result {
                 Err(error) if matches!(error.kind(), ErrorKind::Fenced | ErrorKind::Conflict) => {
                     error
                 }

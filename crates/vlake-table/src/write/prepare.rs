@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use vlake_api::MAX_DELETE_ID_COUNT;
-use vlake_catalog::{ColumnSet, DataFile, Operation, Snapshot};
+use vlake_catalog::{ColumnSet, DataFile, LoadPart, Operation, Snapshot};
 use vlake_core::{
     CallTimer, Compute, Deadline, Error, ErrorKind, Priority, Result, RowFormat, RowId, RowIdRef,
 };
@@ -46,6 +46,7 @@ pub(super) struct PreparedRows {
     pub index: Option<Bytes>,
     /// The ids of an upsert.
     pub replaced_ids: Option<Arc<[RowId]>>,
+    pub load_part: Option<LoadPart>,
     _memory: MemoryShare,
 }
 
@@ -162,7 +163,7 @@ impl Writer {
             let loaded = reader.encode_file(open_file, Residency::Codes).await?;
             index = Some(compute.run(Priority::Foreground, move || loaded.encode_index()).await);
         }
-        Ok(PreparedRows { file, content, index, replaced_ids, _memory: memory })
+        Ok(PreparedRows { file, content, index, replaced_ids, load_part: None, _memory: memory })
     }
 
     async fn convert_rows(

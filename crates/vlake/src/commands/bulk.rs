@@ -11,9 +11,7 @@ use clap::Args;
 use futures::{Stream, StreamExt, TryStreamExt};
 use serde::Serialize;
 use tokio::time::sleep;
-use vlake_client::{
-    Client, ClientError, ErrorCode, FlushParameters, TableStatus, WriteParameters, WriteResponse,
-};
+use vlake_client::{Client, ClientError, ErrorCode, TableStatus, WriteParameters, WriteResponse};
 
 use super::output::create_progress_bar;
 use super::status::format_rebuild;
@@ -112,19 +110,10 @@ where
 
 /// Shows the progress until the table's pending rows are visible. Returns a snapshot that has them.
 pub async fn flush_writes(client: &Client, table: &str) -> Result<u64> {
-    flush_selected_writes(client, table, FlushParameters::default()).await
-}
-
-/// As [`flush_writes`], for the writes that `parameters` select.
-pub async fn flush_selected_writes(
-    client: &Client,
-    table: &str,
-    parameters: FlushParameters,
-) -> Result<u64> {
     let flush = async {
         loop {
             // A proxy may end this long call. If the node is gone, the status call fails.
-            match client.flush_selected_writes(table, parameters).await {
+            match client.flush_writes(table).await {
                 Err(error) if error.is_retryable() => sleep(POLL_INTERVAL).await,
                 response => return Ok(response?.snapshot),
             }

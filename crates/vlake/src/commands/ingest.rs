@@ -1,6 +1,6 @@
 //! `ingest`. A large input takes several commits, so all of it is validated before the first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZero;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
@@ -10,16 +10,19 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures::channel::mpsc;
-use futures::{SinkExt, Stream, StreamExt, TryStreamExt};
+use futures::{SinkExt, Stream, StreamExt, TryStreamExt, future, stream};
 use tokio::task::spawn_blocking;
 use vlake_catalog::TableSettings;
-use vlake_client::{AttributeType, Client, ErrorCode, TableStatus};
+use vlake_client::{
+    AttributeType, Client, ErrorCode, LoadState, LoadStatus, MAX_FINGERPRINT_COUNT,
+    OpenLoadRequest, TableStatus,
+};
 use vlake_table::{InputRules, RowCounts};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::Command;
-use super::bulk::{BulkArguments, get_error_code};
-use super::load_appender::{LoadAppender, check_load_key, format_batch_key, is_key_used};
-use super::load_record::{KeyState, Load, LoadInput, LoadRecord, compute_content_hash};
+use super::bulk::{BulkArguments, BulkSummary, flush_writes, get_error_code, retry_refusals};
+use super::load_parts::{Part, commit_parts};
 use super::output::{Output, create_progress_bar};
 use crate::input::{
     AttributeTypes, Batch, FileFormat, IdSource, InputFile, check_distinct_ids, open_dataset,
@@ -38,6 +41,9 @@ pub struct Ingest {
     /// Also hide every older row that has one of the ids
     #[arg(long)]
     upsert: bool,
+    /// Abort the table's other open loads, which would otherwise block --upsert
+    #[arg(long, requires = "upsert")]
+    abort_load: bool,
     /// Number the rows of .npy files from this id. The default on an empty table is 0
     #[arg(long, allow_negative_numbers = true)]
     first_id: Option<i64>,
@@ -64,13 +70,17 @@ struct Input {
 #[derive(Default)]
 struct InputSummary {
     row_counts: RowCounts,
-    /// In the order of the commits.
-    batch_hashes: Vec<u128>,
-    size_bytes: usize,
-    /// Whether the type of an attribute depends on which batch commits first.
-    is_order_dependent: bool,
+    /// In the order of the input.
+    batches: Vec<BatchSummary>,
     /// After the commits.
     attribute_types: BTreeMap<String, AttributeType>,
+}
+
+#[derive(Clone, Copy)]
+struct BatchSummary {
+    hash: u128,
+    /// Includes the skipped rows.
+    row_count: u64,
 }
 
 impl Command for Ingest {
@@ -92,95 +102,74 @@ impl Command for Ingest {
             input.prepare_batches(&table, self.upsert).await.context("nothing was committed")?;
         let RowCounts { accepted: row_count, skipped: skipped_row_count } =
             input_summary.row_counts;
-        if let Some(key) = &self.idempotency_key {
-            check_load_key(key, input_summary.batch_hashes.len())?;
-        }
-        // Of two batches with one id, the later one must commit later.
-        if self.upsert || input_summary.is_order_dependent {
+        // A pending upsert takes effect when it becomes visible, so the next one must wait for that.
+        if self.upsert {
             self.bulk.concurrency = NonZero::<usize>::MIN;
         }
         // The validation may have taken long.
         let table = client.get_table_status(&self.table).await?;
-        let load_input = LoadInput {
-            paths: input.files.iter().filter_map(InputFile::find_canonical_path).collect(),
-            batch_hashes: input_summary.batch_hashes.clone(),
+        let batches = &input_summary.batches;
+        let request = OpenLoadRequest {
+            digest: compute_digest(batches),
+            row_count: row_count + skipped_row_count,
+            upsert: self.upsert,
+            abort_loads: self.abort_load,
+            match_input: self.idempotency_key.is_none(),
+            fingerprints: list_fingerprints(&input.files, batches),
+            resume_only: false,
+            seen_snapshot: Some(table.snapshot),
         };
-        let (key, mut record) = self.select_key(client, &table, &input, &load_input).await?;
-        let load_hash = load_input.compute_hash();
+        let load = self.open_load(client, &table, &input.files, &request).await?;
         // The default of --first-id applies only while the table is empty.
         let has_default_ids = self.find_file_without_ids(&input.files).is_some();
         let id_flag = if has_default_ids { " --first-id 0" } else { "" };
-        let resume_flags = format!("--idempotency-key {key}{id_flag}");
-        if input_summary.size_bytes > input.batch_size_bytes
-            || input_summary.batch_hashes.len() > self.bulk.concurrency.get()
-        {
+        let resume_flags = format!("--idempotency-key {}{id_flag}", load.key);
+        if load.next_row > 0 && load.state == LoadState::Open {
+            eprintln!("resuming an earlier run at row {} of {}", load.next_row, load.row_count);
+        } else if batches.len() > 1 {
             eprintln!("if this load stops, it resumes on any machine with {resume_flags}");
         }
 
-        let writer = client.start_load(&table, if self.upsert { 0 } else { row_count }).await;
-        let bar = create_progress_bar("commit", row_count);
-        let load = async {
-            let writer = writer?;
-            let appender = LoadAppender::new(&writer, &table, &key, load_hash, self.upsert);
-            if self.upsert && row_count > 0 {
-                appender.fence_loads(client).await?;
-            }
-            if !self.upsert && self.idempotency_key.is_some() {
-                let concurrency = self.bulk.concurrency.get();
-                appender.check_unbound_key(concurrency, || input.stream_requests()).await?;
-            }
-            let commit_batch = async |(index, batch): (usize, Result<Batch>)| {
-                let batch = batch?;
-                let response = match index {
-                    // Only a key that is bound to all batches shows that the default ids are this load's.
-                    0 if self.idempotency_key.is_some() && has_default_ids => {
-                        appender.bind_key(&batch).await?
-                    }
-                    0 => appender.append_first_batch(&batch, || input.stream_requests()).await?,
-                    _ => appender.append_batch(index, &batch).await?,
-                };
-                bar.inc(response.row_count);
-                Ok(response)
-            };
-            let commits = input.stream_requests().enumerate().map(&commit_batch);
-            let summary = self.bulk.run_commits(&table, commits, 1).await?;
+        let bar = create_progress_bar("commit", load.row_count).with_position(load.next_row);
+        let commit_rows = async {
+            let writer = client.start_load(&table, if self.upsert { 0 } else { row_count }).await?;
+            let (parts, concurrency) = (input.stream_parts(batches, &load), self.bulk.concurrency);
+            let snapshot =
+                commit_parts(&writer, &self.table, &load, parts, concurrency, &bar).await?;
             bar.finish_and_clear();
-            summary.finish(&writer, &self.table).await
+            // An earlier run may have deferred its rows.
+            if writer.defers_writes() || load.next_row > 0 && !self.upsert {
+                let flush = flush_writes(client, &self.table).await;
+                return flush
+                    .context("all rows are saved, and become visible once they are indexed");
+            }
+            Ok(snapshot)
         };
-        let summary = load.await.map_err(|error| {
-            let advice = match get_error_code(&error) {
-                Some(ErrorCode::IdempotencyKeyReused) => {
-                    // A new record would attribute the commits of the other load to this input.
-                    let is_unused = |it: &mut LoadRecord| it.unfinished_load.is_none() && bar.position() == 0;
-                    record.take_if(is_unused).map(LoadRecord::remove);
-                    let id_advice = if has_default_ids { " and --first-id 0" } else { "" };
-                    format!(
-                        "the key belongs to other rows or another --batch-size: finish that load with its \
-                         own input{id_advice}, or pass --upsert without the key to load each id once"
-                    )
-                }
-                _ => format!("to resume, add {resume_flags}"),
-            };
-            error.context(format!("stopped after {} of {row_count} rows; {advice}", bar.position()))
+        let last_snapshot = commit_rows.await.with_context(|| {
+            let (next_row, row_count) = (bar.position(), load.row_count);
+            format!("stopped after {next_row} of {row_count} rows; to resume, add {resume_flags}")
         })?;
-        let mut value = serde_json::to_value(&summary)?;
+        // The load may have finished despite an error, and a rerun would then add its rows again.
+        let snapshot = match client.finish_load(&self.table, &load.key, &request.digest).await {
+            Ok(response) => response.snapshot,
+            Err(error) => {
+                eprintln!(
+                    "warning: all rows are committed, but load {} may stay open: {error}",
+                    load.key
+                );
+                last_snapshot
+            }
+        };
+        let commit_count = batches.iter().filter(|batch| batch.row_count > 0).count() as u64;
+        let mut value = serde_json::to_value(BulkSummary { snapshot, row_count, commit_count })?;
         value["skipped_row_count"] = skipped_row_count.into();
-        let result = output.print(&value, |_| {
-            let text =
-                format!("committed {} rows in snapshot {}", summary.row_count, summary.snapshot);
+        output.print(&value, |_| {
+            let text = format!("committed {row_count} rows in snapshot {snapshot}");
             match skipped_row_count {
                 0 => text,
                 _ => format!("{text}, and skipped {skipped_row_count} with a null vector"),
             }
-        });
-        record.map(LoadRecord::remove).transpose()?;
-        // This load has completed the stopped ones whose files it includes.
-        for record in LoadRecord::list_overlapping(&table, &load_input) {
-            if record.unfinished_load.as_ref().is_some_and(|it| it.input.is_subset(&load_input)) {
-                record.remove()?;
-            }
-        }
-        result
+        })
     }
 }
 
@@ -216,121 +205,27 @@ impl Ingest {
         bail!("{name} holds no ids, and {cause}: pass --first-id or --ids-file")
     }
 
-    /// Also fails if a stopped load with other batches may have committed some of these rows.
-    async fn check_new_load(
+    async fn open_load(
         &self,
         client: &Client,
         table: &TableStatus,
-        input: &Input,
-        load_input: &LoadInput,
-        recorded_key: Option<&str>,
-    ) -> Result<()> {
-        if let Err(error) = self.check_default_ids(table, &input.files) {
-            // The rows may be those of this load. A key that belongs to other rows commits nothing.
-            let Some(key) = &self.idempotency_key else { return Err(error) };
-            ensure!(is_key_used(client, &table.name, &format_batch_key(key, 0)).await?, error);
-            if let Some(batch) = pin!(input.stream_requests()).try_next().await? {
-                let appender =
-                    LoadAppender::new(client, table, key, load_input.compute_hash(), self.upsert);
-                ensure!(!appender.is_load_hash_ignored(&batch).await?, error);
-            }
-        }
-        if self.upsert {
-            return self.revoke_stopped_loads(client, table, load_input).await;
-        }
-        if self.idempotency_key.is_some() {
-            return Ok(());
-        }
-        for record in LoadRecord::list_overlapping(table, load_input) {
-            let Some(load) = &record.unfinished_load else { continue };
-            // Of two loads with one key, the node accepts only one.
-            if recorded_key == Some(&load.key) {
-                continue;
-            }
-            let has_commit = match record.is_expired()? {
-                true => table.snapshot != load.snapshot,
-                false => !load.revoke_batch(client, &table.name, 0).await?,
-            };
-            ensure!(
-                !has_commit,
-                "an earlier run with some of these files or rows has stopped after a commit, and the \
-                 input or --batch-size has changed since: finish it with its own files and \
-                 --batch-size, or add --upsert to load each id once, or an unused --idempotency-key \
-                 to append all rows"
-            );
-            record.remove()?;
-        }
-        Ok(())
-    }
-
-    /// A late append of a stopped load would repeat the ids of an upsert that commits before it.
-    async fn revoke_stopped_loads(
-        &self,
-        client: &Client,
-        table: &TableStatus,
-        load_input: &LoadInput,
-    ) -> Result<()> {
-        for record in LoadRecord::list_overlapping(table, load_input) {
-            if let Some(load) = &record.unfinished_load
-                // Of two loads with one key, the node accepts only one.
-                && self.idempotency_key.as_ref() != Some(&load.key)
-                && !record.is_expired()?
-                && load.revoke_missing_batches(client, &table.name).await?
-            {
-                record.remove()?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns the idempotency key, and the record that holds it until the load is complete.
-    async fn select_key(
-        &self,
-        client: &Client,
-        table: &TableStatus,
-        input: &Input,
-        load_input: &LoadInput,
-    ) -> Result<(String, Option<LoadRecord>)> {
-        let input_hash = load_input.compute_hash();
-        // The repeat of an upsert adds no row twice, whatever its key.
-        let mut record = (!self.upsert).then(|| LoadRecord::open(table, input_hash)).transpose();
-        let recorded_key = match &record {
-            Ok(Some(record)) if self.idempotency_key.is_none() => record.find_key(table)?,
-            _ => None,
-        };
-        // A load without a commit is checked like a new one, because the table may have changed. It
-        // keeps its key for a request that is still in progress.
-        if let Some(key) = recorded_key {
-            let load = Load { key: key.to_owned(), snapshot: 0, input: load_input.clone() };
-            let key_state = load.get_key_state(client, &table.name).await?;
-            if key_state == KeyState::Unused {
-                self.check_new_load(client, table, input, load_input, Some(key)).await?;
-            }
-            // A run that has revoked the key may have stopped before it removed the record.
-            if key_state != KeyState::Revoked {
-                eprintln!("resuming an earlier run with these rows, which has stopped");
-                return Ok((key.to_owned(), record?));
-            }
-        }
-        self.check_new_load(client, table, input, load_input, None).await?;
+        files: &[InputFile],
+        request: &OpenLoadRequest,
+    ) -> Result<LoadStatus> {
+        // The rows that the table has may be those of this load.
+        let id_check = self.check_default_ids(table, files);
+        let request = OpenLoadRequest { resume_only: id_check.is_err(), ..request.clone() };
         let generate_key = || format!("{:032x}", rand::random::<u128>());
         let key = self.idempotency_key.clone().unwrap_or_else(generate_key);
-        let load = Load { key, snapshot: table.snapshot, input: load_input.clone() };
-        if let Ok(Some(open_record)) = &mut record
-            && open_record.unfinished_load.as_ref().is_none_or(|it| it.key != load.key)
-            && let Err(error) = open_record.save(&load)
-        {
-            record = Err(error);
-        }
-        if let Err(error) = &record
-            && self.idempotency_key.is_none()
-        {
-            eprintln!(
-                "warning: only --idempotency-key {} resumes this load if it stops: {error:#}",
-                load.key
-            );
-        }
-        Ok((load.key, record.ok().flatten()))
+        let load = retry_refusals(|| client.open_load(&self.table, &key, &request)).await;
+        load.map_err(|error| match (get_error_code(&error), id_check) {
+            (Some(ErrorCode::LoadNotFound), Err(id_error)) => id_error,
+            (Some(ErrorCode::IdempotencyKeyReused), _) => error.context(
+                "the key belongs to other rows or another --batch-size: finish that load with its \
+                 own input, or pass --upsert without the key to load each id once",
+            ),
+            _ => error.context(format!("stopped after 0 of {} rows", request.row_count)),
+        })
     }
 }
 
@@ -363,7 +258,7 @@ impl Input {
                     check_distinct_ids(&batch, &rules)?;
                 }
                 let request = files[file_index].add_constants(batch.clone(), &rules)?;
-                let hash = compute_content_hash(request.content);
+                let hash = xxh3_128(&request.content);
                 anyhow::Ok((file_index, batch, row_counts, columns, hash))
             };
             spawn_blocking(survey).await?.with_context(|| self.files[file_index].name.clone())
@@ -373,22 +268,48 @@ impl Input {
         let (mut summary, mut types) = (InputSummary::default(), AttributeTypes::new(table));
         while let Some((file_index, batch, row_counts, columns, hash)) = surveys.try_next().await? {
             let file = &self.files[file_index];
-            let is_order_dependent = types.add_batch(file, &batch, &columns, &self.rules);
-            summary.is_order_dependent |= is_order_dependent.with_context(|| file.name.clone())?;
+            types
+                .add_batch(file, &batch, &columns, &self.rules)
+                .with_context(|| file.name.clone())?;
             summary.row_counts.accepted += row_counts.accepted;
             summary.row_counts.skipped += row_counts.skipped;
-            summary.batch_hashes.push(hash);
-            summary.size_bytes += batch.content.len();
+            let row_count = row_counts.accepted + row_counts.skipped;
+            summary.batches.push(BatchSummary { hash, row_count });
         }
         Ok(InputSummary { attribute_types: types.into_map(), ..summary })
     }
 
-    /// The batches with their partition columns.
-    fn stream_requests(&self) -> impl Stream<Item = Result<Batch>> {
-        self.stream_batches().map(|batch| {
-            let (file_index, batch) = batch?;
-            self.files[file_index].add_constants(batch, &self.rules)
-        })
+    /// The batches that `load` lacks, with their partition columns. Fails at one that differs from
+    /// its summary in `batches`, because the digest of the load would not describe it.
+    fn stream_parts(
+        &self,
+        batches: &[BatchSummary],
+        load: &LoadStatus,
+    ) -> impl Stream<Item = Result<Part>> {
+        let (mut end_row, next_row) = (0, load.next_row);
+        let create_part = move |(index, batch): (usize, Option<Result<_>>)| {
+            let (file_index, batch, summary): (usize, _, _) =
+                match (batch.transpose()?, batches.get(index)) {
+                    (Some((file_index, batch)), Some(summary)) => (file_index, batch, summary),
+                    (None, None) => return Ok(None),
+                    _ => bail!("the input has changed since its validation"),
+                };
+            let (first_row, row_count) = (end_row, summary.row_count);
+            end_row += row_count;
+            if first_row < next_row || row_count == 0 {
+                return Ok(None);
+            }
+            let file = &self.files[file_index];
+            let batch = file.add_constants(batch, &self.rules)?;
+            ensure!(
+                xxh3_128(&batch.content) == summary.hash,
+                "{} has changed since its validation",
+                file.name
+            );
+            Ok(Some(Part { index, first_row, row_count, batch }))
+        };
+        let batches = self.stream_batches().map(Some).chain(stream::iter([None]));
+        batches.enumerate().map(create_part).try_filter_map(future::ok)
     }
 
     /// Reads the batches on another thread, each with the index of its file. An error ends them.
@@ -419,6 +340,22 @@ impl Input {
         }
         self.ids.check_exhausted()
     }
+}
+
+fn compute_digest(batches: &[BatchSummary]) -> String {
+    let hashes: Vec<u8> = batches.iter().flat_map(|batch| batch.hash.to_le_bytes()).collect();
+    format!("{:032x}", xxh3_128(&hashes))
+}
+
+/// Identifies the rows of a load also among other files, or in other batches. A path counts only on
+/// this host, because jobs on other hosts may load other rows from the same path.
+fn list_fingerprints(files: &[InputFile], batches: &[BatchSummary]) -> Vec<u64> {
+    let system = rustix::system::uname();
+    let hash_path =
+        |path: String| xxh3_64(&[system.nodename().to_bytes(), path.as_bytes()].concat());
+    let paths = files.iter().filter_map(InputFile::find_canonical_path).map(hash_path);
+    let batches = batches.iter().filter(|batch| batch.row_count > 0).map(|batch| batch.hash as u64);
+    BTreeSet::from_iter(paths.chain(batches)).into_iter().take(MAX_FINGERPRINT_COUNT).collect()
 }
 
 fn get_settings(table: &TableStatus) -> TableSettings {

@@ -6,8 +6,8 @@ mod bulk;
 mod delete;
 mod get;
 mod ingest;
-mod load_appender;
-mod load_record;
+mod load_parts;
+mod loads;
 mod maintenance;
 mod output;
 mod purge;
@@ -38,6 +38,8 @@ pub enum ClientCommand {
     DropTable(Invocation<tables::DropTable>),
     /// Append or upsert the rows of Parquet, .npy or JSON Lines files
     Ingest(Invocation<ingest::Ingest>),
+    /// List a table's unfinished loads, or abort one
+    Loads(Invocation<loads::Loads>),
     /// Register Parquet files that are already in the store, without copying them, or remove files
     AddFiles(Invocation<add_files::AddFiles>),
     /// Make a table equal to the newest version of a Delta or an Iceberg table
@@ -77,6 +79,7 @@ impl ClientCommand {
             Self::UpdateTable(invocation) => invocation.run().await,
             Self::DropTable(invocation) => invocation.run().await,
             Self::Ingest(invocation) => invocation.run().await,
+            Self::Loads(invocation) => invocation.run().await,
             Self::AddFiles(invocation) => invocation.run().await,
             Self::Sync(invocation) => invocation.run().await,
             Self::Delete(invocation) => invocation.run().await,

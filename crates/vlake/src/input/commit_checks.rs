@@ -21,18 +21,12 @@ const PIECE_SIZES_BYTES: [usize; 3] = [256 << 10, 8 << 10, 1];
 /// The type of each attribute after the commits of the batches so far.
 pub struct AttributeTypes {
     types: BTreeMap<String, Option<AttributeType>>,
-    /// The attributes that had no type before the first batch.
-    inferred_names: Vec<String>,
 }
 
 impl AttributeTypes {
     pub fn new(table: &TableStatus) -> Self {
         let get_type = |name: &String| (name.clone(), table.attribute_types.get(name).copied());
-        let is_inferred = |name: &&String| !table.attribute_types.contains_key(*name);
-        Self {
-            types: table.attributes.iter().map(get_type).collect(),
-            inferred_names: table.attributes.iter().filter(is_inferred).cloned().collect(),
-        }
+        Self { types: table.attributes.iter().map(get_type).collect() }
     }
 
     /// The attributes that have a type.
@@ -40,15 +34,14 @@ impl AttributeTypes {
         self.types.into_iter().filter_map(|(name, it)| Some((name, it?))).collect()
     }
 
-    /// Returns whether an attribute would get another type if this batch, which has `columns`, were
-    /// the first to commit.
+    /// Fails if the `columns` of `batch` do not fit the types that the earlier batches have set.
     pub fn add_batch(
         &mut self,
         file: &InputFile,
         batch: &Batch,
         columns: &[Column],
         rules: &InputRules,
-    ) -> Result<bool> {
+    ) -> Result<()> {
         let columns = extend_columns(ColumnSet::default(), columns);
         self.types = match self.select_types(&columns) {
             Ok(types) => types,
@@ -57,10 +50,7 @@ impl AttributeTypes {
                 bail!("{}: {error}", row.describe_row(0))
             }
         };
-        Ok(self.inferred_names.iter().any(|name| {
-            let own_type = columns.select_attribute_type(name, None);
-            !own_type.is_ok_and(|it| it.is_none() || it == self.types[name])
-        }))
+        Ok(())
     }
 
     fn select_types(&self, columns: &ColumnSet) -> Result<BTreeMap<String, Option<AttributeType>>> {

@@ -73,7 +73,7 @@ fn killed_ingest_resumes_with_the_same_command_and_a_complete_one_does_not() {
 fn killed_ingest_resumes_on_another_machine_with_the_flags_that_it_printed() {
     let server = start_server_with_matrix();
     let flags = kill_ingest(&server, SLOW_INGEST);
-    fs::remove_dir_all(server.get_directory().join(".local")).unwrap();
+    assert!(!server.get_directory().join(".local").exists());
     server.run_json_command(&format!("{SLOW_INGEST} {flags}"));
     assert_eq!(list_ids(&server), Vec::from_iter(0..200));
 }
@@ -99,7 +99,8 @@ fn killed_ingest_is_not_repeated_with_more_files_or_other_batches() {
     expect_failure(server.run_command(line), 1, &["has changed since", "--upsert"]);
     fs::rename(server.get_directory().join("in"), server.get_directory().join("moved")).unwrap();
     expect_failure(server.run_command("ingest t moved"), 1, &["has changed since"]);
-    server.run_json_command("ingest t moved --upsert");
+    expect_failure(server.run_command("ingest t moved --upsert"), 1, &["--abort-load"]);
+    server.run_json_command("ingest t moved --upsert --abort-load");
     assert_eq!(list_ids(&server), Vec::from_iter(0..101));
     // The upsert has completed the load.
     server.run_json_command("ingest t moved/0.parquet");

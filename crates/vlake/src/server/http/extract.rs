@@ -10,9 +10,11 @@ use http_body_util::BodyExt;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use vlake_api::{
-    ID_FORMAT_HEADER, IDEMPOTENCY_KEY_HEADER, IdFormat, LOAD_HASH_HEADER, LOAD_SNAPSHOT_HEADER,
-    MAX_IDEMPOTENCY_KEY_SIZE_BYTES, RowFormat, SEEN_SNAPSHOT_HEADER, WriteParameters,
+    ID_FORMAT_HEADER, IDEMPOTENCY_KEY_HEADER, IdFormat, LOAD_EPOCH_HEADER, LOAD_HASH_HEADER,
+    LOAD_OFFSET_HEADER, MAX_IDEMPOTENCY_KEY_SIZE_BYTES, RowFormat, SEEN_SNAPSHOT_HEADER,
+    WriteParameters,
 };
+use vlake_catalog::LoadPart;
 use vlake_core::{Error, Priority, Result};
 use vlake_table::WriteOptions;
 
@@ -26,8 +28,18 @@ impl<S: Send + Sync> FromRequestParts<S> for TableName {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
+        Ok(Self(PathParameters::from_request_parts(parts, state).await?.0))
+    }
+}
+
+pub struct PathParameters<T>(pub T);
+
+impl<S: Send + Sync, T: DeserializeOwned + Send> FromRequestParts<S> for PathParameters<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
         match Path::from_request_parts(parts, state).await {
-            Ok(Path(name)) => Ok(Self(name)),
+            Ok(Path(parameters)) => Ok(Self(parameters)),
             Err(rejection) => Err(Error::invalid_argument(rejection.body_text()).into()),
         }
     }
@@ -103,8 +115,8 @@ impl<S: Send + Sync> FromRequestParts<S> for RowWrite {
             is_dry_run: dry_run,
             request_hash: None,
             load_hash: parse_load_hash(parts)?,
-            seen_snapshot: parse_snapshot(parts, SEEN_SNAPSHOT_HEADER)?,
-            load_snapshot: parse_snapshot(parts, LOAD_SNAPSHOT_HEADER)?,
+            seen_snapshot: parse_integer(parts, SEEN_SNAPSHOT_HEADER)?,
+            load_part: parse_load_part(parts)?,
         }))
     }
 }
@@ -118,11 +130,19 @@ fn parse_load_hash(parts: &Parts) -> Result<u128> {
     })
 }
 
-fn parse_snapshot(parts: &Parts, header: &str) -> Result<Option<u64>> {
+fn parse_load_part(parts: &Parts) -> Result<Option<LoadPart>> {
+    match (parse_integer(parts, LOAD_EPOCH_HEADER)?, parse_integer(parts, LOAD_OFFSET_HEADER)?) {
+        (Some(epoch), Some(first_row)) => Ok(Some(LoadPart { epoch, first_row })),
+        (None, None) => Ok(None),
+        _ => Err(Error::invalid_argument("Vlake-Load-Epoch and Vlake-Load-Offset need each other")),
+    }
+}
+
+fn parse_integer(parts: &Parts, header: &str) -> Result<Option<u64>> {
     let Some(value) = parts.headers.get(header) else { return Ok(None) };
-    let snapshot = value.to_str().ok().and_then(|text| text.parse().ok());
-    snapshot.map(Some).ok_or_else(|| {
-        Error::invalid_argument(format!("header {header} is not a snapshot: {value:?}"))
+    let integer = value.to_str().ok().and_then(|text| text.parse().ok());
+    integer.map(Some).ok_or_else(|| {
+        Error::invalid_argument(format!("header {header} is not an unsigned integer: {value:?}"))
     })
 }
 

@@ -6,6 +6,7 @@ mod body_budget;
 mod extract;
 mod json_strings;
 mod listener;
+mod load_routes;
 mod numbers;
 mod response;
 mod routes;

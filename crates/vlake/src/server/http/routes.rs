@@ -25,12 +25,13 @@ use super::body::SMALL_BODY_SIZE_BYTES;
 use super::extract::{
     EmptyBody, IdempotencyKey, JsonBody, Parameters, ResponseIdFormat, RowWrite, Rows, TableName,
 };
+use super::load_routes::{self, LoadPartHeaders};
 use super::response::{ApiError, ApiResult};
 use super::row_stream::stream_rows;
 use super::search::{encode_response, encode_search_response};
 use crate::server::telemetry;
 
-type Context = State<Arc<Services>>;
+pub type Context = State<Arc<Services>>;
 
 #[derive(OpenApi)]
 #[openapi(info(title = "vlake"), components(schemas(ErrorResponse)), security((), ("token" = [])))]
@@ -39,14 +40,14 @@ struct ApiDocument;
 #[derive(IntoParams)]
 #[into_params(parameter_in = Path)]
 #[expect(dead_code, reason = "only documents the parameter")]
-struct TablePath {
+pub struct TablePath {
     table: String,
 }
 
 #[derive(IntoParams)]
 #[into_params(parameter_in = Header)]
 #[expect(dead_code, reason = "only documents the parameter")]
-struct KeyHeader {
+pub struct KeyHeader {
     /// A repeat within 24 hours commits nothing more and returns the first answer.
     #[param(rename = "Idempotency-Key", nullable = false)]
     key: Option<String>,
@@ -63,7 +64,7 @@ struct IdFormatHeader {
 
 #[derive(IntoResponses)]
 #[expect(dead_code, reason = "only documents the responses")]
-enum Errors {
+pub enum Errors {
     /// The request is refused. Only 429 is worth a retry.
     #[response(status = "4XX")]
     Client(ErrorResponse),
@@ -79,6 +80,7 @@ pub fn create_router(services: Arc<Services>) -> Router {
         .routes(routes!(append))
         .routes(routes!(upsert))
         .routes(routes!(add_files, list_files))
+        .merge(load_routes::create_router())
         .routes(routes!(flush_writes))
         .routes(routes!(sync_table, detach_source))
         .routes(routes!(delete))
@@ -206,7 +208,7 @@ async fn drop_table(
 
 /// Commits rows as one data file.
 #[utoipa::path(
-    post, path = "/v1/tables/{table}/append", params(TablePath, KeyHeader, WriteParameters),
+    post, path = "/v1/tables/{table}/append", params(TablePath, KeyHeader, LoadPartHeaders, WriteParameters),
     request_body(content(
         ("application/vnd.apache.parquet"),
         ("application/vnd.apache.arrow.stream"),
@@ -225,7 +227,7 @@ async fn append(
 
 /// Commits rows as one data file, and hides every older row with one of their ids.
 #[utoipa::path(
-    post, path = "/v1/tables/{table}/upsert", params(TablePath, KeyHeader, WriteParameters),
+    post, path = "/v1/tables/{table}/upsert", params(TablePath, KeyHeader, LoadPartHeaders, WriteParameters),
     request_body(content(
         ("application/vnd.apache.parquet"),
         ("application/vnd.apache.arrow.stream"),

@@ -1,0 +1,77 @@
+//! Loads: inputs that take several appends or upserts, and are committed once and in order.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::list::deserialize_truncated;
+
+/// With [`LOAD_OFFSET_HEADER`], it makes an append or an upsert a part of the load with this epoch.
+pub const LOAD_EPOCH_HEADER: &str = "vlake-load-epoch";
+/// The offset in the load's input of the part's first row.
+pub const LOAD_OFFSET_HEADER: &str = "vlake-load-offset";
+pub const MAX_DIGEST_SIZE_BYTES: usize = 128;
+pub const MAX_FINGERPRINT_COUNT: usize = 100_000;
+
+/// Begins a load, or resumes it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct OpenLoadRequest {
+    /// Any text that differs between inputs with other rows or another order, such as a hash.
+    pub digest: String,
+    /// Of the whole input, including the rows with a null vector.
+    pub row_count: u64,
+    /// Whether the parts are upserts.
+    #[serde(default)]
+    pub upsert: bool,
+    /// For an upsert: aborts the open loads that would otherwise block it.
+    #[serde(default)]
+    pub abort_loads: bool,
+    /// For an append whose key was generated: resumes the open load with `digest`, whatever its key,
+    /// and is refused if another load with one of `fingerprints` has committed rows.
+    #[serde(default)]
+    pub match_input: bool,
+    /// Hashes of the input's files or parts, which identify it after a change.
+    #[serde(default, deserialize_with = "deserialize_truncated::<MAX_FINGERPRINT_COUNT, _, _>")]
+    pub fingerprints: Vec<u64>,
+    /// Fails with `load_not_found` unless the load has committed rows already.
+    #[serde(default)]
+    pub resume_only: bool,
+    /// Fails with `table_not_found` if the table was created after this snapshot.
+    #[serde(default)]
+    pub seen_snapshot: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FinishLoadRequest {
+    pub digest: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct LoadStatus {
+    pub key: String,
+    pub state: LoadState,
+    pub upsert: bool,
+    /// The value for the header `Vlake-Load-Epoch`. Null unless the load is open.
+    pub epoch: Option<u64>,
+    /// The offset of the first row that is not committed.
+    pub next_row: u64,
+    pub row_count: u64,
+    /// The last snapshot that changed the load.
+    pub snapshot: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum LoadState {
+    Open,
+    /// It has been idle for 24 hours, and cannot be resumed.
+    Expired,
+    Finished,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct LoadList {
+    /// The open and the expired ones, oldest first.
+    pub loads: Vec<LoadStatus>,
+}

@@ -1,0 +1,260 @@
+//! Loads: inputs that take several commits, and must be committed once and in order.
+//!
+//! ```text
+//! Begin --> part at row 0 --> part at the next row --> ... --> Finish
+//!             Resume gives a new epoch; Abort ends the load, whose rows stay
+//! ```
+//!
+//! A part commits only with the load's current epoch, and only at its next row. So the committed rows
+//! are always a prefix of the input, and no delayed part commits after a resumption or an abort.
+//! See journal/loads.md.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use vlake_core::{Error, ErrorKind, Result, SnapshotId};
+
+use crate::state::State;
+use crate::state::apply::require;
+use crate::{DataFile, Snapshot};
+
+/// With [`MAX_STORED_FINGERPRINT_COUNT`], it limits the loads of a table to about 1.3 MB.
+pub const MAX_OPEN_LOAD_COUNT: usize = 256;
+pub const MAX_STORED_FINGERPRINT_COUNT: usize = 512;
+/// Exceeds the commands of a log entry. Epochs are derived from snapshots, so that a table does not
+/// repeat those of a dropped table with its name.
+const EPOCHS_PER_SNAPSHOT: u64 = 1000;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LoadInput {
+    /// Chosen by the client. Inputs with one digest have the same rows in the same order.
+    pub digest: Arc<str>,
+    /// Includes the rows that are skipped for a null vector, as row offsets do.
+    pub row_count: u64,
+    pub is_upsert: bool,
+    /// The smallest hashes of the input's files and parts, which identify it after a change.
+    pub fingerprints: Arc<[u64]>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Load {
+    pub input: LoadInput,
+    /// Unique among all loads of the table.
+    pub epoch: u64,
+    /// Identifies the request that was given `epoch`, so that its repeat gets no other.
+    pub request_id: u64,
+    /// The offset in the input of the first row that is not committed.
+    pub next_row: u64,
+    pub added_row_count: u64,
+    pub first_snapshot: SnapshotId,
+    /// The last one that changed the load.
+    pub last_snapshot: SnapshotId,
+}
+
+impl Load {
+    pub fn is_complete(&self) -> bool {
+        self.next_row == self.input.row_count
+    }
+}
+
+/// The position of a write in a load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadPart {
+    pub epoch: u64,
+    pub first_row: u64,
+}
+
+/// A change that names an `epoch` fails with `Conflict` unless a load has it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LoadChange {
+    /// No load may have `key`. An upsert fails with `LoadConflict` while another load accepts parts,
+    /// and so does every load beyond [`MAX_OPEN_LOAD_COUNT`].
+    Begin { key: Arc<str>, input: LoadInput, request_id: u64 },
+    /// Gives an unexpired load a new epoch. An upsert fails as in `Begin`.
+    Resume { epoch: u64, request_id: u64 },
+    /// Removes a complete load. The receipt has the number of rows that the load added.
+    Finish { epoch: u64 },
+    /// Removes a load. With `requires_no_rows`, none of its parts may have committed.
+    Abort { epoch: u64, requires_no_rows: bool },
+}
+
+/// The loads that have neither finished nor been aborted.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Loads {
+    /// Oldest first, each with its key.
+    #[serde(deserialize_with = "crate::log::objects::deserialize_vector")]
+    open: imbl::Vector<(Arc<str>, Load)>,
+    last_epoch: u64,
+}
+
+impl Loads {
+    fn find_index(&self, epoch: u64) -> Option<usize> {
+        self.open.iter().position(|(_, load)| load.epoch == epoch)
+    }
+
+    fn get_index(&self, epoch: u64) -> Result<usize> {
+        self.find_index(epoch).ok_or_else(|| Error::conflict(format!("no load has epoch {epoch}")))
+    }
+
+    fn create_epoch(&mut self, snapshot: SnapshotId) -> u64 {
+        self.last_epoch = (self.last_epoch + 1).max(snapshot * EPOCHS_PER_SNAPSHOT);
+        self.last_epoch
+    }
+}
+
+impl State {
+    /// An expired load accepts no part, and blocks no upsert. It stays in the state until a new load
+    /// needs its capacity, so that a late rerun is refused and does not repeat its rows.
+    fn is_load_expired(&self, load: &Load) -> bool {
+        load.last_snapshot < self.watermarks.oldest_key_snapshot
+    }
+
+    /// The `row_count` in the receipt of `change`.
+    pub fn count_finished_rows(&self, change: &LoadChange) -> u64 {
+        let LoadChange::Finish { epoch } = change else { return 0 };
+        self.loads.find_index(*epoch).map_or(0, |index| self.loads.open[index].1.added_row_count)
+    }
+
+    pub fn change_load(&mut self, change: &LoadChange) -> Result<()> {
+        let snapshot = self.id;
+        match change {
+            LoadChange::Begin { key, input, request_id } => {
+                require!(self.loads.open.iter().all(|it| it.0 != *key), "load {key:?} is open");
+                self.check_upsert_is_alone(key, input)?;
+                self.free_load_capacity()?;
+                let load = Load {
+                    input: input.clone(),
+                    epoch: self.loads.create_epoch(snapshot),
+                    request_id: *request_id,
+                    next_row: 0,
+                    added_row_count: 0,
+                    first_snapshot: snapshot,
+                    last_snapshot: snapshot,
+                };
+                self.loads.open.push_back((key.clone(), load));
+            }
+            LoadChange::Resume { epoch, request_id } => {
+                let index = self.loads.get_index(*epoch)?;
+                let (key, load) = &self.loads.open[index];
+                require!(!self.is_load_expired(load), "load {key:?} has expired");
+                if !load.is_complete() {
+                    self.check_upsert_is_alone(key, &load.input)?;
+                }
+                let epoch = self.loads.create_epoch(snapshot);
+                let load = &mut self.loads.open[index].1;
+                (load.epoch, load.request_id, load.last_snapshot) = (epoch, *request_id, snapshot);
+            }
+            LoadChange::Finish { epoch } => {
+                let (key, load) = self.loads.open.remove(self.loads.get_index(*epoch)?);
+                if !load.is_complete() {
+                    let (next_row, row_count) = (load.next_row, load.input.row_count);
+                    let message = format!("load {key:?} has {next_row} of its {row_count} rows");
+                    return Err(Error::new(ErrorKind::LoadConflict, message));
+                }
+            }
+            LoadChange::Abort { epoch, requires_no_rows } => {
+                let (key, load) = self.loads.open.remove(self.loads.get_index(*epoch)?);
+                require!(!requires_no_rows || load.next_row == 0, "load {key:?} has rows");
+            }
+        }
+        Ok(())
+    }
+
+    /// A delayed part of another load could repeat or replace the rows of an upsert.
+    fn check_upsert_is_alone(&self, key: &str, input: &LoadInput) -> Result<()> {
+        let is_blocking = |(other_key, load): &&(Arc<str>, Load)| {
+            input.is_upsert
+                && **other_key != *key
+                && !load.is_complete()
+                && !self.is_load_expired(load)
+        };
+        let Some((other_key, load)) = self.loads.open.iter().find(is_blocking) else {
+            return Ok(());
+        };
+        let message = format!(
+            "load {other_key:?} is open at row {} of {}, and could overwrite or repeat the rows of \
+             an upsert: let it finish, or abort it (--abort-load, abort_load)",
+            load.next_row, load.input.row_count
+        );
+        Err(Error::new(ErrorKind::LoadConflict, message))
+    }
+
+    fn free_load_capacity(&mut self) -> Result<()> {
+        if self.loads.open.len() < MAX_OPEN_LOAD_COUNT {
+            return Ok(());
+        }
+        let index = self.loads.open.iter().position(|(_, load)| self.is_load_expired(load));
+        let index = index.ok_or_else(|| {
+            let message = format!(
+                "the table has {MAX_OPEN_LOAD_COUNT} open loads, which is the limit: finish or abort one"
+            );
+            Error::new(ErrorKind::LoadConflict, message)
+        })?;
+        self.loads.open.remove(index);
+        Ok(())
+    }
+
+    /// Advances the load of `part` by the rows of `files`.
+    pub fn add_load_part(
+        &mut self,
+        LoadPart { epoch, first_row }: LoadPart,
+        files: &[DataFile],
+        is_upsert: bool,
+    ) -> Result<()> {
+        let index = self.loads.find_index(epoch);
+        let Some(index) = index.filter(|it| !self.is_load_expired(&self.loads.open[*it].1)) else {
+            let message = format!(
+                "no open load has epoch {epoch}: the load has ended, or another client has resumed it"
+            );
+            return Err(Error::new(ErrorKind::LoadConflict, message));
+        };
+        let (key, load) = &mut self.loads.open[index];
+        let (next_row, row_count) = (load.next_row, load.input.row_count);
+        if first_row != next_row {
+            let is_early = first_row > next_row;
+            let kind = if is_early { ErrorKind::PartOutOfOrder } else { ErrorKind::LoadConflict };
+            let message = format!("load {key:?} is at row {next_row}, and not at row {first_row}");
+            return Err(Error::new(kind, message));
+        }
+        let end_row = first_row + files.iter().map(DataFile::count_input_rows).sum::<u64>();
+        if end_row > row_count {
+            let message = format!("the part ends at row {end_row}, but row_count is {row_count}");
+            return Err(Error::invalid_argument(message));
+        }
+        if is_upsert != load.input.is_upsert {
+            let call = if load.input.is_upsert { "upserts" } else { "appends" };
+            return Err(Error::invalid_argument(format!("the parts of load {key:?} are {call}")));
+        }
+        load.added_row_count += super::operation::count_rows(files);
+        (load.next_row, load.last_snapshot) = (end_row, self.id);
+        Ok(())
+    }
+}
+
+impl DataFile {
+    /// Includes the skipped rows.
+    pub fn count_input_rows(&self) -> u64 {
+        u64::from(self.row_count) + u64::from(self.skipped_row_count)
+    }
+}
+
+impl Snapshot {
+    /// The loads that have neither finished nor been aborted, oldest first, each with its key.
+    pub fn iterate_loads(&self) -> impl Iterator<Item = (&str, &Load)> {
+        self.get_state().loads.open.iter().map(|(key, load)| (&**key, load))
+    }
+
+    pub fn find_load(&self, key: &str) -> Option<&Load> {
+        self.iterate_loads().find(|it| it.0 == key).map(|it| it.1)
+    }
+
+    /// Whether `load` has been idle for as long as idempotency keys are kept.
+    pub fn is_load_expired(&self, load: &Load) -> bool {
+        self.get_state().is_load_expired(load)
+    }
+
+    /// Whether the load of `part` lacks rows before it.
+    pub fn is_part_early(&self, part: LoadPart) -> bool {
+        self.iterate_loads().any(|(_, it)| it.epoch == part.epoch && it.next_row < part.first_row)
+    }
+}

@@ -1,0 +1,122 @@
+//! The rules of loads: epochs, row offsets, upserts, limits and expiry.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use vlake_catalog::{
+    CatalogOptions, LoadChange, LoadInput, LoadPart, MAX_OPEN_LOAD_COUNT, Operation,
+};
+use vlake_core::ErrorKind::{self, Conflict, InvalidArgument, LoadConflict, PartOutOfOrder};
+
+use crate::harness::*;
+
+pub fn create_begin(key: &str, row_count: u64, is_upsert: bool) -> Operation {
+    let fingerprints = [u64::MAX].into();
+    let input = LoadInput { digest: "digest".into(), row_count, is_upsert, fingerprints };
+    Operation::ChangeLoad(LoadChange::Begin { key: key.into(), input, request_id: 0 })
+}
+
+async fn get_epoch(node: &Node, key: &str) -> u64 {
+    node.get_head().await.find_load(key).unwrap().epoch
+}
+
+async fn begin_load(node: &Node, key: &str, row_count: u64) -> u64 {
+    node.commit(create_begin(key, row_count, false)).await.unwrap();
+    get_epoch(node, key).await
+}
+
+async fn change_load(node: &Node, change: LoadChange) -> Option<ErrorKind> {
+    get_error_kind(node.commit(Operation::ChangeLoad(change)).await)
+}
+
+async fn append_part(node: &Node, epoch: u64, first_row: u64, ids: &[i64]) -> Option<ErrorKind> {
+    let append = node.stage_append(ids).await.with_load_part(LoadPart { epoch, first_row });
+    get_error_kind(node.commit(append).await)
+}
+
+#[tokio::test(start_paused = true)]
+async fn part_commits_only_with_the_current_epoch_at_the_next_row() {
+    let fixture = Fixture::new().await;
+    let node = fixture.start_node().await;
+    let old_epoch = begin_load(&node, "job", 3).await;
+    assert_eq!(append_part(&node, old_epoch, 2, &[2]).await, Some(PartOutOfOrder));
+    assert_eq!(append_part(&node, old_epoch, 0, &[0, 1]).await, None);
+    assert_eq!(append_part(&node, old_epoch, 0, &[0, 1]).await, Some(LoadConflict));
+    assert_eq!(
+        change_load(&node, LoadChange::Finish { epoch: old_epoch }).await,
+        Some(LoadConflict)
+    );
+
+    node.force_checkpoint(&fixture.options).await;
+    let node = fixture.start_node().await;
+    assert_eq!(
+        change_load(&node, LoadChange::Resume { epoch: old_epoch, request_id: 1 }).await,
+        None
+    );
+    let epoch = get_epoch(&node, "job").await;
+    assert_eq!(append_part(&node, old_epoch, 2, &[2]).await, Some(LoadConflict));
+    assert_eq!(append_part(&node, epoch, 2, &[2, 3]).await, Some(InvalidArgument));
+    assert_eq!(append_part(&node, epoch, 2, &[2]).await, None);
+    let receipt = node.commit(Operation::ChangeLoad(LoadChange::Finish { epoch })).await.unwrap();
+    assert_eq!((receipt.row_count, node.read_ids().await), (3, vec![0, 1, 2]));
+    assert_eq!(node.get_head().await.iterate_loads().count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn consecutive_parts_share_a_log_entry() {
+    let node = Fixture::new().await.start_node().await;
+    let (epoch, mut parts) = (begin_load(&node, "job", 4).await, Vec::new());
+    for first_row in 0..4 {
+        let append = node.stage_append(&[first_row as i64]).await;
+        parts.push(append.with_load_part(LoadPart { epoch, first_row }));
+    }
+    let head = node.get_head().await;
+    for receipt in join_all(parts.into_iter().map(|part| node.table.commit(&head, part))).await {
+        assert_eq!(receipt.unwrap().snapshot, head.get_id() + 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn upsert_begins_only_when_no_other_load_accepts_parts() {
+    let node = Fixture::new().await.start_node().await;
+    let begin_upsert = async || get_error_kind(node.commit(create_begin("upsert", 1, true)).await);
+    let epoch = begin_load(&node, "stopped", 2).await;
+    begin_load(&node, "complete", 0).await;
+    assert_eq!(append_part(&node, epoch, 0, &[0]).await, None);
+    assert_eq!(begin_upsert().await, Some(LoadConflict));
+    for (requires_no_rows, expected) in [(true, Some(Conflict)), (false, None)] {
+        assert_eq!(
+            change_load(&node, LoadChange::Abort { epoch, requires_no_rows }).await,
+            expected
+        );
+    }
+    assert_eq!(begin_upsert().await, None);
+    assert_eq!(append_part(&node, epoch, 1, &[1]).await, Some(LoadConflict));
+    assert_eq!(
+        append_part(&node, get_epoch(&node, "upsert").await, 0, &[1]).await,
+        Some(InvalidArgument)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_loads_expire_with_their_keys_and_free_their_capacity() {
+    let options = CatalogOptions { key_retention: RETENTION, ..Fixture::new().await.options };
+    let node = Fixture::with_options(0, options, Duration::ZERO).await.start_node().await;
+    let keys = Vec::from_iter((0..MAX_OPEN_LOAD_COUNT).map(|index| index.to_string()));
+    let epochs = join_all(keys.iter().map(|key| begin_load(&node, key, 1))).await;
+    assert_eq!(
+        get_error_kind(node.commit(create_begin("next", 1, false)).await),
+        Some(LoadConflict)
+    );
+    node.append(&[0]).await;
+    node.expire_history().await;
+
+    let epoch = epochs[1];
+    assert_eq!(append_part(&node, epoch, 0, &[1]).await, Some(LoadConflict));
+    assert_eq!(
+        change_load(&node, LoadChange::Resume { epoch, request_id: 1 }).await,
+        Some(Conflict)
+    );
+    node.commit(create_begin("next", 1, true)).await.unwrap();
+    assert_eq!(node.get_head().await.iterate_loads().count(), MAX_OPEN_LOAD_COUNT);
+}

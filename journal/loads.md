@@ -1,0 +1,50 @@
+# Loads in the log
+
+## The problem
+
+An input above one request takes several commits. The command line and Python each had a protocol for that, made of idempotency keys, and the two differed.
+`ingest` kept a record in a local file, used one key for each batch, asked for a key with an empty Parquet file, revoked a key with an empty delete, and fenced
+other loads with another empty delete. Each bug report added a step, and three wrong answers stayed:
+
+| Wrong answer | Cause |
+| --- | --- |
+| [A delayed batch repeats the rows of an upsert](bug-late-ingest-request-duplicates-upserted-rows.md) | A fence on every attempt starved running loads, so the fourth attempt had none |
+| [Rows with one id change their order](bug-ingest-reorders-rows-with-one-id.md) | Concurrent batches committed in any order |
+| [Python accepts a reused key](bug-python-accepts-key-of-first-part.md) | The key was bound to the first part only |
+
+The node could not tell a running load from a stopped one, because it did not know that loads exist.
+
+## The design
+
+The state lists the open loads. Each has a key, the digest of its input, an epoch and its next row, and `apply` accepts a part only with that epoch and at that
+row. This combines Delta's `txn` action with SlateDB's writer epochs. The committed rows are a prefix of the input, so one number describes the progress.
+An upsert does not guess whether another load has stopped: it is refused, and the operator aborts that load.
+
+| Decision | Alternative | Reason |
+| --- | --- | --- |
+| A part is an append with two headers, stored as a `GatedWrite` | A route and an operation for parts | The body budgets, the gate, pending writes and the delete history work unchanged |
+| Offsets count input rows | Indexes of parts | Python chooses its parts by the node's size, and can now resume on a node of another size |
+| A load has a `finish` call | It ends with its last part | A client that dies in the final flush, or loses the last response, would find no load, and add all rows again |
+| A failed `finish` is a warning of `ingest` | An error | The load may have finished, and a retry without the key would add all rows again |
+| An expired load stays in the state until its capacity is needed | It leaves with its key | A rerun after a weekend would silently repeat rows. The local record had refused that. |
+| An epoch is at least 1,000 times its snapshot | The snapshot itself; a counter from 0 | Several loads can begin in one entry, and a recreated table must not repeat an epoch |
+| The node stores the 512 smallest hashes of a load's paths and batches | All of them | The state stays small. A changed input that shares 1% of a larger load's hashes is found with a probability of 99.4% (calculated). |
+| A path's hash includes the host name | The path alone | Workers that load other rows from `/tmp/out.parquet` would refuse each other |
+| The keys `KEY/0` to `KEY/3` of an earlier release cause a refusal | Resume such a load; ignore it | Its rows are no prefix of the input. Ignoring it would repeat a finished job's rows after the upgrade. |
+
+A prototype fixed only Python's key, by sending `Vlake-Load-Hash` (24 lines). The study that proposed this design estimated four days, and had not measured ordered commits.
+
+## Ordered commits
+
+Parts are staged concurrently. If each then waited until the head had its predecessor, a load would commit one part for each put. So a node submits a part as
+soon as it has submitted the predecessor, and both can share an entry. A part waits before it asks the gate for a permit: with a permit, it could keep its
+predecessor from getting one. It still holds its body's memory, so it gives up after 2 s with `part_out_of_order`, and the client sends the next 32 parts one at a time.
+That code is a 409, because the clients' automatic retries of a 429 would take the memory again.
+
+## What stays
+
+- The request of an earlier client is a plain append, which may commit after its client's timeout.
+- A single write that timed out may also commit later. Python raises `NoResponseError` for that case, and `UnavailableError` after a node's 503.
+- Python commits an input as one request if the node takes it. A smaller node then refuses the repeat of its key, and commits nothing.
+- The parts of an upsert are sent one at a time, because a pending upsert takes effect when it becomes visible.
+- The simulator has no loads. The catalog's model test and `vlake-node`'s tests run competing clients under store faults.
