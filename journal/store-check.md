@@ -10,9 +10,9 @@ restart loop got through, and two nodes then lost an acknowledged append within 
 
 | Check | Starts that passed on SeaweedFS 4.09 | Start on SeaweedFS 4.18 |
 | --- | --- | --- |
-| One race of 4 puts | 3 of 40 | 0.3 s |
+| One race of 4 puts | 3 of 40; later 0 of 40 and 11 of 600 | 0.3 s; 3 of 8 starts took 3.6 to 13.7 s |
 | And 32 races of 4 puts at once | 0 of 40 | 8.2 s |
-| And 64 races of 2 puts at once (chosen) | RESULT409 | RESULT418 |
+| And 64 races of 2 puts at once (chosen) | 0 of 600; the first race had passed in 12 | 2.4 to 2.6 s |
 
 Each start had a new prefix, so the record of a failure played no part. The node and the server shared three cores of a busy machine.
 SeaweedFS 4.18 is atomic, but a put that meets a locked key sleeps before it tries again, so the number of puts in a race sets the time.
