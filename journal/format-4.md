@@ -67,5 +67,5 @@ Then a table that has `month=06` in such an attribute would have refused every w
 
 ## Limits
 
-`verify` restores a file chunk from the log only if the records encode to the checksums in its path table. A release that adds a field to a file record can therefore not
-restore the chunks that an earlier one wrote in version 4, unless it keeps their encoding. It reports the damage, and restores nothing wrong.
+`verify` restores a file chunk from the log. A registered path or a released write can be in the log twice, so such records must encode to the checksums in the chunk's path table.
+That fails once a release has added a field to the record, or has removed one that was set, as `load_snapshot` was. `verify` then reports the damage, and restores nothing wrong.

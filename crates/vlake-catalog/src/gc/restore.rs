@@ -16,7 +16,7 @@ use crate::log::paths::Scope;
 use crate::log::{Body, Log};
 use crate::state::State;
 use crate::state::command::Change;
-use crate::{DataFile, Operation, RowOrigins, RowPosition};
+use crate::{DataFile, Operation, RowOrigins, RowPosition, is_managed_path};
 
 /// Returns a message for each object that it has restored.
 pub(crate) async fn restore_file_list(log: &Log, head: &State) -> Result<Vec<String>> {
@@ -47,6 +47,9 @@ async fn restore_object(log: &Log, head: &State, chunk: &FileChunk, path: &str) 
     let paths: Option<Vec<String>> = paths.collect();
     let paths = paths.ok_or_else(|| Error::corrupt(format!("{} is malformed", chunk.paths)))?;
     // The log added the files of a chunk consecutively. It may have added the same paths at other times.
+    // Without a release, it has added each path that vlake wrote once. Such records need no checksum, which
+    // fails if a field of the record has been added or removed since.
+    let has_unique_paths = head.pending.get_void_files().is_empty();
     let mut window = VecDeque::new();
     let entry_ids = stream::iter((head.identity.created_snapshot..=end).rev());
     let mut entries =
@@ -56,7 +59,8 @@ async fn restore_object(log: &Log, head: &State, chunk: &FileChunk, path: &str) 
             window.truncate(paths.len() - 1);
             window.push_front(file);
             if window.iter().map(|(file, _)| &*file.path).eq(&paths)
-                && let Some(files) = match_checksums(&path_table, window.make_contiguous())
+                && let Some(files) =
+                    match_checksums(&path_table, window.make_contiguous(), has_unique_paths)
             {
                 return log.objects.write(path, Arc::new(files)).await.map(drop);
             }
@@ -70,7 +74,11 @@ type AddedFile = (DataFile, Option<FileId>);
 
 /// Returns the records of `added` if they have the checksums of `path_table`. Version 1 has none, and no
 /// path twice.
-fn match_checksums(path_table: &PathTable, added: &[AddedFile]) -> Option<Vec<DataFile>> {
+fn match_checksums(
+    path_table: &PathTable,
+    added: &[AddedFile],
+    has_unique_paths: bool,
+) -> Option<Vec<DataFile>> {
     // The log does not tell whether a release has kept the origins of the first id.
     let create_record = |(file, first_id): &AddedFile, keeps_origins: bool| {
         let start = first_id.filter(|_| keeps_origins).map(RowPosition::at_file);
@@ -79,7 +87,11 @@ fn match_checksums(path_table: &PathTable, added: &[AddedFile]) -> Option<Vec<Da
     };
     let mut files = Vec::new();
     for added in added.chunks(BLOCK_PATH_COUNT) {
-        let block = path_table.find_record(files.len());
+        let is_unique = has_unique_paths
+            && added
+                .iter()
+                .all(|(file, first_id)| first_id.is_none() && is_managed_path(&file.path));
+        let block = path_table.find_record(files.len()).filter(|_| !is_unique);
         let candidates = [false, true].into_iter();
         let mut candidates =
             candidates.map(|keeps| Vec::from_iter(added.iter().map(|it| create_record(it, keeps))));

@@ -36,9 +36,6 @@ use crate::{DataFile, DeletionVectors};
 
 pub(crate) const FIRST_TAGGED_VERSION: u32 = 4;
 
-/// A file record of version 2 lacks this many last fields of version 3. Each is `None`, which is one byte.
-const V3_RECORD_FIELD_COUNT: usize = 4;
-
 /// A kind of object, with its frozen type for each version before [`FIRST_TAGGED_VERSION`].
 pub(crate) trait LegacyObject: DeserializeOwned {
     type V1: DeserializeOwned + Into<Self::V3>;
@@ -90,15 +87,15 @@ pub(crate) fn decode_records(version: u32, content: &[u8]) -> Option<Vec<DataFil
     if version < 3 { decode::<2>(content) } else { decode::<3>(content) }
 }
 
-/// The inverse of [`decode_records`].
+/// The inverse of [`decode_records`], except that a field which the current type lacks is `None`.
 pub(crate) fn encode_records(version: u32, files: &[DataFile]) -> Option<Vec<u8>> {
     let records: Vec<v3::DataFile<3>> = rmp_serde::from_slice(&tagged::serialize(files)).ok()?;
-    records.iter().try_fold(Vec::new(), |content, record| {
-        let mut content = postcard::to_extend(record, content).ok()?;
-        if version < 3 {
-            content.truncate(content.len() - V3_RECORD_FIELD_COUNT);
-        }
-        Some(content)
+    records.iter().try_fold(Vec::new(), |content, it| {
+        let sizes = (it.size_bytes, it.row_count, it.skipped_row_count);
+        let v2 = (&it.path, sizes, &it.layout, &it.index, &it.new_columns, &it.partition_values);
+        let v3 = (&it.origins, &it.modified_at, &it.column_set_revision, &it.load_snapshot);
+        let content = postcard::to_extend(&v2, content).ok()?;
+        if version < 3 { Some(content) } else { postcard::to_extend(&v3, content).ok() }
     })
 }
 

@@ -203,7 +203,9 @@ async fn upgrade_restores_a_lost_file_chunk_from_the_log() {
     for directory in [FORMAT_2, FORMAT_3] {
         let store = copy_store(directory).await;
         let expected = describe_head(&store, "loaded").await;
-        store.delete(&list_paths(&store, "loaded", &[".files"]).await[0]).await.unwrap();
+        for path in list_paths(&store, "loaded", &[".files"]).await {
+            store.delete(&path).await.unwrap();
+        }
         open_table(store.clone(), "loaded", 0).await.upgrade().await.unwrap();
         assert_eq!(describe_head(&store, "loaded").await, expected);
     }
