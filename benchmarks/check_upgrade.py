@@ -1,20 +1,23 @@
 #!/usr/bin/env python3
 """Run the upgrade procedure of docs/operations.md from one vlake binary to another, under load.
 
-The old release writes a table with a base, deltas and tombstones. Searches run throughout, and
-writes whenever the procedure allows them. Each answer is compared with brute force on its snapshot.
+The old release writes a table with a base, deltas and tombstones. Searches and writes run
+throughout, and the first new node is killed when it begins to upgrade the table. Each answer
+is compared with brute force on its snapshot.
 The script prints one line for each phase, and fails on a failed search, a wrong answer, a recall
-below 0.95, or a copy that the old release cannot serve.
+below 0.95, or a backup that the old release cannot serve.
 
     benchmarks/check_upgrade.py old/vlake target/release/vlake
 """
 
 import argparse
 import json
+import signal
 import subprocess
 import tempfile
 import threading
 import time
+import uuid
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -69,34 +72,46 @@ class Workload:
         self.deleted_at = np.full(total_count, NEVER)
         self.row_count = row_count
         self.acknowledged_snapshot = 0
-        # The nodes that a load balancer would call. The locks are held during a call.
+        # The nodes that a load balancer would call. The lock is held during a call.
         self.nodes: list[Node] = []
-        self.search_lock, self.write_lock = threading.Lock(), threading.Lock()
+        self.call_lock = threading.Lock()
         self.is_done = threading.Event()
         self.phase = ""
         self.answers: dict[str, list[tuple[Any, float, Any]]] = {}
+
+    def send_write(self, path: str, body: object) -> int:
+        """Repeat the write on random nodes while it gets 503, and return its snapshot."""
+        key, deadline = uuid.uuid4().hex, time.monotonic() + TIMEOUT_SECONDS
+        while True:
+            try:
+                with self.call_lock:
+                    node = self.nodes[self.rng.integers(len(self.nodes))]
+                    return int(node.call(path, body, key)["snapshot"])
+            except HTTPError as error:
+                if error.code != 503 or time.monotonic() > deadline:
+                    raise
+            time.sleep(0.05)
 
     def write_rows(self) -> None:
         """Append rows, and delete a few of those that are queried most."""
         ids = range(self.row_count, self.row_count + WRITE_ROW_COUNT)
         rows = [{"id": id, "vector": self.vectors[id].tolist()} for id in ids]
-        self.added_at[ids] = self.nodes[0].call("/append", {"rows": rows})["snapshot"]
+        self.added_at[ids] = self.send_write("/append", {"rows": rows})
         self.row_count = ids.stop
         deleted_ids = self.rng.integers(5000, size=3)
-        snapshot = self.nodes[-1].call("/delete", {"ids": deleted_ids.tolist()})["snapshot"]
+        snapshot = self.send_write("/delete", {"ids": deleted_ids.tolist()})
         self.deleted_at[deleted_ids] = np.minimum(self.deleted_at[deleted_ids], snapshot)
         self.acknowledged_snapshot = snapshot
 
     def run_writes(self) -> None:
         while not self.is_done.wait(0.2):
-            with self.write_lock:
-                self.write_rows()
+            self.write_rows()
 
     def run_searches(self, seed: int) -> None:
         rng = np.random.default_rng(seed)
         while not self.is_done.wait(0.01):
             query = self.vectors[rng.integers(5000)] + rng.normal(size=DIMENSION) * 0.3
-            with self.search_lock:
+            with self.call_lock:
                 min_snapshot, started_at = self.acknowledged_snapshot, time.monotonic()
                 node = self.nodes[rng.integers(len(self.nodes))]
                 response = node.call("/search", {"vector": query.tolist(), "k": K})
@@ -136,11 +151,11 @@ def start_node(stack: ExitStack, binary: str, store: Path, roles: str, port: int
     return Node(process, process.stdout.readline().split()[1])
 
 
-def wait_until(condition: Callable[[], bool]) -> None:
+def wait_until(condition: Callable[[], bool], interval_seconds: float = 0.2) -> None:
     deadline = time.monotonic() + TIMEOUT_SECONDS
     while not condition():
         assert time.monotonic() < deadline, f"timeout after {TIMEOUT_SECONDS} s"
-        time.sleep(0.2)
+        time.sleep(interval_seconds)
 
 
 def upgrade_cluster(stack: ExitStack, arguments: argparse.Namespace, directory: Path) -> None:
@@ -155,6 +170,10 @@ def upgrade_cluster(stack: ExitStack, arguments: argparse.Namespace, directory: 
     workload.added_at[: arguments.rows] = 0
     keyed_delete = ("/delete", {"ids": [-1]}, "written by the old release")
     old_receipt = nodes[0].call(*keyed_delete)
+    # Release 0.1.0 has no backup command.
+    has_backup = "0.1.0" not in subprocess.check_output([old, "--version"], text=True).split()
+    if has_backup:
+        nodes[0].run_command(old, "backup", "items", "--to", directory / "backup")
 
     def run_phase(name: str) -> None:
         workload.phase = name
@@ -166,25 +185,29 @@ def upgrade_cluster(stack: ExitStack, arguments: argparse.Namespace, directory: 
     searches = executor.submit(workload.run_searches, arguments.seed)
     writes = executor.submit(workload.run_writes)
     run_phase("old release")
-    with workload.write_lock:
+    workload.phase = "both releases"
+    for _ in range(len(nodes)):
+        with workload.call_lock:
+            node = nodes.pop(0)
+        node.stop()
+        port = int(node.url.rpartition(":")[2])
+        nodes.append(start_node(stack, new, store, "query,ingest", port))
+        time.sleep(PHASE_SECONDS)
+    token_path = store / "items/write-token"
+    assert not token_path.exists(), "the upgrade has begun beside an old node"
+    generation = nodes[0].call("")["generation"]
+
+    workload.phase = "upgrade"
+    with workload.call_lock:
+        killed_node = nodes.pop(0)
+        nodes[0].process.send_signal(signal.SIGSTOP)
         index_node.stop()
-        subprocess.run(["cp", "-a", store, directory / "copy"], check=True)
-        old_status = nodes[0].call("")
-        for _ in range(len(nodes)):
-            with workload.search_lock:
-                node = nodes.pop(0)
-            workload.phase = "both releases"
-            node.stop()
-            port = int(node.url.rpartition(":")[2])
-            nodes.append(start_node(stack, new, store, "query,ingest", port))
-            time.sleep(PHASE_SECONDS)
-    run_phase("new release, old index")
-    workload.phase = "migration"
-    start_node(stack, new, store, "index")
-    # The upgrade keeps this table's index unless 0.1.0 has built it.
-    if "0.1.0" not in subprocess.check_output([old, "--version"], text=True).split():
-        nodes[0].run_command(new, "rebuild", "items")
-    wait_until(lambda: nodes[0].call("")["generation"] > old_status["generation"])
+        wait_until(token_path.exists, 0.0001)
+        killed_node.process.kill()
+        nodes[0].process.send_signal(signal.SIGCONT)
+    nodes.append(start_node(stack, new, store, "query,ingest,index"))
+    nodes[0].run_command(new, "rebuild", "items")
+    wait_until(lambda: nodes[0].call("")["generation"] > generation)
     run_phase("new index")
     workload.is_done.set()
     searches.result(), writes.result()
@@ -192,10 +215,22 @@ def upgrade_cluster(stack: ExitStack, arguments: argparse.Namespace, directory: 
     assert nodes[0].call(*keyed_delete) == old_receipt
     nodes[0].run_command(new, "verify", "items")
 
-    restored_node = start_node(stack, old, directory / "copy", "query")
-    restored_node.run_command(old, "verify", "items")
-    assert restored_node.call("")["snapshot"] == old_status["snapshot"]
+    if has_backup:
+        check_backup(stack, old, new, directory / "backup")
     check_refusal(stack, old, store)
+
+
+def check_backup(stack: ExitStack, old: str, new: str, backup: Path) -> None:
+    """A new node must not upgrade a backup, so that the old release can still serve it."""
+    node = start_node(stack, new, backup, "query,ingest,index")
+    try:
+        response = node.call("/delete", {"ids": [1]})
+    except HTTPError as error:
+        assert json.load(error)["error"]["code"] == "table_inactive"
+    else:
+        raise AssertionError(f"the backup accepted a delete: {response}")
+    node.stop()
+    start_node(stack, old, backup, "query").run_command(old, "verify", "items")
 
 
 def check_refusal(stack: ExitStack, old: str, store: Path) -> None:

@@ -1,4 +1,4 @@
-# The loss of the newest log entry passed `verify` and backups, although it had a marker (partly open)
+# The loss of the newest log entry passed `verify` and backups, although it had a marker
 
 **Found by** an independent tester of operations (a model).
 
@@ -11,7 +11,6 @@ reported nothing, and a backup succeeded. That copy has no markers, so it had no
 
 **Cost.** One listing of the markers for each `verify` and each backup.
 
-**Still open.** Reads answer from the last entry that exists. The same check at the opening of a table would add a listing to each cold start, and would refuse reads of a
-table that is being copied into the store. It was not tried, for lack of time.
+**Later fix.** Reads still answered from the last entry that existed. Now the [opening of a table](activation.md) runs the same check, beside the search for the head.
 
-**Tests.** `lost_last_entry_with_a_marker_fails_verify_and_backups` in `vlake-node`. `lost_last_entry_with_a_marker_gives_no_stale_answer` is expected to fail.
+**Tests.** `lost_last_entry_with_a_marker_fails_verify_and_backups` and `lost_last_entry_with_a_marker_gives_no_stale_answer` in `vlake-node`.

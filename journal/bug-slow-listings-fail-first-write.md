@@ -1,4 +1,4 @@
-# The first write after a start gets 503 if listings are slow
+# The first write after a start got 503 if listings were slow
 
 **Found by** an independent tester of the catalog's fixes (a model).
 
@@ -11,7 +11,7 @@
 **Fix.** The bucket of the next entry is listed beside the list of the buckets, and a later one only if it exists. The later pages of a large directory
 no longer wait more than 300 ms for its first page.
 
-**Limit.** One round of listings still precedes the commit, so it must fit into the write's deadline.
-`first_write_succeeds_if_a_listing_takes_most_of_its_deadline` in `vlake-node` shows it, as an expected failure.
+**Final fix.** One round of listings still preceded the commit. The [activation](activation.md) has replaced them.
+`first_write_succeeds_if_a_listing_takes_most_of_its_deadline` in `vlake-node` now passes.
 
 **Tests.** `first_commit_of_a_node_waits_for_one_round_of_slow_listings` and `test_first_append_after_a_start_succeeds_with_slow_listings`.

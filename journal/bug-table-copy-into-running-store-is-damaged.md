@@ -6,7 +6,9 @@
 
 **Cause.** A table counted as complete once entry 1 existed.
 
-**Fix.** A log with a gap does not open, and a backup [does not open](bug-partial-copy-of-registered-files-takes-writes.md) without its end.
+**Final fix.** A copy is read-only until it is [activated](activation.md). The rules below are deleted.
+
+**Earlier fix.** A log with a gap does not open, and a backup [does not open](bug-partial-copy-of-registered-files-takes-writes.md) without its end.
 Any other table takes no commit while the store shows that it is incomplete. The first fix ended every such refusal after 60 s. Now a refusal has no time limit
 unless a documented procedure can leave the same objects:
 
@@ -24,7 +26,7 @@ and had no listings if the log then ended with a drop. The listings now precede 
 **Cost.** Four listings and a read in parallel before a node's first commit to a table, unless a peer has announced a commit of its own. A plain copy of a live table whose markers are newer than its log takes writes only after they are
 deleted, as the manual of 0.1.0 asked. So does a table that has lost its last entries. One that has lost all its files and its index takes only their removal.
 
-**Open.** No rule on the objects can refuse these three, because each has exactly the bytes of a table that must take commits:
+**What that left open.** No rule on the objects can refuse these three, because each has exactly the bytes of a table that must take commits:
 
 - A copy that pauses for over 60 s with all objects of its head, and no later marker. The procedure of 0.1.0 for a live table gives that: it copies everything,
   and deletes the later entries and the markers.
@@ -40,6 +42,6 @@ that the manual asks for is that step.
 
 **Regression, fixed.** [Slow listings failed that first commit](bug-slow-listings-fail-first-write.md).
 
-**Tests.** `log_that_is_still_being_copied_takes_no_commit` and the tests `copy_*` beside it.
+**Tests.** The tests `copy_*` in the catalog's `activation.rs`.
 `copy_without_markers_that_pauses_for_over_a_minute_takes_no_commit`, `copy_of_registered_files_that_writes_the_log_first_takes_no_commit` and
-`copy_in_path_order_whose_missing_entries_add_no_file_takes_no_commit` are expected to fail.
+`copy_in_path_order_whose_missing_entries_add_no_file_takes_no_commit` were expected failures until the activation.

@@ -1,4 +1,4 @@
-# `verify` commits to a backup whose record is damaged (open)
+# `verify` committed to a backup whose record was damaged
 
 **Found by** an independent tester of `verify` (a model).
 
@@ -7,6 +7,6 @@ to repeat the backup. After a commit to the source, that backup failed with "a n
 
 **Cause.** `is_standby_copy` uses `read_backup_record`, which treats a damaged record as absent. So `should_defer_commits` permits the commit that requests the index's repair.
 
-**Fix.** None was tried. Back up to a new location.
+**Fix.** Nothing commits to a backup until it is [activated](activation.md), and both predicates are deleted.
 
-**Test.** `test_backup_with_a_damaged_record_can_be_repeated_after_verify` is an expected failure.
+**Test.** `test_backup_with_a_damaged_record_can_be_repeated_after_verify`.

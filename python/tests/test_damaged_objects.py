@@ -4,7 +4,6 @@ import contextlib
 from pathlib import Path
 
 import numpy as np
-import pytest
 from conftest import run_node, send_post_request, wait_until
 
 import vlake
@@ -23,7 +22,6 @@ def create_table_with_rows(url: str, **settings: int) -> vlake.Table:
     return table
 
 
-@pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="the node commits to it")
 def test_backup_with_a_damaged_record_can_be_repeated_after_verify(tmp_path):
     backup = tmp_path / "backup"
     with run_node(tmp_path / "store") as (_, url):

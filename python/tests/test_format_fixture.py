@@ -157,11 +157,25 @@ def test_backup_restores_and_is_continued(directory, expected):
         check_snapshots(table, expected)
 
 
+def test_standalone_connection_upgrades_a_store_and_activates_no_backup(directory, expected):
+    with vlake.connect(directory / "store") as connection:
+        connection.open_table("loaded").set_retention(1000)
+    with vlake.connect(directory / "backup") as connection:
+        table = connection.open_table("loaded")
+        with pytest.raises(vlake.TableInactiveError, match="vlake activate loaded"):
+            table.set_retention(1000)
+        assert table.activate() >= expected["loaded"]["backup_snapshot"]
+        table.set_retention(1000)
+
+
 def verify_with_foreign_objects(store, extension, source_directory=None):
     """Overwrite the objects of one kind with a foreign one. Return whether `verify` fails."""
     source = min((source_directory or store / "purged").rglob(f"*.{extension}"))
     for path in (store / "loaded").rglob(f"*.{extension}"):
         shutil.copyfile(source, path)
+    # This heartbeat of an earlier release delays the upgrade, which would replace some objects.
+    (store / "_cluster/standalone").mkdir(parents=True)
+    (store / "_cluster/standalone/1").touch()
     with run_node(store, "--roles", "query") as (_, url):
         return subprocess.run([BINARY, "verify", "loaded", "--url", url]).returncode == 4
 

@@ -463,6 +463,9 @@ def test_restored_backup_follows_a_source_in_the_old_store(lake, tmp_path):
         source.delete("id = 1")
         with run_lake(tmp_path / "copy", lake.store / "in") as restored_lake:
             restored_table = restored_lake.connection.open_table("saved")
+            with pytest.raises(vlake.TableInactiveError, match="vlake activate saved"):
+                restored_table.sync(iceberg=source)
+            restored_table.activate()
             restored_table.sync(iceberg=source)
             assert_equal_rows(restored_table, create_rows([0]))
 

@@ -38,6 +38,8 @@ pub enum ErrorCode {
     RouteNotFound,
     MethodNotAllowed,
     TableExists,
+    /// The table is a backup or a copy, and read-only until it is activated.
+    TableInactive,
     IdempotencyKeyReused,
     LoadNotFound,
     /// Another load is open, or another client has resumed or aborted this one.
@@ -70,6 +72,7 @@ impl ErrorCode {
             | Self::RouteNotFound => 404,
             Self::MethodNotAllowed => 405,
             Self::TableExists
+            | Self::TableInactive
             | Self::IdempotencyKeyReused
             | Self::LoadConflict
             | Self::PartOutOfOrder => 409,
@@ -100,6 +103,7 @@ impl From<ErrorKind> for ErrorCode {
             ErrorKind::SourceMismatch => Self::SourceMismatch,
             ErrorKind::StaleMetadata => Self::StaleMetadata,
             ErrorKind::TableExists => Self::TableExists,
+            ErrorKind::TableInactive => Self::TableInactive,
             ErrorKind::IdempotencyKeyReused => Self::IdempotencyKeyReused,
             ErrorKind::LoadNotFound => Self::LoadNotFound,
             ErrorKind::LoadConflict => Self::LoadConflict,

@@ -35,10 +35,11 @@ pub use search::{
 };
 pub use sync::{SourceStatus, SyncRequest, SyncResponse};
 pub use table::{
-    ClassRecallStatus, CreateTableRequest, FileInfo, FileList, GcResponse, ListFilesRequest,
-    ListSnapshotsRequest, ListStoreFilesRequest, RebuildError, RebuildProgress, RebuildResponse,
-    RecallStatus, Registration, Sample, SampleRequest, SampledRow, SnapshotInfo, SnapshotList,
-    StoreFile, StoreFileList, TableStatus, UpdateTableRequest, VerifyRequest, VerifyResponse,
+    ActivateRequest, ActivateResponse, ClassRecallStatus, CreateTableRequest, FileInfo, FileList,
+    GcResponse, ListFilesRequest, ListSnapshotsRequest, ListStoreFilesRequest, RebuildError,
+    RebuildProgress, RebuildResponse, RecallStatus, Registration, Sample, SampleRequest,
+    SampledRow, SnapshotInfo, SnapshotList, StoreFile, StoreFileList, TableStatus,
+    UpdateTableRequest, VerifyRequest, VerifyResponse,
 };
 pub use vector::{Vector, VectorEncoding};
 pub use vlake_core::{IdType, Metric, RowFormat, RowId, SnapshotId};

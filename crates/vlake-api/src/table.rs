@@ -188,6 +188,21 @@ pub struct RebuildResponse {
     pub snapshot: u64,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ActivateRequest {
+    /// Activates the table even if objects are missing, or a node of an earlier release seems to be live.
+    #[serde(default)]
+    pub force: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ActivateResponse {
+    /// The newest snapshot.
+    pub snapshot: u64,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct GcResponse {
     pub oldest_snapshot: u64,

@@ -201,7 +201,8 @@ impl Catalog {
     pub async fn open_table(&self, name: &str) -> Result<Table> {
         let table = self.open_log(name).await?;
         if table.get_cached_head().is_err() {
-            Box::pin(table.get_fresh_head()).await?;
+            // The first write then finds the activation cached. It repeats a read that has failed.
+            Box::pin(future::join(table.get_fresh_head(), table.is_active())).await.0?;
         }
         Ok(table)
     }
@@ -216,20 +217,14 @@ impl Catalog {
         if let Some(table) = self.find_open_table(name) {
             return Ok(table);
         }
-        if self.has_log(name).await? {
+        if has_log(self.get_store(), name).await? {
             return Ok(self.insert_table(name));
         }
         Err(create_table_not_found_error(name))
     }
 
-    async fn has_log(&self, name: &str) -> Result<bool> {
-        if paths::validate_table_name(name).is_err() {
-            return Ok(false);
-        }
-        let store = &self.inner.objects.store;
-        // The first entry may be lost.
-        Ok(store.confirm_presence(&paths::format_entry_path(name, 1)).await?
-            || store.head(&paths::format_entry_path(name, 2)).await?.is_some())
+    pub(crate) fn get_store(&self) -> &dyn Store {
+        &*self.inner.objects.store
     }
 
     pub(crate) fn insert_table(&self, name: &str) -> Table {
@@ -300,23 +295,10 @@ impl Catalog {
         }
     }
 
-    async fn list_recorded_names(&self) -> Result<BTreeSet<String>> {
-        let store = &self.inner.objects.store;
-        if !store.has_blocking_reads() {
-            return Ok(BTreeSet::new());
-        }
-        let objects = store.list_all(NAME_DIRECTORY).await?;
-        Ok(objects.iter().filter_map(|it| Some(it.path.split_once('/')?.1.to_owned())).collect())
-    }
-
     /// After an error for one name, adds it to `failed_names`, opens the others and then fails.
     async fn open_all_logs(&self, failed_names: &mut Vec<String>) -> Result<()> {
-        let directories = self.inner.objects.store.list_directories("");
-        let (mut names, recorded_names) =
-            future::try_join(directories, self.list_recorded_names()).await?;
+        let (names, recorded_names) = list_root_names(self.get_store()).await?;
         let recorded_names = &recorded_names;
-        names.retain(|name| !recorded_names.contains(name));
-        names.extend(recorded_names.iter().cloned());
         let open = |name: String| async move {
             match self.open_log(&name).await {
                 Ok(_) if !recorded_names.contains(&name) => self.record_name(&name).await,
@@ -360,7 +342,7 @@ impl Catalog {
         for path in &canonical {
             if let Some(name) = paths::find_managing_table(path)
                 && checked_names.insert(name)
-                && self.has_log(name).await?
+                && has_log(self.get_store(), name).await?
             {
                 return Err(paths::create_managed_path_error(path));
             }
@@ -384,4 +366,30 @@ impl Catalog {
             sleep(objects.options.min_gc_interval).await;
         }
     }
+}
+
+pub(crate) async fn has_log(store: &dyn Store, name: &str) -> Result<bool> {
+    if paths::validate_table_name(name).is_err() {
+        return Ok(false);
+    }
+    // The first entry may be lost.
+    Ok(store.confirm_presence(&paths::format_entry_path(name, 1)).await?
+        || store.head(&paths::format_entry_path(name, 2)).await?.is_some())
+}
+
+/// The names that may have a log, and those of them that are in [`NAME_DIRECTORY`].
+pub(crate) async fn list_root_names(store: &dyn Store) -> Result<(Vec<String>, BTreeSet<String>)> {
+    let list_records = async {
+        if store.has_blocking_reads() {
+            store.list_all(NAME_DIRECTORY).await
+        } else {
+            Ok(Vec::new())
+        }
+    };
+    let (mut names, records) = future::try_join(store.list_directories(""), list_records).await?;
+    let recorded_names: BTreeSet<String> =
+        records.iter().filter_map(|it| Some(it.path.split_once('/')?.1.to_owned())).collect();
+    names.retain(|name| !recorded_names.contains(name));
+    names.extend(recorded_names.iter().cloned());
+    Ok((names, recorded_names))
 }

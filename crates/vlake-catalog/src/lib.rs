@@ -11,11 +11,13 @@
 //! | `commit` | Submission, admission and group commit |
 //! | `forwarding` | Calls between nodes, which only reduce latency |
 //! | `gc` | Expiry, leases, reachability, deletion and verification |
+//! | `activation` | Which tables accept commits, and the upgrade of those of earlier releases |
 //! | `backup` | Copies of a table in another store |
 //! | `legacy` | Decoders of earlier format versions |
 //!
 //! `docs/format/catalog.md` specifies the objects and the protocol.
 
+mod activation;
 mod backup;
 mod catalog;
 mod commit;

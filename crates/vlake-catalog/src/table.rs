@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use vlake_cluster::Cluster;
 use vlake_core::{Environment, Error, ErrorKind, Result, SnapshotId};
 
+use crate::activation::Activation;
 use crate::commit::committer::Committer;
 use crate::commit::dropped_keys::DroppedKeys;
 use crate::forwarding::peers::Peers;
@@ -45,6 +46,7 @@ pub struct Table {
 
 pub(crate) struct TableInner {
     pub log: Log,
+    pub activation: Activation,
     pub peers: Option<Peers>,
     pub head: HeadCache,
     pub prober: Prober,
@@ -77,7 +79,6 @@ impl Table {
             table: name.into(),
             objects,
             backup_record: Arc::default(),
-            copy_progress: Arc::default(),
             checked_entry: Arc::default(),
         };
         let replay_queue = ReplayQueue::new(log.objects.replay_limits.clone());
@@ -85,6 +86,7 @@ impl Table {
             peers: cluster.map(|cluster| Peers::new(cluster, name)),
             head: HeadCache::new(log.clone()),
             log,
+            activation: Activation::default(),
             prober: Prober::new(),
             entry_locks: EntryLocks::default(),
             committer: Committer::new(),

@@ -94,7 +94,6 @@ async fn search_finds_every_head_from_every_hint() {
         table: "media".into(),
         objects: Arc::new(objects),
         backup_record: Arc::default(),
-        copy_progress: Arc::default(),
         checked_entry: Arc::default(),
     };
     for head in 1..=600 {

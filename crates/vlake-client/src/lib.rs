@@ -262,6 +262,15 @@ impl Client {
         Ok(report)
     }
 
+    /// Makes a backup or a copy writable, after a check that it is complete.
+    pub async fn activate_table(
+        &self,
+        table: &str,
+        request: ActivateRequest,
+    ) -> Result<ActivateResponse> {
+        self.connection.run_job(self.create_post(table, "activate").query(&request)).await
+    }
+
     /// `to` is another store: an absolute path on the node, or an `s3://` URL.
     pub async fn back_up_table(&self, table: &str, to: String) -> Result<BackupResponse> {
         self.connection.run_job(self.create_post(table, "backup").json(&BackupRequest { to })).await

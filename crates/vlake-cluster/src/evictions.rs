@@ -12,7 +12,7 @@ use vlake_storage::Store;
 use crate::{Address, heartbeat};
 
 /// A standalone node rewrites its record like a heartbeat.
-pub(crate) const STANDALONE_PREFIX: &str = "_cluster/standalone";
+pub(crate) const STANDALONE_PREFIX: &str = "_cluster/standalone-nodes";
 const CLUSTER_PATH: &str = "_cluster/evictions";
 const FORMAT: Format = Format { name: "eviction record", magic: *b"VLEV", version: 1 };
 

@@ -5,15 +5,17 @@
 
 use std::time::Duration;
 
-use vlake_core::Result;
+use bytes::Bytes;
 use vlake_core::envelope::Format;
+use vlake_core::{Error, Result};
 use vlake_storage::Store;
 
+use crate::earlier_releases::is_earlier_heartbeat;
 use crate::evictions::STANDALONE_PREFIX;
 use crate::{Address, proof};
 
-const CLUSTER_DIRECTORY: &str = "_cluster";
-const PREFIX: &str = "_cluster/nodes";
+pub(crate) const CLUSTER_DIRECTORY: &str = "_cluster";
+pub(crate) const PREFIX: &str = "_cluster/nodes";
 const TIME_PATH: &str = "_cluster/listing-time";
 const FORMAT: Format = Format { name: "heartbeat", magic: *b"VLHB", version: 1 };
 
@@ -29,7 +31,7 @@ pub async fn exchange_heartbeats(
     timeout: Duration,
 ) -> Result<Vec<Address>> {
     let own_path = get_path(address);
-    store.put(&own_path, FORMAT.seal(Vec::new())).await?;
+    store.put(&own_path, create_content()).await?;
     let (mut addresses, _) = select_live_nodes(store, &own_path, timeout).await?;
     addresses.retain(|other| **other != *address);
     Ok(addresses)
@@ -41,7 +43,7 @@ pub async fn list_live_nodes(
     timeout: Duration,
 ) -> Result<(Vec<Address>, Vec<String>)> {
     // After a failure, the time is that of an earlier put, so no live node counts as dead.
-    store.put(TIME_PATH, FORMAT.seal(Vec::new())).await.ok();
+    store.put(TIME_PATH, create_content()).await.ok();
     select_live_nodes(store, TIME_PATH, timeout).await
 }
 
@@ -59,6 +61,7 @@ async fn select_live_nodes(
     for object in &objects {
         let age = now.saturating_sub(object.modified_at);
         match object.path.rsplit_once('/') {
+            _ if is_earlier_heartbeat(object) && age <= timeout => {}
             Some((PREFIX, address)) if age <= timeout => addresses.push(address.into()),
             Some((STANDALONE_PREFIX, _)) if age <= timeout => {
                 standalone_paths.push(object.path.clone());
@@ -81,11 +84,23 @@ pub async fn has_live_nodes(store: &dyn Store, now: Duration, timeout: Duration)
 }
 
 pub async fn write_if_absent(store: &dyn Store, address: &str) -> Result<()> {
-    store.put_if_absent(&get_path(address), FORMAT.seal(Vec::new())).await.map(drop)
+    store.put_if_absent(&get_path(address), create_content()).await.map(drop)
 }
 
 pub async fn remove(store: &dyn Store, address: &str) -> Result<()> {
     store.delete(&get_path(address)).await
+}
+
+/// The store's time, from a put that begins after the call.
+pub(crate) async fn read_store_time(store: &dyn Store) -> Result<Duration> {
+    store.put(TIME_PATH, create_content()).await?;
+    let time = store.head(TIME_PATH).await?.map(|object| object.modified_at);
+    time.ok_or_else(|| Error::unavailable(format!("{TIME_PATH} is missing")))
+}
+
+/// The payload's size tells it from the heartbeat of an earlier release in a listing.
+fn create_content() -> Bytes {
+    FORMAT.seal(vec![0])
 }
 
 fn get_path(address: &str) -> String {

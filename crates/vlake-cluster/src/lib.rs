@@ -7,6 +7,7 @@
 
 mod address;
 mod cluster;
+mod earlier_releases;
 mod evictions;
 mod heartbeat;
 mod local;
@@ -22,6 +23,7 @@ mod zones;
 
 pub use address::{Address, PEER_PORT_OFFSET, get_api_address, join_addresses};
 pub use cluster::{Cluster, ClusterOptions, Partition};
+pub use earlier_releases::{has_earlier_node_run, list_earlier_nodes};
 pub use evictions::{EvictionOwner, EvictionRecord};
 pub use heartbeat::{has_live_nodes, list_live_nodes};
 pub use local::LocalNetwork;

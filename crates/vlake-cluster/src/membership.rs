@@ -13,8 +13,9 @@ use crate::peers::Announcement;
 use crate::proof::Challenge;
 use crate::{Cluster, Delivery, Service, heartbeat};
 
-/// Answers with the incarnation. It is the only service that is called without a proof.
-const IDENTIFY: Service<(), u64> = Service::new("cluster.identify.v1");
+/// Answers with the incarnation. It is the only service that is called without a proof, so its
+/// version keeps the nodes of different releases from calling each other.
+const IDENTIFY: Service<(), u64> = Service::new("cluster.identify.v2");
 /// Takes the nonce of a [`Challenge`].
 const RESPOND: Service<u128, ()> = Service::new("cluster.respond.v1");
 const PING: Service<Announcement, Announcement> = Service::new("cluster.ping.v4");

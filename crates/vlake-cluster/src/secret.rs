@@ -12,7 +12,9 @@ use vlake_core::envelope::Format;
 use vlake_core::{Error, Result};
 use vlake_storage::Store;
 
-const PATH: &str = "_cluster/secret";
+pub(crate) const PATH: &str = "_cluster/secret";
+/// Exists if no server of a release before format version 4 has created the secret.
+pub(crate) const ORIGIN_PATH: &str = "_cluster/secret-origin";
 const FORMAT: Format = Format { name: "peer secret", magic: *b"VLPS", version: 1 };
 
 /// The only name in the certificate.
@@ -36,6 +38,7 @@ impl Secret {
                 })?;
             let certificate = generated.cert.der().to_vec();
             let secret = Self { certificate, private_key: generated.signing_key.serialize_der() };
+            let _ = store.put_if_absent(ORIGIN_PATH, bytes::Bytes::new()).await?;
             let _ = store.put_if_absent(PATH, FORMAT.encode(&secret)).await?;
         }
         store.sync(PATH).await?;

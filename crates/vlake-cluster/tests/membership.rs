@@ -266,7 +266,7 @@ async fn idle_traffic_of_a_node_is_bounded_in_a_cluster_of_200() {
 async fn future_timestamp_of_another_object_ends_no_heartbeat() {
     let directory = tempfile::tempdir().unwrap();
     let store = open_store(directory.path().to_str().unwrap(), &S3Options::default()).unwrap();
-    for path in ["_cluster/nodes/node:1", "_cluster/standalone/1", "_cluster/secret"] {
+    for path in ["_cluster/nodes/node:1", "_cluster/standalone-nodes/1", "_cluster/secret"] {
         store.put(path, "".into()).await.unwrap();
     }
     let secret = std::fs::File::open(directory.path().join("_cluster/secret")).unwrap();

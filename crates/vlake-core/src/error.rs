@@ -25,6 +25,8 @@ pub enum ErrorKind {
     /// The version of a sync is not known to be the synced one or a later one.
     StaleMetadata,
     TableExists,
+    /// The table is a backup or a copy, and read-only until it is activated.
+    TableInactive,
     IdempotencyKeyReused,
     /// No load that can be continued has the key.
     LoadNotFound,

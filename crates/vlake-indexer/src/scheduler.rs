@@ -92,10 +92,14 @@ async fn update_tables(
             continue;
         }
         // A table that is slow to load must not delay the others. Its load continues.
-        let opening = timeout(node.options.discovery_interval, catalog.open_table(&name));
-        let Ok(result) = opening.await else { continue };
+        let open = async {
+            let table = catalog.open_table(&name).await?;
+            Result::<_>::Ok(table.is_writable().await?.then_some(table))
+        };
+        let Ok(result) = timeout(node.options.discovery_interval, open).await else { continue };
         match result {
-            Ok(table) => {
+            Ok(None) => {}
+            Ok(Some(table)) => {
                 tasks.insert(name, node.environment.spawn_scoped(run_table(node.clone(), table)));
             }
             Err(error) if error.kind() == ErrorKind::TableNotFound => {}

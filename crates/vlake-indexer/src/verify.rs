@@ -91,7 +91,7 @@ pub async fn verify_runs(
         }
         problems.push((path.clone(), error));
     }
-    if !problems.is_empty() && !table.should_defer_commits(snapshot).await? {
+    if !problems.is_empty() && table.is_writable().await? {
         request_repair(table, &generation.model.path).await?;
     }
     Ok((problems, next_cursor))

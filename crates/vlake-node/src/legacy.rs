@@ -35,7 +35,12 @@ pub(crate) async fn record_all_columns(
                 Err(error) if error.kind() == ErrorKind::TooLarge => {
                     tracing::warn!(table = name, %error, "recording the columns of old files waits for a larger index node");
                 }
-                Err(error) if error.kind() != ErrorKind::TableNotFound => {
+                Err(error)
+                    if !matches!(
+                        error.kind(),
+                        ErrorKind::TableNotFound | ErrorKind::TableInactive
+                    ) =>
+                {
                     tracing::info!(table = name, %error, "recording the columns of old files will resume");
                 }
                 _ => {}
@@ -54,6 +59,7 @@ async fn record_columns(
 ) -> Result<()> {
     let table = catalog.open_table(name).await?;
     while !table.get_cached_head()?.get_columns().get_unrecorded_file_ids().is_empty() {
+        table.ensure_writable().await?;
         let head = &table.get_fresh_head().await?;
         let end = head.get_columns().get_unrecorded_file_ids().end;
         let file_ids = end.saturating_sub(COMMIT_FILE_COUNT)..end;

@@ -82,6 +82,7 @@ struct Shared {
 /// Dropping these ends them.
 struct Tasks {
     _warm_up: RemoteHandle<()>,
+    _upgrade: RemoteHandle<()>,
     _eviction_records: RemoteHandle<()>,
     index_role: Option<IndexRole>,
 }
@@ -172,7 +173,10 @@ impl Node {
             true => IndexRole::start_standalone(services, options.cluster),
             false => IndexRole::start(services),
         });
-        let tasks = Tasks { _warm_up, _eviction_records, index_role };
+        let upgraded_catalog = catalog.clone();
+        let _upgrade =
+            environment.spawn_scoped(async move { upgraded_catalog.upgrade_tables().await });
+        let tasks = Tasks { _warm_up, _upgrade, _eviction_records, index_role };
         let tasks = Mutex::new(Some(tasks));
         let thread_count = environment.get_compute().get_thread_count();
         let shared = Shared {

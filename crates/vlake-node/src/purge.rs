@@ -68,6 +68,7 @@ impl Cursor {
 
 impl Node {
     pub async fn purge_table(&self, name: &str, request: PurgeRequest) -> Result<PurgeResponse> {
+        self.open_writable_table(name).await?;
         let mut cursor = match request.cursor.as_deref() {
             None | Some("start") => self.start_purge(name).await?,
             Some(text) => Cursor::parse(text)?,

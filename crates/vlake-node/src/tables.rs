@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use vlake_api::{
-    AttributeType, ClassRecallStatus, CreateTableRequest, ListSnapshotsRequest, MAX_PAGE_SIZE,
-    RebuildError, RebuildProgress, RecallStatus, SnapshotInfo, SnapshotList, TableStatus,
-    UpdateTableRequest,
+    ActivateRequest, ActivateResponse, AttributeType, ClassRecallStatus, CreateTableRequest,
+    ListSnapshotsRequest, MAX_PAGE_SIZE, RebuildError, RebuildProgress, RecallStatus, SnapshotInfo,
+    SnapshotList, TableStatus, UpdateTableRequest,
 };
 use vlake_catalog::{
     AttributeDefinition, Calibration, ClassRecall, Generation, IdempotencyKey, Operation, Receipt,
@@ -37,9 +37,7 @@ impl Node {
         let commit =
             self.shared.catalog.commit_creation(&request.name, settings, &attributes, key.as_ref());
         let created = run_call("the creation", commit).await?;
-        if let Some(Tasks { index_role: Some(index_role), .. }) = &*self.shared.tasks.lock() {
-            index_role.discover_tables();
-        }
+        self.discover_tables();
         Ok(self.describe_table(&created, deadline).await)
     }
 
@@ -76,6 +74,32 @@ impl Node {
             snapshot => snapshot?,
         };
         Ok(self.describe_table(&snapshot, deadline).await)
+    }
+
+    /// Makes a backup or a copy writable. Runs to its end even if the caller gives up.
+    pub async fn activate_table(
+        &self,
+        table: &str,
+        request: ActivateRequest,
+    ) -> Result<ActivateResponse> {
+        let snapshot = self.shared.catalog.open_log(table).await?.activate(request.force).await?;
+        self.discover_tables();
+        Ok(ActivateResponse { snapshot })
+    }
+
+    /// For a call that uploads files before it commits.
+    pub(crate) async fn open_writable_table(&self, name: &str) -> Result<Table> {
+        let open = async {
+            let table = self.shared.catalog.open_table(name).await?;
+            table.ensure_writable().await.map(|()| table)
+        };
+        run_call("opening the table", open).await
+    }
+
+    fn discover_tables(&self) {
+        if let Some(Tasks { index_role: Some(index_role), .. }) = &*self.shared.tasks.lock() {
+            index_role.discover_tables();
+        }
     }
 
     pub async fn list_tables(&self) -> Result<Vec<String>> {

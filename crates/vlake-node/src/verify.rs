@@ -181,7 +181,7 @@ impl Verification<'_> {
                 error if is_damaged_or_unreadable(&error) => {
                     let path = run.object.path.clone();
                     self.report_damage(path.clone(), &error);
-                    if self.table.should_defer_commits(head).await? {
+                    if !self.table.is_writable().await? {
                         continue;
                     }
                     // An index node writes it again. This conflicts if the run has left the table.
@@ -311,7 +311,7 @@ impl Verification<'_> {
         if !error.is_damage() {
             return Err(error);
         }
-        if !self.table.is_standby_copy(head).await? {
+        if self.table.is_writable().await? {
             let _reservations = reserve_memory().await;
             if let Err(error) = reader.restore_index(&file, index).await {
                 tracing::warn!(%error, "a damaged file index was not restored");

@@ -11,7 +11,7 @@ use vlake_core::{Error, ErrorKind, Result, RowId};
 use vlake_indexer::DeferringGate;
 use vlake_table::{FileChange, Write, WriteGate, WriteOptions};
 
-use crate::{Node, Shared, run_call};
+use crate::{Node, Shared};
 
 /// A body that takes longer to arrive costs its write two more reads of the head.
 const MAX_UNCHECKED_RECEIVE_DURATION: Duration = Duration::from_millis(2);
@@ -140,8 +140,8 @@ impl Node {
             let message = "defer is true, but an upsert cannot be deferred: later writes of its ids must come after it";
             return Err(Error::invalid_argument(message));
         }
-        let Shared { catalog, writer, index_gate, .. } = &*self.shared;
-        let table = run_call("opening the table", catalog.open_table(table)).await?;
+        let Shared { writer, index_gate, .. } = &*self.shared;
+        let table = self.open_writable_table(table).await?;
         let gate: &dyn WriteGate = if is_deferred { &DeferringGate } else { index_gate };
         let call = table.begin_write_call();
         let commit = Box::pin(writer.write_through_gate(&table, write, options, gate));

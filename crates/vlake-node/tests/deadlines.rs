@@ -54,9 +54,7 @@ async fn write_with_a_slow_body_ends_within_one_deadline() {
     timeout(MAX_RESPONSE_TIME, write).await.expect("the write has timed out").unwrap();
 }
 
-/// An open bug: see journal/bug-slow-listings-fail-first-write.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the first write has failed: Unavailable")]
 async fn first_write_succeeds_if_a_listing_takes_most_of_its_deadline() {
     let delete_row = async |node: &Node, id| {
         let body = node.receive_write(TABLE, future::ok(vec![RowId::Int64(id)])).await?;

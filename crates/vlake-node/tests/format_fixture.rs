@@ -3,6 +3,9 @@
 //! `examples/write_format_fixture.rs` wrote them. The tests copy them into a store with a simulated
 //! clock, so neither today's date nor the files' timestamps matter.
 
+#[path = "format_fixture/activation.rs"]
+mod activation;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -332,6 +335,7 @@ async fn query_node_commits_nothing_to_a_table_of_an_earlier_release() {
     // An index of format version 1 has no ground truth, so no node would measure it again.
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../python/tests/fixtures/format-2");
     let store = copy_directory(root.join("store")).await;
+    let _earlier_node = activation::start_earlier_node(&store, activation::MEMBER_PATH).await;
     let list_entries = async || {
         let paths = store.list_all("").await.unwrap().into_iter().map(|object| object.path);
         Vec::from_iter(paths.filter(|path| path.contains("/log/")))
@@ -342,13 +346,13 @@ async fn query_node_commits_nothing_to_a_table_of_an_earlier_release() {
     assert_eq!(list_entries().await, expected);
 }
 
-/// The table may be a backup, which has no backup record before format version 3.
 #[tokio::test(start_paused = true)]
 async fn verify_on_a_query_node_commits_nothing_to_a_table_of_an_earlier_release() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../python/tests/fixtures/format-2");
     let mut changed_extensions = Vec::new();
     for extension in [".base", ".ids", ".checkpoint"] {
         let store = copy_directory(root.join("store")).await;
+        let _earlier_node = activation::start_earlier_node(&store, activation::MEMBER_PATH).await;
         let node = start_node(store.clone(), &[Role::Query]).await;
         let snapshot = node.get_table_status("loaded").await.unwrap().snapshot;
         for object in store.list_all("loaded").await.unwrap() {

@@ -37,6 +37,12 @@ class TableExistsError(VlakeError):
     code = "table_exists"
 
 
+class TableInactiveError(VlakeError):
+    """The table is a backup or a copy, and read-only until `Table.activate`."""
+
+    code = "table_inactive"
+
+
 class SnapshotExpiredError(VlakeError):
     """The snapshot is older than the table's retention."""
 

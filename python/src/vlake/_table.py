@@ -301,6 +301,15 @@ class Table:
         )
         return _parse_record(BackupResult, response)
 
+    def activate(self, *, force: bool = False) -> int:
+        """Make a backup or a copy writable, after a check that it is complete.
+
+        With `force`, missing objects and live nodes of earlier releases do not prevent it. Return
+        the newest snapshot.
+        """
+        path = f"{self._path}/activate?force={str(force).lower()}"
+        return int(self._transport.run_job(path, b"", "snapshot")["snapshot"])
+
     def sync(
         self,
         *,

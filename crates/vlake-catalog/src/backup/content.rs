@@ -8,7 +8,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use vlake_core::envelope::TRAILER_SIZE_BYTES;
 use vlake_core::{Error, FileId, Priority, Result};
-use vlake_storage::{ObjectMetadata, Upload, split_source_path};
+use vlake_storage::{Upload, split_source_path};
 
 use crate::DataFile;
 use crate::gc::reachability::Reachability;
@@ -65,20 +65,6 @@ pub(super) fn stream_retained_objects(
 fn start_upload(objects: &Objects, path: &str) -> Upload {
     let buffer_bytes = ((BUFFERED_PART_COUNT - 1) * PART_SIZE_BYTES) as usize;
     Upload::new(&objects.environment, objects.store.clone(), path, buffer_bytes)
-}
-
-/// Copies `object`, whatever its content, to `path` in the same store.
-pub(super) async fn copy_unchecked(
-    objects: &Objects,
-    object: &ObjectMetadata,
-    path: &str,
-) -> Result<()> {
-    let mut upload = start_upload(objects, path);
-    for start in (0..object.size_bytes).step_by(PART_SIZE_BYTES as usize) {
-        let range = start..object.size_bytes.min(start + PART_SIZE_BYTES);
-        upload.write(objects.store.get_range(&object.path, range).await?).await?;
-    }
-    upload.finish().await
 }
 
 impl RetainedObject {

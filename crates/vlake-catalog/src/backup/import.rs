@@ -141,6 +141,12 @@ impl Log {
         Ok(record)
     }
 
+    /// Whether a backup may have written entry `id`, and no node has committed after it.
+    pub async fn is_backup_end(&self, id: SnapshotId) -> Result<bool> {
+        let record = self.fetch_backup_record().await?;
+        Ok(record.is_some_and(|it| it.ok().is_none_or(|it| id <= it.snapshot)))
+    }
+
     /// The problem that `verify` reports if [`Self::read_backup_record`] ignores the record.
     pub async fn describe_backup_record_damage(&self) -> Result<Option<String>> {
         match self.fetch_backup_record().await?.transpose() {

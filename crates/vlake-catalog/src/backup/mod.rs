@@ -20,14 +20,13 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future};
 use parking_lot::Mutex;
-use vlake_core::{Error, ErrorKind, MemoryBudget, Result, SnapshotId};
+use vlake_core::{Error, ErrorKind, FileId, MemoryBudget, Result, SnapshotId};
 use vlake_storage::{StallMonitor, Store, is_damaged_or_unreadable};
 
 pub use self::content::{ContentCheck, CreateFileCheck};
 use self::content::{RetainedObject, stream_retained_objects};
 pub(crate) use self::import::BackupRecord;
 use self::losses::Losses;
-use self::registered::CopiedFiles;
 use crate::gc::lease::BackupLease;
 use crate::gc::reachability::Reachability;
 use crate::log::Log;
@@ -69,8 +68,6 @@ pub struct BackupDestination {
 
 /// What the rounds of a backup share.
 struct Backup {
-    /// That of the destination.
-    catalog: Catalog,
     destination: BackupDestination,
     create_check: CreateFileCheck,
     shared_memory: MemoryBudget,
@@ -88,7 +85,8 @@ struct Round<'a> {
     reachability: Reachability,
     /// The last entry of the copy.
     copied_id: SnapshotId,
-    copied_files: CopiedFiles,
+    /// An earlier backup has checked the paths of the files before this one.
+    copied_file_id_end: FileId,
     losses: Mutex<Losses>,
 }
 
@@ -108,8 +106,7 @@ impl Table {
         let copy = catalog.insert_table(self.get_name());
         let (stall_monitor, report) =
             (StallMonitor::new(destination.store.clone()), Mutex::default());
-        let backup =
-            Backup { catalog, destination, create_check, shared_memory, stall_monitor, report };
+        let backup = Backup { destination, create_check, shared_memory, stall_monitor, report };
         let mut round_count = 0;
         loop {
             round_count += 1;
@@ -179,7 +176,7 @@ impl Backup {
             head: &replayable_head,
             reachability,
             copied_id,
-            copied_files: CopiedFiles::read(copy).await?,
+            copied_file_id_end: copied_head.as_ref().map_or(0, Snapshot::get_next_file_id),
             losses: losses.into(),
         };
         if copied_head.is_some_and(|it| it.get_uuid() != head.get_uuid()) {
@@ -189,9 +186,6 @@ impl Backup {
         round.check_registered_files().await?;
 
         round.repair_entries(damaged_entries).await?;
-        if (1..head.get_id()).contains(&copied_id) {
-            destination.write_orphan_record(copied_id, head.get_id()).await?;
-        }
         round.copy_objects().await?;
         let mut losses = std::mem::take(&mut *round.losses.lock());
         // If the lease has lapsed, as during a pause of the node, GC has deleted what seems lost.
@@ -255,7 +249,7 @@ impl Round<'_> {
                 return Err(error);
             }
             Err(error) if error.kind() == ErrorKind::Corrupt => {
-                self.prepare_replacement(object, error).await.map(|()| false)?
+                self.check_replacement(object, error).map(|()| false)?
             }
             result => result.is_ok(),
         };

@@ -1,44 +1,15 @@
 //! The paths of registered files are the user's, so the destination may have other files there: one of
-//! its owner, or one that the copy of another table needs. A backup never destroys such a file.
+//! its owner, or one that the copy of another table needs. Nothing tells such a file from a damaged
+//! copy, so a backup leaves every file with other content where it is.
 
-use std::sync::Arc;
-
-use futures::{StreamExt, TryStreamExt, future};
+use futures::{StreamExt, TryStreamExt};
 use vlake_core::{Error, ErrorKind, FileId, Result};
 use vlake_storage::is_listed_as_upload;
 
-use super::content::{RetainedObject, copy_unchecked, stream_retained_objects};
-use super::{Round, create_intermittent_miss_error};
+use super::Round;
+use super::content::{RetainedObject, stream_retained_objects};
 use crate::log::objects::REQUEST_CONCURRENCY;
-use crate::{DataFile, FileSet, Table, is_managed_path};
-
-const PAGE_FILE_COUNT: FileId = 1024;
-/// A file of another size counts as a damaged copy if this many of its first bytes are right.
-const COMPARED_SIZE_BYTES: u64 = 1 << 20;
-
-/// The files that an earlier backup has certainly stored: those of the copy's complete snapshots.
-#[derive(Default)]
-pub(super) struct CopiedFiles {
-    file_id_end: FileId,
-    /// The backup may have found other files at their paths.
-    removed_files: FileSet,
-}
-
-impl CopiedFiles {
-    pub async fn read(copy: &Table) -> Result<Self> {
-        let Ok(head) = copy.get_cached_head() else { return Ok(Self::default()) };
-        let oldest = match copy.get_snapshot(head.get_oldest_snapshot()).await {
-            Err(error) if error.is_damage() => head.clone(),
-            oldest => oldest?,
-        };
-        let removed_files = oldest.get_removed_files().clone();
-        Ok(Self { file_id_end: head.get_next_file_id(), removed_files })
-    }
-
-    fn contains(&self, file_id: FileId) -> bool {
-        file_id < self.file_id_end && !self.removed_files.contains(file_id)
-    }
-}
+use crate::{DataFile, is_managed_path};
 
 impl RetainedObject {
     fn get_registered_file(&self) -> Option<&(FileId, DataFile)> {
@@ -83,7 +54,7 @@ impl Round<'_> {
         let check = |it: RetainedObject| async move {
             let Some((file_id, file)) = it.get_registered_file() else { return Ok(()) };
             (self.backup.destination.check_path)(&file.path)?;
-            if self.copied_files.contains(*file_id)
+            if *file_id < self.copied_file_id_end
                 || self.head.get_removed_files().contains(*file_id)
             {
                 return Ok(());
@@ -98,77 +69,22 @@ impl Round<'_> {
         checks.try_buffer_unordered(REQUEST_CONCURRENCY).boxed().try_collect().await
     }
 
-    /// Fails unless the `damage` can be to a copy of `object`. No check tells that for certain, so what
-    /// the destination has at the path of a registered file is saved beside it.
-    pub(super) async fn prepare_replacement(
-        &self,
-        object: &RetainedObject,
-        damage: Error,
-    ) -> Result<()> {
-        let Some((file_id, file)) = object.get_registered_file() else { return Ok(()) };
-        let destination = &*self.destination.objects;
-        let Some(found) = destination.store.head(&file.path).await? else {
-            return Err(create_intermittent_miss_error(damage));
-        };
-        if !self.copied_files.contains(*file_id)
-            || !self.may_be_damaged_copy(file, found.size_bytes).await?
-            || self.is_path_in_use(&file.path).await?
-        {
-            let is_removed = self.head.get_removed_files().contains(*file_id);
-            return Err(if is_removed { damage } else { create_path_error(file) });
+    /// Fails if `object` is a registered file, whose copy has `damage`. If only earlier snapshots need
+    /// it, the error is a loss, and the copy starts after them.
+    pub(super) fn check_replacement(&self, object: &RetainedObject, damage: Error) -> Result<()> {
+        match object.get_registered_file() {
+            None => Ok(()),
+            Some((file_id, _)) if self.head.get_removed_files().contains(*file_id) => Err(damage),
+            Some((_, file)) => Err(create_path_error(file)),
         }
-        let start_check = || object.check(&self.source.objects, self.backup.create_check);
-        object.confirm_miss(&*self.source.objects.store, start_check).await?;
-        let saved_path =
-            format!("{}.replaced-{:016x}", file.path, destination.environment.generate_u64());
-        tracing::warn!(%damage, saved_path, "replacing the copy of a registered file");
-        copy_unchecked(destination, &found, &saved_path).await
-    }
-
-    /// Damage keeps the size of a file, or else its start.
-    async fn may_be_damaged_copy(&self, file: &DataFile, size_bytes: u64) -> Result<bool> {
-        if size_bytes == file.size_bytes || size_bytes == 0 {
-            return Ok(true);
-        }
-        let end = size_bytes.min(file.size_bytes).min(COMPARED_SIZE_BYTES);
-        let [source, destination] = [self.source, self.destination]
-            .map(|it| it.objects.store.get_range(&file.path, 0..end));
-        future::try_join(source, destination).await.map(|(left, right)| left == right)
-    }
-
-    /// Whether the destination's file at `path` is one that a table there has or once had.
-    async fn is_path_in_use(&self, path: &Arc<str>) -> Result<bool> {
-        for name in self.backup.catalog.list_tables().await? {
-            match self.has_intact_file(&name, path).await {
-                Err(error) if error.is_damage() => {}
-                Ok(false) => {}
-                result => return result,
-            }
-        }
-        Ok(false)
-    }
-
-    async fn has_intact_file(&self, table: &str, path: &Arc<str>) -> Result<bool> {
-        let head = self.backup.catalog.open_table(table).await?.get_cached_head()?;
-        let end = head.get_next_file_id();
-        for start in (0..end).step_by(PAGE_FILE_COUNT as usize) {
-            let files = head.get_files(start..end.min(start + PAGE_FILE_COUNT)).await?;
-            for (file_id, file) in (start..).zip(files).filter(|(_, file)| file.path == *path) {
-                let object = RetainedObject::from_file(file_id, file);
-                match self.check_copy(&object).await {
-                    Err(error) if error.is_damage() => {}
-                    result => return result.map(|_| true),
-                }
-            }
-        }
-        Ok(false)
     }
 }
 
 fn create_path_error(file: &DataFile) -> Error {
     Error::invalid_argument(format!(
-        "the destination has another file at {:?}. If that path was registered again with other \
-         content, delete the earlier file from the destination, or back up to a new location",
+        "the destination has another file at {:?}, and a backup replaces no registered file. If that \
+         is a damaged or outdated copy, delete it and repeat the backup. Otherwise back up to a new \
+         location",
         file.path
     ))
 }

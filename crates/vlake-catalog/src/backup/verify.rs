@@ -7,13 +7,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future};
-use vlake_cluster::Role;
 use vlake_core::{Error, ErrorKind, Result};
 
 use super::content::{CreateFileCheck, RetainedObject, stream_retained_objects};
 use crate::gc::reachability::{Extent, Reachability};
-use crate::log::objects::FORMAT_VERSION;
-use crate::{ObjectRef, Snapshot, Table};
+use crate::{ObjectRef, Table};
 
 const CHECK_CONCURRENCY: usize = 4;
 const PART_OBJECT_COUNT: u32 = 4096;
@@ -22,31 +20,6 @@ impl Table {
     /// Whether a backup has written the table.
     pub async fn is_copy(&self) -> Result<bool> {
         Ok(self.inner.log.read_backup_record().await?.is_some())
-    }
-
-    /// Whether a backup has written `head`, and no index node runs on the copy. A node then requests
-    /// no repair: nothing would do it, and the commit would refuse the backup that can.
-    pub async fn is_standby_copy(&self, head: &Snapshot) -> Result<bool> {
-        if self.has_index_node() {
-            return Ok(false);
-        }
-        let record = self.inner.log.read_backup_record().await?;
-        Ok(record.is_some_and(|it| it.snapshot >= head.get_id()))
-    }
-
-    /// Whether a commit that no client has requested would harm another writer of the store: it refuses
-    /// the next backup to a standby copy, and the nodes of the release that wrote `head` cannot read it.
-    pub async fn should_defer_commits(&self, head: &Snapshot) -> Result<bool> {
-        if self.has_index_node() {
-            return Ok(false);
-        }
-        let entry = self.inner.log.read(head.get_id()).await?;
-        Ok(entry.rules_version < FORMAT_VERSION || self.is_standby_copy(head).await?)
-    }
-
-    fn has_index_node(&self) -> bool {
-        let view = self.inner.peers.as_ref().map(|peers| peers.cluster.get_view());
-        view.is_some_and(|view| view.filter_members(Role::Index).next().is_some())
     }
 
     /// Checks the size and the checksums of `object`, and holds only one part of it at a time.

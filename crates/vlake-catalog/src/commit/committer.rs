@@ -485,12 +485,8 @@ impl Table {
         backoff: &mut Backoff,
     ) -> Result<bool> {
         let (id, head) = (entry.snapshot, &self.inner.head);
-        let previous = head.get().snapshot;
-        let previous = previous.as_ref().map(|snapshot| snapshot.get_state());
-        let checks = future::join(
-            head.check_for_gap(self.inner.peers.is_some()),
-            self.inner.log.check_copy_progress(previous, state.as_ref()),
-        );
+        let checks =
+            future::join(head.check_for_gap(self.inner.peers.is_some()), self.check_active());
         let (checks, started_at) = (checks.await, Instant::now());
         let put = match checks {
             (Err(error), _) if error.is_damage() => Err(error),

@@ -86,6 +86,15 @@ impl Table {
         let mut streak = None;
         let mut backoff = Backoff::default();
         self.refresh_head().await?;
+        // An activation without a log has no effect, so it comes before the first entry.
+        match self.inner.head.get() {
+            Head { id: 0, .. } => self.write_activation().await?,
+            head => {
+                // A creation finds its name taken, whether or not the table is writable.
+                let check = self.ensure_writable().await;
+                check.or_else(|error| create_body(&head, key).and(Err(error)))?;
+            }
+        }
         let mut searched_snapshot = 0;
         loop {
             let head = self.inner.head.get();

@@ -69,6 +69,9 @@ impl Table {
         deadline: Deadline,
         schedule: Option<Schedule>,
     ) -> Result<Receipt> {
+        if !matches!(change, Change::Upgrade(_)) {
+            self.ensure_writable().await?;
+        }
         let (name, started_at) = (change.get_name(), Instant::now());
         let timeout = Deadline::expire_after(self.get_options().operation_timeout);
         let commit_key = CommitKey::new(self.get_environment(), key);

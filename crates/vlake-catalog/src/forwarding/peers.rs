@@ -105,7 +105,7 @@ pub(crate) fn register_services(cluster: &Cluster, catalog: &Catalog) {
             table.inner.peers.iter().for_each(|peers| peers.record_writer(address.clone(), writer));
             // A peer also announces the entries to which it has lost, which may come from a copy.
             if update.entries.iter().any(|entry| entry.writer == writer) {
-                table.inner.log.record_peer_commit();
+                table.inner.activation.set_active();
             }
             table.apply_update(update).await
         }

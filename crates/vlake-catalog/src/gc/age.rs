@@ -233,6 +233,9 @@ impl Table {
     }
 
     async fn write_marker(&self, id: SnapshotId) -> Result<()> {
+        if !self.is_active().await? {
+            return Ok(());
+        }
         let path = paths::format_marker_path(self.get_name(), id);
         // Outside the class of commits, a conditional put is hedged.
         let store = self.inner.log.objects.store.clone().with_class(StoreClass::Write);

@@ -91,6 +91,7 @@ impl Table {
     pub(crate) async fn run_gc_round(&self) -> Result<Round> {
         let mut collector = self.inner.collector.lock().await;
         self.refresh_head().await?;
+        self.ensure_writable().await?;
         let head = self.inner.head.get();
         let ages = self.read_ages(head.id).await?;
         self.delete_objects(ages.leases.expired_paths.clone()).await?;

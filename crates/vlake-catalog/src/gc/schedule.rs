@@ -37,7 +37,7 @@ impl Table {
             let started_at = Instant::now();
             let rank = self.inner.peers.as_ref().map_or(0, |it| it.find_own_rank(Role::Index));
             let period = STANDBY_ROUND_PERIOD.saturating_pow(rank as u32);
-            if number.is_multiple_of(period) {
+            if number.is_multiple_of(period) && self.is_writable().await.unwrap_or(false) {
                 idle_period = self.run_background_round(idle_period, period).await;
             }
             self.wait_for_next_round(started_at, idle_period.as_ref()).await;

@@ -81,7 +81,9 @@ impl Table {
             Err(error) if error.is_damage() => problems.push(error.to_string()),
             result => drop(result?),
         }
-        problems.extend(restore_file_list(&self.inner.log, head.get_state()).await?);
+        if self.is_writable().await? {
+            problems.extend(restore_file_list(&self.inner.log, head.get_state()).await?);
+        }
         let (snapshot, damaged_paths) = (head.get_id(), BTreeSet::new());
         let mut report = VerifyReport { snapshot, object_count: 0, problems, damaged_paths };
         self.check_tombstone_chunks(&head, &mut report).await?;

@@ -145,7 +145,7 @@ async fn find_inferred_attributes(log: &Log, state: &State) -> Result<Vec<Attrib
 }
 
 impl Snapshot {
-    /// Whether an earlier format version has created the table, and [`Table::upgrade`] has not run.
+    /// Whether an earlier format version has created the table, and its upgrade has not run.
     pub fn needs_upgrade(&self) -> bool {
         !self.get_state().is_upgraded
     }
@@ -153,7 +153,7 @@ impl Snapshot {
 
 impl Table {
     /// Upgrades the table, unless that is done. Earlier releases cannot read it afterwards.
-    pub async fn upgrade(&self) -> Result<()> {
+    pub(crate) async fn upgrade(&self) -> Result<()> {
         let (log, mut may_restore) = (&self.inner.log, true);
         loop {
             let head = self.get_fresh_head().await?;

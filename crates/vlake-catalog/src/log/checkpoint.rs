@@ -154,7 +154,7 @@ impl Table {
                 .any(|path| !path.ends_with(Change::EXTENSION) && damaged_paths.contains(path))
         };
         let mut head = self.get_cached_head()?;
-        if !needs_damaged_object(&head) || self.should_defer_commits(&head).await? {
+        if !needs_damaged_object(&head) || !self.is_writable().await? {
             return Ok(());
         }
         while needs_damaged_object(&head) {

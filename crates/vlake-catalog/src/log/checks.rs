@@ -10,13 +10,56 @@ use tokio::time::timeout;
 use vlake_core::{Error, Result, SnapshotId};
 use vlake_storage::ObjectMetadata;
 
+use crate::Table;
+use crate::gc::age::parse_marker;
 use crate::log::paths;
 use crate::log::{Entry, Log};
 
 /// A put waits this long for the check of its neighbors. On a slower store the two overlap.
 const NEIGHBOR_CHECK_DELAY: Duration = Duration::from_millis(10);
 
+impl Table {
+    /// Fails with `Corrupt` if a marker proves that the log has lost the entry after `head_id`.
+    pub async fn check_log_end(&self, head_id: SnapshotId) -> Result<()> {
+        self.inner.log.check_end(head_id).await
+    }
+}
+
 impl Log {
+    pub async fn check_end(&self, head_id: SnapshotId) -> Result<()> {
+        self.check_marker(self.find_last_marker().await?, head_id).await
+    }
+
+    /// As [`Self::find_last_entry`], and checks the result as [`Self::check_end`] does.
+    pub async fn find_checked_end(&self, known: SnapshotId) -> Result<SnapshotId> {
+        let (id, marker_id) =
+            future::try_join(self.find_last_entry(known), self.find_last_marker()).await?;
+        self.check_marker(marker_id, id).await.map(|()| id)
+    }
+
+    /// Returns 0 if there is none.
+    async fn find_last_marker(&self) -> Result<SnapshotId> {
+        let listing = self.objects.store.list(&paths::format_marker_directory(&self.table));
+        let parse_id = |object| parse_marker(&self.table, &object).unwrap_or(0);
+        listing.try_fold(0, |last: SnapshotId, it| future::ok(last.max(parse_id(it)))).await
+    }
+
+    async fn check_marker(&self, marker_id: SnapshotId, head_id: SnapshotId) -> Result<()> {
+        // A marker is written after its entry, so the entry must be read after the marker.
+        if marker_id <= head_id
+            || self.objects.store.confirm_presence(&self.get_path(head_id + 1)).await?
+            || !self.is_own_marker(&paths::format_marker_path(&self.table, marker_id)).await?
+        {
+            return Ok(());
+        }
+        Err(Error::corrupt(format!(
+            "table {:?} is incomplete: it had entry {marker_id}, but its log ends with entry \
+             {head_id}. To go on without the later entries, delete the directory {}",
+            self.table,
+            paths::format_marker_directory(&self.table)
+        )))
+    }
+
     /// Fails unless entry `id`, which this node has read, is still in the store. A `nonce` of 0 is unknown.
     /// An entry that has passed before takes only a lookup of its metadata, which is as fast as a probe.
     pub async fn check_known_entry(&self, id: SnapshotId, nonce: u64) -> Result<()> {

@@ -351,7 +351,7 @@ impl HeadCache {
             return Ok(());
         }
         let id = match head.id {
-            0 => self.log.find_last_entry(first_id).await?,
+            0 => self.log.find_checked_end(first_id).await?,
             _ => self.log.find_head_behind_lost_entry(first_id).await?,
         };
         let cache = self.clone();

@@ -11,7 +11,6 @@ pub(crate) mod files;
 pub(crate) mod head;
 pub(crate) mod keys;
 pub(crate) mod objects;
-pub(crate) mod partial_copy;
 pub(crate) mod path_table;
 pub(crate) mod paths;
 pub(crate) mod polling;
@@ -41,7 +40,6 @@ use crate::legacy::references::Reference;
 use crate::legacy::{FIRST_TAGGED_VERSION, LegacyObject};
 use crate::log::keys::CommitKey;
 use crate::log::objects::{FORMAT_VERSION, Objects, REQUEST_CONCURRENCY, StoredObject};
-use crate::log::partial_copy::CopyProgress;
 use crate::log::replay_queue::{wait_for_replay_memory, yield_inspection_lock};
 use crate::state::apply::apply;
 use crate::state::command::{Change, Command, Payload, StoredCommand};
@@ -112,7 +110,6 @@ pub(crate) struct Log {
     pub objects: Arc<Objects>,
     /// As last read, if the table is a backup.
     pub backup_record: Arc<Mutex<Option<BackupRecord>>>,
-    pub copy_progress: Arc<Mutex<CopyProgress>>,
     /// Of the last entry whose nonce a reader has checked.
     pub checked_entry: Arc<Mutex<Option<ObjectMetadata>>>,
 }

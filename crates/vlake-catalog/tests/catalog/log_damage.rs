@@ -11,7 +11,7 @@ use vlake_storage::{Fault, LatencyProfile, RequestKind, Store};
 
 use crate::harness::*;
 
-fn format_entry_path(id: u64) -> String {
+pub fn format_entry_path(id: u64) -> String {
     format!("{TABLE}/log/0/{:03}/{id}", id / 1000)
 }
 
@@ -59,7 +59,7 @@ async fn entry_from_a_diverged_copy_of_the_store_is_not_applied() {
     assert!(problems[0].contains("different copies of the store"), "{problems:?}");
 }
 
-async fn create_log(entry_count: u64) -> (Fixture, Node) {
+pub async fn create_log(entry_count: u64) -> (Fixture, Node) {
     let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
     let node = fixture.start_node().await;
     for _ in 1..entry_count {
@@ -68,7 +68,7 @@ async fn create_log(entry_count: u64) -> (Fixture, Node) {
     (fixture, node)
 }
 
-async fn commit_delete(node: &Node) -> Option<ErrorKind> {
+pub async fn commit_delete(node: &Node) -> Option<ErrorKind> {
     get_error_kind(node.commit(Operation::Delete { ids: create_ids([1]) }).await)
 }
 
@@ -177,41 +177,6 @@ async fn catalog_object_with_the_content_of_another_one_is_damaged() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn log_that_is_still_being_copied_takes_no_commit() {
-    for is_completed in [true, false] {
-        let fixture = Fixture::new().await;
-        let original = fixture.start_node().await;
-        for id in 2..=10 {
-            original.append(&[id]).await;
-        }
-        let mut entries = Vec::new();
-        for path in (5..=10).map(format_entry_path) {
-            entries.push((fixture.store.get(&path).await.unwrap(), path.clone()));
-            fixture.store.delete(&path).await.unwrap();
-        }
-        let node = fixture.start_node().await;
-        for (content, path) in entries.drain(..if is_completed { 5 } else { 2 }) {
-            sleep(Duration::from_secs(40)).await;
-            assert_eq!(commit_delete(&node).await, Some(ErrorKind::Unavailable));
-            assert!(!fixture.contains(&path).await);
-            fixture.store.put(&path, content).await.unwrap();
-        }
-        if is_completed {
-            let (content, path) = entries.remove(0);
-            fixture.store.put(&path, content).await.unwrap();
-        } else {
-            // The last step of a copy of a live table in the manual of 0.1.0.
-            for path in fixture.list_paths("/markers/").await {
-                fixture.store.delete(&path).await.unwrap();
-            }
-            assert_eq!(commit_delete(&node).await, Some(ErrorKind::Unavailable));
-            sleep(Duration::from_secs(60)).await;
-        }
-        assert_eq!(node.delete(&[1]).await.snapshot, if is_completed { 11 } else { 7 });
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn node_that_is_behind_two_lost_entries_does_not_answer() {
     let (fixture, behind) = create_log(5).await;
     let writer = fixture.start_node().await;
@@ -250,202 +215,6 @@ async fn node_that_is_behind_a_long_gap_on_a_slow_store_neither_answers_nor_fill
         let error_kind = get_error_kind(behind.table.get_fresh_head().await);
         assert_eq!(error_kind, Some(ErrorKind::Corrupt), "{head_id}");
     }
-}
-
-async fn create_original() -> (Fixture, Node) {
-    let original = Fixture::new().await;
-    let writer = original.start_node().await;
-    for id in 2..=10 {
-        writer.append(&[id]).await;
-    }
-    (original, writer)
-}
-
-async fn copy_objects(original: &Fixture, copy: &Fixture, paths: impl IntoIterator<Item = String>) {
-    for path in paths {
-        copy.store.put(&path, original.store.get(&path).await.unwrap()).await.unwrap();
-    }
-}
-
-/// Copies `directories`, and the log up to entry `last_id`.
-async fn start_copy(original: &Fixture, directories: &[&str], last_id: u64) -> Fixture {
-    // With another seed, its nodes do not repeat the operation ids of the original's log.
-    let copy = Fixture::with_options(last_id, original.options.clone(), RETENTION).await;
-    for directory in directories {
-        copy_objects(original, &copy, original.list_paths(directory).await).await;
-    }
-    copy_objects(original, &copy, (1..=last_id).map(format_entry_path)).await;
-    copy
-}
-
-async fn assert_commits_refused(node: &Node, pause: Duration) {
-    for delay in [Duration::ZERO, pause] {
-        sleep(delay).await;
-        assert!(commit_delete(node).await.is_some(), "the node commits to a partial copy");
-    }
-}
-
-/// Tries commits to `copy` for `pause`, and again when it is complete.
-async fn check_paused_copy(original: &Fixture, copy: &Fixture, pause: Duration) {
-    let node = copy.start_node().await;
-    assert_commits_refused(&node, pause).await;
-    copy_objects(original, copy, original.list_paths("").await).await;
-    let last_id = original.start_node().await.get_head().await.get_id();
-    assert_eq!(node.delete(&[1]).await.snapshot, last_id + 1);
-    node.assert_verified().await;
-}
-
-const LONG_PAUSE: Duration = Duration::from_secs(90);
-
-#[tokio::test(start_paused = true)]
-async fn copy_that_pauses_briefly_takes_no_commit() {
-    let (original, _) = create_original().await;
-    let copy = start_copy(&original, &["/data/", "/objects/"], 4).await;
-    check_paused_copy(&original, &copy, Duration::from_secs(30)).await;
-}
-
-/// An open bug: see journal/bug-table-copy-into-running-store-is-damaged.md.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the node commits to a partial copy")]
-async fn copy_without_markers_that_pauses_for_over_a_minute_takes_no_commit() {
-    let (original, _) = create_original().await;
-    let copy = start_copy(&original, &["/data/", "/objects/"], 4).await;
-    check_paused_copy(&original, &copy, LONG_PAUSE).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn copy_that_writes_the_log_last_takes_no_commit_during_a_long_pause() {
-    let (original, _writer) = create_original().await;
-    sleep(Duration::from_secs(1)).await;
-    let copy = start_copy(&original, &["/data/", "/markers/", "/objects/"], 4).await;
-    check_paused_copy(&original, &copy, LONG_PAUSE).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn copy_in_path_order_takes_no_commit_during_a_long_pause() {
-    let (original, writer) = create_log(1).await;
-    writer.append(&[2]).await;
-    writer.rebuild().await;
-    for id in 5..=7 {
-        writer.append(&[id]).await;
-    }
-    check_paused_copy(&original, &start_copy(&original, &["/data/"], 4).await, LONG_PAUSE).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn copy_that_writes_the_log_first_takes_no_commit() {
-    let (original, _) = create_original().await;
-    let copy = start_copy(&original, &[], 1).await;
-    let early_node = copy.start_node().await;
-    copy_objects(&original, &copy, (2..=4).map(format_entry_path)).await;
-    // The upload of a refused append is no file of the table.
-    let append = early_node.stage_append(&[1]).await;
-    assert!(early_node.commit(append).await.is_err(), "the node commits to a partial copy");
-    check_paused_copy(&original, &copy, LONG_PAUSE).await;
-}
-
-/// An open bug: see journal/bug-table-copy-into-running-store-is-damaged.md.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the node commits to a partial copy")]
-async fn copy_of_registered_files_that_writes_the_log_first_takes_no_commit() {
-    let (original, writer) = create_log(1).await;
-    for id in 2..=10 {
-        let file = writer.get_index().write_file(format!("input/{id}").into(), &[id]).await;
-        writer.commit(Operation::RegisterFiles { files: vec![file.unwrap()] }).await.unwrap();
-    }
-    let copy = start_copy(&original, &[], 4).await;
-    check_paused_copy(&original, &copy, Duration::ZERO).await;
-}
-
-/// An open bug: see journal/bug-table-copy-into-running-store-is-damaged.md.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the node commits to a partial copy")]
-async fn copy_in_path_order_whose_missing_entries_add_no_file_takes_no_commit() {
-    let (original, writer) = create_log(1).await;
-    writer.append(&[1, 2]).await;
-    writer.rebuild().await;
-    let last_id = writer.delete(&[2]).await.snapshot;
-    let copy = start_copy(&original, &["/data/"], last_id - 1).await;
-    check_paused_copy(&original, &copy, Duration::ZERO).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn copy_whose_markers_arrive_after_the_first_read_of_its_log_takes_no_commit() {
-    let (original, _writer) = create_log(6).await;
-    sleep(Duration::from_secs(1)).await;
-    let copy = start_copy(&original, &[], 1).await;
-    let node = copy.start_node().await;
-    copy_objects(&original, &copy, original.list_paths("/markers/").await).await;
-    copy_objects(&original, &copy, (2..=4).map(format_entry_path)).await;
-    assert_commits_refused(&node, LONG_PAUSE).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn copy_of_a_table_with_an_orphan_record_takes_no_commit() {
-    let (original, _) = create_original().await;
-    let restored = start_copy(&original, &["/data/", "/objects/"], 2).await;
-    let writer = restored.start_node().await;
-    assert_eq!(commit_delete(&writer).await, Some(ErrorKind::Unavailable));
-    sleep(LONG_PAUSE).await;
-    while writer.delete(&[1]).await.snapshot < 6 {}
-    sleep(Duration::from_secs(1)).await;
-    let copy = start_copy(&restored, &["/data/", "/markers/", "/objects/"], 4).await;
-    assert_eq!(copy.list_paths("orphan-record").await.len(), 1);
-    check_paused_copy(&restored, &copy, LONG_PAUSE).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn copy_with_thousands_of_files_before_its_head_takes_no_commit() {
-    // The name of the only later file has as many digits as the head, or one more.
-    for head_id in [20, 99] {
-        let (original, writer) = create_log(1).await;
-        for _ in 0..1100 {
-            writer.stage_append(&[1]).await;
-        }
-        while writer.delete(&[1]).await.snapshot <= head_id {}
-        writer.append(&[2]).await;
-        let copy = start_copy(&original, &["/data/"], head_id).await;
-        check_paused_copy(&original, &copy, Duration::ZERO).await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn copy_whose_later_files_are_in_another_bucket_takes_no_commit() {
-    let (original, writer) = create_log(1030).await;
-    writer.append(&[2]).await;
-    let copy = start_copy(&original, &["/data/"], 4).await;
-    assert_commits_refused(&copy.start_node().await, Duration::ZERO).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn first_commit_of_a_node_waits_for_one_round_of_slow_listings() {
-    for file_count in [1, 1100] {
-        let (fixture, writer) = create_log(1).await;
-        for _ in 0..file_count {
-            writer.stage_append(&[1]).await;
-        }
-        let node = fixture.start_node().await;
-        node.store.set_fault_hook(|request| {
-            let pause = Fault::PauseBefore(Box::pin(sleep(Duration::from_millis(1600))));
-            (request.kind == RequestKind::List).then_some(pause)
-        });
-        let started_at = Instant::now();
-        assert_eq!(commit_delete(&node).await, None);
-        assert!(started_at.elapsed() < Duration::from_secs(2), "{:?}", started_at.elapsed());
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn log_that_ends_before_a_marker_takes_commits_once_the_markers_are_deleted() {
-    let (original, _writer) = create_log(6).await;
-    sleep(Duration::from_secs(1)).await;
-    let copy = start_copy(&original, &["/markers/"], 4).await;
-    let node = copy.start_node().await;
-    assert_commits_refused(&node, LONG_PAUSE).await;
-    for path in copy.list_paths("/markers/").await {
-        copy.store.delete(&path).await.unwrap();
-    }
-    assert_eq!(node.delete(&[1]).await.snapshot, 5);
 }
 
 #[tokio::test(start_paused = true)]

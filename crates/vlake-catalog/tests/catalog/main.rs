@@ -1,5 +1,6 @@
 //! Tests of the catalog through its public API, on a paused clock and an in-memory store.
 
+mod activation;
 mod commits;
 mod freshness;
 mod garbage;

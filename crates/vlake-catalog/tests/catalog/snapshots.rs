@@ -54,8 +54,8 @@ async fn cold_start_and_commits_read_no_chunk_and_warm_path_lookups_read_nothing
     let cold = fixture.start_node().await;
     let count_reads = |node: &Node| node.store.get_totals(RequestKind::Get).request_count;
     assert!(count_reads(&cold) < 25 && cold.store.get_totals(RequestKind::Head).request_count < 70);
-    // One page at each level of the log's directories.
-    assert_eq!(cold.store.get_totals(RequestKind::List).request_count, 3);
+    // One page at each level of the log's directories, and one of the markers.
+    assert_eq!(cold.store.get_totals(RequestKind::List).request_count, 4);
 
     cold.get_head().await.prefetch_file_paths().await.unwrap();
     let heads = [node.get_head().await, cold.get_head().await];

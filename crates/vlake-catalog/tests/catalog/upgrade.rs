@@ -89,8 +89,8 @@ async fn upgrade_is_one_entry_that_keeps_the_content_and_rewrites_every_object()
             (read_head(&store, name).await, describe_head(&store, name).await);
         assert!(old_head.needs_upgrade());
         let tables = join_all((0..3).map(|seed| open_table(store.clone(), name, seed))).await;
-        join_all(tables.iter().map(|table| table.upgrade().map(Result::unwrap))).await;
-        tables[0].upgrade().await.unwrap();
+        join_all(tables.iter().map(|table| table.activate(true).map(Result::unwrap))).await;
+        tables[0].activate(true).await.unwrap();
 
         let (table, head) =
             (open_table(store.clone(), name, 3).await, read_head(&store, name).await);
@@ -132,11 +132,11 @@ async fn node_that_dies_at_any_write_of_an_upgrade_leaves_the_table_whole() {
             let is_dead = is_write && started_count.fetch_add(1, Ordering::Relaxed) >= write_count;
             is_dead.then(|| Fault::Hold(pending().boxed()))
         });
-        let result = timeout(Duration::from_secs(1), table.upgrade()).await;
+        let result = timeout(Duration::from_secs(1), table.activate(true)).await;
         assert_eq!(describe_head(&store, "loaded").await, expected);
 
         let successor = open_table(store.clone(), "loaded", 1).await;
-        successor.upgrade().await.unwrap();
+        successor.activate(true).await.unwrap();
         assert!(!read_head(&store, "loaded").await.needs_upgrade());
         assert_eq!(describe_head(&store, "loaded").await, expected);
         assert_eq!(successor.verify().await.unwrap().problems, [""; 0]);
@@ -151,7 +151,7 @@ async fn node_that_dies_at_any_write_of_an_upgrade_leaves_the_table_whole() {
 async fn lost_root_of_an_upgrade_is_replayed_from_its_parent() {
     let store = copy_store(FORMAT_2).await;
     let expected = describe_head(&store, "loaded").await;
-    open_table(store.clone(), "loaded", 0).await.upgrade().await.unwrap();
+    open_table(store.clone(), "loaded", 0).await.activate(true).await.unwrap();
     store.delete(&list_paths(&store, "loaded", &[".v4.checkpoint"]).await[0]).await.unwrap();
     assert!(!read_head(&store, "loaded").await.needs_upgrade());
     assert_eq!(describe_head(&store, "loaded").await, expected);
@@ -163,7 +163,7 @@ async fn object_without_a_path_hash_is_damaged_in_an_upgraded_table() {
         let store = copy_store(FORMAT_2).await;
         let old_paths = list_paths(&store, "loaded", &[extension]).await;
         let table = open_table(store.clone(), "loaded", 0).await;
-        table.upgrade().await.unwrap();
+        table.activate(true).await.unwrap();
         let path = list_paths(&store, "loaded", &[&format!(".v4{extension}")]).await.remove(0);
         // One of them is the predecessor, which agrees with every value of the reference.
         for old_path in old_paths {
@@ -192,7 +192,7 @@ async fn upgrade_refuses_an_old_object_with_the_content_of_another_table() {
         for path in list_paths(&store, "loaded", &[extension]).await {
             store.put(&path, other_store.get(&other_path).await.unwrap()).await.unwrap();
         }
-        let result = open_table(store.clone(), "loaded", 0).await.upgrade().await;
+        let result = open_table(store.clone(), "loaded", 0).await.activate(true).await;
         assert_eq!(get_error_kind(result), Some(ErrorKind::Corrupt), "{extension}");
         assert!(read_head(&store, "loaded").await.needs_upgrade());
     }
@@ -206,7 +206,7 @@ async fn upgrade_restores_a_lost_file_chunk_from_the_log() {
         for path in list_paths(&store, "loaded", &[".files"]).await {
             store.delete(&path).await.unwrap();
         }
-        open_table(store.clone(), "loaded", 0).await.upgrade().await.unwrap();
+        open_table(store.clone(), "loaded", 0).await.activate(true).await.unwrap();
         assert_eq!(describe_head(&store, "loaded").await, expected);
     }
 }
@@ -219,7 +219,7 @@ async fn upgrade_marks_the_attribute_types_of_format_version_2_as_inferred() {
         Vec::from_iter(head.get_attributes().iter().map(|it| head.is_attribute_type_inferred(it)))
     };
     assert_eq!(list_flags().await, [false, false]);
-    open_table(store.clone(), "loaded", 0).await.upgrade().await.unwrap();
+    open_table(store.clone(), "loaded", 0).await.activate(true).await.unwrap();
     assert_eq!(list_flags().await, [true, true]);
 }
 

@@ -130,7 +130,7 @@ async fn commit_to_the_copy_before_any_write_of_a_backup_keeps_its_table_readabl
     for write_index in 0.. {
         let copy = first_copy.copy_objects().await;
         let standby = copy.start_node(&WRITER_ROLES, 4).await;
-        standby.get_status().await;
+        standby.activate_table().await.unwrap();
         // The backup has a handle of its own, whose writes wait from this one on.
         let handle = copy.create_handle();
         let (committer, count) = (standby.clone(), Arc::new(AtomicUsize::new(0)));
@@ -181,6 +181,15 @@ async fn verify_finds_and_the_next_backup_repairs_each_damaged_or_missing_object
                 let problems = node.verify_table(TABLE).await.unwrap().problems;
                 node.stop().await;
                 assert!(problems.iter().any(|it| it.contains(path)), "{path}: {problems:?}");
+            }
+            if !is_missing && path.starts_with("exports/") {
+                let message = match source.back_up(&copy).await {
+                    Ok(report) => report.damaged_paths.concat(),
+                    Err(error) => error.to_string(),
+                };
+                assert!(message.contains(path), "{path}: {message}");
+                assert_ne!(copy.0.get(path).await.unwrap(), content, "{path}");
+                copy.0.delete(path).await.unwrap();
             }
             let report = source.back_up(&copy).await.expect(path);
             assert_eq!(report.copied_object_count, 1, "{path}");

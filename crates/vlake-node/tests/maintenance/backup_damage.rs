@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use tokio::time::sleep;
-use vlake_api::{RowFormat, SearchRequest};
+use vlake_api::{ActivateRequest, RowFormat, SearchRequest};
 use vlake_cluster::Role;
 use vlake_core::{ErrorKind, RowId};
 use vlake_storage::{Fault, RequestKind, S3Options, Store, open_store};
@@ -69,22 +69,26 @@ async fn repeated_backup_keeps_a_file_that_an_earlier_snapshot_of_another_table_
 async fn foreign_file_that_has_replaced_the_copy_of_a_file_is_never_lost() {
     let (source, copy) = (create_table_with_removed_file().await, TestStore::new());
     source.back_up(&copy).await.unwrap();
-    let content = copy.0.get(EXPORT_PATH).await.unwrap();
-    // Both can be the result of damage.
-    for (index, found) in [vec![7; content.len()].into(), content.slice(..100)].iter().enumerate() {
-        copy.0.put(EXPORT_PATH, found.clone()).await.unwrap();
+    for path in [EXPORT_PATH, "exports/b.parquet"] {
+        let content = copy.0.get(path).await.unwrap();
+        let same_size = Bytes::from(vec![7; content.len()]);
+        for found in [same_size, content.slice(..100), Bytes::new(), "foreign".into()] {
+            copy.0.put(path, found.clone()).await.unwrap();
+            // Only an earlier snapshot needs the file at `EXPORT_PATH`.
+            match source.back_up(&copy).await {
+                Ok(report) => assert!(path == EXPORT_PATH && report.damaged_paths == [path]),
+                Err(error) => assert!(path != EXPORT_PATH && error.to_string().contains(path)),
+            }
+            assert_eq!(copy.0.get(path).await.unwrap(), found);
+            assert_eq!(copy.list_paths("exports/").await, [EXPORT_PATH, "exports/b.parquet"]);
+        }
+        copy.0.delete(path).await.unwrap();
         assert_eq!(source.back_up(&copy).await.unwrap().damaged_paths, [""; 0]);
-        assert_eq!(copy.0.get(EXPORT_PATH).await.unwrap(), content);
-        assert!(copy.read_objects().await.values().any(|it| it == found), "index {index}");
+        assert_eq!(copy.0.get(path).await.unwrap(), content);
     }
-    copy.0.put(EXPORT_PATH, Bytes::from_static(b"foreign")).await.unwrap();
-    assert_eq!(source.back_up(&copy).await.unwrap().damaged_paths, [EXPORT_PATH]);
-    assert_eq!(copy.0.get(EXPORT_PATH).await.unwrap(), "foreign");
 }
 
-/// An open bug: see journal/bug-repeated-backup-overwrites-foreign-file.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the foreign file is replaced")]
 async fn repeated_backup_keeps_a_foreign_file_of_the_size_of_its_copy() {
     let (source, copy) = (create_table_with_removed_file().await, TestStore::new());
     source.back_up(&copy).await.unwrap();
@@ -180,27 +184,30 @@ async fn copy_without_its_last_entry_fails_until_the_next_backup() {
     copy.assert_restores(&source.read_history().await.unwrap()).await;
 }
 
-/// Returns whether a node commits to a store that has only `objects`.
-async fn try_append(objects: impl IntoIterator<Item = (String, Bytes)>) -> bool {
+/// Returns whether a node activates a store that has only `objects`. It must commit only after that.
+async fn try_activation(objects: impl IntoIterator<Item = (String, Bytes)>) -> bool {
     let store = TestStore::new();
     for (path, content) in objects {
         store.0.put(&path, content).await.unwrap();
     }
-    let node = store.start_node(&WRITER_ROLES, 5).await.node;
-    let result = node.append(TABLE, RowFormat::Json, encode_rows(99..100), None).await;
-    node.stop().await;
-    result.is_ok()
+    let node = store.start_node(&WRITER_ROLES, 5).await;
+    let append = || node.node.append(TABLE, RowFormat::Json, encode_rows(99..100), None);
+    append().await.expect_err("the node commits to a copy");
+    let is_activated = node.activate_table().await.is_ok();
+    assert_eq!(append().await.is_ok(), is_activated);
+    node.node.stop().await;
+    is_activated
 }
 
 #[tokio::test(start_paused = true)]
 async fn partial_copy_of_a_backup_of_registered_files_refuses_writes() {
     let (source, copy) = (create_table_with_removed_file().await, TestStore::new());
-    let last_path = format_entry_path(source.back_up(&copy).await.unwrap().snapshot);
+    source.back_up(&copy).await.unwrap();
     // In the order of the paths, as `rsync` and `aws s3 sync` copy.
     let objects = Vec::from_iter(copy.read_objects().await);
     for count in 0..=objects.len() {
-        let is_complete = objects[..count].iter().any(|(path, _)| *path == last_path);
-        assert_eq!(try_append(objects[..count].to_vec()).await, is_complete, "count {count}");
+        let is_complete = count == objects.len();
+        assert_eq!(try_activation(objects[..count].to_vec()).await, is_complete, "count {count}");
     }
 }
 
@@ -209,10 +216,11 @@ async fn partial_copy_of_a_live_table_of_registered_files_refuses_writes() {
     let source = create_table_with_removed_file().await;
     sleep(Duration::from_secs(5)).await;
     for entry_count in 1..source.get_status().await.snapshot {
+        // These include the activation record, as in a copy of the whole store.
         let mut objects = source.store.read_objects().await;
         let entry_paths = Vec::from_iter((1..=entry_count).map(format_entry_path));
         objects.retain(|path, _| !path.contains("/log/") || entry_paths.contains(path));
-        assert!(!try_append(objects).await, "entry_count {entry_count}");
+        assert!(!try_activation(objects).await, "entry_count {entry_count}");
     }
 }
 
@@ -349,7 +357,11 @@ async fn next_checkpoint_replaces_a_lost_tombstone_chunk() {
         source.store.0.delete(&lost_paths[0]).await.unwrap();
         let writer = if is_restored {
             source.back_up(&copy).await.unwrap();
-            copy.start_node(&WRITER_ROLES, 6).await
+            let restored = copy.start_node(&WRITER_ROLES, 6).await;
+            let error = restored.activate_table().await.unwrap_err();
+            assert!(error.to_string().contains(&lost_paths[0]), "{error}");
+            restored.node.activate_table(TABLE, ActivateRequest { force: true }).await.unwrap();
+            restored
         } else {
             source
         };

@@ -114,12 +114,10 @@ async fn lost_last_entry_with_a_marker_fails_verify_and_backups() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the deleted row has returned")]
 async fn lost_last_entry_with_a_marker_gives_no_stale_answer() {
     let node = start_node_without_last_entry().await;
     let response = node.node.search(TABLE, SearchRequest::new(create_vector(1), 1)).await;
-    let has_row = response.is_ok_and(|it| it.results[0].id == RowId::Int64(1));
-    assert!(!has_row, "the deleted row has returned");
+    assert_eq!(response.unwrap_err().kind(), ErrorKind::Corrupt);
 }
 
 #[tokio::test(start_paused = true)]

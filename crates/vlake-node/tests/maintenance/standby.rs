@@ -32,6 +32,67 @@ async fn query_node_on_a_backup_does_not_block_the_next_backup() {
     source.back_up(&copy).await.unwrap();
 }
 
+#[tokio::test(start_paused = true)]
+async fn no_role_and_no_call_changes_a_damaged_backup() {
+    let (source, copy) = (create_indexed_table().await, TestStore::new());
+    for id in 200..270 {
+        source.append_rows(id..id + 1).await;
+    }
+    source.back_up(&copy).await.unwrap();
+    for extension in [".checkpoint", ".base", ".file-index", ".paths"] {
+        let copy = copy.copy_objects().await;
+        for path in copy.list_paths(extension).await.iter().rev().take(1) {
+            copy.flip_bit(path).await;
+        }
+        let read_table = async || {
+            let mut objects = copy.read_objects().await;
+            objects.retain(|path, _| path.starts_with(TABLE));
+            objects
+        };
+        let expected = read_table().await;
+        let standby = copy.start_node(&Role::ALL, 4).await;
+        let node = &standby.node;
+        assert!(!node.verify_table(TABLE).await.unwrap().problems.is_empty(), "{extension}");
+        standby.read_history().await.ok();
+        sleep(3 * RETENTION).await;
+        let errors = [
+            node.append(TABLE, RowFormat::Json, encode_rows(0..1), None).await.err(),
+            node.request_rebuild(TABLE, None).await.err(),
+            node.collect_garbage(TABLE).await.err(),
+            node.purge_table(TABLE, PurgeRequest::default()).await.err(),
+            node.drop_table(TABLE, None).await.err(),
+        ];
+        for error in errors.map(Option::unwrap) {
+            assert_eq!(error.kind(), ErrorKind::TableInactive, "{error}");
+            assert!(error.to_string().contains("`vlake activate media`"), "{error}");
+        }
+        assert!(read_table().await == expected, "{extension}");
+        node.stop().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_that_replaces_an_active_table_is_read_only_until_it_is_activated() {
+    let (source, copy) = (create_indexed_table().await, TestStore::new());
+    let snapshot = source.back_up(&copy).await.unwrap().snapshot;
+    source.delete_rows(0..100).await;
+    source.node.stop().await;
+    let store = source.store;
+    for object in store.0.list_all(TABLE).await.unwrap() {
+        store.0.delete(&object.path).await.unwrap();
+    }
+    for (path, content) in copy.read_objects().await {
+        store.0.put(&path, content).await.unwrap();
+    }
+    let restored = store.start_node(&Role::ALL, 4).await;
+    assert_eq!(try_append(&restored, 1000).await, Err(ErrorKind::TableInactive));
+    for _ in 0..2 {
+        assert_eq!(restored.activate_table().await.unwrap(), snapshot);
+    }
+    assert_eq!(try_append(&restored, 1000).await, Ok(()));
+    restored.rebuild_index().await;
+}
+
 /// The second of two backups has copied its objects, and stops before its entries.
 async fn create_interrupted_backup() -> (TestNode, TestStore) {
     let (source, copy) = (create_indexed_table().await, TestStore::new());
@@ -48,13 +109,6 @@ async fn create_interrupted_backup() -> (TestNode, TestStore) {
     (source, copy)
 }
 
-/// Nothing tells its objects above the head from those of a copy in progress.
-async fn create_copy_without_orphan_record() -> (TestNode, TestStore) {
-    let (source, copy) = create_interrupted_backup().await;
-    copy.0.delete(&format!("{TABLE}/data/orphan-record")).await.unwrap();
-    (source, copy)
-}
-
 async fn try_append(node: &TestNode, id: i64) -> Result<(), ErrorKind> {
     let result = node.node.append(TABLE, RowFormat::Json, encode_rows(id..id + 1), None).await;
     result.map(drop).map_err(|error| error.kind())
@@ -64,6 +118,7 @@ async fn try_append(node: &TestNode, id: i64) -> Result<(), ErrorKind> {
 async fn purge_of_a_restored_table_erases_the_objects_above_its_head() {
     let (_, copy) = create_interrupted_backup().await;
     let restored = copy.start_node(&Role::ALL, 4).await;
+    restored.activate_table().await.unwrap();
     restored.delete_rows(8..9).await;
     restored.node.purge_table(TABLE, PurgeRequest { cursor: None, wait: true }).await.unwrap();
     assert_eq!(copy.find_value(format_email(8).as_bytes()).await, [""; 0]);
@@ -72,11 +127,11 @@ async fn purge_of_a_restored_table_erases_the_objects_above_its_head() {
 
 #[tokio::test(start_paused = true)]
 async fn objects_of_a_copy_in_progress_are_not_deleted_as_orphans() {
-    let (source, copy) = create_copy_without_orphan_record().await;
+    let (source, copy) = create_interrupted_backup().await;
     let paths = copy.list_paths(TABLE).await;
     let standby = copy.start_node(&WRITER_ROLES, 4).await;
     let table = standby.node.get_catalog().open_table(TABLE).await.unwrap();
-    assert_eq!(table.delete_orphans().await.unwrap_err().kind(), ErrorKind::Unavailable);
+    assert_eq!(table.delete_orphans().await.unwrap_err().kind(), ErrorKind::TableInactive);
     for path in paths {
         assert!(copy.0.head(&path).await.unwrap().is_some(), "{path}");
     }
@@ -84,13 +139,13 @@ async fn objects_of_a_copy_in_progress_are_not_deleted_as_orphans() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn restored_table_with_objects_above_its_head_waits_only_once() {
-    let (_, copy) = create_copy_without_orphan_record().await;
+async fn restored_table_with_objects_above_its_head_is_activated_once_for_all_nodes() {
+    let (_, copy) = create_interrupted_backup().await;
     let nodes = [copy.start_node(&WRITER_ROLES, 4).await, copy.start_node(&WRITER_ROLES, 5).await];
     for node in &nodes {
-        assert_eq!(try_append(node, 1000).await, Err(ErrorKind::Unavailable));
+        assert_eq!(try_append(node, 1000).await, Err(ErrorKind::TableInactive));
     }
-    sleep(Duration::from_secs(60)).await;
+    nodes[0].activate_table().await.unwrap();
     for node in &nodes {
         assert_eq!(try_append(node, 1000).await, Ok(()));
     }

@@ -8,7 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde_json::{Value, json};
 use tokio::time::sleep;
-use vlake_api::{BackupResponse, RowFormat, SearchRequest, SearchResult, TableStatus};
+use vlake_api::{
+    ActivateRequest, BackupResponse, RowFormat, SearchRequest, SearchResult, TableStatus,
+};
 use vlake_cluster::{LocalNetwork, Role};
 use vlake_core::{Environment, Result, RowId};
 use vlake_node::{Node, NodeOptions};
@@ -156,6 +158,10 @@ impl TestNode {
             "retention_seconds": RETENTION.as_secs(),
         });
         self.node.create_table(serde_json::from_value(request).unwrap(), None).await.unwrap();
+    }
+
+    pub async fn activate_table(&self) -> Result<u64> {
+        Ok(self.node.activate_table(TABLE, ActivateRequest::default()).await?.snapshot)
     }
 
     pub async fn get_status(&self) -> TableStatus {

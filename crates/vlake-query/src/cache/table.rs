@@ -361,7 +361,7 @@ impl TableState {
         if is_damaged_or_unreadable(&error)
             && is_current
             && !is_rebuilding
-            && !self.handle.should_defer_commits(&head).await?
+            && self.handle.is_writable().await?
         {
             tracing::error!(table = head.get_table_name(), %error, "rebuilding a damaged index");
             metrics::counter!("vlake_query_index_repairs_total").increment(1);

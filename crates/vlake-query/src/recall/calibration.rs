@@ -18,7 +18,6 @@ use crate::admission::Context;
 use crate::cache::hints::Origin;
 use crate::cache::{IndexView, TableState};
 use crate::fan_out::{LongService, Peers};
-use crate::search::select_effort;
 
 const CALIBRATE: LongService<(Origin, Generation), MeasuredRecall> =
     Service::new("query.calibrate.v2");
@@ -133,7 +132,7 @@ impl RecallMonitor {
     ) -> Result<()> {
         let (searcher, snapshot) = (&self.searcher, table.handle.get_cached_head()?);
         let Some(generation) = snapshot.get_generation() else { return Ok(()) };
-        if reason == Reason::TableChanged && table.handle.should_defer_commits(&snapshot).await? {
+        if !table.handle.is_writable().await? {
             return Ok(());
         }
         let mut truth = self.read_ground_truth(context, &snapshot, generation).await?;
@@ -161,13 +160,6 @@ impl RecallMonitor {
         let (head, search_effort) = (table.handle.get_fresh_head().await?, recall.search_effort);
         if !head.get_generation().is_some_and(|it| is_same(it) && it.search_effort <= search_effort)
         {
-            return Ok(());
-        }
-        // Only a higher recall justifies a commit that harms a backup or an earlier release.
-        let mut measured = Generation { search_effort, ..Generation::clone(generation) };
-        measured.calibration.recall = Some(recall.clone());
-        let raises_effort = select_effort(&measured) > select_effort(&index.generation);
-        if !raises_effort && table.handle.should_defer_commits(&head).await? {
             return Ok(());
         }
         let mut ground_truth = None;

@@ -210,8 +210,7 @@ impl<'a> Lookup<'a> {
         tracing::error!(table = table.get_name(), %error, "rebuilding a damaged id index");
         let operation = Operation::TruncateIdRuns { path: run.object.path.clone() };
         self.context.resources.spawn_background(async move {
-            let Ok(head) = table.get_cached_head() else { return };
-            if table.should_defer_commits(&head).await.is_ok_and(|should_defer| !should_defer) {
+            if table.is_writable().await.unwrap_or(false) {
                 // It conflicts if another lookup was first.
                 drop(table.commit(&snapshot, operation).await);
             }

@@ -64,6 +64,8 @@ pub enum ClientCommand {
     Gc(Invocation<maintenance::Gc>),
     /// Check that a table's stored objects exist and match their checksums
     Verify(Invocation<maintenance::Verify>),
+    /// Make a backup or a copy of a table writable, after a check that it is complete
+    Activate(Invocation<tables::Activate>),
     /// Copy a table to another store, or what an earlier copy there lacks
     Backup(Invocation<backup::Backup>),
     /// Measure a table's recall against brute force on one snapshot
@@ -92,6 +94,7 @@ impl ClientCommand {
             Self::Rebuild(invocation) => invocation.run().await,
             Self::Gc(invocation) => invocation.run().await,
             Self::Verify(invocation) => invocation.run().await,
+            Self::Activate(invocation) => invocation.run().await,
             Self::Backup(invocation) => invocation.run().await,
             Self::Recall(invocation) => invocation.run().await,
             Self::SetLatency(invocation) => invocation.run().await,

@@ -5,7 +5,7 @@ use chrono::DateTime;
 use clap::Args;
 use serde_json::json;
 use vlake_client::{
-    AttributeType, Client, CreateTableRequest, FileList, IdType, ListFilesRequest,
+    ActivateRequest, AttributeType, Client, CreateTableRequest, FileList, IdType, ListFilesRequest,
     ListSnapshotsRequest, Metric, TableStatus, UpdateTableRequest,
 };
 
@@ -119,6 +119,24 @@ impl Command for DropTable {
     async fn run(self, client: &Client, output: Output) -> Result<()> {
         client.drop_table(&self.table).await?;
         output.print(&json!({}), |_| format!("dropped table {}", self.table))
+    }
+}
+
+#[derive(Args)]
+pub struct Activate {
+    /// The table's name
+    table: String,
+    /// Activate it even if objects are missing, or a node of an earlier release seems to be live
+    #[arg(long)]
+    force: bool,
+}
+
+impl Command for Activate {
+    async fn run(self, client: &Client, output: Output) -> Result<()> {
+        let request = ActivateRequest { force: self.force };
+        output.print(&client.activate_table(&self.table, request).await?, |response| {
+            format!("table {} is active at snapshot {}", self.table, response.snapshot)
+        })
     }
 }
 

@@ -125,6 +125,8 @@ fn backup_is_incremental_and_a_node_serves_it_without_the_original() {
     ids.sort_by_key(Value::as_i64);
     assert_eq!(ids, (0..600).filter(|id| *id != 3).map(Value::from).collect::<Vec<_>>());
 
+    expect_failure(copy.run_command("delete t 4"), 1, &["vlake activate t"]);
+    assert_eq!(copy.run_json_command("activate t")["snapshot"], status["snapshot"]);
     // The copy now has a history of its own, which a backup must not mix with the original's.
     copy.run_json_command("delete t 4");
     server.run_json_command("delete t 5");

@@ -39,7 +39,7 @@ fn tokens_decide_access_and_stay_out_of_the_log() {
     send("old-secret", Method::POST, "/v1/tables", settings).expect_status(201);
     send("read-secret", Method::POST, "/v1/tables/t/search", r#"{"vector": [1]}"#)
         .expect_status(200);
-    for call in ["append", "upsert", "files", "delete", "rebuild", "gc", "verify"] {
+    for call in ["append", "upsert", "files", "delete", "rebuild", "gc", "verify", "activate"] {
         send("read-secret", Method::POST, &format!("/v1/tables/t/{call}"), "{}").expect_status(403);
     }
     send("read-secret", Method::PATCH, "/v1/tables/t", "{}").expect_status(403);

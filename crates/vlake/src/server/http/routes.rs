@@ -92,6 +92,7 @@ pub fn create_router(services: Arc<Services>) -> Router {
         .routes(routes!(purge_table, get_purge_status))
         .routes(routes!(verify_table))
         .routes(routes!(back_up_table))
+        .routes(routes!(activate_table))
         .routes(routes!(list_snapshots))
         .routes(routes!(sample_rows))
         .routes(routes!(list_store_files))
@@ -119,6 +120,7 @@ async fn check_and_label_route(path: MatchedPath, request: Request, next: Next) 
     let call = route.rsplit('/').next().unwrap_or_default();
     let takes_query = !route.starts_with("/v1/")
         || (call, request.method()) == ("purge", &Method::POST)
+        || call == "activate"
         || ["files", "snapshots", "sample", "append", "upsert", "flush", "verify"].contains(&call);
     let mut response = if !query.is_empty() && !takes_query {
         let message =
@@ -481,6 +483,20 @@ async fn back_up_table(
     services.node.get_table_status(&table).await?;
     let (store, guard) = services.backup_destinations.open_destination(&request.to, &table)?;
     Ok(Json(services.node.back_up_table(&table, store, move |it| guard.check_path(it)).await?))
+}
+
+/// Makes a backup or a copy writable, after a check that it is complete.
+#[utoipa::path(
+    post, path = "/v1/tables/{table}/activate", params(TablePath, ActivateRequest),
+    responses((status = 200, description = "OK", body = ActivateResponse), Errors),
+)]
+async fn activate_table(
+    services: Context,
+    TableName(table): TableName,
+    Parameters(request): Parameters<ActivateRequest>,
+    _: EmptyBody,
+) -> ApiResult<Json<ActivateResponse>> {
+    Ok(Json(services.node.activate_table(&table, request).await?))
 }
 
 /// Lists the readable snapshots.

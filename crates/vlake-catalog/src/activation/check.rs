@@ -1,0 +1,49 @@
+//! The checks before an activation: the log ends where the markers and a backup's record say, and each
+//! object of the head exists with its recorded size. The files of read-only sources are no part of a copy.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use vlake_core::{Error, Result};
+use vlake_storage::split_source_path;
+
+use crate::gc::reachability::{Extent, Reachability};
+use crate::gc::verify::check_objects;
+use crate::{Snapshot, Table};
+
+impl Table {
+    /// Fails with `Corrupt` if the store lacks a part of the table. With `force`, it checks only the log.
+    pub(super) async fn check_completeness(&self, force: bool) -> Result<()> {
+        let (log, cache) = (&self.inner.log, &self.inner.head);
+        // Unlike a probe, this search reads where a backup ends, and looks behind gaps.
+        cache.catch_up(log.find_last_entry(cache.get_id()).await?).await?;
+        let head = cache.get();
+        log.check_end(head.id).await?;
+        let Some(head) = head.snapshot.filter(|_| !force) else { return Ok(()) };
+        self.check_head_objects(&head).await.map_err(|error| match error.is_damage() {
+            true => Error::corrupt(format!(
+                "table {name:?} is incomplete: {error}. Complete the copy or restore the object. To \
+                 accept its loss, run `vlake activate {name} --force`",
+                name = self.get_name()
+            )),
+            false => error,
+        })
+    }
+
+    async fn check_head_objects(&self, head: &Snapshot) -> Result<()> {
+        let log = &self.inner.log;
+        let head = log.override_oldest_snapshot(head, head.get_id());
+        let compute = Reachability::compute(log, &head, Extent::Head);
+        let reachability = log.objects.replay_limits.run_inspection(compute).await?;
+        let file_objects = reachability.stream_file_objects(None).map_ok(|batch| {
+            let retained =
+                batch.into_iter().filter_map(|(it, is_retained)| is_retained.then_some(it));
+            retained.filter(|it| split_source_path(&it.path).is_none()).collect()
+        });
+        let mut batches = stream::iter([Ok(reachability.list_objects())]).chain(file_objects);
+        while let Some(batch) = batches.try_next().await? {
+            if let Some((_, error)) = check_objects(&log.objects, batch).await?.into_iter().next() {
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+}

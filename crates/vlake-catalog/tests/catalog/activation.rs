@@ -1,0 +1,285 @@
+//! Tables that are copied into a store, and the objects that make a table active.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use vlake_catalog::{Catalog, Operation};
+use vlake_core::ErrorKind;
+use vlake_storage::{Fault, RequestKind, Store};
+
+use crate::harness::*;
+use crate::log_damage::{commit_delete, create_log, format_entry_path};
+
+async fn create_original() -> (Fixture, Node) {
+    let original = Fixture::new().await;
+    let writer = original.start_node().await;
+    for id in 2..=10 {
+        writer.append(&[id]).await;
+    }
+    (original, writer)
+}
+
+async fn copy_objects(original: &Fixture, copy: &Fixture, paths: impl IntoIterator<Item = String>) {
+    for path in paths {
+        copy.store.put(&path, original.store.get(&path).await.unwrap()).await.unwrap();
+    }
+}
+
+/// Copies `directories`, and the log up to entry `last_id`.
+async fn start_copy(original: &Fixture, directories: &[&str], last_id: u64) -> Fixture {
+    // With another seed, its nodes do not repeat the operation ids of the original's log.
+    let copy = Fixture::with_options(last_id, original.options.clone(), RETENTION).await;
+    // The activation record of the fixture's own table stays, as in a restore over that table.
+    copy.store.delete(&format!("{TABLE}/write-token")).await.unwrap();
+    for directory in directories {
+        copy_objects(original, &copy, original.list_paths(directory).await).await;
+    }
+    copy_objects(original, &copy, (1..=last_id).map(format_entry_path)).await;
+    copy
+}
+
+async fn assert_commits_refused(node: &Node, pause: Duration) {
+    for delay in [Duration::ZERO, pause] {
+        sleep(delay).await;
+        assert!(commit_delete(node).await.is_some(), "the node commits to a partial copy");
+    }
+}
+
+/// Tries commits to `copy` for `pause`, and again when it is complete and when it is activated.
+async fn check_paused_copy(original: &Fixture, copy: &Fixture, pause: Duration) {
+    let catalog = copy.create_catalog();
+    let node = match catalog.open_table(TABLE).await {
+        Ok(_) => Some(copy.start_node().await),
+        Err(error) => error.is_damage().then_some(None).expect("a marker follows the log's end"),
+    };
+    if let Some(node) = &node {
+        assert_commits_refused(node, pause).await;
+    }
+    let registered_files = original.store.list_all("input").await.unwrap();
+    copy_objects(original, copy, registered_files.into_iter().map(|it| it.path)).await;
+    copy_objects(original, copy, original.list_paths("").await).await;
+    let node = match node {
+        Some(node) => node,
+        None => copy.start_node().await,
+    };
+    assert_eq!(commit_delete(&node).await, Some(ErrorKind::TableInactive));
+    let last_id = original.start_node().await.get_head().await.get_id();
+    assert_eq!(node.table.activate(false).await.unwrap(), last_id);
+    assert_eq!(node.delete(&[1]).await.snapshot, last_id + 1);
+    node.assert_verified().await;
+}
+
+const LONG_PAUSE: Duration = Duration::from_secs(90);
+
+#[tokio::test(start_paused = true)]
+async fn copy_that_pauses_briefly_takes_no_commit() {
+    let (original, _) = create_original().await;
+    let copy = start_copy(&original, &["/data/", "/objects/"], 4).await;
+    check_paused_copy(&original, &copy, Duration::from_secs(30)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_without_markers_that_pauses_for_over_a_minute_takes_no_commit() {
+    let (original, _) = create_original().await;
+    let copy = start_copy(&original, &["/data/", "/objects/"], 4).await;
+    check_paused_copy(&original, &copy, LONG_PAUSE).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_that_writes_the_log_last_takes_no_commit_during_a_long_pause() {
+    let (original, _writer) = create_original().await;
+    sleep(Duration::from_secs(1)).await;
+    let copy = start_copy(&original, &["/data/", "/markers/", "/objects/"], 4).await;
+    check_paused_copy(&original, &copy, LONG_PAUSE).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_in_path_order_takes_no_commit_during_a_long_pause() {
+    let (original, writer) = create_log(1).await;
+    writer.append(&[2]).await;
+    writer.rebuild().await;
+    for id in 5..=7 {
+        writer.append(&[id]).await;
+    }
+    check_paused_copy(&original, &start_copy(&original, &["/data/"], 4).await, LONG_PAUSE).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_that_writes_the_log_first_takes_no_commit() {
+    let (original, _) = create_original().await;
+    let copy = start_copy(&original, &[], 1).await;
+    let early_node = copy.start_node().await;
+    copy_objects(&original, &copy, (2..=4).map(format_entry_path)).await;
+    // The upload of a refused append is no file of the table.
+    let append = early_node.stage_append(&[1]).await;
+    assert!(early_node.commit(append).await.is_err(), "the node commits to a partial copy");
+    check_paused_copy(&original, &copy, LONG_PAUSE).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_of_registered_files_that_writes_the_log_first_takes_no_commit() {
+    let (original, writer) = create_log(1).await;
+    for id in 2..=10 {
+        let file = writer.get_index().write_file(format!("input/{id}").into(), &[id]).await;
+        writer.commit(Operation::RegisterFiles { files: vec![file.unwrap()] }).await.unwrap();
+    }
+    let copy = start_copy(&original, &[], 4).await;
+    check_paused_copy(&original, &copy, Duration::ZERO).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_in_path_order_whose_missing_entries_add_no_file_takes_no_commit() {
+    let (original, writer) = create_log(1).await;
+    writer.append(&[1, 2]).await;
+    writer.rebuild().await;
+    let last_id = writer.delete(&[2]).await.snapshot;
+    let copy = start_copy(&original, &["/data/"], last_id - 1).await;
+    check_paused_copy(&original, &copy, Duration::ZERO).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_whose_markers_arrive_after_the_first_read_of_its_log_takes_no_commit() {
+    let (original, _writer) = create_log(6).await;
+    sleep(Duration::from_secs(1)).await;
+    let copy = start_copy(&original, &[], 1).await;
+    let node = copy.start_node().await;
+    copy_objects(&original, &copy, original.list_paths("/markers/").await).await;
+    copy_objects(&original, &copy, (2..=4).map(format_entry_path)).await;
+    assert_commits_refused(&node, LONG_PAUSE).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_of_a_restored_table_takes_no_commit() {
+    let (original, _) = create_original().await;
+    let restored = start_copy(&original, &["/data/", "/objects/"], 2).await;
+    let writer = restored.start_node().await;
+    writer.table.activate(false).await.unwrap();
+    while writer.delete(&[1]).await.snapshot < 6 {}
+    let copy = start_copy(&restored, &["/data/", "/objects/", "/write-token"], 4).await;
+    check_paused_copy(&restored, &copy, LONG_PAUSE).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_with_thousands_of_files_before_its_head_takes_no_commit() {
+    // The name of the only later file has as many digits as the head, or one more.
+    for head_id in [20, 99] {
+        let (original, writer) = create_log(1).await;
+        for _ in 0..1100 {
+            writer.stage_append(&[1]).await;
+        }
+        while writer.delete(&[1]).await.snapshot <= head_id {}
+        writer.append(&[2]).await;
+        let copy = start_copy(&original, &["/data/"], head_id).await;
+        check_paused_copy(&original, &copy, Duration::ZERO).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_whose_later_files_are_in_another_bucket_takes_no_commit() {
+    let (original, writer) = create_log(1030).await;
+    writer.append(&[2]).await;
+    let copy = start_copy(&original, &["/data/"], 4).await;
+    assert_commits_refused(&copy.start_node().await, Duration::ZERO).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_commit_of_a_node_waits_for_one_round_of_slow_listings() {
+    for file_count in [1, 1100] {
+        let (fixture, writer) = create_log(1).await;
+        for _ in 0..file_count {
+            writer.stage_append(&[1]).await;
+        }
+        let node = fixture.start_node().await;
+        node.store.set_fault_hook(|request| {
+            let pause = Fault::PauseBefore(Box::pin(sleep(Duration::from_millis(1600))));
+            (request.kind == RequestKind::List).then_some(pause)
+        });
+        let started_at = Instant::now();
+        assert_eq!(commit_delete(&node).await, None);
+        assert!(started_at.elapsed() < Duration::from_secs(2), "{:?}", started_at.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_that_ends_before_a_marker_opens_once_the_markers_are_deleted() {
+    let (original, _writer) = create_log(6).await;
+    sleep(Duration::from_secs(1)).await;
+    let copy = start_copy(&original, &[], 4).await;
+    let node = copy.start_node().await;
+    copy_objects(&original, &copy, original.list_paths("/markers/").await).await;
+    let error_kind = get_error_kind(copy.create_catalog().open_table(TABLE).await);
+    assert_eq!(error_kind, Some(ErrorKind::Corrupt));
+    assert_eq!(get_error_kind(node.table.activate(true).await), Some(ErrorKind::Corrupt));
+    assert_commits_refused(&node, LONG_PAUSE).await;
+    for path in copy.list_paths("/markers/").await {
+        copy.store.delete(&path).await.unwrap();
+    }
+    copy.start_node().await.table.activate(false).await.unwrap();
+    assert_eq!(node.delete(&[1]).await.snapshot, 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn activation_names_each_missing_object_of_the_head_unless_it_is_forced() {
+    let (original, writer) = create_original().await;
+    writer.rebuild().await;
+    let last_id = writer.get_head().await.get_id();
+    let mut paths = original.list_paths("/data/").await;
+    paths.extend(original.list_paths(".base").await);
+    for path in paths {
+        let copy = start_copy(&original, &["/data/", "/objects/"], last_id).await;
+        copy.store.delete(&path).await.unwrap();
+        let node = copy.start_node().await;
+        let error = node.table.activate(false).await.unwrap_err();
+        assert!(error.is_damage() && error.to_string().contains(&path), "{error}");
+        assert_eq!(commit_delete(&node).await, Some(ErrorKind::TableInactive));
+        node.table.activate(true).await.unwrap();
+        assert_eq!(commit_delete(&node).await, None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_that_ends_with_a_drop_takes_no_creation_until_it_is_activated() {
+    let (original, writer) = create_log(3).await;
+    writer.catalog.drop_table(TABLE, None).await.unwrap();
+    let catalog = start_copy(&original, &[], 4).await.create_catalog();
+    let create_table = || catalog.create_table(TABLE, create_settings(RETENTION), None);
+    assert_eq!(get_error_kind(create_table().await), Some(ErrorKind::TableInactive));
+    catalog.open_log(TABLE).await.unwrap().activate(false).await.unwrap();
+    create_table().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn creation_that_stops_after_any_write_leaves_no_inactive_table() {
+    for write_count in 0.. {
+        let fixture = Fixture::new().await;
+        let node = fixture.start_node().await;
+        let remaining_count = std::sync::atomic::AtomicI32::new(write_count);
+        node.store.set_fault_hook(move |request| {
+            let is_stopped = request.content.is_some()
+                && remaining_count.fetch_sub(1, std::sync::atomic::Ordering::Relaxed) <= 0;
+            is_stopped.then_some(Fault::Fail)
+        });
+        let create_table = async |catalog: &Catalog| {
+            catalog.create_table("new", create_settings(RETENTION), None).await
+        };
+        let is_created = create_table(&node.catalog).await.is_ok();
+        let catalog = fixture.create_catalog();
+        assert_eq!(create_table(&catalog).await.is_ok(), !is_created);
+        let table = fixture.create_catalog().open_table("new").await.unwrap();
+        assert!(table.is_writable().await.unwrap(), "write_count {write_count}");
+        if is_created {
+            return assert_eq!(write_count, 3);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_to_an_open_table_does_not_read_the_activation() {
+    let (_, node) = create_log(1).await;
+    node.store.set_fault_hook(|request| {
+        assert!(!request.path.contains("_active") && !request.path.contains("write-token"));
+        None
+    });
+    sleep(LONG_PAUSE).await;
+    assert_eq!(commit_delete(&node).await, None);
+}

@@ -1,0 +1,184 @@
+//! Which tables of earlier releases a node activates and upgrades by itself, and when.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI32, Ordering};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::RemoteHandle;
+use tokio::time::sleep;
+use vlake_api::{ActivateRequest, SearchRequest};
+use vlake_cluster::{LocalNetwork, Role};
+use vlake_core::envelope::Format;
+use vlake_core::{Environment, ErrorKind, Result, RowId};
+use vlake_node::{Node, NodeOptions};
+use vlake_storage::{Fault, InstrumentedStore, MemoryStore, Store};
+
+use crate::{check_objects, copy_directory, start_node};
+
+pub const MEMBER_PATH: &str = "_cluster/nodes/earlier:1";
+const TABLE: &str = "loaded";
+const FIXTURES: [&str; 2] = ["format-2", "format-3"];
+
+async fn copy_fixture(fixture: &str, directory: &str) -> Arc<MemoryStore> {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../python/tests/fixtures");
+    copy_directory(root.join(fixture).join(directory)).await
+}
+
+/// Writes the heartbeat of a node of an earlier release to `path`, until the handle is dropped.
+pub async fn start_earlier_node(store: &Arc<MemoryStore>, path: &'static str) -> RemoteHandle<()> {
+    let content = Format { name: "", magic: *b"VLHB", version: 1 }.seal(Vec::new());
+    store.put(path, content.clone()).await.unwrap();
+    let store = store.clone();
+    Environment::for_test(9).spawn_scoped(async move {
+        loop {
+            sleep(Duration::from_secs(5)).await;
+            store.put(path, content.clone()).await.unwrap();
+        }
+    })
+}
+
+async fn list_table_paths(store: &MemoryStore) -> Vec<String> {
+    store.list_all(TABLE).await.unwrap().into_iter().map(|object| object.path).collect()
+}
+
+async fn search_ids(node: &Node, snapshot: Option<u64>) -> Vec<RowId> {
+    let request = SearchRequest { exact: true, snapshot, ..SearchRequest::new(vec![1.0; 8], 1000) };
+    node.search(TABLE, request).await.unwrap().results.into_iter().map(|it| it.id).collect()
+}
+
+async fn commit_change(node: &Node) -> Result<()> {
+    node.request_rebuild(TABLE, None).await.map(drop)
+}
+
+async fn is_writable(node: &Node) -> bool {
+    let table = node.get_catalog().open_table(TABLE).await.unwrap();
+    table.refresh_head().await.unwrap();
+    table.is_writable().await.unwrap()
+}
+
+async fn assert_inactive(node: &Node, store: &MemoryStore) {
+    let expected = list_table_paths(store).await;
+    sleep(Duration::from_secs(600)).await;
+    assert_eq!(commit_change(node).await.unwrap_err().kind(), ErrorKind::TableInactive);
+    assert_eq!(list_table_paths(store).await, expected);
+    node.activate_table(TABLE, ActivateRequest::default()).await.unwrap();
+    commit_change(node).await.unwrap();
+}
+
+async fn copy_table(source: &MemoryStore, destination: &MemoryStore) {
+    for path in list_table_paths(source).await {
+        destination.put(&path, source.get(&path).await.unwrap()).await.unwrap();
+    }
+    for object in source.list_all("").await.unwrap() {
+        if object.path.ends_with(".parquet") {
+            destination.put(&object.path, source.get(&object.path).await.unwrap()).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn table_is_only_read_until_the_last_earlier_node_has_stopped() {
+    for (fixture, path) in FIXTURES.into_iter().zip([MEMBER_PATH, "_cluster/standalone/1"]) {
+        let store = copy_fixture(fixture, "store").await;
+        let (earlier_node, paths) =
+            (start_earlier_node(&store, path).await, list_table_paths(&store).await);
+        let node = start_node(store.clone(), &Role::ALL).await;
+        sleep(Duration::from_secs(600)).await;
+        let expected = search_ids(&node, None).await;
+        let snapshot = node.get_table_status(TABLE).await.unwrap().snapshot;
+        let activation = node.activate_table(TABLE, ActivateRequest::default()).await;
+        for error in [commit_change(&node).await.unwrap_err(), activation.unwrap_err()] {
+            assert_eq!(error.kind(), ErrorKind::Unavailable);
+            assert!(error.to_string().contains(path), "{error}");
+        }
+        assert_eq!(list_table_paths(&store).await, paths);
+        assert_eq!(node.get_cluster_status().nodes.len(), 1);
+
+        drop(earlier_node);
+        sleep(Duration::from_secs(30)).await;
+        assert!(is_writable(&node).await);
+        assert_eq!(search_ids(&node, Some(snapshot)).await, expected);
+        node.stop().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_of_an_earlier_release_is_not_activated_automatically() {
+    for fixture in FIXTURES {
+        let store = copy_fixture(fixture, "backup").await;
+        let node = start_node(store.clone(), &Role::ALL).await;
+        assert_inactive(&node, &store).await;
+        node.stop().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn table_that_is_copied_in_or_restored_after_the_upgrade_is_not_activated_automatically() {
+    let original = copy_fixture("format-3", "store").await;
+    for store in [Arc::new(MemoryStore::new()), copy_fixture("format-3", "store").await] {
+        let node = start_node(store.clone(), &[Role::Query]).await;
+        sleep(Duration::from_secs(5)).await;
+        node.stop().await;
+        for path in list_table_paths(&store).await {
+            store.delete(&path).await.unwrap();
+        }
+        drop(node);
+        copy_table(&original, &store).await;
+        let node = start_node(store.clone(), &Role::ALL).await;
+        assert_inactive(&node, &store).await;
+        node.stop().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn upgrade_waits_for_a_missing_data_file() {
+    let store = copy_fixture("format-3", "store").await;
+    let mut files = Vec::new();
+    for path in list_table_paths(&store).await.into_iter().filter(|it| it.ends_with(".parquet")) {
+        files.push((store.get(&path).await.unwrap(), path.clone()));
+        store.delete(&path).await.unwrap();
+    }
+    let node = start_node(store.clone(), &Role::ALL).await;
+    let error = commit_change(&node).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::Unavailable);
+    assert!(error.to_string().contains("`vlake activate loaded --force`"), "{error}");
+    for (content, path) in files {
+        store.put(&path, content).await.unwrap();
+    }
+    commit_change(&node).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn upgrade_that_stops_after_any_write_is_completed_by_the_next_node() {
+    for write_count in 0.. {
+        let store = copy_fixture("format-2", "store").await;
+        let environment = Environment::for_test(7);
+        let handle = Arc::new(InstrumentedStore::new(store.clone(), environment.clone()));
+        let remaining_count = AtomicI32::new(write_count);
+        handle.set_fault_hook(move |request| {
+            let is_stopped = request.content.is_some()
+                && (request.path.starts_with(TABLE) || request.path.starts_with("_active"))
+                && remaining_count.fetch_sub(1, Ordering::Relaxed) <= 0;
+            is_stopped.then(|| Fault::Hold(std::future::pending().boxed()))
+        });
+        let transport = LocalNetwork::new().create_transport(&environment, "stopped:1");
+        let options = NodeOptions::new("stopped:1", &[Role::Query], 1 << 30);
+        let stopped = Node::start(environment, handle, transport, options).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        let (expected, was_complete) =
+            (search_ids(&stopped, None).await, is_writable(&stopped).await);
+        stopped.stop().await;
+
+        let node = start_node(store, &[Role::Query]).await;
+        sleep(Duration::from_secs(1)).await;
+        assert!(is_writable(&node).await, "write_count {write_count}");
+        assert_eq!(search_ids(&node, None).await, expected);
+        check_objects(&node, TABLE).await;
+        node.stop().await;
+        if was_complete {
+            return assert!(write_count >= 3);
+        }
+    }
+}
