@@ -12,15 +12,15 @@
 //! | `forwarding` | Calls between nodes, which only reduce latency |
 //! | `gc` | Expiry, leases, reachability, deletion and verification |
 //! | `activation` | Which tables accept commits, and the upgrade of those of earlier releases |
-//! | `backup` | Copies of a table in another store |
+//! | [`copy`] | What `vlake-backup` needs to copy a table to another store |
 //! | `legacy` | Decoders of earlier format versions |
 //!
 //! `docs/format/catalog.md` specifies the objects and the protocol.
 
 mod activation;
-mod backup;
 mod catalog;
 mod commit;
+pub mod copy;
 mod forwarding;
 mod gc;
 mod legacy;
@@ -32,7 +32,6 @@ mod table;
 #[cfg(test)]
 mod unit_tests;
 
-pub use backup::{BackupDestination, BackupReport, ContentCheck, CreateFileCheck};
 pub use catalog::{Catalog, TombstoneUsage};
 pub use commit::open_writes::WriteCall;
 pub use commit::write_permit::WritePermit;

@@ -103,7 +103,7 @@ impl Table {
         Self { inner: Arc::new(inner) }
     }
 
-    pub(crate) fn get_environment(&self) -> &Environment {
+    pub fn get_environment(&self) -> &Environment {
         &self.inner.log.objects.environment
     }
 

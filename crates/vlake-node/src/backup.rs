@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use vlake_api::BackupResponse;
-use vlake_catalog::BackupDestination;
+use vlake_backup::{BackupDestination, back_up_table};
 use vlake_core::{Error, Result};
 use vlake_storage::{LimitedStore, Store, StoreClass, check_put_if_absent};
 use vlake_table::Reader;
@@ -36,7 +36,8 @@ impl Node {
             destination.remove_abandoned_uploads().await?;
             let destination =
                 BackupDestination { store: destination, check_path: Box::new(check_path) };
-            table.back_up(destination, Reader::create_file_check, write_budget.clone()).await
+            back_up_table(&table, destination, Reader::create_file_check, write_budget.clone())
+                .await
         };
         self.shared.environment.spawn(async move { drop(sender.send(back_up.await)) });
         let report = receiver.await.map_err(|_| Error::unavailable("the node is stopping"))??;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use vlake_api::{MAX_PROBLEM_COUNT, VerifyRequest, VerifyResponse};
+use vlake_backup::{verify_checksums, verify_copied_snapshots};
 use vlake_catalog::{DataFile, Operation, Snapshot, Table, VerifyScope};
 use vlake_core::{Error, ErrorKind, FileId, MemoryBudget, Result};
 use vlake_indexer::{RunCursor, verify_id_run, verify_runs};
@@ -200,7 +201,7 @@ impl Verification<'_> {
 
     async fn check_copied_snapshots(&mut self, start: u32) -> Result<Option<Cursor>> {
         let check =
-            self.table.verify_copied_snapshots(start, PART_SIZE_BYTES, Reader::create_file_check);
+            verify_copied_snapshots(&self.table, start, PART_SIZE_BYTES, Reader::create_file_check);
         let (failures, next_index) = match check.await {
             Err(error) if error.is_damage() => {
                 let problem = Some(error.to_string());
@@ -299,7 +300,7 @@ impl Verification<'_> {
         };
         let check_index = async {
             if memory_bytes > self.memory.get_capacity_bytes() {
-                return self.table.verify_checksums(index, Reader::create_file_check).await;
+                return verify_checksums(&self.table, index, Reader::create_file_check).await;
             }
             let _reservations = reserve_memory().await;
             self.table.check_object_size(&index.path, index.size_bytes).await?;

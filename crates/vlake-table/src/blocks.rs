@@ -7,7 +7,8 @@ use std::ops::Range;
 
 use crc32fast::Hasher;
 use serde::{Deserialize, Serialize};
-use vlake_catalog::{ContentCheck, DataFile};
+use vlake_catalog::DataFile;
+use vlake_catalog::copy::ContentCheck;
 use vlake_core::{Error, Result};
 
 use crate::Reader;

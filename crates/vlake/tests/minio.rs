@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
+use vlake_backup::BackupDestination;
+use vlake_catalog::copy::ContentCheck;
 use vlake_catalog::{
-    BackupDestination, Catalog, CatalogOptions, ContentCheck, DataFile, IdempotencyKey, Operation,
-    Table, TableSettings,
+    Catalog, CatalogOptions, DataFile, IdempotencyKey, Operation, Table, TableSettings,
 };
 use vlake_core::{Environment, ErrorKind, MemoryBudget, Result, RowId, SnapshotId};
 use vlake_storage::{LimitedStore, MemoryStore, S3Options, Store, check_put_if_absent, open_store};
@@ -335,7 +336,9 @@ impl ContentCheck for UncheckedContent {
 async fn back_up_table(table: &Table, store: Arc<dyn Store>) -> Result<()> {
     let destination = BackupDestination { store, check_path: Box::new(|_| Ok(())) };
     let memory = MemoryBudget::new(1 << 20);
-    table.back_up(destination, |_| Ok(Box::new(UncheckedContent)), memory).await.map(drop)
+    vlake_backup::back_up_table(table, destination, |_| Ok(Box::new(UncheckedContent)), memory)
+        .await
+        .map(drop)
 }
 
 async fn create_table_with_file(store: Arc<dyn Store>, name: &str, path: &str) -> Table {

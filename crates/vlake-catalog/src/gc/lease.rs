@@ -30,7 +30,8 @@ pub struct FenceLease {
     _renewals: RemoteHandle<()>,
 }
 
-pub(crate) struct BackupLease {
+/// Keeps GC from deleting the objects that a backup copies.
+pub struct BackupLease {
     store: Arc<dyn Store>,
     path: String,
     renewals: Mutex<Option<RemoteHandle<()>>>,
@@ -64,7 +65,7 @@ impl Table {
 
     /// Returns a fresh head, the objects of whose retained snapshots stay while the lease is held. A
     /// round that has seen a later expiry lists the leases after this one was put.
-    pub(crate) async fn lease_retained_snapshots(&self) -> Result<(Snapshot, BackupLease)> {
+    pub async fn lease_retained_snapshots(&self) -> Result<(Snapshot, BackupLease)> {
         let oldest_snapshot = self.get_fresh_head().await?.get_oldest_snapshot();
         let lease = self.create_backup_lease(oldest_snapshot).await;
         let head = self.get_fresh_head().await?;

@@ -5,6 +5,7 @@
 
 pub(crate) mod age;
 pub(crate) mod lease;
+mod orphans;
 pub(crate) mod reachability;
 pub(crate) mod restore;
 pub(crate) mod schedule;

@@ -35,7 +35,7 @@ use vlake_core::envelope::Format;
 use vlake_core::{Error, ErrorKind, MemoryBudget, Result, SnapshotId};
 use vlake_storage::{ObjectMetadata, PutOutcome};
 
-use crate::backup::BackupRecord;
+use crate::copy::BackupRecord;
 use crate::legacy::references::Reference;
 use crate::legacy::{FIRST_TAGGED_VERSION, LegacyObject};
 use crate::log::keys::CommitKey;

@@ -34,7 +34,7 @@ const BUNDLE_SIZE_BYTES: usize = 1 << 20;
 
 /// What the backups to a store have recorded about their copy of a table.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct BackupRecord {
+pub struct BackupRecord {
     /// The only entry that can be a placeholder.
     pub placeholder_id: SnapshotId,
     /// The head of the last backup.
@@ -56,7 +56,7 @@ struct Placeholder {
 type Bundle = Vec<(SnapshotId, Bytes)>;
 
 /// The entries that a backup has staged for a copy.
-pub(super) struct Import<'a> {
+pub struct Import<'a> {
     log: &'a Log,
     placeholder: Placeholder,
     bundle: Bundle,
@@ -64,7 +64,7 @@ pub(super) struct Import<'a> {
 }
 
 impl<'a> Import<'a> {
-    pub fn new(log: &'a Log, record: BackupRecord) -> Self {
+    pub(super) fn new(log: &'a Log, record: BackupRecord) -> Self {
         let nonce = log.objects.environment.generate_u64();
         let placeholder = Placeholder { record, nonce, bundle_count: 0, entry: Bytes::new() };
         Self { log, placeholder, bundle: Bundle::new(), bundle_size_bytes: 0 }

@@ -3,45 +3,43 @@
 //! copy, so a backup leaves every file with other content where it is.
 
 use futures::{StreamExt, TryStreamExt};
+use vlake_catalog::copy::RetainedObject;
+use vlake_catalog::{DataFile, is_managed_path};
 use vlake_core::{Error, ErrorKind, FileId, Result};
 use vlake_storage::is_listed_as_upload;
 
-use super::Round;
-use super::content::{RetainedObject, stream_retained_objects};
-use crate::log::objects::REQUEST_CONCURRENCY;
-use crate::{DataFile, is_managed_path};
+use crate::content::{check_content, confirm_miss, is_loss};
+use crate::{REQUEST_CONCURRENCY, Round};
 
-impl RetainedObject {
-    fn get_registered_file(&self) -> Option<&(FileId, DataFile)> {
-        self.file.as_ref().filter(|(_, file)| !is_managed_path(&file.path))
-    }
+fn get_registered_file(object: &RetainedObject) -> Option<&(FileId, DataFile)> {
+    object.file.as_ref().filter(|(_, file)| !is_managed_path(&file.path))
+}
 
-    /// Whether the backup may overwrite a copy that it cannot read because of `error`.
-    pub(super) fn is_replaceable(&self, error: &Error) -> bool {
-        self.get_registered_file().is_none() && self.is_loss(error)
-    }
+/// Whether the backup may overwrite a copy of `object` that it cannot read because of `error`.
+pub(crate) fn is_replaceable(object: &RetainedObject, error: &Error) -> bool {
+    get_registered_file(object).is_none() && is_loss(object, error)
 }
 
 impl Round<'_> {
-    /// As [`RetainedObject::check`] in the destination. A false miss of a registered file would let the
+    /// As [`check_content`] in the destination. A false miss of a registered file would let the
     /// backup overwrite another file, and that of a managed object only repeats its copy. An unreadable
     /// file counts as absent if its ETag is that of a backup's copy.
-    pub(super) async fn check_copy(&self, object: &RetainedObject) -> Result<u64> {
-        let (objects, create_check) = (&*self.destination.objects, self.backup.create_check);
-        let start_check = || object.check(objects, create_check);
-        let Some((_, file)) = object.get_registered_file() else { return start_check().await };
-        let error = match object.confirm_miss(&*objects.store, start_check).await {
-            Err(error) if !error.is_damage() && object.is_loss(&error) => error,
+    pub(crate) async fn check_copy(&self, object: &RetainedObject) -> Result<u64> {
+        let (copy, create_check) = (self.destination, self.backup.create_check);
+        let start_check = || check_content(object, copy, create_check);
+        let Some((_, file)) = get_registered_file(object) else { return start_check().await };
+        let error = match confirm_miss(object, &**copy.get_store(), start_check).await {
+            Err(error) if !error.is_damage() && is_loss(object, &error) => error,
             result => return result,
         };
-        let (source, destination) = (&*self.source.objects.store, &*objects.store);
+        let (source, destination) = (&**self.source.get_store(), &**copy.get_store());
         let DataFile { path, size_bytes, .. } = file;
-        match is_listed_as_upload(&objects.environment, source, destination, path, *size_bytes)
+        match is_listed_as_upload(copy.get_environment(), source, destination, path, *size_bytes)
             .await
         {
             // A new copy has the same content, so it destroys nothing.
             Ok(true) => Err(Error::new(ErrorKind::ObjectNotFound, error.to_string())),
-            Err(error) if !object.is_loss(&error) => Err(error),
+            Err(error) if !is_loss(object, &error) => Err(error),
             _ => Err(error.with_context(
                 "the destination has an unreadable file at the path of a registered file. Restore \
                  its drives, or delete it if a backup has written it",
@@ -50,12 +48,12 @@ impl Round<'_> {
     }
 
     /// Refuses the destination if it has another file at the path of a new file of the head.
-    pub(super) async fn check_registered_files(&self) -> Result<()> {
+    pub(crate) async fn check_registered_files(&self) -> Result<()> {
         let check = |it: RetainedObject| async move {
-            let Some((file_id, file)) = it.get_registered_file() else { return Ok(()) };
-            (self.backup.destination.check_path)(&file.path)?;
+            let Some((file_id, file)) = get_registered_file(&it) else { return Ok(()) };
+            (self.backup.check_path)(&file.path)?;
             if *file_id < self.copied_file_id_end
-                || self.head.get_removed_files().contains(*file_id)
+                || self.export.get_head().get_removed_files().contains(*file_id)
             {
                 return Ok(());
             }
@@ -65,16 +63,18 @@ impl Round<'_> {
                 _ => Ok(()),
             }
         };
-        let checks = stream_retained_objects(&self.reachability).map_ok(check);
+        let checks = self.export.stream_objects().map_ok(check);
         checks.try_buffer_unordered(REQUEST_CONCURRENCY).boxed().try_collect().await
     }
 
     /// Fails if `object` is a registered file, whose copy has `damage`. If only earlier snapshots need
     /// it, the error is a loss, and the copy starts after them.
-    pub(super) fn check_replacement(&self, object: &RetainedObject, damage: Error) -> Result<()> {
-        match object.get_registered_file() {
+    pub(crate) fn check_replacement(&self, object: &RetainedObject, damage: Error) -> Result<()> {
+        match get_registered_file(object) {
             None => Ok(()),
-            Some((file_id, _)) if self.head.get_removed_files().contains(*file_id) => Err(damage),
+            Some((file_id, _)) if self.export.get_head().get_removed_files().contains(*file_id) => {
+                Err(damage)
+            }
             Some((_, file)) => Err(create_path_error(file)),
         }
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use vlake_core::{Error, FileId, Result, SnapshotId};
 
-use super::content::RetainedObject;
+use super::RetainedObject;
 use crate::Snapshot;
 use crate::gc::reachability::{Extent, Reachability, drop_tombstones};
 use crate::log::objects::{REQUEST_CONCURRENCY, StoredObject};
@@ -18,7 +18,7 @@ use crate::state::tombstones::TombstoneBatch;
 /// A report names at most this many objects.
 const MAX_REPORTED_COUNT: usize = 1000;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Losses {
     objects: BTreeMap<Arc<str>, Error>,
     /// The head has removed them.
