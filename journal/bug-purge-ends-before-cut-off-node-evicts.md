@@ -1,4 +1,4 @@
-# A purge ends while a node that is cut off from the store caches the rows (open)
+# A purge ended while a node that is cut off from the store cached the rows
 
 **Found by** an independent tester (a model), as a lead.
 
@@ -8,8 +8,7 @@ index entry of the purged row. `docs/erasure.md` promises that no cache of a run
 **Cause.** The phase `caches` asks the members of the view, and the standalone nodes with a recent record. A node leaves the view when its heartbeat is 20 s old.
 It learns of a purge only from the table's log, so it cannot evict before it reaches the store again.
 
-**Why it is open.** No fix was tried. The others cannot tell such a node from a stopped one, for which a purge must not wait. So the node would have to empty
-its own caches before its heartbeat expires, and then every outage of the store would empty all caches of the cluster. Check that `/readyz` succeeds on every
-node when a purge ends.
+**Fix.** Each node has a [cache lease](cache-leases.md), and clears its caches before that expires.
 
-**Test.** `test_purge_erases_the_cache_of_a_node_that_is_cut_off_from_the_store` in `python/tests/test_minio.py` is an expected failure. It passes if the node keeps its connection.
+**Test.** `test_purge_erases_the_cache_of_a_node_that_is_cut_off_from_the_store` in `python/tests/test_minio.py`. Its node now gets a lease of 20 s, because the purge
+would otherwise wait for an hour.

@@ -14,3 +14,5 @@ The phase `caches` lasts until the record of every live node has the purge. As w
 cannot write to the store, or that runs 081f52b, is still not waited for. The status of a purge takes one more listing.
 
 **Tests.** `purge_waits_for_a_standalone_node` and `purge_waits_for_each_live_node_on_either_side_and_not_for_a_dead_one` in `vlake-node`.
+
+**Later.** [Cache leases](cache-leases.md) have replaced these records.

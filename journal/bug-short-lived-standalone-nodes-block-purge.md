@@ -17,5 +17,4 @@ the first member of a cluster, until it is ready and has written the cluster's r
 
 **Tests.** `purge_ends_and_stays_done_while_short_lived_standalone_nodes_start` and `purge_is_done_on_a_standalone_node_beside_a_cluster_without_an_index_node` in `vlake-node`.
 
-**Open.** `purge_stays_done_while_a_slow_standalone_node_starts` is an expected failure. Such a node may serve with an old disk cache, so a purge that ignored
-it for longer could end too early.
+**Later.** A slow start still revoked `done`, as `purge_stays_done_while_a_slow_standalone_node_starts` showed. [Cache leases](cache-leases.md) have replaced these records, and that test passes.

@@ -12,7 +12,7 @@ says what a purge promises.
 | Centroids and the transform | The same. A cluster of one row has that row as its centroid, and the mean of a table of one row is that row. |
 | The ground truth | The same. It holds sampled rows and clients' queries. |
 | Uploads of failed writes | GC lists every data bucket once, and the fence rises to the purge's generation. |
-| Memory, the disk cache and sampled queries | Each node evicts them when it reads that GC has finished. |
+| Memory, the disk cache and sampled queries | Each node evicts them when it reads that GC has finished, or [loses its lease](cache-leases.md). |
 
 A fold would drop the index entries for less, but keeps the model and the ground truth. So a purge always rebuilds an indexed table.
 

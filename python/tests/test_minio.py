@@ -87,7 +87,6 @@ def test_first_append_after_a_start_succeeds_with_slow_listings(monkeypatch):
 
 
 @pytest.mark.skipif(S3_ENDPOINT is None, reason="needs .ci/with-minio")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a purge asks only the members")
 def test_purge_erases_the_cache_of_a_node_that_is_cut_off_from_the_store(monkeypatch, tmp_path):
     for variable, value in S3_VARIABLES.items():
         monkeypatch.setenv(variable, value)
@@ -116,7 +115,7 @@ def test_purge_erases_the_cache_of_a_node_that_is_cut_off_from_the_store(monkeyp
         table.request_rebuild(wait=True)
         monkeypatch.setenv("AWS_ENDPOINT_URL", endpoint)
         flags = ["--roles", "query", "--index-cache-limit", "64KiB", "--cache-dir", str(tmp_path)]
-        with run_node(store, *flags) as (peer, peer_url):
+        with run_node(store, *flags, "--cache-lease-seconds", "20") as (peer, peer_url):
             peer_table = vlake.connect(peer_url).open_table("items")
             wait_until(warm_cache)
             is_cut_off.set()

@@ -1,6 +1,6 @@
 """Healthy tables in a store whose other tables give read errors."""
 
-from conftest import fetch_json, run_node, wait_until
+from conftest import run_node
 
 import vlake
 
@@ -30,17 +30,10 @@ def test_standalone_node_confirms_a_purge_beside_an_unreadable_table(tmp_path):
     with run_node(tmp_path, "--small-thresholds") as (_, url), vlake.connect(url) as connection:
         table = connection.create_table("healthy", 1)
         table.append([{"id": it, "vector": [1.0]} for it in range(2)])
-        table.delete([0])
         table.set_retention(0)
-        table.purge()
-
-        def is_purge_done():
-            return fetch_json(f"{url}/v1/tables/healthy/purge")["phase"] == "done"
-
-        # A standalone node that runs already would take a minute to notice the purge.
-        wait_until(is_purge_done)
         connection.create_table("unreadable", 1)
         make_log_unreadable(tmp_path / "unreadable")
         with run_node(tmp_path, "--small-thresholds", "--standalone", "--roles", "ingest"):
-            wait_until(lambda: any(tmp_path.glob("_cluster/standalone/*")))
-            wait_until(is_purge_done)
+            assert len(list(tmp_path.glob("_cluster/leases/*"))) == 2
+            table.delete([1])
+            table.purge(wait=True, timeout=150)

@@ -28,7 +28,7 @@ pub use load::{
 pub use operations::{
     BackupRequest, BackupResponse, ClusterStatus, Faults, LatencyProfile, NodeStatus, StoreLatency,
 };
-pub use purge::{PurgePhase, PurgeRequest, PurgeResponse, PurgeStatus, UnpurgedFile};
+pub use purge::{PurgePhase, PurgeRequest, PurgeResponse, PurgeStatus, ReleasedNode, UnpurgedFile};
 pub use search::{
     BatchSearchRequest, BatchSearchResponse, SearchRequest, SearchResponse, SearchResult,
     SearchStats,

@@ -59,11 +59,19 @@ pub struct PurgeStatus {
     /// The snapshot that recorded the purge. Null if the table has had none.
     pub snapshot: Option<u64>,
     pub phase: PurgePhase,
-    /// In the phase `caches`, the nodes that have not confirmed the erasure.
+    /// The nodes whose cache leases delay this purge, in the phase `caches`, or an earlier one.
     pub waiting_nodes: Vec<String>,
     /// The purges up to this snapshot are done, also while a later one is not.
     #[serde(default)]
     pub completed_snapshot: Option<u64>,
+}
+
+/// A node that is gone for good, with its caches.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ReleasedNode {
+    /// As `waiting_nodes` of a purge's status names it.
+    pub node: String,
 }
 
 /// What a purge waits for.

@@ -315,6 +315,12 @@ impl Client {
         self.connection.fetch_json(self.create_get(&["v1", "cluster"])).await
     }
 
+    /// Declares that a node of [`PurgeStatus::waiting_nodes`] is gone for good.
+    pub async fn release_node(&self, request: &ReleasedNode) -> Result<ReleasedNode> {
+        let call = self.connection.create_request(Method::POST, &["v1", "cluster", "release-node"]);
+        self.connection.fetch_json(call.json(request)).await
+    }
+
     pub async fn has_index_node(&self) -> Result<bool> {
         let nodes = self.get_cluster_status().await?.nodes;
         Ok(nodes.iter().any(|node| node.roles.iter().any(|role| role == "index")))

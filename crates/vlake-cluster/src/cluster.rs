@@ -250,6 +250,11 @@ impl Cluster {
         self.shared.registry.insert(service, handler);
     }
 
+    /// Frees the name of `service`, for a component that starts again.
+    pub fn unregister<Request, Response>(&self, service: &Service<Request, Response>) {
+        self.shared.registry.remove(service);
+    }
+
     /// Calls `service` on the node at `address`, which may be this one. Returns the handler's
     /// result, or `Unavailable`, after which the handler may still run, at most once.
     pub async fn call<Request: Serialize, Response: DeserializeOwned>(

@@ -8,10 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use vlake_core::envelope::Format;
 use vlake_core::{Error, Result};
-use vlake_storage::Store;
+use vlake_storage::{ObjectMetadata, Store};
 
 use crate::earlier_releases::is_earlier_heartbeat;
-use crate::evictions::STANDALONE_PREFIX;
 use crate::{Address, proof};
 
 pub(crate) const CLUSTER_DIRECTORY: &str = "_cluster";
@@ -32,49 +31,46 @@ pub async fn exchange_heartbeats(
 ) -> Result<Vec<Address>> {
     let own_path = get_path(address);
     store.put(&own_path, create_content()).await?;
-    let (mut addresses, _) = select_live_nodes(store, &own_path, timeout).await?;
+    let mut addresses = select_live_nodes(store, &own_path, timeout).await?;
     addresses.retain(|other| **other != *address);
     Ok(addresses)
 }
 
-/// Returns the addresses of the live members, and the paths of the live standalone nodes' records.
-pub async fn list_live_nodes(
-    store: &dyn Store,
-    timeout: Duration,
-) -> Result<(Vec<Address>, Vec<String>)> {
-    // After a failure, the time is that of an earlier put, so no live node counts as dead.
+/// Each object of the cluster, with its age.
+pub async fn list_object_ages(store: &dyn Store) -> Result<Vec<(ObjectMetadata, Duration)>> {
+    // After a failure, the time is that of an earlier put, so no object seems older than it is.
     store.put(TIME_PATH, create_content()).await.ok();
-    select_live_nodes(store, TIME_PATH, timeout).await
+    list_ages(store, TIME_PATH).await
 }
 
-/// Also deletes what dead nodes have left. The caller has put `time_path`, which tells the store's time.
-/// Another object's timestamp may be in the future, after a copy or a change of the clock.
+/// The caller has put `time_path`, which tells the store's time. Another object's timestamp may be in the
+/// future, after a copy or a change of the clock.
+async fn list_ages(store: &dyn Store, time_path: &str) -> Result<Vec<(ObjectMetadata, Duration)>> {
+    let objects = store.list_all(CLUSTER_DIRECTORY).await?;
+    let time_object = objects.iter().find(|object| object.path == time_path);
+    let now = time_object.map_or(Duration::ZERO, |object| object.modified_at);
+    let ages = Vec::from_iter(objects.iter().map(|it| now.saturating_sub(it.modified_at)));
+    Ok(objects.into_iter().zip(ages).collect())
+}
+
+/// Also deletes what dead nodes have left.
 async fn select_live_nodes(
     store: &dyn Store,
     time_path: &str,
     timeout: Duration,
-) -> Result<(Vec<Address>, Vec<String>)> {
-    let objects = store.list_all(CLUSTER_DIRECTORY).await?;
-    let time_object = objects.iter().find(|object| object.path == time_path);
-    let now = time_object.map_or(Duration::ZERO, |object| object.modified_at);
-    let (mut addresses, mut standalone_paths) = (Vec::new(), Vec::new());
-    for object in &objects {
-        let age = now.saturating_sub(object.modified_at);
+) -> Result<Vec<Address>> {
+    let mut addresses = Vec::new();
+    for (object, age) in list_ages(store, time_path).await? {
         match object.path.rsplit_once('/') {
-            _ if is_earlier_heartbeat(object) && age <= timeout => {}
+            _ if is_earlier_heartbeat(&object) && age <= timeout => {}
             Some((PREFIX, address)) if age <= timeout => addresses.push(address.into()),
-            Some((STANDALONE_PREFIX, _)) if age <= timeout => {
-                standalone_paths.push(object.path.clone());
-            }
-            Some((PREFIX | STANDALONE_PREFIX | proof::PREFIX, _))
-                if age > timeout * DELETION_AGE_FACTOR =>
-            {
+            Some((PREFIX | proof::PREFIX, _)) if age > timeout * DELETION_AGE_FACTOR => {
                 store.delete(&object.path).await?;
             }
             _ => {}
         }
     }
-    Ok((addresses, standalone_paths))
+    Ok(addresses)
 }
 
 /// Whether any heartbeat is younger than `timeout`. It writes nothing, so `now` is the caller's time.

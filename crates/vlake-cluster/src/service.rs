@@ -73,6 +73,10 @@ impl Registry {
         assert!(previous.is_none(), "service {name} is registered twice");
     }
 
+    pub fn remove<Request, Response>(&self, service: &Service<Request, Response>) {
+        self.handlers.write().remove(service.name);
+    }
+
     pub fn dispatch(&self, request: Bytes) -> BoxFuture<'static, Bytes> {
         let Ok((name, argument)) = postcard::take_from_bytes::<&str>(&request) else {
             return reply_with_error(Error::unavailable("request has no service name"));

@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::sleep;
 use vlake_cluster::{
-    Cluster, ClusterOptions, LocalNetwork, Member, MemberState, Partition, Role, Service, View,
-    list_live_nodes,
+    Cluster, ClusterOptions, Lease, LeaseHolder, LocalNetwork, Member, MemberState, Partition,
+    Role, Service, View, list_live_leases,
 };
 use vlake_core::{Environment, Error, ErrorKind};
 use vlake_storage::{InstrumentedStore, MemoryStore, RequestKind, S3Options, Store, open_store};
@@ -263,16 +263,15 @@ async fn idle_traffic_of_a_node_is_bounded_in_a_cluster_of_200() {
 }
 
 #[tokio::test]
-async fn future_timestamp_of_another_object_ends_no_heartbeat() {
+async fn future_timestamp_of_another_object_ends_no_lease() {
     let directory = tempfile::tempdir().unwrap();
     let store = open_store(directory.path().to_str().unwrap(), &S3Options::default()).unwrap();
-    for path in ["_cluster/nodes/node:1", "_cluster/standalone-nodes/1", "_cluster/secret"] {
-        store.put(path, "".into()).await.unwrap();
-    }
+    store.put("_cluster/secret", "".into()).await.unwrap();
+    let lease = Lease { is_standalone: false, duration: 600 * SECOND, purges: Default::default() };
+    LeaseHolder::new("node:1", 1).write_lease(&*store, &lease).await.unwrap();
     let secret = std::fs::File::open(directory.path().join("_cluster/secret")).unwrap();
     secret.set_modified(secret.metadata().unwrap().modified().unwrap() + 3600 * SECOND).unwrap();
-    let (members, standalone_paths) = list_live_nodes(&*store, 600 * SECOND).await.unwrap();
-    assert_eq!((members.len(), standalone_paths.len()), (1, 1));
+    assert_eq!(list_live_leases(&*store).await.unwrap().len(), 1);
 }
 
 fn create_view(states: &[MemberState]) -> View {

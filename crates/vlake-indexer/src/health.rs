@@ -23,6 +23,8 @@ const CHECK_TIMEOUT: Duration = Duration::from_millis(700);
 
 pub fn register_service(node: &Arc<NodeContext>, catalog: Catalog) {
     let weak_node = Arc::downgrade(node);
+    // A node may have run an earlier indexer.
+    node.cluster.unregister(&CHECK_PROGRESS);
     node.cluster.register(&CHECK_PROGRESS, move |name: Arc<str>| {
         let (node, catalog) = (weak_node.upgrade(), catalog.clone());
         async move {

@@ -1,162 +1,176 @@
-//! Makes a purge wait for the caches of the nodes that its node cannot call: the standalone nodes and,
-//! from one of those, the cluster.
+//! The last phase of a purge, which is the same on every node, member or standalone.
+//!
+//! A node that reads that GC has collected a purge evicts its rows, and acknowledges that in its cache
+//! lease. A node that then finds the acknowledgement in all live leases commits the purge's completion.
+//! A node that loses its lease clears its caches. See journal/cache-leases.md.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::future;
-use parking_lot::Mutex;
+use futures::future::{self, RemoteHandle};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, timeout};
-use vlake_catalog::{Catalog, Snapshot};
-use vlake_cluster::{
-    Address, Cluster, ClusterOptions, EvictionOwner, EvictionRecord, Role, list_live_nodes,
-};
-use vlake_core::{ErrorKind, Result, SnapshotId};
+use tokio::time::{sleep, timeout};
+use vlake_catalog::{Catalog, Snapshot, Table};
+use vlake_cluster::Cluster;
+use vlake_core::{Environment, ErrorKind, Result, SnapshotId};
 use vlake_query::QueryEngine;
-use vlake_storage::Store;
 
-#[derive(Clone)]
+use crate::cache_lease::CacheLease;
+
+const TABLE_DISCOVERY_INTERVAL: Duration = Duration::from_secs(2);
+/// A running search or load can delay an eviction.
+const EVICTION_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// The members of a cluster together read the leases about once in this time while a purge waits.
+const COMPLETION_INTERVAL: Duration = Duration::from_secs(2);
+/// A node without a lease reads each table's log this often, and waits this long for it.
+const HEAD_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
 pub(crate) struct Evictions {
-    pub store: Arc<dyn Store>,
+    pub environment: Environment,
     pub catalog: Catalog,
     pub cluster: Cluster,
     pub query_engine: QueryEngine,
-    pub owner: EvictionOwner,
-    pub options: ClusterOptions,
+    pub lease: Arc<CacheLease>,
+    /// Makes the purges that wait read the leases at once.
+    pub completion_requests: Notify,
 }
 
-/// Attempts per `heartbeat_interval` at the evictions that are due when a node starts.
-const INITIAL_ATTEMPT_COUNT: u32 = 20;
-
-/// As in [`EvictionRecord::purges`].
-type Purges = Mutex<BTreeMap<u128, SnapshotId>>;
-
 impl Evictions {
-    /// Asks for the eviction of the purge with `snapshot`. Returns the nodes that have not completed it.
-    pub async fn list_waiting_nodes(
-        &self,
-        head: &Snapshot,
-        snapshot: SnapshotId,
-    ) -> Result<Vec<Address>> {
-        let (store, timeout) = (&*self.store, self.options.heartbeat_timeout);
-        let others = self.owner.list_waiting_nodes(store, timeout, head.get_uuid(), snapshot);
-        let (members, others) =
-            future::join(self.query_engine.evict_purged_rows(head), others).await;
-        Ok([members, others?].concat())
-    }
-
-    /// Never returns. A table that is slow to open must not make the node look dead.
-    pub async fn publish_records(self) {
-        let (purges, update) = (Purges::default(), Notify::new());
-        future::join(self.run_evictions(&purges, &update), self.write_records(&purges, &update))
+    /// Never returns.
+    pub async fn run(self: Arc<Self>) {
+        future::join3(self.lease.run_renewals(), self.clear_after_losses(), self.follow_tables())
             .await;
     }
 
-    /// Notifies `update` after the first complete round or one interval, and then when `purges` change.
-    async fn run_evictions(&self, purges: &Purges, update: &Notify) {
-        let interval = self.options.heartbeat_interval;
-        let (mut heads, mut notified_purges) = (BTreeMap::new(), None);
-        let initial_deadline = Instant::now() + interval;
+    async fn clear_after_losses(&self) {
+        let mut losses = self.lease.watch_losses();
+        while losses.changed().await.is_ok() {
+            self.query_engine.clear_caches(None).await;
+        }
+    }
+
+    /// Each table has its own task, so that one that cannot be read delays only its own purges.
+    async fn follow_tables(self: &Arc<Self>) {
+        let mut tasks: BTreeMap<String, RemoteHandle<()>> = BTreeMap::new();
         loop {
-            let result = if self.is_publisher() {
-                self.evict_tables(&mut heads, purges).await
-            } else {
-                heads.clear();
-                purges.lock().clear();
-                Ok(false)
-            };
-            if let Err(error) = &result {
-                tracing::debug!(%error, "cannot list the tables for evictions");
+            let names = self.catalog.list_known_tables().await;
+            let names =
+                names.inspect_err(|error| tracing::debug!(%error, "cannot list the tables"));
+            for name in names.into_iter().flatten() {
+                tasks.entry(name).or_insert_with_key(|name| {
+                    self.environment.spawn_scoped(self.clone().follow_table(name.clone()))
+                });
             }
-            let is_initial = notified_purges.is_none() && Instant::now() < initial_deadline;
-            if is_initial && !result.unwrap_or(false) {
-                sleep(interval / INITIAL_ATTEMPT_COUNT).await;
-                continue;
-            }
-            let current_purges = Some(purges.lock().clone());
-            if notified_purges != current_purges {
-                notified_purges = current_purges;
-                update.notify_one();
-            }
-            sleep(interval).await;
+            sleep(TABLE_DISCOVERY_INTERVAL).await;
         }
     }
 
-    pub async fn delete_standalone_record(&self) {
-        if self.owner != EvictionOwner::Cluster {
-            // A record that stays behind expires.
-            let deletion = self.owner.delete_record(&*self.store);
-            timeout(self.options.heartbeat_interval, deletion).await.ok();
-        }
-    }
-
-    /// One member speaks for the cluster: an index node if there is one.
-    fn is_publisher(&self) -> bool {
-        let view = self.cluster.get_view();
-        let roles = [Role::Index, Role::Query, Role::Ingest];
-        let leader = roles.into_iter().find_map(|role| view.select_leader(role, 0));
-        self.owner != EvictionOwner::Cluster
-            || leader.is_some_and(|it| it.address == *self.cluster.get_address())
-    }
-
-    /// The receivers in `heads` make the tables poll their logs. Returns whether all evictions are complete.
-    async fn evict_tables(
-        &self,
-        heads: &mut BTreeMap<String, watch::Receiver<Option<Snapshot>>>,
-        purges: &Purges,
-    ) -> Result<bool> {
-        let mut is_complete = true;
-        for name in self.catalog.list_known_tables().await? {
-            if heads.contains_key(&name) {
-                continue;
-            }
+    async fn follow_table(self: Arc<Self>, name: String) {
+        let table = loop {
             match self.catalog.open_log(&name).await {
-                Err(error) if error.kind() == ErrorKind::TableNotFound => {}
-                // The record omits this table, so only its own purges wait.
-                Err(error) => {
-                    tracing::debug!(table = name, %error, "cannot open a table for evictions");
-                    is_complete = false;
-                }
-                Ok(table) => drop(heads.insert(name, table.watch_head())),
+                Ok(table) => break table,
+                Err(error) => tracing::debug!(table = name, %error, "cannot open a table"),
             }
-        }
-        let mut table_uuids = Vec::new();
-        for receiver in heads.values() {
-            let Some(head) = receiver.borrow().clone() else { continue };
-            let Some(purge) = head.get_collected_purge() else { continue };
-            table_uuids.push(head.get_uuid());
-            if purges.lock().get(&head.get_uuid()) >= Some(&purge.snapshot) {
-                continue;
-            }
-            if self.query_engine.evict_purged_rows(&head).await.is_empty() {
-                purges.lock().insert(head.get_uuid(), purge.snapshot);
-            } else {
-                is_complete = false;
-            }
-        }
-        table_uuids.sort_unstable();
-        purges.lock().retain(|uuid, _| table_uuids.binary_search(uuid).is_ok());
-        Ok(is_complete)
+            sleep(TABLE_DISCOVERY_INTERVAL).await;
+        };
+        future::join(self.follow_purges(&table), self.check_head_without_lease(&table)).await;
     }
 
-    /// Even the first record waits for `update`. Without the purges from before the node's start, it
-    /// would reopen them, for `heartbeat_timeout` if the node is killed.
-    async fn write_records(&self, purges: &Purges, update: &Notify) {
-        let is_standalone = self.owner != EvictionOwner::Cluster;
-        if is_standalone {
-            // This deletes the records of killed nodes from a store that has no cluster.
-            list_live_nodes(&*self.store, self.options.heartbeat_timeout).await.ok();
-        }
+    /// No purge waits for a node without a lease. It may refill its caches only while it can read the
+    /// log, as on a store that is full, because it then learns of a purge by itself.
+    async fn check_head_without_lease(&self, table: &Table) {
         loop {
-            timeout(self.options.heartbeat_interval, update.notified()).await.ok();
-            let address = self.cluster.get_address().clone();
-            let record = EvictionRecord { address, purges: purges.lock().clone() };
-            if (is_standalone || !record.purges.is_empty() && self.is_publisher())
-                && let Err(error) = self.owner.write_record(&*self.store, &record).await
+            sleep(HEAD_CHECK_INTERVAL).await;
+            if !self.lease.is_held()
+                && !matches!(timeout(HEAD_CHECK_INTERVAL, table.get_fresh_head()).await, Ok(Ok(_)))
+                && !self.lease.is_held()
             {
-                tracing::debug!(%error, "cannot write the eviction record");
+                self.query_engine.clear_caches(Some(table.get_name())).await;
             }
         }
     }
+
+    async fn follow_purges(&self, table: &Table) {
+        let get_progress = |head: &Option<Snapshot>| {
+            let head = head.as_ref()?;
+            Some((
+                head.get_uuid(),
+                head.get_collected_purge()?.snapshot,
+                head.get_completed_purge(),
+            ))
+        };
+        let mut heads = table.watch_head();
+        loop {
+            let progress = get_progress(&heads.borrow_and_update());
+            let finish_purge = async {
+                if let Some((uuid, snapshot, completed_snapshot)) = progress {
+                    self.evict_rows(table).await;
+                    if completed_snapshot < Some(snapshot) {
+                        self.lease.acknowledge_purge(uuid, snapshot).await;
+                        self.complete_purge(table, uuid, snapshot).await;
+                    }
+                    self.lease.remove_acknowledgement(uuid);
+                }
+                future::pending().await
+            };
+            tokio::select! {
+                biased;
+                is_open = wait_for_head(&mut heads, |head| get_progress(head) != progress) => {
+                    if !is_open {
+                        return;
+                    }
+                }
+                () = finish_purge => {}
+            }
+        }
+    }
+
+    async fn evict_rows(&self, table: &Table) {
+        while let Ok(head) = table.get_cached_head()
+            && !self.query_engine.evict_purged_rows(&head).await
+        {
+            sleep(EVICTION_RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Returns when this node has committed the completion, or the table is dropped.
+    async fn complete_purge(&self, table: &Table, uuid: u128, snapshot: SnapshotId) {
+        loop {
+            let request = self.completion_requests.notified();
+            match self.try_completion(table, uuid, snapshot).await {
+                Ok(true) => return,
+                Err(error) if error.kind() != ErrorKind::Conflict => {
+                    tracing::debug!(table = table.get_name(), %error, "cannot complete a purge");
+                }
+                _ => {}
+            }
+            let member_count = self.cluster.get_view().members.len().max(1);
+            timeout(COMPLETION_INTERVAL * member_count as u32, request).await.ok();
+        }
+    }
+
+    async fn try_completion(
+        &self,
+        table: &Table,
+        uuid: u128,
+        snapshot: SnapshotId,
+    ) -> Result<bool> {
+        if !self.lease.list_waiting_nodes(uuid, snapshot).await?.is_empty() {
+            return Ok(false);
+        }
+        let head = table.get_fresh_head().await?;
+        if head.get_uuid() == uuid && head.get_completed_purge() < Some(snapshot) {
+            table.complete_purge(&head, snapshot).await?;
+        }
+        Ok(true)
+    }
+}
+
+/// Returns false if the table is closed.
+async fn wait_for_head(
+    heads: &mut watch::Receiver<Option<Snapshot>>,
+    is_expected: impl FnMut(&Option<Snapshot>) -> bool,
+) -> bool {
+    heads.wait_for(is_expected).await.is_ok()
 }

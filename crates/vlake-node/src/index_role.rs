@@ -1,8 +1,8 @@
 //! The background work of an index node.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use futures::future::RemoteHandle;
+use futures::future::{self, RemoteHandle};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use vlake_catalog::Catalog;
@@ -12,6 +12,7 @@ use vlake_indexer::{Indexer, IndexerOptions};
 use vlake_storage::Store;
 use vlake_table::SurveyBudget;
 
+use crate::cache_lease::CacheLease;
 use crate::hints::CacheWarmer;
 use crate::legacy::record_all_columns;
 
@@ -24,6 +25,7 @@ pub(crate) struct IndexServices {
     pub catalog: Catalog,
     pub cluster: Cluster,
     pub warmer: Arc<CacheWarmer>,
+    pub lease: Arc<CacheLease>,
     pub write_budget: MemoryBudget,
     pub options: IndexerOptions,
 }
@@ -32,7 +34,7 @@ pub(crate) struct IndexServices {
 pub(crate) struct IndexRole {
     /// `None` while the work is paused.
     tasks: Arc<Mutex<Option<Tasks>>>,
-    _supervision: Option<RemoteHandle<()>>,
+    _supervision: RemoteHandle<()>,
 }
 
 struct Tasks {
@@ -43,7 +45,10 @@ struct Tasks {
 
 impl IndexRole {
     pub fn start(services: IndexServices) -> Self {
-        Self { tasks: Arc::new(Mutex::new(Some(services.start_tasks()))), _supervision: None }
+        let tasks = Arc::new(Mutex::new(Some(services.start_tasks())));
+        let (environment, weak_tasks) = (services.environment.clone(), Arc::downgrade(&tasks));
+        let supervise = async move { services.restart_after_lease_losses(&weak_tasks).await };
+        Self { tasks, _supervision: environment.spawn_scoped(supervise) }
     }
 
     /// For a node outside the store's cluster. It works only while that has no live node, whose work
@@ -52,20 +57,23 @@ impl IndexRole {
         let tasks = Arc::new(Mutex::new(None));
         let (environment, weak_tasks) = (services.environment.clone(), Arc::downgrade(&tasks));
         let supervise = async move {
-            loop {
-                let now = services.environment.get_unix_time();
-                if let Ok(has_cluster) =
-                    has_live_nodes(&*services.store, now, options.heartbeat_timeout).await
-                    && let Some(tasks) = weak_tasks.upgrade()
-                {
-                    let mut tasks = tasks.lock();
-                    *tasks = (!has_cluster)
-                        .then(|| tasks.take().unwrap_or_else(|| services.start_tasks()));
+            let follow_cluster = async {
+                loop {
+                    let now = services.environment.get_unix_time();
+                    if let Ok(has_cluster) =
+                        has_live_nodes(&*services.store, now, options.heartbeat_timeout).await
+                        && let Some(tasks) = weak_tasks.upgrade()
+                    {
+                        let mut tasks = tasks.lock();
+                        *tasks = (!has_cluster)
+                            .then(|| tasks.take().unwrap_or_else(|| services.start_tasks()));
+                    }
+                    sleep(options.heartbeat_interval).await;
                 }
-                sleep(options.heartbeat_interval).await;
-            }
+            };
+            future::join(follow_cluster, services.restart_after_lease_losses(&weak_tasks)).await;
         };
-        Self { tasks, _supervision: Some(environment.spawn_scoped(supervise)) }
+        Self { tasks, _supervision: environment.spawn_scoped(supervise) }
     }
 
     pub fn discover_tables(&self) {
@@ -76,8 +84,19 @@ impl IndexRole {
 }
 
 impl IndexServices {
+    /// The work holds models and rows in memory, for which a purge no longer waits then.
+    async fn restart_after_lease_losses(&self, tasks: &Weak<Mutex<Option<Tasks>>>) {
+        let mut losses = self.lease.watch_losses();
+        while losses.changed().await.is_ok()
+            && let Some(tasks) = tasks.upgrade()
+        {
+            let mut tasks = tasks.lock();
+            *tasks = tasks.take().map(drop).map(|()| self.start_tasks());
+        }
+    }
+
     fn start_tasks(&self) -> Tasks {
-        let Self { environment, store, catalog, cluster, warmer, write_budget, options } = self;
+        let Self { environment, store, catalog, cluster, warmer, write_budget, options, .. } = self;
         let collected_catalog = catalog.clone();
         let collect_garbage = async move { collected_catalog.run_garbage_collection().await };
         let budget =

@@ -5,6 +5,7 @@
 
 mod attributes;
 mod backup;
+mod cache_lease;
 mod evictions;
 mod file_comparison;
 mod files;
@@ -25,15 +26,13 @@ mod writes;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::RemoteHandle;
+use futures::future::{self, RemoteHandle};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::timeout;
 use vlake_api::{ClusterStatus, NodeStatus};
 use vlake_catalog::{Catalog, Snapshot, Table};
-use vlake_cluster::{
-    Cluster, EvictionOwner, Member, MemberState, Role, Transport, get_api_address,
-};
+use vlake_cluster::{Cluster, Member, MemberState, Role, Transport, get_api_address};
 use vlake_core::{
     CallTimer, Deadline, Environment, Error, ErrorKind, MemoryBudget, PriorityBoost, Result,
     SnapshotId,
@@ -43,6 +42,7 @@ use vlake_query::{QueryEngine, QueryOptions};
 use vlake_storage::{LimitedStore, MemoryStore, Store, StoreClass};
 use vlake_table::{ColumnBudgets, Reader, Writer};
 
+use crate::cache_lease::CacheLease;
 use crate::evictions::Evictions;
 use crate::hints::CacheWarmer;
 use crate::index_role::{IndexRole, IndexServices};
@@ -66,7 +66,9 @@ struct Shared {
     writer: Writer,
     index_gate: IndexGate,
     query_engine: QueryEngine,
-    evictions: Evictions,
+    evictions: Arc<Evictions>,
+    /// Outlasts `tasks`, because a node that drains still has its caches.
+    eviction_task: Mutex<Option<RemoteHandle<()>>>,
     max_compared_size_bytes: u64,
     search_counters: SearchCounters,
     write_budget: MemoryBudget,
@@ -83,7 +85,6 @@ struct Shared {
 struct Tasks {
     _warm_up: RemoteHandle<()>,
     _upgrade: RemoteHandle<()>,
-    _eviction_records: RemoteHandle<()>,
     index_role: Option<IndexRole>,
 }
 
@@ -143,29 +144,34 @@ impl Node {
             options.table,
         );
         let index_gate = IndexGate::new(cluster.clone(), options.indexer.clone());
-        cluster.join(MemberState::Warming).await;
+        let lease = Arc::new(CacheLease::new(
+            &environment,
+            store.clone(),
+            &address,
+            options.is_standalone,
+            options.cache_lease_duration,
+        ));
+        future::join(lease.acquire(), cluster.join(MemberState::Warming)).await;
 
         let is_ready = watch::Sender::new(false);
         let warm_up = warm_up(query_engine.clone(), cluster.clone(), is_ready.clone(), boost);
         let _warm_up = environment.spawn_scoped(warm_up);
-        let evictions = Evictions {
-            store: store.clone(),
+        let evictions = Arc::new(Evictions {
+            environment: environment.clone(),
             catalog: catalog.clone(),
             cluster: cluster.clone(),
             query_engine: query_engine.clone(),
-            owner: match options.is_standalone {
-                true => EvictionOwner::Standalone(environment.generate_u64()),
-                false => EvictionOwner::Cluster,
-            },
-            options: options.cluster.clone(),
-        };
-        let _eviction_records = environment.spawn_scoped(evictions.clone().publish_records());
+            lease: lease.clone(),
+            completion_requests: Notify::new(),
+        });
+        let eviction_task = Mutex::new(Some(environment.spawn_scoped(evictions.clone().run())));
         let services = IndexServices {
             environment: environment.clone(),
             store: write_store,
             catalog: catalog.clone(),
             cluster: cluster.clone(),
             warmer,
+            lease,
             write_budget: write_budget.clone(),
             options: options.indexer,
         };
@@ -176,7 +182,7 @@ impl Node {
         let upgraded_catalog = catalog.clone();
         let _upgrade =
             environment.spawn_scoped(async move { upgraded_catalog.upgrade_tables().await });
-        let tasks = Tasks { _warm_up, _upgrade, _eviction_records, index_role };
+        let tasks = Tasks { _warm_up, _upgrade, index_role };
         let tasks = Mutex::new(Some(tasks));
         let thread_count = environment.get_compute().get_thread_count();
         let shared = Shared {
@@ -189,6 +195,7 @@ impl Node {
             index_gate,
             query_engine,
             evictions,
+            eviction_task,
             max_compared_size_bytes: options.max_compared_size_bytes,
             search_counters: SearchCounters::register(),
             verify_budget: MemoryBudget::new(
@@ -233,11 +240,11 @@ impl Node {
         self.shared.query_engine.hand_over_shards(timeout).await;
     }
 
-    /// Ends the background work and leaves the cluster.
+    /// Ends the background work, leaves the cluster and releases the cache lease.
     pub async fn stop(&self) {
         self.end_tasks();
-        self.shared.cluster.leave().await;
-        self.shared.evictions.delete_standalone_record().await;
+        future::join(self.shared.cluster.leave(), self.shared.evictions.lease.release()).await;
+        self.shared.eviction_task.lock().take();
     }
 
     pub fn get_cluster_status(&self) -> ClusterStatus {
@@ -322,7 +329,14 @@ async fn warm_up(
 ) {
     /// Without its optional shards a node calls their owners, which costs more CPU time.
     const OPTIONAL_SHARD_TIMEOUT: Duration = Duration::from_secs(30);
-    query_engine.wait_for_own_shards().await;
+    /// After this, the disk cache loses the objects of the tables that are not open yet.
+    const DISK_CACHE_TIMEOUT: Duration = Duration::from_secs(60);
+    // No purge has waited for the disk cache of an earlier process.
+    let is_loaded = timeout(DISK_CACHE_TIMEOUT, query_engine.wait_for_own_shards()).await.is_ok();
+    query_engine.remove_unused_disk_objects().await;
+    if !is_loaded {
+        query_engine.wait_for_own_shards().await;
+    }
     drop(boost);
     cluster.set_state(MemberState::Ready).await;
     timeout(OPTIONAL_SHARD_TIMEOUT, query_engine.wait_until_warm()).await.ok();

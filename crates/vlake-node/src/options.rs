@@ -1,5 +1,7 @@
 //! A node's settings, and the division of its memory limit.
 
+use std::time::Duration;
+
 use vlake_catalog::CatalogOptions;
 use vlake_cluster::{ClusterOptions, Role};
 use vlake_core::MemoryBudget;
@@ -30,6 +32,9 @@ pub struct NodeOptions {
     /// Off by default, because it needs a directory on a local SSD. Where the index exceeds the
     /// memory, it makes searches 10 to 100 times as fast. See journal/disk-cache-reads.md.
     pub disk_cache: Option<DiskCache>,
+    /// A purge waits this long for a node that has stopped without notice. A node that cannot write to the
+    /// store for three quarters of it clears its caches.
+    pub cache_lease_duration: Duration,
     /// Bounds the decoding and encoding of all writes in flight.
     pub write_memory_bytes: usize,
     /// Bounds the results of all large searches in flight, apart from `exact` ones.
@@ -54,6 +59,7 @@ impl NodeOptions {
             roles: Role::ALL.into_iter().filter(|role| roles.contains(role)).collect(),
             is_standalone: false,
             disk_cache: None,
+            cache_lease_duration: Duration::from_secs(3600),
             write_memory_bytes: plan.write_bytes,
             result_memory_bytes: plan.result_bytes,
             exact_result_memory_bytes: plan.exact_result_bytes,
@@ -81,6 +87,7 @@ impl NodeOptions {
     /// Lowers sizes and intervals, so that some 10,000 rows reach every code path in seconds.
     pub fn with_small_thresholds(self) -> Self {
         Self {
+            cache_lease_duration: Duration::from_secs(40),
             catalog: self.catalog.with_small_thresholds(),
             table: self.table.with_small_thresholds(),
             indexer: self

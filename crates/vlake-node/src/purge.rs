@@ -11,12 +11,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 use vlake_api::{PurgePhase, PurgeRequest, PurgeResponse, PurgeStatus, UnpurgedFile};
 use vlake_catalog::{DataFile, Operation, Purge, Snapshot, Table};
-use vlake_cluster::get_api_address;
 use vlake_core::{Error, ErrorKind, FileId, Result, SnapshotId};
 use vlake_table::PurgedFile;
 
 use crate::files::{READ_CONCURRENCY, read_deletion_vector};
-use crate::{Node, Shared};
+use crate::{Node, Shared, run_call};
 
 /// A part ends with the file that reaches one of these limits. It is one commit.
 const PART_FILE_COUNT: usize = 1024;
@@ -150,22 +149,35 @@ impl Node {
 
     pub async fn get_purge_status(&self, name: &str) -> Result<PurgeStatus> {
         let (_, head) = self.open_snapshot(name, None).await?;
-        let (mut addresses, mut completed_snapshot) = (Vec::new(), None);
-        if let Some(purge) = head.get_collected_purge() {
-            addresses = self.shared.evictions.list_waiting_nodes(&head, purge.snapshot).await?;
-            completed_snapshot = addresses.is_empty().then_some(purge.snapshot);
-        }
+        let completed_snapshot = head.get_completed_purge();
         let phase = match head.get_purge() {
             None => PurgePhase::None,
             Some(Purge { indexed_snapshot: None, .. }) => PurgePhase::Rebuild,
             Some(Purge { is_collected: false, .. }) => PurgePhase::Retention,
-            Some(_) if addresses.is_empty() => PurgePhase::Done,
+            Some(purge) if completed_snapshot >= Some(purge.snapshot) => PurgePhase::Done,
             Some(_) => PurgePhase::Caches,
         };
-        let addresses = addresses.iter().filter(|_| phase == PurgePhase::Caches);
-        let waiting_nodes = addresses.map(|it| get_api_address(it).to_owned()).collect();
+        let mut waiting_nodes = Vec::new();
+        if let Some(purge) = head.get_collected_purge()
+            && completed_snapshot < Some(purge.snapshot)
+        {
+            let evictions = &self.shared.evictions;
+            let listing = evictions.lease.list_waiting_nodes(head.get_uuid(), purge.snapshot);
+            waiting_nodes = run_call("reading the cache leases", listing).await?;
+            if waiting_nodes.is_empty() {
+                evictions.completion_requests.notify_waiters();
+            }
+        }
         let snapshot = head.get_purge().map(|it| it.snapshot);
         Ok(PurgeStatus { snapshot, phase, waiting_nodes, completed_snapshot })
+    }
+
+    /// Declares that a node is gone for good, so that no purge waits for its cache lease.
+    pub async fn release_node(&self, name: &str) -> Result<()> {
+        let evictions = &self.shared.evictions;
+        run_call("releasing the node", evictions.lease.release_node(name)).await?;
+        evictions.completion_requests.notify_waiters();
+        Ok(())
     }
 
     /// Pending files can have deleted rows, and only visible ones can be replaced.

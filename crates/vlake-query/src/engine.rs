@@ -10,7 +10,7 @@ use vlake_api::{
     BatchSearchRequest, BatchSearchResponse, GetRequest, SearchRequest, SearchResponse,
 };
 use vlake_catalog::{BaseRun, Catalog, DataFile, DeltaRun, Generation, MeasuredRecall, Snapshot};
-use vlake_cluster::{Address, Cluster};
+use vlake_cluster::Cluster;
 use vlake_core::{Deadline, Environment, Reservation, Result};
 use vlake_storage::{DiskCache, Store};
 
@@ -19,13 +19,14 @@ use crate::admission::Resources;
 use crate::cache::hints::{self, Change};
 use crate::cache::{Cache, MemoryUsage, ResidencyPriority, measure_memory};
 use crate::fan_out::Peers;
-use crate::recall::{RecallMonitor, request_calibration, request_eviction, request_live_queries};
+use crate::recall::{RecallMonitor, request_calibration, request_live_queries};
 use crate::search::{self, GetOutput, Searcher};
 
 /// Cheap to clone. Its background tasks end when the last clone is dropped.
 #[derive(Clone)]
 pub struct QueryEngine {
     searcher: Arc<Searcher>,
+    monitor: Arc<RecallMonitor>,
     _shutdown_guard: Arc<DropGuard>,
 }
 
@@ -43,8 +44,8 @@ impl QueryEngine {
         let (resources, shutdown_guard) = Resources::start(environment, options);
         let cache = Cache::start(resources.clone(), peers.clone(), store, catalog, disk_cache);
         let searcher = Searcher::start(resources, peers, cache);
-        RecallMonitor::start(searcher.clone());
-        Self { searcher, _shutdown_guard: Arc::new(shutdown_guard) }
+        let monitor = RecallMonitor::start(searcher.clone());
+        Self { searcher, monitor, _shutdown_guard: Arc::new(shutdown_guard) }
     }
 
     /// Fails with `Overloaded` if a search would be refused now. A server calls this before it
@@ -145,10 +146,20 @@ impl QueryEngine {
         request_live_queries(&self.searcher.peers, seen, max_count).await
     }
 
-    /// Has all nodes evict what they hold from before the purge of `head`, which GC has completed.
-    /// Returns those that have not done so yet.
-    pub async fn evict_purged_rows(&self, head: &Snapshot) -> Vec<Address> {
-        request_eviction(&self.searcher.peers, head).await
+    /// Evicts what this node holds from before the latest purge that GC has collected in `head`. Returns
+    /// false if a running search or load still uses some of it.
+    pub async fn evict_purged_rows(&self, head: &Snapshot) -> bool {
+        self.monitor.evict_purged_rows(head).await
+    }
+
+    /// Drops all that this node holds of one table, or of all tables, in memory and on its disk.
+    pub async fn clear_caches(&self, table_name: Option<&str>) {
+        self.monitor.clear_caches(table_name).await;
+    }
+
+    /// Removes from the disk cache each object that no open table refers to.
+    pub async fn remove_unused_disk_objects(&self) {
+        self.searcher.cache.remove_unused_disk_objects().await;
     }
 
     /// Has a query node find the `search_effort` of a generation, best after

@@ -223,6 +223,7 @@ impl Config {
 fn create_small_options(dimension: usize) -> NodeOptions {
     let mut options = NodeOptions::new("", &Role::ALL, 512 << 20).with_small_thresholds();
     options.indexer = options.indexer.with_small_thresholds(TABLE_ROW_COUNT, dimension);
+    options.cache_lease_duration = Duration::from_secs(20);
     let NodeOptions { cluster, catalog, indexer, query, .. } = &mut options;
     cluster.heartbeat_interval = Duration::from_secs(2);
     cluster.heartbeat_timeout = Duration::from_secs(6);

@@ -102,6 +102,10 @@ class Connection:
         """Return the sorted table names."""
         return list(self._transport.read("/v1/tables"))
 
+    def release_node(self, node: str) -> None:
+        """Declare that one of a purge's `waiting_nodes` is gone for good, with its caches."""
+        self._transport.write("/v1/cluster/release-node", encode_json({"node": node}))
+
     def drop_table(self, name: str) -> None:
         """Drop a table. Its files are deleted after its retention, except registered ones."""
         self._transport.write(get_table_path(name), method="DELETE")

@@ -74,6 +74,16 @@ class PurgeResult:
 
 
 @dataclass(frozen=True)
+class PurgeStatus:
+    """The progress of the latest purge. `waiting_nodes` are those whose caches delay a purge."""
+
+    snapshot: int | None
+    phase: str
+    waiting_nodes: list[str]
+    completed_snapshot: int | None
+
+
+@dataclass(frozen=True)
 class BackupResult:
     """The copy has `oldest_snapshot` to `snapshot`. The counts are of what it lacked before.
 
@@ -524,9 +534,7 @@ class Table:
         if wait:
 
             def is_purged(_: TableStatus) -> bool:
-                purge = self._transport.read(f"{self._path}/purge")
-                completed_snapshot = purge.get("completed_snapshot") or 0
-                return bool(purge["phase"] == "done" or completed_snapshot >= snapshot)
+                return (self.get_purge_status().completed_snapshot or 0) >= int(snapshot)
 
             self._poll_status(is_purged, snapshot, timeout, "purged")
         files = (file for part in parts for file in part["registered_files"])
@@ -535,6 +543,16 @@ class Table:
             sum(part["rewritten_file_count"] for part in parts),
             sum(part["erased_row_count"] for part in parts),
             {file["path"]: file["deleted_row_count"] for file in files},
+        )
+
+    def get_purge_status(self) -> PurgeStatus:
+        """Return what the latest purge waits for."""
+        status = self._transport.read(f"{self._path}/purge")
+        return PurgeStatus(
+            status["snapshot"],
+            status["phase"],
+            status["waiting_nodes"],
+            status["completed_snapshot"],
         )
 
     def set_attributes(

@@ -51,6 +51,7 @@ pub(crate) fn apply(state: &State, command: &Command) -> Result<(State, Receipt)
             next.removals.forget_garbage(*oldest_snapshot);
             next.collect_purges(*oldest_snapshot);
         }
+        Change::CompletePurge { snapshot } => next.complete_purge(*snapshot)?,
     }
     next.recovery_objects.extend(command.side_object.clone().map(|path| (state.id, path)));
     // The files after a build's base may be uncovered again when it publishes.

@@ -28,6 +28,10 @@ pub(crate) enum Change {
     RecordSweep {
         oldest_snapshot: SnapshotId,
     },
+    /// No cache holds a row of the purges up to the one with `snapshot`, which GC has collected.
+    CompletePurge {
+        snapshot: SnapshotId,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -68,7 +72,9 @@ impl Command {
         match &*self.change {
             Change::Checkpoint(checkpoint) => objects.extend(checkpoint.list_objects()),
             Change::Upgrade(upgrade) => objects.extend(upgrade.list_objects()),
-            Change::RaiseWatermarks { .. } | Change::RecordSweep { .. } => {}
+            Change::RaiseWatermarks { .. }
+            | Change::RecordSweep { .. }
+            | Change::CompletePurge { .. } => {}
             Change::Operation(operation) => match operation {
                 Operation::PublishDeltas { deltas, .. } => {
                     objects.extend(deltas.iter().map(|delta| (&delta.object).into()));
@@ -124,6 +130,7 @@ impl Change {
             Self::Checkpoint(_) => "checkpoint",
             Self::Upgrade(_) => "upgrade",
             Self::RecordSweep { .. } => "record_sweep",
+            Self::CompletePurge { .. } => "complete_purge",
         }
     }
 

@@ -119,6 +119,9 @@ pub(crate) struct State {
     pub purge: Option<Purge>,
     /// Oldest first: the last one that GC has collected, and those that are ahead of `purge`.
     pub earlier_purges: Vec<Purge>,
+    /// While a collected purge waits for the caches: the snapshot of the last one that is done, or 0.
+    #[serde(default)]
+    pub evicting_after_snapshot: Option<SnapshotId>,
 
     /// A stored root has only those that are not in `tombstone_chunks`.
     pub tombstones: Tombstones,
@@ -177,6 +180,7 @@ impl State {
             loads: Loads::default(),
             purge: None,
             earlier_purges: Vec::new(),
+            evicting_after_snapshot: None,
             tombstones: Tombstones::default(),
             tombstone_chunks: Arc::default(),
             last_delete_snapshot: id,

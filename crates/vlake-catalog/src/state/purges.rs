@@ -1,14 +1,24 @@
 //! The progress of a table's purges. A further request does not delay the earlier ones.
 
-use vlake_core::SnapshotId;
+use vlake_core::{Deadline, Error, Result, SnapshotId};
 
 use crate::state::State;
-use crate::{Purge, Snapshot};
+use crate::state::command::Change;
+use crate::{Purge, Snapshot, Table};
 
 impl State {
     /// Oldest first.
     fn iterate_purges(&self) -> impl DoubleEndedIterator<Item = &Purge> {
         self.earlier_purges.iter().chain(&self.purge)
+    }
+
+    fn find_collected_purge(&self) -> Option<Purge> {
+        self.iterate_purges().rfind(|purge| purge.is_collected).copied()
+    }
+
+    fn find_completed_purge(&self) -> Option<SnapshotId> {
+        let collected_snapshot = self.find_collected_purge()?.snapshot;
+        Some(self.evicting_after_snapshot.unwrap_or(collected_snapshot)).filter(|id| *id > 0)
     }
 
     fn update_purges(&mut self, update: impl FnMut(&mut Purge)) {
@@ -42,13 +52,27 @@ impl State {
 
     /// GC has deleted the objects of the snapshots before `oldest_snapshot`.
     pub fn collect_purges(&mut self, oldest_snapshot: SnapshotId) {
+        let completed_snapshot = self.find_completed_purge().unwrap_or(0);
         self.update_purges(|purge| {
             purge.is_collected |= purge.indexed_snapshot.is_some_and(|id| id <= oldest_snapshot);
         });
-        let collected = self.iterate_purges().rfind(|purge| purge.is_collected).copied();
-        if let Some(collected) = collected {
-            self.earlier_purges.retain(|purge| purge.snapshot >= collected.snapshot);
+        let Some(collected) = self.find_collected_purge() else { return };
+        self.earlier_purges.retain(|purge| purge.snapshot >= collected.snapshot);
+        // Earlier releases committed no completion, and none of their nodes runs after the upgrade.
+        if collected.snapshot > completed_snapshot && !self.is_entry_before(4) {
+            self.evicting_after_snapshot = Some(completed_snapshot);
         }
+    }
+
+    pub fn complete_purge(&mut self, snapshot: SnapshotId) -> Result<()> {
+        let collected_snapshot = self.find_collected_purge().map_or(0, |purge| purge.snapshot);
+        if snapshot > collected_snapshot || self.find_completed_purge() >= Some(snapshot) {
+            return Err(Error::conflict(format!(
+                "the purge of snapshot {snapshot} does not wait for the caches"
+            )));
+        }
+        self.evicting_after_snapshot = (snapshot < collected_snapshot).then_some(snapshot);
+        Ok(())
     }
 
     /// The `indexed_snapshot` of the latest purge that waits only for a sweep, given `oldest_snapshot`.
@@ -61,6 +85,19 @@ impl State {
 impl Snapshot {
     /// The latest purge whose objects GC has deleted, with those of all earlier ones.
     pub fn get_collected_purge(&self) -> Option<Purge> {
-        self.get_state().iterate_purges().rfind(|purge| purge.is_collected).copied()
+        self.get_state().find_collected_purge()
+    }
+
+    /// The snapshot of the latest purge that is done. It never decreases.
+    pub fn get_completed_purge(&self) -> Option<SnapshotId> {
+        self.get_state().find_completed_purge()
+    }
+}
+
+impl Table {
+    /// Records that no cache holds a row of the collected purge with `snapshot`. Fails with `Conflict`
+    /// if that purge is done already.
+    pub async fn complete_purge(&self, seen: &Snapshot, snapshot: SnapshotId) -> Result<()> {
+        self.submit(seen, Change::CompletePurge { snapshot }, None, Deadline::NONE).await.map(drop)
     }
 }

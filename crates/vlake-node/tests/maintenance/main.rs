@@ -3,6 +3,7 @@
 mod admission;
 mod backup;
 mod backup_damage;
+mod cache_leases;
 mod empty_table;
 mod loads;
 mod log_damage;

@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep, timeout};
 use vlake_api::{PurgePhase, PurgeRequest, RowFormat, SearchRequest};
 use vlake_cluster::Role;
 use vlake_core::RowId;
+use vlake_node::NodeOptions;
 use vlake_storage::Fault;
 use vlake_table::{FileChange, WriteOptions};
 
@@ -138,17 +139,18 @@ async fn purge_waits_for_each_live_node_on_either_side_and_not_for_a_dead_one() 
             }
             false => {
                 let node = store.start_node_with(&Role::ALL, 2, true).await;
-                (node, reader_store.start_node(&Role::ALL, 3).await)
+                let options = create_options("node-3:1", &Role::ALL);
+                let options = NodeOptions { cache_lease_duration: 36 * RETENTION, ..options };
+                (node, reader_store.start_node_with_options(options, 3).await)
             }
         };
         node.create_table(TABLE).await;
         node.append_rows(0..10).await;
         node.delete_rows(7..8).await;
         // The reader stays live, and cannot tell what it has evicted.
+        let frozen_path = if is_reader_standalone { "/log/" } else { "_cluster/leases/" };
         reader_store.0.set_fault_hook(move |request| {
-            let is_frozen = request.path.contains("_cluster/evictions")
-                || is_reader_standalone && request.path.contains("/log/");
-            is_frozen.then_some(Fault::Fail)
+            request.path.contains(frozen_path).then_some(Fault::Fail)
         });
         node.node.purge_table(TABLE, PurgeRequest::default()).await.unwrap();
         sleep(3 * RETENTION).await;
@@ -199,7 +201,6 @@ async fn purge_ends_and_stays_done_while_short_lived_standalone_nodes_start() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the purge is no longer done")]
 async fn purge_stays_done_while_a_slow_standalone_node_starts() {
     let node = TestNode::start(&Role::ALL).await;
     node.append_rows(0..10).await;

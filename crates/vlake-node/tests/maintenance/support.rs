@@ -86,11 +86,13 @@ impl TestStore {
         seed: u64,
         is_standalone: bool,
     ) -> TestNode {
+        let options = create_options(&format!("node-{seed}:1"), roles);
+        self.start_node_with_options(NodeOptions { is_standalone, ..options }, seed).await
+    }
+
+    pub async fn start_node_with_options(&self, options: NodeOptions, seed: u64) -> TestNode {
         let environment = Environment::for_test(seed);
-        let address = format!("node-{seed}:1");
-        let transport = LocalNetwork::new().create_transport(&environment, &address);
-        let options = NodeOptions::new(&address, roles, 1 << 30).with_small_thresholds();
-        let options = NodeOptions { is_standalone, ..options };
+        let transport = LocalNetwork::new().create_transport(&environment, &options.address);
         let node = Node::start(environment, self.0.clone(), transport, options).await.unwrap();
         TestNode { node, store: self.clone() }
     }
@@ -120,6 +122,10 @@ impl TestStore {
 pub struct TestNode {
     pub node: Node,
     pub store: TestStore,
+}
+
+pub fn create_options(address: &str, roles: &[Role]) -> NodeOptions {
+    NodeOptions::new(address, roles, 1 << 30).with_small_thresholds()
 }
 
 pub fn create_vector(id: i64) -> Vec<f32> {

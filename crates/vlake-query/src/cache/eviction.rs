@@ -1,4 +1,4 @@
-//! Evicts what a node holds of a table from before its latest collected purge.
+//! Evicts what a node holds of a table from before its latest collected purge, or all of it.
 
 use std::sync::Arc;
 
@@ -12,21 +12,23 @@ use super::{Cache, ObjectKey, TableState};
 impl Cache {
     /// The snapshots before the purge of `head` have expired. Returns `false` if something is left that
     /// a running search or load still uses.
-    pub async fn evict_purged_objects(
-        self: &Arc<Self>,
-        table: &TableState,
-        head: &Snapshot,
-    ) -> bool {
+    pub async fn evict_purged_objects(self: &Arc<Self>, head: &Snapshot) -> bool {
         let Some(purge) = head.get_collected_purge() else { return true };
         let is_purged = |key: &ObjectKey| {
             key.table_uuid == head.get_uuid()
                 && head.find_staging_snapshot(&key.path).is_none_or(|id| id < purge.snapshot)
         };
-        table.get_view(self, head);
-        table.release_unused(self);
-        let (compute, views) =
-            (self.resources.environment.get_compute(), table.take_expired_views(head));
-        compute.run(Priority::Background, || drop(views)).await;
+        let table = self.tables.load().get(head.get_table_name()).cloned();
+        if let Some(table) = table {
+            table.get_view(self, head);
+            table.release_unused(self);
+            let views = table.take_expired_views(head);
+            self.resources
+                .environment
+                .get_compute()
+                .run(Priority::Background, || drop(views))
+                .await;
+        }
         // Every view of an index holds its model. Once they are gone, no load can add their parts again.
         if self.models.list_keys().iter().any(is_purged) {
             return false;
@@ -42,14 +44,50 @@ impl Cache {
                 key.table_uuid != head.get_uuid() || current_paths.contains(&key.path)
             });
         }
-        let Some(disk) = &self.loader.disk else { return true };
-        if self.peers.is_query_node && !self.planner.knows_all_tables() {
+        let has_disk = self.loader.disk.is_some();
+        if has_disk && self.peers.is_query_node && !self.planner.knows_all_tables() {
             return false;
         }
+        self.remove_unused_disk_objects().await;
+        true
+    }
+
+    /// Searches and loads that are running keep what they have, and no later one shares it.
+    pub async fn clear_tables(&self, tables: &[Arc<TableState>]) {
+        let mut kept_tables = self.list_open_tables();
+        kept_tables.retain(|table| tables.iter().all(|other| !Arc::ptr_eq(table, other)));
+        let heads = kept_tables.iter().filter_map(|table| table.handle.get_cached_head().ok());
+        let kept_uuids: FxHashSet<_> = heads.map(|head| head.get_uuid()).collect();
+        let is_kept = |key: &ObjectKey| kept_uuids.contains(&key.table_uuid);
+        self.models.retain_keys(is_kept);
+        self.files.retain_keys(is_kept);
+        self.shards.retain_keys(|(key, _)| is_kept(key));
+        self.loader.sections.retain_objects(is_kept);
+        self.loader.deltas.retain_objects(is_kept);
+        // Before the new views exist, which would refer to the same objects.
+        let disk_removal = self.prepare_disk_removal();
+        let views = Vec::from_iter(tables.iter().map(|table| table.take_all_views()));
+        let release = || {
+            drop(views);
+            disk_removal();
+        };
+        self.resources.environment.get_compute().run(Priority::Foreground, release).await;
+        self.planner.request_plan();
+    }
+
+    pub async fn remove_unused_disk_objects(&self) {
+        if self.loader.disk.is_some() {
+            let compute = self.resources.environment.get_compute();
+            compute.run(Priority::Background, self.prepare_disk_removal()).await;
+        }
+    }
+
+    /// Returns a blocking job that removes the objects that no shard refers to now.
+    fn prepare_disk_removal(&self) -> impl FnOnce() + use<> {
         let shards = self.shards.list_keys();
         let kept_keys: Vec<_> =
             shards.iter().map(|(key, _)| format_disk_key(key, &(0..0))).collect();
-        compute.run(Priority::Background, disk.prepare_removal(&kept_keys)).await;
-        true
+        let job = self.loader.disk.as_ref().map(|disk| disk.prepare_removal(&kept_keys));
+        || job.into_iter().for_each(|job| job())
     }
 }

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
@@ -59,8 +59,6 @@ pub(crate) struct TableState {
     is_repair_in_progress: AtomicBool,
     /// Whether the table was searched since the last plan.
     is_used: AtomicBool,
-    /// The snapshot of the latest purge whose rows this node no longer holds.
-    pub evicted_purge: AtomicU64,
 }
 
 #[derive(Default)]
@@ -106,7 +104,6 @@ impl TableState {
             shard_owners: ShardOwners::default(),
             is_repair_in_progress: AtomicBool::new(false),
             is_used: AtomicBool::new(false),
-            evicted_purge: AtomicU64::new(0),
         }
     }
 
@@ -254,6 +251,13 @@ impl TableState {
             std::mem::replace(&mut retained.views, kept_views),
             std::mem::take(&mut retained.pushed_files),
         )
+    }
+
+    /// The next search or plan creates the head's view again.
+    pub(super) fn take_all_views(&self) -> impl Send + use<> {
+        let mut retained = self.retained.lock();
+        let empty = Retained { used_at: retained.used_at, ..Retained::default() };
+        (self.head.swap(None), std::mem::replace(&mut *retained, empty))
     }
 
     /// Drops the views that have gone unused, and the pending changes that were published or can

@@ -37,6 +37,11 @@ impl<K: Eq + std::hash::Hash, V: Default> WeakMap<K, V> {
         })
     }
 
+    /// The holders of a removed value keep it, and the next caller gets a new one.
+    pub fn retain_keys(&self, is_kept: impl Fn(&K) -> bool) {
+        self.0.lock().retain(|key, _| is_kept(key));
+    }
+
     pub fn list_keys(&self) -> Vec<K>
     where
         K: Clone,

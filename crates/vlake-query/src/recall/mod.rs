@@ -24,7 +24,6 @@ use tokio::time::sleep;
 use vlake_storage::{Store, StoreClass};
 
 pub(crate) use self::calibration::request_calibration;
-pub(crate) use self::purge::request_eviction;
 use self::samples::Samples;
 pub(crate) use self::samples::request_live_queries;
 use crate::admission::Context;
@@ -44,20 +43,19 @@ pub(crate) struct RecallMonitor {
 }
 
 impl RecallMonitor {
-    pub fn start(searcher: Arc<Searcher>) {
+    pub fn start(searcher: Arc<Searcher>) -> Arc<Self> {
         let (samples, sample_added) = Default::default();
         let calibration_permits = Semaphore::new(MAX_CONCURRENT_CALIBRATION_COUNT);
         let monitor = Arc::new(Self { searcher, samples, sample_added, calibration_permits });
         calibration::register_service(&monitor);
         samples::register_service(&monitor);
-        purge::register_service(&monitor);
         let resources = &monitor.searcher.resources;
-        resources.spawn_background(monitor.clone().run_evictions());
         if resources.options.monitor_cpu_share > 0.0 {
             resources.spawn_background(monitor.clone().run_sampler());
             resources.spawn_background(monitor.clone().run_monitor());
             resources.spawn_background(monitor.clone().run_periodic_calibrations());
         }
+        monitor
     }
 
     fn get_background_store(&self) -> Arc<dyn Store> {

@@ -48,6 +48,8 @@ pub enum ClientCommand {
     Delete(Invocation<delete::Delete>),
     /// Erase the deleted rows from the data files, the index and the caches
     Purge(Invocation<purge::Purge>),
+    /// Declare that a node is gone for good, so that no purge waits for its caches
+    ReleaseNode(Invocation<purge::ReleaseNode>),
     /// Find the nearest rows to one or more vectors, or to a row
     Search(Invocation<search::Search>),
     /// Print the live rows with the given ids
@@ -86,6 +88,7 @@ impl ClientCommand {
             Self::Sync(invocation) => invocation.run().await,
             Self::Delete(invocation) => invocation.run().await,
             Self::Purge(invocation) => invocation.run().await,
+            Self::ReleaseNode(invocation) => invocation.run().await,
             Self::Search(invocation) => invocation.run().await,
             Self::Get(invocation) => invocation.run().await,
             Self::Status(invocation) => invocation.run().await,

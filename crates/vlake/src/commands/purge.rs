@@ -1,18 +1,20 @@
-//! `purge`.
+//! `purge` and `release-node`.
 
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
 use indicatif::ProgressBar;
-use tokio::time::sleep;
-use vlake_client::{Client, PurgePhase, PurgeResponse};
+use tokio::time::{Instant, sleep};
+use vlake_client::{Client, PurgePhase, PurgeResponse, ReleasedNode};
 
 use super::Command;
 use super::output::{Output, create_progress_bar};
 use super::status::format_rebuild;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A running member acknowledges a purge in less time.
+const WAITING_NODES_NOTICE_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
 pub struct Purge {
@@ -45,10 +47,25 @@ impl Purge {
         snapshot: u64,
         bar: &ProgressBar,
     ) -> Result<()> {
+        let (mut waiting_nodes, mut notice_at) = (Vec::new(), None);
         loop {
             let purge = client.get_purge_status(&self.table).await?;
             if purge.completed_snapshot >= Some(snapshot) {
                 return Ok(());
+            }
+            if waiting_nodes != purge.waiting_nodes {
+                waiting_nodes.clone_from(&purge.waiting_nodes);
+                notice_at =
+                    waiting_nodes.first().map(|_| Instant::now() + WAITING_NODES_NOTICE_DELAY);
+            }
+            if notice_at.take_if(|time| *time <= Instant::now()).is_some() {
+                let names = waiting_nodes.join(", ");
+                bar.suspend(|| {
+                    eprintln!(
+                        "waiting for the caches of {names}; for a node that is gone for good, run \
+                         `vlake release-node NODE`"
+                    );
+                });
             }
             let table = client.get_table_status(&self.table).await?;
             if let Some(error) = table.rebuild_error.as_ref().filter(|it| it.snapshot > snapshot) {
@@ -93,5 +110,18 @@ impl Purge {
                 .map(|file| format!("{} ({} deleted rows)", file.path, file.deleted_row_count)),
         );
         lines.join("\n")
+    }
+}
+
+#[derive(Args)]
+pub struct ReleaseNode {
+    /// The node's HOST:PORT, as the purge names it
+    node: String,
+}
+
+impl Command for ReleaseNode {
+    async fn run(self, client: &Client, output: Output) -> Result<()> {
+        let released = client.release_node(&ReleasedNode { node: self.node }).await?;
+        output.print(&released, |it| format!("purges no longer wait for {}", it.node))
     }
 }

@@ -80,6 +80,15 @@ pub struct NodeArguments {
     /// The disk space of --cache-dir
     #[arg(long, env = "VLAKE_CACHE_SIZE", value_name = "SIZE", default_value = "64GiB")]
     pub cache_size: ByteSize,
+    /// How long a purge waits for this node if it is killed or cut off. A node that cannot write to the
+    /// store clears its caches after three quarters of this time [default: 3600]
+    #[arg(
+        long,
+        env = "VLAKE_CACHE_LEASE_SECONDS",
+        value_name = "SECONDS",
+        value_parser = clap::value_parser!(u64).range(10..=vlake_cluster::MAX_LEASE_DURATION.as_secs())
+    )]
+    pub cache_lease_seconds: Option<u64>,
     /// Limit the rows a second that each index node rebuilds, to cap their traffic to the store
     #[arg(long, env = "VLAKE_MAX_REBUILD_ROW_RATE", value_name = "ROWS")]
     pub max_rebuild_row_rate: Option<NonZero<u32>>,
@@ -155,6 +164,7 @@ impl NodeArguments {
             ("VLAKE_THREADS", self.threads.and_then(|count| format(&count))),
             ("VLAKE_CACHE_DIR", self.cache_dir.map(OsString::from)),
             ("VLAKE_CACHE_SIZE", format(&self.cache_size.0)),
+            ("VLAKE_CACHE_LEASE_SECONDS", self.cache_lease_seconds.and_then(|it| format(&it))),
             (
                 "VLAKE_MAX_REBUILD_ROW_RATE",
                 self.max_rebuild_row_rate.and_then(|rate| format(&rate)),

@@ -16,6 +16,10 @@ pub const DESCRIPTIONS: &[(&str, &str)] = &[
     ("vlake_cluster_calls_total", "Calls between nodes."),
     ("vlake_cluster_members", "Nodes in this node's view of the cluster."),
     ("vlake_cluster_unreachable_members", "Members that this node cannot reach."),
+    (
+        "vlake_cache_lease_losses_total",
+        "Times that the node cleared its caches, because it could not renew its lease.",
+    ),
     ("vlake_disk_cache_bytes", "Size of the disk cache."),
     ("vlake_disk_cache_errors_total", "Failed reads and writes of the disk cache."),
     ("vlake_fenced_writes_total", "Writes that were staged again after a fence."),

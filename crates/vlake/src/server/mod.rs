@@ -173,6 +173,9 @@ async fn start_services(
     if let Some(limit) = arguments.index_cache_limit {
         options.query.memory_bytes = options.query.memory_bytes.min(limit.0.try_into()?);
     }
+    if let Some(seconds) = arguments.cache_lease_seconds {
+        options.cache_lease_duration = Duration::from_secs(seconds);
+    }
     if let Some(directory) = &arguments.cache_dir {
         options.disk_cache = Some(DiskCache::open(directory, arguments.cache_size.0)?);
     }

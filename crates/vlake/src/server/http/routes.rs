@@ -97,6 +97,7 @@ pub fn create_router(services: Arc<Services>) -> Router {
         .routes(routes!(sample_rows))
         .routes(routes!(list_store_files))
         .routes(routes!(get_cluster_status))
+        .routes(routes!(release_node))
         .routes(routes!(set_store_latency))
         .routes(routes!(set_faults))
         .routes(routes!(check_health))
@@ -554,6 +555,20 @@ async fn list_store_files(
 )]
 async fn get_cluster_status(services: Context) -> Json<ClusterStatus> {
     Json(services.node.get_cluster_status())
+}
+
+/// Declares that a node is gone for good, so that no purge waits for its cache lease.
+#[utoipa::path(
+    post, path = "/v1/cluster/release-node",
+    request_body = ReleasedNode,
+    responses((status = 200, description = "OK", body = ReleasedNode), Errors),
+)]
+async fn release_node(
+    services: Context,
+    JsonBody(request): JsonBody<ReleasedNode>,
+) -> ApiResult<Json<ReleasedNode>> {
+    services.node.release_node(&request.node).await?;
+    Ok(Json(request))
 }
 
 /// Sets the latency that this node adds to its store calls. Needs `--allow-fault-injection`.
