@@ -187,6 +187,8 @@ fn long_rebuild_refuses_no_delete_and_publishes_no_deleted_row() {
             delete_rows(simulation, 199..200).await;
             simulation.wait_until_settled().await?;
             let (trap, hold) = hold_request(simulation, match_put("/builds/", extension));
+            // Both index nodes may run the task, and either put would let the build go on.
+            let second_hold = hold_request(simulation, match_put("/builds/", extension));
             simulation.request_rebuild().await;
             trap.wait_for_hit().await?;
             sleep(2 * SECOND).await;
@@ -200,7 +202,7 @@ fn long_rebuild_refuses_no_delete_and_publishes_no_deleted_row() {
             simulation.wait_for_head("the deletes are folded", is_folded).await?;
             exceed_tombstone_limit(simulation).await?;
             ensure!(simulation.read_head().await?.get_build().is_some(), "no long rebuild");
-            drop(hold);
+            drop((hold, second_hold));
             wait_for_generation(simulation, 2).await?;
             simulation.search_every_machine().await
         });
