@@ -28,6 +28,11 @@ The two bring about 100 crates, among them a second Arrow and Parquet, and the s
 the same day). On a loaded machine the new crates took 11 minutes of compile time in the test profile, about half of it for optimized
 procedural macros, which are now built unoptimized too.
 
+The `iceberg` crate was later removed. A sync used only its metadata types, which `iceberg/schema.rs` and `iceberg/table_metadata.rs` now
+declare from the specification; `apache-avro` still decodes the manifests. The workspace's normal and build dependencies fell from 468 crates to 390
+(`cargo tree --workspace -e normal,build`). The new types read only what a sync needs, so a snapshot needs no summary, and a column of an unknown
+type no longer fails the whole file. They hash a schema as the crate serialized it, so that an upgrade does not make the next sync read every footer.
+
 ## Writes to a following table
 
 A delete in vlake would have to survive the source's compactions. That needs the ids of the deleted rows in files that may be vacuumed,

@@ -3,17 +3,17 @@
 //! values would be returned under the wrong name. A name that its writer has escaped is mapped back.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use iceberg::spec::{
-    MappedField, NameMapping, NestedField, SchemaRef, StructType, TableMetadata, Type,
-};
 use parquet::basic::Repetition;
 use parquet::schema::types::{Type as StoredType, TypePtr};
 use vlake_core::{Error, Result};
 use vlake_table::FieldNames;
 
 use super::escaped_names::{is_stored_name, list_escaped_names};
+use super::schema::{Field, MappedField, Schema, StructType, Type};
+use super::table_metadata::TableMetadata;
 use crate::listing::SourceFile;
 use crate::parquet_file::ParquetFile;
 use crate::reader::{CONCURRENT_READ_COUNT, LakeReader, convert_damage};
@@ -23,11 +23,10 @@ const NAME_OVERHEAD_BYTES: usize = 48;
 const NAME_COPY_COUNT: usize = 3;
 
 pub(crate) struct ColumnNames {
-    schema: SchemaRef,
-    /// All schemas of the metadata, the newest first.
-    schemas: Vec<SchemaRef>,
+    /// As in [`TableMetadata`].
+    schemas: Vec<Arc<Schema>>,
     /// Gives the ids of the columns in files that were imported without ids.
-    name_mapping: Option<NameMapping>,
+    name_mapping: Option<Vec<MappedField>>,
     /// Whether the files that the table already has passed the check against this schema and mapping.
     pub has_checked_table_files: bool,
 }
@@ -39,44 +38,44 @@ struct Parent<'a> {
     stored_path: Vec<String>,
     /// Its name in the schema and a dot, or nothing at the top level.
     prefix: String,
-    mapped_fields: Vec<&'a MappedField>,
+    mapped_fields: &'a [MappedField],
 }
 
 impl<'a> Parent<'a> {
     fn find_mapped_field(&self, name: &str) -> Option<&'a MappedField> {
-        self.mapped_fields.iter().copied().find(|it| it.names().iter().any(|other| other == name))
+        self.mapped_fields.iter().find(|it| it.names.iter().any(|other| other == name))
     }
 
     /// For the field that the schema calls `name`, and the name mapping `mapped_name`.
     fn create_child(&self, name: &str, mapped_name: &str) -> Self {
-        let fields = self.find_mapped_field(mapped_name).map_or(&[][..], MappedField::fields);
+        let fields = self.find_mapped_field(mapped_name).and_then(|it| it.fields.as_deref());
         Self {
             stored_path: self.stored_path.clone(),
             prefix: format!("{}{name}.", self.prefix),
-            mapped_fields: fields.iter().map(|field| &**field).collect(),
+            mapped_fields: fields.unwrap_or_default(),
         }
     }
 }
 
 impl ColumnNames {
     pub(super) fn new(metadata: &TableMetadata, has_checked_table_files: bool) -> Result<Self> {
-        let schema = metadata.current_schema().clone();
-        let mut fields = schema.field_id_to_fields().values();
+        let mut fields = metadata.get_current_schema().fields_by_id.values();
         if let Some(field) = fields.find(|field| field.initial_default.is_some()) {
             return Err(Error::invalid_argument(format!(
                 "Iceberg column {:?} has an initial-default, which vlake does not support",
                 field.name
             )));
         }
-        let name_mapping = metadata.table_properties().default_name_mapping().map_err(|error| {
+        let name_mapping = metadata.name_mapping.as_deref().map(serde_json::from_str);
+        let name_mapping = name_mapping.transpose().map_err(|error| {
             Error::invalid_argument("the Iceberg table's name mapping is invalid")
                 .with_source(error)
         })?;
-        let mut schemas: Vec<_> = metadata.schemas_iter().cloned().collect();
-        schemas.sort_by_key(|it| {
-            std::cmp::Reverse((it.schema_id() == schema.schema_id(), it.schema_id()))
-        });
-        Ok(Self { schema, schemas, name_mapping, has_checked_table_files })
+        Ok(Self { schemas: metadata.schemas.clone(), name_mapping, has_checked_table_files })
+    }
+
+    fn get_columns(&self) -> &StructType {
+        &self.schemas[0].columns
     }
 
     /// Reads the footer of each of `files`, which are by path, and sets its `field_names`.
@@ -99,10 +98,10 @@ impl ColumnNames {
             .map_err(|error| {
                 convert_damage(reader.convert_error(&format!("file {path:?}"), error))
             })?;
-        let mapped_fields = self.name_mapping.iter().flat_map(NameMapping::fields).collect();
+        let mapped_fields = self.name_mapping.as_deref().unwrap_or_default();
         let (root, mut names) = (Parent { mapped_fields, ..Parent::default() }, FieldNames::new());
         let columns = metadata.parquet_schema().root_schema().get_fields();
-        self.match_struct(columns, self.schema.as_struct(), &root, &mut names).map_err(|mismatch| {
+        self.match_struct(columns, self.get_columns(), &root, &mut names).map_err(|mismatch| {
             Error::invalid_argument(format!(
                 "{mismatch} after file {path:?} was written. vlake reads columns by name and does not \
                  support that; rewrite the table's files (rewrite_data_files with rewrite-all)"
@@ -118,15 +117,14 @@ impl ColumnNames {
     /// The escaped names of each top-level column that the file does not use, as an imported file does
     /// not. The table has those names through the files of other writers.
     fn list_escaped_aliases(&self, columns: &[TypePtr], names: &FieldNames) -> FieldNames {
-        let fields = self.schema.as_struct();
-        let is_unused = |alias: &str| {
-            fields.field_by_name(alias).is_none() && columns.iter().all(|it| it.name() != alias)
-        };
+        let fields = self.get_columns();
+        let is_unused =
+            |alias: &str| !fields.has_field(alias) && columns.iter().all(|it| it.name() != alias);
         let source_names: BTreeMap<_, _> = (names.iter().filter(|(path, _)| path.len() == 1))
             .map(|(path, name)| (&*path[0], &**name))
             .collect();
         (columns.iter().map(|it| source_names.get(it.name()).copied().unwrap_or(it.name())))
-            .filter(|name| fields.field_by_name(name).is_some())
+            .filter(|name| fields.has_field(name))
             .flat_map(|name| list_escaped_names(name).map(|alias| (vec![alias], name.to_owned())))
             .filter(|(path, _)| is_unused(&path[0]))
             .collect()
@@ -144,8 +142,8 @@ impl ColumnNames {
             let stored_name = column.name();
             let full_name = format!("{}{stored_name}", parent.prefix);
             let id = self.find_field_id(column, parent, &full_name);
-            let Some(field) = id.and_then(|id| fields.field_by_id(id)) else {
-                if fields.fields().iter().any(|field| is_stored_name(&field.name, stored_name)) {
+            let Some(field) = id.and_then(|id| fields.find_field(id)) else {
+                if fields.fields.iter().any(|field| is_stored_name(&field.name, stored_name)) {
                     return Err(match id {
                         Some(_) => {
                             format!("Iceberg column {full_name:?} was dropped and added again")
@@ -156,7 +154,7 @@ impl ColumnNames {
                     });
                 }
                 // A dropped column stays readable under its last name.
-                let field = self.schemas.iter().find_map(|schema| schema.field_by_id(id?));
+                let field = self.schemas.iter().find_map(|schema| schema.fields_by_id.get(&id?));
                 if let Some(field) = field.filter(|it| is_stored_name(&it.name, stored_name)) {
                     self.match_field(column, field, parent, names).ok();
                 }
@@ -176,7 +174,7 @@ impl ColumnNames {
     fn match_field(
         &self,
         column: &StoredType,
-        field: &NestedField,
+        field: &Field,
         parent: &Parent<'_>,
         names: &mut FieldNames,
     ) -> Result<(), String> {
@@ -200,10 +198,10 @@ impl ColumnNames {
             (Type::Struct(fields), children) => {
                 return self.match_struct(children, fields, parent, names);
             }
-            (Type::List(list), _) => (vec![find_element(column)], vec![&list.element_field]),
-            (Type::Map(map), [entry]) => {
+            (Type::List(element), _) => (vec![find_element(column)], std::slice::from_ref(element)),
+            (Type::Map(fields), [entry]) => {
                 let children = get_children(entry).iter().map(|child| &**child).collect();
-                (children, vec![&map.key_field, &map.value_field])
+                (children, &fields[..])
             }
             _ => return Ok(()),
         };
@@ -223,8 +221,11 @@ impl ColumnNames {
         let information = column.get_basic_info();
         match &self.name_mapping {
             _ if information.has_id() => Some(information.id()),
-            Some(_) => parent.find_mapped_field(column.name())?.field_id(),
-            None => self.schemas.iter().find_map(|schema| schema.field_id_by_name(full_name)),
+            Some(_) => parent.find_mapped_field(column.name())?.field_id,
+            None => self
+                .schemas
+                .iter()
+                .find_map(|schema| schema.ids_by_full_name.get(full_name).copied()),
         }
     }
 }

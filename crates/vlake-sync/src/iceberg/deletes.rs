@@ -88,8 +88,7 @@ pub(super) fn apply_deletes(
     Ok(())
 }
 
-/// A Puffin blob of type `deletion-vector-v1`: a length, the magic, a portable bitmap and a CRC-32. The
-/// `iceberg` crate does not export its decoder.
+/// A Puffin blob of type `deletion-vector-v1`: a length, the magic, a portable bitmap and a CRC-32.
 fn decode_deletion_vector(blob: &[u8]) -> Option<RoaringTreemap> {
     let (length, rest) = blob.split_first_chunk()?;
     let (body, checksum) = rest.split_last_chunk()?;

@@ -1,18 +1,16 @@
 //! Reads manifest lists and manifests one Avro record at a time.
-//!
-//! The `iceberg` crate holds all entries of a manifest with their statistics, and fails on bounds and
-//! header fields that a sync does not need.
+//! The statistics of a whole manifest can be larger than memory, and a sync needs none of them.
 
 use std::io::Read;
 
 use apache_avro::types::Value;
 use apache_avro::validator::{RecordFieldNameValidator, set_record_field_name_validator};
 use apache_avro::{AvroResult, Schema, from_avro_datum, to_avro_datum};
-use iceberg::spec::{PrimitiveType, Type};
 use itertools::Itertools;
 use vlake_core::{Error, Result};
 use vlake_table::PartitionValue;
 
+use super::schema::{PrimitiveType, Type};
 use crate::reader::LakeReader;
 
 const DELETED_STATUS: i64 = 2;
@@ -181,7 +179,8 @@ pub(super) fn convert_partition_value(value: &Value, value_type: &Type) -> Optio
         }
         _ => convert_integer(value),
     };
-    Some(match (value_type.as_primitive_type()?, value) {
+    let Type::Primitive(primitive_type) = value_type else { return None };
+    Some(match (primitive_type, value) {
         (_, Value::Boolean(value)) => PartitionValue::Bool(*value),
         (_, Value::String(text)) => PartitionValue::String(text.clone()),
         (_, Value::Uuid(uuid)) => PartitionValue::String(uuid.to_string()),
@@ -205,7 +204,7 @@ pub(super) fn convert_partition_value(value: &Value, value_type: &Type) -> Optio
             let bytes = convert_bytes(value)?;
             let sign = i128::from(*bytes.first()? as i8) >> 7;
             let unscaled = bytes.iter().fold(sign, |sum, byte| sum << 8 | i128::from(*byte));
-            PartitionValue::Decimal(unscaled, *precision as u8, *scale as u8)
+            PartitionValue::Decimal(unscaled, *precision, *scale)
         }
         _ => PartitionValue::Binary(convert_bytes(value)?),
     })

@@ -5,13 +5,12 @@ use std::io::Read;
 
 use bytes::Bytes;
 use flate2::read::MultiGzDecoder;
-use iceberg::spec::TableMetadata;
 use serde::Deserialize;
-use serde_json::Value;
 use serde_json::value::RawValue;
 use vlake_core::Result;
 
 use super::lineage::Commit;
+use super::table_metadata::TableMetadata;
 use crate::locations::format_directory;
 use crate::reader::{LakeReader, attach_reservation, create_absent_source_error};
 
@@ -152,17 +151,10 @@ impl<'a> UsedFields<'a> {
     }
 
     fn parse_metadata(&self) -> serde_json::Result<(TableMetadata, Commit)> {
-        let mut snapshots = serde_json::to_value(&self.snapshots)?;
-        // Some writers omit the `operation` that the library requires. A sync reads no summary.
-        for snapshot in
-            snapshots.as_array_mut().into_iter().flatten().filter_map(Value::as_object_mut)
-        {
-            snapshot.insert("summary".into(), serde_json::json!({"operation": "overwrite"}));
-        }
         let mut metadata = serde_json::to_value(&self.other_fields)?;
-        metadata["snapshots"] = snapshots;
+        metadata["snapshots"] = serde_json::to_value(&self.snapshots)?;
         let commit = Commit::deserialize(&metadata)?;
-        Ok((serde_json::from_value(metadata)?, commit))
+        Ok((TableMetadata::parse_json(metadata)?, commit))
     }
 }
 

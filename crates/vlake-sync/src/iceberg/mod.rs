@@ -1,4 +1,4 @@
-//! Lists the files of an Iceberg table's current snapshot, with the `iceberg` crate's metadata types.
+//! Lists the files of an Iceberg table's current snapshot.
 //!
 //! Manifests are immutable. If the synced snapshot has not expired, has not moved and has the same delete
 //! manifests and the same schema, only the data manifests in which the two snapshots differ are read.
@@ -9,11 +9,12 @@ mod escaped_names;
 mod lineage;
 mod manifests;
 mod metadata;
+mod schema;
+mod table_metadata;
 mod types;
 
 use std::collections::{BTreeMap, HashSet};
 
-use iceberg::spec::{Snapshot, TableMetadata, Transform};
 use serde::{Deserialize, Serialize};
 use vlake_catalog::SourceVersion;
 use vlake_core::{Error, Result};
@@ -26,13 +27,13 @@ use self::manifests::{
     Entry, Manifest, convert_partition_value, read_manifest_list, reject_encryption,
 };
 use self::metadata::MetadataFile;
+use self::table_metadata::{Snapshot, TableMetadata};
 use crate::binding::SyncBase;
 use crate::listing::{Listing, SourceFile, compute_hash, format_fingerprint, split_fingerprint};
 use crate::reader::LakeReader;
 
 /// The version of a table that has no snapshot yet.
 const NO_SNAPSHOT: &str = "none";
-const NAME_MAPPING_PROPERTY: &str = "schema.name-mapping.default";
 
 /// What a fingerprint has beside the table's id.
 #[derive(Serialize, Deserialize)]
@@ -64,24 +65,19 @@ pub(crate) fn list_version(
     let MetadataFile { location, metadata, commit } =
         metadata::read_metadata(reader, location, synced_snapshot_id)?;
     let table = IcebergTable { reader, metadata: &metadata };
-    let (schema, snapshot) = (metadata.current_schema().as_struct(), metadata.current_snapshot());
-    let table_path = reader.resolve_path(metadata.location())?;
-    let source = identify_source(&metadata.uuid().to_string(), &table_path);
+    let schema = &metadata.get_current_schema().columns;
+    let snapshot = metadata.current_snapshot_id.and_then(|id| metadata.find_snapshot(id));
+    let table_path = reader.resolve_path(&metadata.location)?;
+    let source = identify_source(&metadata.uuid, &table_path);
     let (binding, ancestor_ids) = lineage::bind_commit(reader, base, source, &location, &commit)?;
     let is_same_source = base.binding.as_ref().is_some_and(|it| it.is_same_source(&binding));
-    let state = State {
-        schema_hash: compute_hash(&(
-            serde_json::json!(schema).to_string(),
-            metadata.properties().get(NAME_MAPPING_PROPERTY),
-        )),
-        paths_hash: table.hash_paths(snapshot.map(|snapshot| &**snapshot)),
-    };
+    let state = State { schema_hash: metadata.schema_hash, paths_hash: table.hash_paths(snapshot) };
     let declared_schema = types::convert_schema(schema);
     let version = SourceVersion {
         location: table_path,
-        version: metadata.current_snapshot_id().map_or(NO_SNAPSHOT.to_owned(), |id| id.to_string()),
+        version: metadata.current_snapshot_id.map_or(NO_SNAPSHOT.to_owned(), |id| id.to_string()),
         fingerprint: declared_schema
-            .extend_fingerprint(format_fingerprint(metadata.uuid(), serde_json::json!(state))),
+            .extend_fingerprint(format_fingerprint(&metadata.uuid, serde_json::json!(state))),
         binding: Some(binding),
     };
     if previous == Some(&version) {
@@ -91,10 +87,9 @@ pub(crate) fn list_version(
     let checked_state = (previous.and_then(parse_state))
         .filter(|synced| is_same_source && synced.schema_hash == state.schema_hash);
     let has_checked_table_files = checked_state.is_some();
-    let base_snapshot =
-        synced_snapshot_id.and_then(|id| metadata.snapshot_by_id(id)).filter(|it| {
-            checked_state.is_some_and(|synced| synced.paths_hash == table.hash_paths(Some(it)))
-        });
+    let base_snapshot = synced_snapshot_id.and_then(|id| metadata.find_snapshot(id)).filter(|it| {
+        checked_state.is_some_and(|synced| synced.paths_hash == table.hash_paths(Some(it)))
+    });
     let column_names = Some(ColumnNames::new(&metadata, has_checked_table_files)?);
 
     let manifests = snapshot.map_or(Ok(Vec::new()), |snapshot| table.list_manifests(snapshot))?;
@@ -116,7 +111,7 @@ pub(crate) fn list_version(
     })?;
     apply_deletes(reader, &deletes, &mut files)?;
     let files = files.into_iter().map(|(location, live)| (location, live.file)).collect();
-    let declared_columns = schema.fields().iter().map(|field| field.name.clone()).collect();
+    let declared_columns = schema.fields.iter().map(|field| field.name.clone()).collect();
     Ok(Some(Listing {
         version,
         ancestor_ids,
@@ -141,12 +136,12 @@ impl IcebergTable<'_> {
     /// gives the same locations other paths.
     fn hash_paths(&self, snapshot: Option<&Snapshot>) -> u64 {
         let store = self.reader.store_location.get_canonical_prefix();
-        compute_hash(&(store, self.metadata.location(), snapshot.map(Snapshot::manifest_list)))
+        compute_hash(&(store, &self.metadata.location, snapshot.map(|it| &it.manifest_list)))
     }
 
     fn list_manifests(&self, snapshot: &Snapshot) -> Result<Vec<Manifest>> {
-        reject_encryption(snapshot.encryption_key_id(), snapshot.manifest_list())?;
-        read_manifest_list(self.reader, snapshot.manifest_list())
+        reject_encryption(snapshot.key_id.as_ref(), &snapshot.manifest_list)?;
+        read_manifest_list(self.reader, &snapshot.manifest_list)
     }
 
     /// Returns `None` if the deletes differ, which can affect a file of any manifest.
@@ -190,7 +185,7 @@ impl IcebergTable<'_> {
         mut visit: impl FnMut(&Manifest, Entry) -> Result<()>,
     ) -> Result<()> {
         let requests = manifests.iter().map(|it| (it.location.clone(), Some(0..it.size_bytes)));
-        let column_count = self.metadata.last_column_id() as usize;
+        let column_count = self.metadata.last_column_id;
         for (manifest, content) in manifests.iter().zip(self.reader.read_ahead(requests.collect()))
         {
             let content = content?;
@@ -208,17 +203,15 @@ impl IcebergTable<'_> {
         entry: &Entry,
     ) -> Result<Vec<(String, PartitionValue)>> {
         let Manifest { location, partition_spec_id, .. } = manifest;
-        let spec = self.metadata.partition_spec_by_id(*partition_spec_id).ok_or_else(|| {
+        let fields = self.metadata.partition_fields.get(partition_spec_id).ok_or_else(|| {
             Error::invalid_argument(format!(
                 "Iceberg manifest {location:?} has partition_spec_id {partition_spec_id}, which the \
                  metadata lacks"
             ))
         })?;
-        let columns = self.metadata.current_schema().as_struct();
-        let fields = spec.fields().iter().zip(&entry.partition);
-        let identity_fields = fields.filter(|(field, _)| field.transform == Transform::Identity);
-        let values = identity_fields.filter_map(|(field, value)| {
-            let column = columns.field_by_id(field.source_id)?;
+        let columns = &self.metadata.get_current_schema().columns;
+        let values = fields.iter().zip(&entry.partition).filter_map(|(field, value)| {
+            let column = columns.find_field(field.get_identity_column_id()?)?;
             let value = convert_partition_value(value, &column.field_type);
             Some((column.name.clone(), value.unwrap_or(PartitionValue::Null)))
         });

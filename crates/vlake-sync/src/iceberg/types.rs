@@ -1,16 +1,15 @@
 //! Describes the types of an Iceberg schema as `column_types` does.
 
-use iceberg::spec::{PrimitiveType, StructType, Type};
 use serde_json::{Value, json};
 use vlake_table::{DeclaredSchema, DeclaredType};
 
 use super::escaped_names::list_escaped_names;
+use super::schema::{PrimitiveType, StructType, Type};
 
 /// A search may also name a column as its writer has escaped it.
 pub(super) fn convert_schema(schema: &StructType) -> DeclaredSchema {
-    let columns = schema.fields().iter().flat_map(|field| {
-        let aliases =
-            list_escaped_names(&field.name).filter(|it| schema.field_by_name(it).is_none());
+    let columns = schema.fields.iter().flat_map(|field| {
+        let aliases = list_escaped_names(&field.name).filter(|it| !schema.has_field(it));
         aliases.chain([field.name.clone()]).map(|name| (name, convert_type(&field.field_type)))
     });
     DeclaredSchema::new(columns, false)
@@ -20,17 +19,16 @@ fn convert_type(value_type: &Type) -> DeclaredType {
     match value_type {
         Type::Struct(fields) => DeclaredType::Struct(
             fields
-                .fields()
+                .fields
                 .iter()
                 .map(|it| (it.name.clone(), convert_type(&it.field_type)))
                 .collect(),
         ),
-        Type::List(list) => DeclaredType::List(convert_type(&list.element_field.field_type).into()),
-        Type::Map(map) => DeclaredType::Map(
-            [&map.key_field, &map.value_field].map(|it| convert_type(&it.field_type)).into(),
-        ),
+        Type::List(element) => DeclaredType::List(convert_type(&element.field_type).into()),
+        Type::Map(entry) => {
+            DeclaredType::Map(entry.each_ref().map(|it| convert_type(&it.field_type)).into())
+        }
         Type::Primitive(primitive) => DeclaredType::Leaf(describe_primitive(primitive)),
-        Type::Variant(_) => DeclaredType::Leaf(Value::Null),
     }
 }
 
@@ -49,6 +47,7 @@ fn describe_primitive(primitive: &PrimitiveType) -> Value {
         PrimitiveType::TimestampNs => json!({"timestamp": "ns", "zone": null}),
         PrimitiveType::TimestamptzNs => json!({"timestamp": "ns", "zone": "UTC"}),
         PrimitiveType::String | PrimitiveType::Uuid => json!("string"),
-        PrimitiveType::Fixed(_) | PrimitiveType::Binary => json!("binary"),
+        PrimitiveType::Binary => json!("binary"),
+        PrimitiveType::Other => Value::Null,
     }
 }
