@@ -10,6 +10,7 @@
 
 **Cost.** None.
 
-**Limit.** If the old files leave over several syncs, the column stays without a type, and Python gets its JSON values.
+**Second fix.** If the old files left over several syncs, the column stayed without a type. A column whose files disagree now has the type of the source's schema. Those types are a line of
+their own in the fingerprint, so that only a read of such a column parses them.
 
-**Test.** `test_overwrite_gives_a_column_its_new_type` in `python/tests/test_sync_delta.py`.
+**Test.** `test_overwrite_gives_a_column_its_new_type` and `test_column_gets_its_new_type_if_the_old_files_leave_over_several_syncs` in `python/tests/test_sync_delta.py`.

@@ -1,4 +1,4 @@
-# A purge did not list a registered file whose deleted row had a null vector (partly open)
+# A purge did not list a registered file whose deleted row had a null vector
 
 **Found by** an independent tester of replacements (a model). 081f52b and f488cb4 have it too.
 
@@ -13,10 +13,10 @@ replacement uses for filled rows. It also counts the invalid rows that a sync ha
 **Cost.** If registered files have skipped rows and a delete was folded since, each part reads up to 5,000 log entries. Where the log no longer tells, all skipped
 rows count, so the list can have a file without a deleted row. Omitting one with such a row would be worse.
 
-**Open.** A sync does not record the source's deletes of rows with a null vector, so a purge does not list a file that has only such deletes. Only the source's compaction and vacuum
-erase those rows. No fix was tried. The stored formats can record such a delete only in the layout of a new file, so each one would register and index its file again.
-Counting all skipped rows of a source would list its files with null vectors for good.
+**Second fix.** A sync did not record the source's deletes of rows with a null vector, so a purge did not list a file that had only such deletes. Format version 4 has a bitmap of
+them for each file, which a sync replaces whenever it changes, also after a restore. Recording them in the file's layout would have registered and indexed the file again for each delete,
+and counting all skipped rows would have listed such files for good. The first sync of an earlier release's table with skipped rows lists all files, to fill the bitmaps.
 
 **Tests.** `test_purge_lists_a_file_with_a_skipped_copy_of_a_deleted_row`, `test_purge_counts_only_the_skipped_rows_that_are_deleted` and
 `test_purge_counts_the_skipped_rows_of_an_earlier_release` in `python/tests/test_row_matching.py`.
-`test_purge_lists_a_file_whose_null_vector_row_the_source_has_deleted` in `python/tests/test_sync_delta.py` is an expected failure.
+`test_purge_lists_a_file_whose_null_vector_row_the_source_has_deleted` in `python/tests/test_sync_delta.py` checks the second fix.

@@ -413,7 +413,6 @@ def test_null_vectors_are_refused_or_skipped_and_deletes_keep_their_positions(la
         assert_equal_rows(table, create_rows(expected_ids))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sync does not record the delete")
 def test_purge_lists_a_file_whose_null_vector_row_the_source_has_deleted(lake):
     directory, table = lake.warehouse / "purged-nulls", lake.create_table("purged-nulls")
     rows = create_rows(range(3))
@@ -422,9 +421,17 @@ def test_purge_lists_a_file_whose_null_vector_row_the_source_has_deleted(lake):
         directory, rows.set_column(1, "vector", vectors), configuration=DELETION_VECTORS
     )
     table.sync(delta=directory, skip_null_vectors=True)
+    assert table.purge().registered_files == {}
     set_delta_deletion_vectors(directory, [0])
-    table.sync(delta=directory, skip_null_vectors=True)
-    assert len(table.purge().registered_files) == 1
+    # The second table gets the file together with its delete.
+    tables = [table, lake.create_table("purged-nulls-later")]
+    for table in tables:
+        table.sync(delta=directory, skip_null_vectors=True)
+        assert list(table.purge().registered_files.values()) == [1]
+    DeltaTable(directory).restore(0)
+    for table in tables:
+        table.sync(delta=directory, skip_null_vectors=True)
+        assert table.purge().registered_files == {}
 
 
 def test_following_table_refuses_other_writes_until_it_is_detached(lake):
@@ -520,6 +527,37 @@ def test_overwrite_gives_a_column_its_new_type(lake):
         write_deltalake(directory, rows, mode="overwrite", schema_mode="overwrite")
         table.sync(delta=directory)
         assert table.get([1], columns=["day"])["day"].to_pylist() == [day]
+
+
+def test_column_gets_its_new_type_if_the_old_files_leave_over_several_syncs(lake):
+    directory, table = lake.warehouse / "slow_type", lake.create_table("slow_type")
+    prices = [pa.array([decimal.Decimal("1.50")], pa.decimal128(it, 2)) for it in [9, 20]]
+    write_deltalake(directory, create_rows([1]).append_column("price", prices[0]))
+    table.sync(delta=directory)
+    [old_path] = directory.glob("*.parquet")
+    rows = create_rows([2]).append_column("price", prices[1])
+    write_deltalake(directory, rows, mode="overwrite", schema_mode="overwrite")
+    action = {"path": old_path.name, "size": old_path.stat().st_size, "partitionValues": {}}
+    action |= {"modificationTime": 0, "dataChange": True}
+    for name, ids in [("add", [1, 2]), ("remove", [2])]:
+        commit_delta_actions(directory, [{name: action}])
+        table.sync(delta=directory)
+        column = table.get([1, 2], columns=["price"])["price"]
+        assert (column.type, column.to_pylist()) == (
+            prices[1].type,
+            prices[1].to_pylist() * len(ids),
+        )
+
+
+def test_inferred_float_attribute_takes_the_narrower_type_of_the_source(lake):
+    directory = lake.warehouse / "narrowed"
+    table = lake.connection.create_table("narrowed", DIMENSION, metric="l2", attributes=["ratio"])
+    for name, value_type in [("float64", pa.float64()), ("float32", pa.float32())]:
+        rows = create_rows([1]).append_column("ratio", pa.array([0.1], value_type))
+        write_deltalake(directory, rows, mode="overwrite", schema_mode="overwrite")
+        table.sync(delta=directory)
+        assert table.get_status().attribute_types == {"ratio": name}
+        assert search_rows(table, filter="ratio = 0.1") == [{"id": 1}]
 
 
 def test_declared_type_of_a_partition_attribute_stays_after_an_empty_version(lake):

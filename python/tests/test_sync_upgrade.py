@@ -103,7 +103,6 @@ def test_attribute_of_a_float_partition_matches_its_literal(lake):
     assert (status.attribute_types["ratio"], status.pending_attributes) == ("float32", [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no file records the earlier format")
 @pytest.mark.parametrize("is_null_first", [False, True])
 def test_attribute_of_a_float_partition_becomes_float32_after_an_empty_version(lake, is_null_first):
     table, directory = lake.connection.open_table("partitions"), lake.store / "in/partitions"

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use roaring::RoaringBitmap;
-use vlake_catalog::{DataFile, Snapshot, is_managed_path};
+use vlake_catalog::{DataFile, DeletionVectors, Snapshot, is_managed_path};
 use vlake_core::{Error, FileId, Result};
 use vlake_table::{AddedFile, FileChange, LakeFile, RowPositions, SourceChange};
 
@@ -30,7 +30,14 @@ pub(crate) async fn plan_change(
         names.check_files(reader, &mut files).await?;
     }
     let source_id = split_fingerprint(&listing.version).0;
-    let mut planner = Planner { reader, head, source_id, files, change: FileChange::default() };
+    let mut planner = Planner {
+        reader,
+        head,
+        source_id,
+        files,
+        change: FileChange::default(),
+        deleted_skipped_positions: DeletionVectors::new(),
+    };
     let is_incremental = listing.removed_locations.is_some();
     match listing.removed_locations {
         Some(locations) => {
@@ -54,7 +61,7 @@ pub(crate) async fn plan_change(
             }
         }
     }
-    let Planner { mut files, mut change, .. } = planner;
+    let Planner { mut files, mut change, deleted_skipped_positions, .. } = planner;
     // A file that is listed twice stays in the source when one of its entries leaves.
     let file_count = head.count_visible_files(0) as usize + files.len() - change.remove.len();
     if let Some(entry_count) = listing.entry_count.filter(|it| is_incremental && *it != file_count)
@@ -85,6 +92,8 @@ pub(crate) async fn plan_change(
         new: Some(listing.version),
         planned_snapshot: Some(head.get_id()),
         ancestor_ids: listing.ancestor_ids,
+        deleted_skipped_positions,
+        ..SourceChange::default()
     });
     Ok(change)
 }
@@ -107,6 +116,8 @@ struct Planner<'a> {
     /// The listed files that the table is not known to have, by path.
     files: BTreeMap<String, SourceFile>,
     change: FileChange,
+    /// As in [`SourceChange`].
+    deleted_skipped_positions: DeletionVectors,
 }
 
 impl Planner<'_> {
@@ -114,10 +125,10 @@ impl Planner<'_> {
     async fn compare_files(&mut self, files: Vec<(FileId, DataFile)>) -> Result<()> {
         let comparisons = stream::iter(files).map(async |(file_id, file)| {
             let positions = self.find_new_deletes(file_id, &file).await?;
-            Ok::<_, Error>((file, positions))
+            Ok::<_, Error>((file_id, file, positions))
         });
         let comparisons: Vec<_> = comparisons.buffered(CONCURRENT_READ_COUNT).try_collect().await?;
-        for (file, new_positions) in comparisons {
+        for (file_id, file, new_positions) in comparisons {
             let path = file.path.to_string();
             let Some(new_positions) = new_positions else {
                 // The commit holds the record of each file that it removes.
@@ -132,7 +143,12 @@ impl Planner<'_> {
                 self.change.remove.push(path);
                 continue;
             };
-            self.files.remove(&path);
+            let source_file = self.files.remove(&path).expect("the source has a file that stays");
+            let positions =
+                RowPositions::from_file(&file)?.select_skipped(&source_file.deleted_positions);
+            if positions != self.head.get_deleted_skipped_positions(file_id) {
+                self.deleted_skipped_positions.insert(file_id, positions);
+            }
             if !new_positions.is_empty() {
                 self.change.delete_positions.push((path, new_positions));
             }

@@ -52,6 +52,11 @@ impl RowPositions {
             .collect()
     }
 
+    /// Those of `positions` that are of skipped rows.
+    pub fn select_skipped(&self, positions: &RoaringBitmap) -> RoaringBitmap {
+        self.skipped.as_ref().map(|skipped| skipped & positions).unwrap_or_default()
+    }
+
     /// The positions of the skipped rows and of `deleted_rows`, ascending.
     pub fn list_hidden_positions(&self, deleted_rows: &RoaringBitmap) -> Vec<u32> {
         let mut positions = self.skipped.clone().unwrap_or_default();

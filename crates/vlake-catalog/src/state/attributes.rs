@@ -115,8 +115,8 @@ impl Attributes {
         Ok(())
     }
 
-    /// Format version 2 took a 32-bit partition `column` for `float64`. Both types encode a value alike,
-    /// so the attribute keeps its id and needs no rebuild.
+    /// Makes a `float64` attribute `float32` if `column` has only such values. Both types encode a value
+    /// alike, so the attribute keeps its id and needs no rebuild.
     pub fn narrow_float_type(&mut self, column: &Column) {
         let is_selected = |attribute: &Attribute| {
             attribute.name == column.name && attribute.value_type == Some(AttributeType::Float64)

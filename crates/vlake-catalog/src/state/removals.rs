@@ -26,6 +26,9 @@ pub(crate) struct Removals {
     /// The files that vlake wrote and GC has yet to delete, with the snapshot that removed them.
     #[serde(deserialize_with = "crate::log::objects::deserialize_vector")]
     garbage: imbl::Vector<(SnapshotId, FileSet)>,
+    /// See [`crate::Snapshot::get_deleted_skipped_positions`]. They stay for as long as their file does.
+    #[serde(default, deserialize_with = "crate::log::objects::deserialize_map")]
+    pub deleted_skipped_positions: imbl::OrdMap<FileId, Arc<RoaringBitmap>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,6 +91,23 @@ impl Removals {
         has_rows
     }
 
+    /// Replaces the positions of each file. The keys of `positions` are relative to `first_file_id`.
+    pub fn set_deleted_skipped_positions(
+        &mut self,
+        first_file_id: FileId,
+        positions: &DeletionVectors,
+    ) {
+        for (index, positions) in positions {
+            let file_id = first_file_id + index;
+            match positions.is_empty() {
+                true => self.deleted_skipped_positions.remove(&file_id),
+                false => {
+                    self.deleted_skipped_positions.insert(file_id, Arc::new(positions.clone()))
+                }
+            };
+        }
+    }
+
     /// Also deletes the rows of `file_ids` in the same files under their ids from `new_start` on.
     pub fn copy_rows(&mut self, snapshot: SnapshotId, file_ids: Range<FileId>, new_start: FileId) {
         let rows = self.rows.clone();
@@ -107,7 +127,10 @@ impl Removals {
         self.batches.push_back(Batch { snapshot, file_id_end, row_count, has_files: true });
         self.row_count += row_count;
         self.files = self.files.join_files(files);
-        files.iter().for_each(|file| drop(self.rows.remove(&file.id)));
+        for file in files {
+            self.rows.remove(&file.id);
+            self.deleted_skipped_positions.remove(&file.id);
+        }
         let managed_files =
             FileSet::default().join_files(files.iter().filter(|it| is_managed_path(&it.path)));
         self.garbage.extend((!managed_files.is_empty()).then_some((snapshot, managed_files)));

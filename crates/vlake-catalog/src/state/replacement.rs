@@ -30,7 +30,7 @@ pub struct Replacement {
     /// Without it, no delete of a row in `removed_files` reaches the added files.
     pub carried_deletes: Option<CarriedDeletes>,
     pub source: Option<SourceChange>,
-    /// Summaries over the added files that replace the table's. Only valid if no other file stays.
+    /// Summaries that replace the table's. Each must hold for the added files and for those that stay.
     pub replaced_columns: Vec<Column>,
 }
 
@@ -145,6 +145,10 @@ impl Replacement {
 
     /// Deletes rows of the added files, which are the table's last ones.
     pub(crate) fn delete_added_rows(&self, state: &mut State, first_file_id: FileId) {
+        if let Some(source) = &self.source {
+            let positions = &source.deleted_skipped_added_positions;
+            state.removals.set_deleted_skipped_positions(first_file_id, positions);
+        }
         let rows = self.deleted_added_rows.iter();
         if state
             .removals
@@ -186,6 +190,7 @@ impl Replacement {
             state.attributes.narrow_float_type(column);
         }
         if let Some(source) = &self.source {
+            state.removals.set_deleted_skipped_positions(0, &source.deleted_skipped_positions);
             state.source = source.new.clone().map(Arc::new);
             if source.new.is_none() && !state.is_entry_before(3) {
                 state.last_detach_snapshot = state.id;

@@ -4,11 +4,13 @@
 //! late or repeated sync changes nothing. Every other change begins a new epoch, which only an explicit
 //! request does. No clock takes part. See journal/source-binding.md.
 
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
-use vlake_core::{Error, ErrorKind, Result, SnapshotId};
+use vlake_core::{Error, ErrorKind, FileId, Result, SnapshotId};
 
 use crate::state::State;
 use crate::state::apply::require;
+use crate::{DeletionVectors, Snapshot};
 
 /// A version of the lake table that a table follows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,7 +43,7 @@ pub struct SourceBinding {
 }
 
 /// A compare-and-swap. `None` is a table that follows no source.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SourceChange {
     pub expected: Option<SourceVersion>,
     pub new: Option<SourceVersion>,
@@ -50,6 +52,12 @@ pub struct SourceChange {
     /// The commit ids of the known ancestors of `new`, from its parent backwards.
     #[serde(default)]
     pub ancestor_ids: Vec<u64>,
+    /// For files that stay, all positions of skipped rows that `new` has deleted, if those have changed.
+    #[serde(default)]
+    pub deleted_skipped_positions: DeletionVectors,
+    /// The same for the added files, by the file's index in the operation.
+    #[serde(default)]
+    pub deleted_skipped_added_positions: DeletionVectors,
 }
 
 impl SourceVersion {
@@ -118,6 +126,15 @@ impl SourceChange {
             }
             _ => Err(Error::conflict(format!("the source's epoch is already {}", current.epoch))),
         }
+    }
+}
+
+impl Snapshot {
+    /// The positions of the file's skipped rows that its source has deleted. Such a row has no row number,
+    /// so no deletion vector has it, but a purge must list its file.
+    pub fn get_deleted_skipped_positions(&self, file_id: FileId) -> RoaringBitmap {
+        let positions = self.get_state().removals.deleted_skipped_positions.get(&file_id);
+        positions.map(|it| RoaringBitmap::clone(it)).unwrap_or_default()
     }
 }
 

@@ -83,8 +83,9 @@ async fn source_changes_only_from_the_expected_version_and_survives_a_checkpoint
     let first =
         Replacement { deleted_added_rows: [(0, [0].into())].into(), ..advance_source(None, 0) };
     replace_files(&node, vec![file], first).await.unwrap();
-    let second =
+    let mut second =
         Replacement { deleted_rows: [(0, [2].into())].into(), ..advance_source(Some(0), 1) };
+    second.source.as_mut().unwrap().deleted_skipped_positions = [(0, [3].into())].into();
     replace_files(&node, Vec::new(), second.clone()).await.unwrap();
     assert_eq!(replace_files(&node, Vec::new(), second).await, Err(ErrorKind::Conflict));
     let delete = node.commit(Operation::Delete { ids: create_ids([2]) }).await;
@@ -94,6 +95,7 @@ async fn source_changes_only_from_the_expected_version_and_survives_a_checkpoint
     let cold_node = fixture.start_node().await;
     assert_eq!(cold_node.read_ids().await, [2]);
     assert_eq!(cold_node.get_head().await.get_source(), Some(&create_version(1)));
+    assert_eq!(cold_node.get_head().await.get_deleted_skipped_positions(0), [3].into());
     for path in fixture.list_paths("/log/").await {
         let entry = fixture.store.get(&path).await.unwrap();
         assert!(!entry.windows(7).any(|bytes| bytes == b"planted"), "{path}");

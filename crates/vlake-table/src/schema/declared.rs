@@ -1,12 +1,13 @@
-//! The structs of a lake table's schema. A file has the fields of the schema that it was written with,
+//! The types of a lake table's schema. A file has the fields of the schema that it was written with,
 //! and a read gives it those of the synced version.
 //!
-//! They are the second line of that version's fingerprint, which the catalog does not interpret.
+//! They are in that version's fingerprint, which the catalog does not interpret. Its second line has the
+//! columns that contain a struct, which every read needs. Its third has the others.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
+use serde_json::{Value, json};
 use vlake_catalog::SourceVersion;
 
 use super::{LeafType, Node, Shape};
@@ -29,24 +30,30 @@ pub struct DeclaredSchema {
     pub(crate) columns: BTreeMap<String, DeclaredType>,
     /// Whether a file may spell the name of a field in another case, as in Delta.
     pub(crate) ignores_case: bool,
+    #[serde(skip)]
+    other_columns: BTreeMap<String, DeclaredType>,
 }
 
 impl DeclaredSchema {
     pub fn new(columns: impl Iterator<Item = (String, DeclaredType)>, ignores_case: bool) -> Self {
-        Self { columns: columns.filter(|(_, it)| it.has_struct()).collect(), ignores_case }
+        let (columns, other_columns) = columns.partition(|(_, it)| it.has_struct());
+        Self { columns, ignores_case, other_columns }
     }
 
-    /// Is empty for a version that an earlier release has synced.
+    /// Has only the columns that contain a struct, and none if format version 2 has synced `version`.
     pub fn from_version(version: &SourceVersion) -> Self {
         let text = version.fingerprint.lines().nth(1);
         text.and_then(|text| serde_json::from_str(text).ok()).unwrap_or_default()
     }
 
+    /// The columns without a struct. There are none if format version 3 or an earlier one has synced `version`.
+    pub(crate) fn parse_other_columns(version: &SourceVersion) -> BTreeMap<String, DeclaredType> {
+        let text = version.fingerprint.lines().nth(2);
+        text.and_then(|text| serde_json::from_str(text).ok()).unwrap_or_default()
+    }
+
     pub fn extend_fingerprint(&self, fingerprint: String) -> String {
-        if self.columns.is_empty() {
-            return fingerprint;
-        }
-        format!("{fingerprint}\n{}", serde_json::json!(self))
+        format!("{fingerprint}\n{}\n{}", json!(self), json!(self.other_columns))
     }
 }
 

@@ -8,8 +8,8 @@ use roaring::RoaringBitmap;
 use serde::Serialize;
 use vlake_api::MAX_PATH_COUNT;
 use vlake_catalog::{
-    ArrowType, Column, ColumnSet, DataFile, Operation, PartitionValue, Replacement, Snapshot,
-    SourceChange, is_managed_path,
+    ColumnSet, DataFile, Operation, PartitionValue, Replacement, Snapshot, SourceChange,
+    is_managed_path,
 };
 use vlake_core::{Error, ErrorKind, FileId, Result};
 use vlake_storage::{StallMonitor, split_source_path};
@@ -17,6 +17,7 @@ use vlake_storage::{StallMonitor, split_source_path};
 use super::Writer;
 use super::prepare::{PreparedWrite, check_length, remove_known_columns};
 use super::replacement::{ReplacementPlan, read_deletion_vectors};
+use super::source_columns::select_replaced_columns;
 use super::validate::{MemoryShare, Validation};
 use crate::errors::{add_file_context, convert_input_error};
 use crate::read::Source;
@@ -127,20 +128,17 @@ impl Writer {
         };
 
         let (files, columns) = self.validate_files(rules, head, &change).await?;
-        if change.source.is_some()
-            && head.get_source().is_some()
-            && removed.len() == head.count_visible_files(0) as usize
-        {
-            let mut columns = select_replaced_columns(&change.add, &columns, head.get_columns());
-            // An attribute keeps its type, but format version 2 recorded wrong ones for partition columns.
-            let is_of_format_2 = match removed.first_key_value() {
-                Some((_, file)) => LakeFile::from_file(file)?.is_none(),
-                None => false,
-            };
-            if !is_of_format_2 {
-                columns.retain(|column| head.find_attribute(&column.name).is_none());
+        if let Some(source) = &mut replacement.source {
+            let is_complete = removed.len() == head.count_visible_files(0) as usize;
+            replacement.replaced_columns =
+                select_replaced_columns(head, source, &change.add, &columns, is_complete);
+            for ((index, file), added) in (0..).zip(&files).zip(&change.add) {
+                let positions =
+                    RowPositions::from_file(file)?.select_skipped(&added.deleted_positions);
+                if !positions.is_empty() {
+                    source.deleted_skipped_added_positions.insert(index, positions);
+                }
             }
-            replacement.replaced_columns = columns;
         }
         for ((index, file), added) in (0..).zip(&files).zip(&change.add) {
             if !added.deleted_positions.is_empty() {
@@ -279,7 +277,7 @@ impl Writer {
             return Err(Error::invalid_argument("is a directory, and this call takes only files"));
         }
         let metadata = metadata.ok_or_else(|| match rules.lake_file {
-            Some(_) => Error::new(ErrorKind::SourceNotFound, "does not exist in the source"),
+            Some(_) => Error::new(ErrorKind::SourceNotFound, "does not exist in the store"),
             None => Error::invalid_argument("does not exist in the store"),
         })?;
         let validation = Validation {
@@ -300,25 +298,6 @@ impl Writer {
         self.store.sync(path).await?;
         Ok(file)
     }
-}
-
-/// Those of `columns` that are partitions of `files`, or that `recorded_columns` has with another type.
-fn select_replaced_columns(
-    files: &[AddedFile],
-    columns: &ColumnSet,
-    recorded_columns: &ColumnSet,
-) -> Vec<Column> {
-    let values = files.iter().flat_map(|file| file.partition_values.iter().flatten());
-    let partition_names: BTreeSet<&str> = values.map(|(name, _)| &**name).collect();
-    let has_other_type = |column: &Column| {
-        let recorded = recorded_columns.get_column(&column.name);
-        matches!(column.arrow_type, ArrowType::Described(_))
-            && recorded.is_some_and(|it| it.has_values() && it.arrow_type != column.arrow_type)
-    };
-    (columns.iterate_names().filter_map(|name| columns.get_column(name)))
-        .filter(|column| partition_names.contains(&*column.name) || has_other_type(column))
-        .cloned()
-        .collect()
 }
 
 /// The numbers of the rows at `positions`.

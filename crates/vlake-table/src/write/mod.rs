@@ -27,6 +27,7 @@ mod rewrite;
 mod row_matching;
 mod skipped_files;
 mod skipped_row_history;
+mod source_columns;
 mod split;
 mod validate;
 mod vector_chunk;

@@ -113,7 +113,11 @@ impl Writer {
         let mut row_counts = BTreeMap::new();
         for (&file_id, file) in files.iter().filter(|(_, file)| file.skipped_row_count > 0) {
             let excluded_positions = LakeFile::from_file(file)?.map(|it| it.excluded_positions);
-            row_counts.insert(file_id, excluded_positions.map_or(0, |it| it.len()));
+            let deleted_positions = head.get_deleted_skipped_positions(file_id);
+            row_counts.insert(
+                file_id,
+                (excluded_positions.unwrap_or_default() | deleted_positions).len(),
+            );
         }
         // A table that follows a source takes no deletes by id.
         if head.get_source().is_some() {

@@ -141,23 +141,27 @@ impl ColumnRead {
 
     /// The description of each column's type, as a JSON object. It leaves out unknown types.
     pub fn describe_types(&self, snapshot: &Snapshot) -> ColumnValues {
+        // The summary of a column also has the types of removed files.
+        let source_types = (snapshot.get_source())
+            .filter(|_| self.columns.iter().any(|column| column.has_unknown_type))
+            .map(DeclaredSchema::parse_other_columns);
         let describe = |requested: &RequestedColumn| {
+            let declared_type = (self.declared_schema.columns.get(&requested.name)).or_else(|| {
+                source_types.as_ref().filter(|_| requested.has_unknown_type)?.get(&requested.name)
+            });
             let column = snapshot.get_columns().get_column(&requested.name);
             let stored_text = match column.map(|column| &column.arrow_type) {
                 Some(ArrowType::Described(text)) => Some(text),
                 _ => None,
             };
-            let description =
-                match (&requested.writer, self.declared_schema.columns.get(&requested.name)) {
-                    (Some(writer), _) => writer.describe_type(column)?,
-                    (None, Some(declared_type)) => {
-                        let stored_type =
-                            stored_text.and_then(|text| serde_json::from_str(text).ok());
-                        serde_json::json!(declared_type.merge_leaves(stored_type.as_ref())?)
-                            .to_string()
-                    }
-                    (None, None) => stored_text?.to_string(),
-                };
+            let description = match (&requested.writer, declared_type) {
+                (Some(writer), _) => writer.describe_type(column)?,
+                (None, Some(declared_type)) => {
+                    let stored_type = stored_text.and_then(|text| serde_json::from_str(text).ok());
+                    serde_json::json!(declared_type.merge_leaves(stored_type.as_ref())?).to_string()
+                }
+                (None, None) => stored_text?.to_string(),
+            };
             Some(format!("{}:{description}", encode_json_string(&requested.name)))
         };
         let members: Vec<String> = self.columns.iter().filter_map(describe).collect();

@@ -1,0 +1,60 @@
+//! The summaries of columns that a sync replaces, because they have the types of files that are gone.
+
+use std::collections::BTreeSet;
+
+use serde_json::json;
+use vlake_catalog::{ArrowType, Column, ColumnSet, Snapshot, SourceChange};
+use vlake_filter::{AttributeType, TypeSet};
+
+use super::file_change::AddedFile;
+use crate::{DeclaredSchema, DeclaredType};
+
+/// `added_columns` summarizes `added_files`. `is_complete` tells that no other file stays in the table.
+pub(super) fn select_replaced_columns(
+    head: &Snapshot,
+    change: &SourceChange,
+    added_files: &[AddedFile],
+    added_columns: &ColumnSet,
+    is_complete: bool,
+) -> Vec<Column> {
+    let (Some(_), Some(version)) = (&change.expected, &change.new) else { return Vec::new() };
+    let values = added_files.iter().flat_map(|file| file.partition_values.iter().flatten());
+    let partition_names: BTreeSet<&str> = values.map(|(name, _)| &**name).collect();
+    let has_other_type = |column: &Column| {
+        let recorded = head.get_columns().get_column(&column.name);
+        matches!(column.arrow_type, ArrowType::Described(_))
+            && recorded.is_some_and(|it| it.has_values() && it.arrow_type != column.arrow_type)
+    };
+    let is_replaced = |column: &&Column| {
+        is_complete
+            && (partition_names.contains(&*column.name) || has_other_type(column))
+            && head
+                .find_attribute(&column.name)
+                .is_none_or(|it| head.is_attribute_type_inferred(&it))
+    };
+    let columns = added_columns.iterate_names().filter_map(|name| added_columns.get_column(name));
+    let mut columns = Vec::from_iter(columns.filter(is_replaced).cloned());
+
+    // A summary of 32-bit floats narrows the attribute, so the schema must decide and not the files.
+    let source_types = DeclaredSchema::parse_other_columns(version);
+    for attribute in head.get_attributes().iter() {
+        if attribute.value_type != Some(AttributeType::Float64) {
+            continue;
+        }
+        columns.retain(|column| column.name != attribute.name);
+        if head.is_attribute_type_inferred(attribute)
+            && source_types.get(&*attribute.name) == Some(&DeclaredType::Leaf(json!("float32")))
+        {
+            columns.push(Column {
+                natural_types: TypeSet::from_iter([AttributeType::Float32]),
+                convertible_types: TypeSet::from_iter([
+                    AttributeType::Float32,
+                    AttributeType::Float64,
+                ]),
+                arrow_type: ArrowType::Described(json!("float32").to_string().into()),
+                ..Column::new(attribute.name.clone())
+            });
+        }
+    }
+    columns
+}
