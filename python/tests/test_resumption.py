@@ -309,7 +309,10 @@ def test_timeout_is_distinguished_from_503(create_table, statuses, error_type):
         def do_POST(self):
             self.rfile.read(int(self.headers["Content-Length"]))
             if code := remaining_statuses.pop(0):
-                self.send_error(code)
+                self.send_response(code)
+                self.end_headers()
+                error = {"error": {"code": "unavailable", "message": "the store is unreachable"}}
+                self.wfile.write(json.dumps(error).encode() if code == 503 else b"proxy error")
             else:
                 # This returns when the client closes the connection.
                 self.rfile.read()

@@ -56,7 +56,7 @@ pub use file_change::{AddedFile, FileChange};
 use gate::OpenGate;
 pub use gate::{CommitPermit, WriteGate};
 pub use input::{RowCounts, convert_rows, validate_rows};
-use part_order::{PartOrder, wait_for_predecessor_commit};
+use part_order::PartOrder;
 use prepare::{PreparedRows, PreparedWrite};
 pub use rewrite::PurgedFile;
 pub use split::ParquetSplitter;
@@ -252,7 +252,7 @@ impl Writer {
         let operation = Box::pin(staging).await?;
         // A slow committer is no lack of capacity in the store.
         drop(staging_permits);
-        let part_guard = match options.load_part {
+        let _part_guard = match options.load_part {
             None => None,
             Some(part) => {
                 let row_count = operation.get_files().iter().map(DataFile::count_input_rows).sum();
@@ -272,7 +272,6 @@ impl Writer {
         if deadline == Deadline::NONE && !small_call_deadline.is_expired() {
             deadline = small_call_deadline;
         }
-        part_guard.iter().for_each(|guard| guard.record_submission());
         Box::pin(self.commit_write(table, head, (operation, prepared), key, permit, deadline)).await
     }
 
@@ -300,13 +299,10 @@ impl Writer {
             let commit = |operation| table.commit_with_deadline(&head, operation, key, deadline);
             let result = match load_part {
                 None => commit(operation).await,
-                Some(part) => match commit(operation.clone()).await {
-                    Err(error) if error.kind() == ErrorKind::PartOutOfOrder => {
-                        wait_for_predecessor_commit(table, part).await?;
-                        commit(operation).await
-                    }
-                    result => result,
-                },
+                Some(part) => {
+                    let commit = || commit(operation.clone());
+                    Box::pin(self.part_order.commit_part(table, uuid, part, commit)).await
+                }
             };
             let error = match result {
                 Err(error) if matches!(error.kind(), ErrorKind::Fenced | ErrorKind::Conflict) => {
