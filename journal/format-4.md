@@ -63,6 +63,9 @@ Then a table that has `month=06` in such an attribute would have refused every w
   return deleted rows from a foreign object. It also keeps the upgrade from giving such an object a valid hash.
 - Cache weights and the threshold for side objects first used the tagged size. Names take no memory, and three tests noticed the evictions and the extra side objects. Both use the postcard size.
 - `serde_ignored` fails on a map whose keys are arrays, as those of `recent_keys` were. No stored root has such a record, so only the generated values found it. A key is now a 128-bit integer.
+- `ingest` converts partitions by the table's status, which it reads before its first write causes the upgrade. So it still merged `07` and `7`. The status
+  now lists the attributes that the upgrade will mark.
+- The simulator searched an entry's bytes for the hash of a key, so its check of repeated commits found almost no key, and passed. Its only failure was first blamed on timing. It now decodes entries.
 - The fixture `format-3` came from a commit before the release c75ed3f, so `format-3-c75ed3f` was added.
 
 ## Limits

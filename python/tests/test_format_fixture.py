@@ -93,20 +93,7 @@ def test_pending_write_becomes_visible_and_a_key_keeps_its_receipt(directory, ex
 
 
 @ONLY_FORMAT_2
-@pytest.mark.parametrize(
-    "command",
-    [
-        "add-files",
-        pytest.param(
-            "ingest",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="journal/bug-upgraded-attribute-merges-partitions.md",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("command", ["add-files", "ingest"])
 def test_load_refuses_two_notations_of_an_inferred_integer(directory: Path, command: str) -> None:
     export = directory / "store/notations"
     rows = {"id": [1000, 1001], "vector": [[1.0] * DIMENSION] * 2, "year": ["07", "7"]}
@@ -186,9 +173,11 @@ def test_old_tombstone_chunk_with_other_ids_of_the_same_snapshots_is_damaged(dir
 
 
 @ONLY_FORMAT_2
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing else records those rows")
 def test_old_deletion_vectors_with_another_row_of_the_same_file_are_damaged(directory):
     content = bytearray(min((directory / "store/loaded").rglob("*.deletions")).read_bytes()[:-4])
+    # Before the upgrade, nothing else records those rows.
+    with open_table(directory / "store", "loaded", "--roles", "query,ingest") as table:
+        table.delete([10**6])
     # The last row number has two bytes, and precedes the magic number and the version.
     content[-10] -= 1
     (directory / "source").mkdir()

@@ -151,9 +151,27 @@ impl Node {
         run_call("the commit", commit).await
     }
 
+    /// A client converts partitions by this list before its first write, which may cause the table's
+    /// upgrade. So it has the attributes that the upgrade marks, or all if those cannot be read.
+    async fn list_inferred_attributes(&self, head: &Snapshot) -> Vec<String> {
+        let find_ids = async {
+            let table = self.get_catalog().open_table(head.get_table_name()).await?;
+            table.find_attributes_to_mark(head).await
+        };
+        let marked_ids =
+            if head.needs_upgrade() { Box::pin(find_ids).await.ok() } else { Some(Vec::new()) };
+        let inferred = head.get_attributes().iter().filter(|it| {
+            head.is_attribute_type_inferred(it)
+                || it.value_type.is_some()
+                    && marked_ids.as_ref().is_none_or(|ids| ids.contains(&it.id))
+        });
+        inferred.map(|it| it.name.to_string()).collect()
+    }
+
     async fn describe_table(&self, head: &Snapshot, deadline: Deadline) -> TableStatus {
         let settings = head.get_settings().clone();
         let (generation, attributes) = (head.get_generation(), head.get_attributes().iter());
+        let inferred_attributes = self.list_inferred_attributes(head).await;
         TableStatus {
             name: head.get_table_name().to_owned(),
             uuid: format!("{:032x}", head.get_uuid()),
@@ -168,11 +186,7 @@ impl Node {
             attribute_types: (attributes.clone())
                 .filter_map(|it| Some((it.name.to_string(), it.value_type?)))
                 .collect(),
-            inferred_attributes: (attributes
-                .clone()
-                .filter(|it| head.is_attribute_type_inferred(it)))
-            .map(|it| it.name.to_string())
-            .collect(),
+            inferred_attributes,
             pending_attributes: (attributes.filter(|it| !head.is_attribute_indexed(it.id)))
                 .map(|it| it.name.to_string())
                 .collect(),

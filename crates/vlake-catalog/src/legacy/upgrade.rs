@@ -152,6 +152,11 @@ impl Snapshot {
 }
 
 impl Table {
+    /// The attributes whose types the upgrade of `head` will mark as inferred.
+    pub async fn find_attributes_to_mark(&self, head: &Snapshot) -> Result<Vec<AttributeId>> {
+        find_inferred_attributes(&self.inner.log, head.get_state()).await
+    }
+
     /// Upgrades the table, unless that is done. Earlier releases cannot read it afterwards.
     pub(crate) async fn upgrade(&self) -> Result<()> {
         let (log, mut may_restore) = (&self.inner.log, true);

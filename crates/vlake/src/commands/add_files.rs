@@ -177,14 +177,17 @@ async fn list_prefix(client: &Client, table: &str, prefix: &str) -> Result<Vec<S
     }
 }
 
-/// The first commit fixes the type of an attribute that has none. For each of those whose partitions
-/// suggest several types, this removes a file of each type from `file_sizes`, to be committed first.
+/// The first commit fixes the type of an attribute that has none, and an inferred type may refuse a file.
+/// For each such attribute whose partitions suggest several types, this removes a file of each type from
+/// `file_sizes`, to be committed first.
 fn take_mixed_partitions(
     file_sizes: &mut BTreeMap<String, u64>,
     table: &TableStatus,
 ) -> Option<Vec<String>> {
     let mut examples: BTreeMap<String, Vec<(AttributeType, String)>> = (table.attributes.iter())
-        .filter(|name| !table.attribute_types.contains_key(*name))
+        .filter(|name| {
+            !table.attribute_types.contains_key(*name) || table.inferred_attributes.contains(name)
+        })
         .map(|name| (name.clone(), Vec::new()))
         .collect();
     for path in file_sizes.keys() {
