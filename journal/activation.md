@@ -27,6 +27,9 @@ Both objects are written by put-if-absent, before the first entry, so a crash le
 **What stays.** A copy of a whole store brings both objects. So does a plain copy of a directory that returns to its own store. The token sorts last, and opening a table
 checks the markers, but a node that runs during such a copy can still commit to it. The manual asks to stop the nodes, or to delete `_active/TABLE`.
 
+The check first required the recorded size of registered files too. A file that its owner had rewritten in place then blocked the upgrade, and with it the
+commit that registers the new content. Now such a file need only exist.
+
 `--force` exists because a table with a lost data file could otherwise never commit that file's removal.
 
 ## The upgrade
@@ -57,3 +60,14 @@ A manual `activate` for each table at an upgrade was rejected: a program that fo
 | --- | --- | --- |
 | The reproduction of [the refused backup](bug-refused-backup-corrupts-restored-table.md) | It appends to a backup without activating it, and now gets 409 | `commit_to_the_copy_before_any_write_of_a_backup_keeps_its_table_readable` activates the copy, and races the commit with each write of the backup |
 | `log_that_is_still_being_copied_takes_no_commit`, `copy_of_a_table_with_an_orphan_record_takes_no_commit` | They expect a commit after 60 s | The tests `copy_*` of the catalog's `activation.rs`, which refuse commits until the activation, also on the complete copy |
+
+## Test with the released binaries
+
+`benchmarks/check_upgrade.py --rows 20000` ran once from each release to a development build, with searches and writes throughout. No search failed, and
+every answer was right. The script kills a node when the token appears, so the point of that kill varies; the Rust tests stop a node at each write.
+
+| From | Searches | Lowest recall of a phase |
+| --- | --- | --- |
+| 9d0efc9 | 951 | 0.989 |
+| 081f52b | 933 | 0.997 |
+| c75ed3f | 936 | 0.997 |

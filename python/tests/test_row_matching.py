@@ -459,14 +459,15 @@ def test_file_of_an_earlier_release_can_be_rewritten_in_place_after_an_expired_d
 
 def commit_until_checkpoint(table, store):
     """After a checkpoint, no node needs the side objects to open the table."""
-    while not any(store.rglob("*.checkpoint")):
+    earlier_paths = set(store.rglob("*.checkpoint"))
+    while not (paths := set(store.rglob("*.checkpoint")) - earlier_paths):
         table.delete([500])
-    wait_until(lambda: has_checkpoint(store))
+    wait_until(lambda: has_checkpoint(store, min(paths).name))
 
 
-def has_checkpoint(store):
+def has_checkpoint(store, name):
     entries = filter(Path.is_file, (store / "media/log").rglob("*"))
-    return any(b".checkpoint" in path.read_bytes() for path in entries)
+    return any(name.encode() in path.read_bytes() for path in entries)
 
 
 def create_table_with_two_files(url, store, dimension=2):

@@ -1,13 +1,14 @@
 //! The checks before an activation: the log ends where the markers and a backup's record say, and each
-//! object of the head exists with its recorded size. The files of read-only sources are no part of a copy.
+//! object of the head exists with its recorded size. A registered file need only exist, because its owner
+//! may have rewritten it, and then needs a commit. The files of read-only sources are no part of a copy.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use vlake_core::{Error, Result};
+use vlake_core::{Error, ErrorKind, Result};
 use vlake_storage::split_source_path;
 
 use crate::gc::reachability::{Extent, Reachability};
 use crate::gc::verify::check_objects;
-use crate::{Snapshot, Table};
+use crate::{Snapshot, Table, is_managed_path};
 
 impl Table {
     /// Fails with `Corrupt` if the store lacks a part of the table. With `force`, it checks only the log.
@@ -40,8 +41,10 @@ impl Table {
         });
         let mut batches = stream::iter([Ok(reachability.list_objects())]).chain(file_objects);
         while let Some(batch) = batches.try_next().await? {
-            if let Some((_, error)) = check_objects(&log.objects, batch).await?.into_iter().next() {
-                return Err(error);
+            for (object, error) in check_objects(&log.objects, batch).await? {
+                if is_managed_path(&object.path) || error.kind() == ErrorKind::ObjectNotFound {
+                    return Err(error);
+                }
             }
         }
         Ok(())
