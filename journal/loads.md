@@ -41,6 +41,33 @@ soon as it has submitted the predecessor, and both can share an entry. A part wa
 predecessor from getting one. It still holds its body's memory, so it gives up after 2 s with `part_out_of_order`, and the client sends the next 32 parts one at a time.
 That code is a 409, because the clients' automatic retries of a 429 would take the memory again.
 
+**A wrong guess.** The first version woke the successor just before it queued a part, and let a refused part wait for the head. I expected such refusals to be rare.
+But with 256 KiB parts, `--concurrency 16` and S3 latency, a load took 9.7 to 11.4 s, where c75ed3f took 2.0 to 2.3 s. From reading: the successor ran on another thread and
+overtook its predecessor, and one refusal caused that of all parts behind it, which then committed one at a time. Now a part wakes its successor after the first poll of its
+commit, and refused parts form the same chain again. The two changes were only measured together. The tests on a paused clock have one thread, and had not shown the problem.
+
+## Measurements
+
+One node with a directory in memory, and its client, share three cores of a busy machine. The rows have 128 random dimensions. The latency is that of `set-latency s3`. Old (c75ed3f, release)
+and new (`--profile quick`) ran alternately, three times each, and the table has the ranges. Except in the last row, the node has no index role, so that the commits dominate.
+
+| Load | Latency | c75ed3f (s) | Loads (s) |
+| --- | --- | --- | --- |
+| `ingest`, 100 rows | None | 0.04 to 0.07 | 0.04 to 0.06 |
+| `ingest`, 100 rows | S3 | 0.22 to 0.28 | 0.37 to 0.41 |
+| `ingest`, 60,000 rows | None | 0.23 to 0.43 | 0.22 to 0.27 |
+| `ingest`, 60,000 rows | S3 | 0.78 to 0.85 | 0.88 to 1.01 |
+| `ingest`, 600,000 rows | None | 1.22 to 1.87 | 1.34 to 1.58 |
+| `ingest`, 600,000 rows | S3 | 4.23 to 4.53 | 4.39 to 4.61 |
+| `ingest`, 60,000 rows, parts of 256 KiB, `--concurrency 16` | None | 0.26 to 0.38 | 0.21 to 0.28 |
+| `ingest`, 60,000 rows, parts of 256 KiB, `--concurrency 16` | S3 | 1.75 to 1.96 | 2.13 to 2.43 |
+| Python `append` with `defer`, 600,000 rows | None | 2.45 to 2.66 | 3.02 to 3.07 |
+| Python `append` with `defer`, 600,000 rows | S3 | 11.15 to 12.11 | 12.02 to 12.58 |
+| `ingest`, 600,000 rows, with the index build | None | 4.24 to 5.87 | 3.80 to 4.75 |
+
+The commits that begin and finish a load add about 0.15 s on S3. Python also encodes and hashes its input once more, and still sends its parts one at a time.
+Parts that a load balancer spreads over several nodes were not measured: each waits until its node's head has the predecessor, so they share no entry.
+
 ## What stays
 
 - The request of an earlier client is a plain append, which may commit after its client's timeout.
