@@ -52,6 +52,7 @@ This replaces the call `query.evict_purged_rows`, the records of the standalone 
   clock counts now. A suspended machine that wakes without the store keeps its caches for the rest of its lease, which the assumption about the clock's rate excludes.
 - **The restart of the index work panicked,** because the indexer registered its service a second time. A standalone node that resumes that work after a cluster has
   stopped takes the same path, so it had this bug before.
+- **The tests searched the disk cache for a whole id.** A checksum between two blocks divides about one id in 20, and the search then found nothing before the purge. They search for each half.
 - **Retrying the lease's deletion for 5 s** made each stop during an outage that slow. It is tried three times now.
 
 ## Cost

@@ -95,9 +95,11 @@ def test_purge_erases_the_cache_of_a_node_that_is_cut_off_from_the_store(monkeyp
     vectors = np.random.default_rng(0).random((len(ids), 16), np.float32)
 
     def has_cached_index_entry():
+        # A checksum between two blocks of the cache may divide the id.
+        halves = [ids[0][:16].encode(), ids[0][16:].encode()]
         for path in tmp_path.rglob("*"):
             with suppress(OSError):
-                if ids[0].encode() in path.read_bytes():
+                if any(half in path.read_bytes() for half in halves):
                     return True
         return False
 
