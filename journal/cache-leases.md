@@ -64,3 +64,6 @@ reads all leases about every 2 s, and so does each status call. A purge has one 
 
 `cache_leases.rs` in `vlake-node`, `python/tests/test_cache_leases.py`, and the MinIO test of the first bug above. The simulator's nodes have leases of 20 s, so its crashes and outages let
 some expire, and it still requires that each purge ends.
+
+One tester's script lost its precondition. It kills a node during a backup, starts another at a new address, and waits for a purge, which now waits for the killed node's lease.
+It passes if the first node has `--cache-lease-seconds 10`. `backup_after_one_that_stopped_before_its_sweep_deletes_purged_rows` in `vlake-node` checks the same promise.
