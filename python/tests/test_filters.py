@@ -3,6 +3,7 @@
 import datetime
 import json
 import random
+import shutil
 import subprocess
 from decimal import Decimal
 from pathlib import Path
@@ -14,7 +15,7 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from conftest import BINARY, run_node
+from conftest import BINARY, run_node, wait_until
 
 import vlake
 
@@ -344,3 +345,19 @@ def test_attribute_with_a_declared_type_or_only_nulls_is_null(create_table):
     deleted_at = pa.array([None], pa.timestamp("us"))
     table.append(pa.table({"id": [1], "vector": [[1.0, 0.0]], "deleted_at": deleted_at}))
     assert len(table.search([1, 0], filter="expires IS NULL AND deleted_at IS NULL")) == 1
+
+
+def test_upgrade_tells_an_absent_attribute_from_one_with_only_nulls(tmp_path):
+    store = shutil.copytree(Path(__file__).parent / "fixtures/absent-attribute", tmp_path / "store")
+    with run_node(store) as (_, url):
+        table = vlake.connect(url).open_table("media")
+
+        def is_misspelled_attribute_refused():
+            assert len(table.search([1, 0], filter="deleted_at IS NULL")) == 1
+            try:
+                table.search([1, 0], filter="region IS NULL")
+            except vlake.InvalidArgumentError as error:
+                return "no file of the table has" in str(error)
+
+        wait_until(is_misspelled_attribute_refused)
+        assert is_misspelled_attribute_refused()

@@ -46,6 +46,8 @@ impl State {
         self.file_chunks = Arc::new(changes.file_chunks.clone());
         self.deletion_vectors = changes.deletion_vectors.iter().cloned().collect();
         self.attributes.mark_as_inferred(&changes.inferred_attribute_ids);
+        let untyped = self.attributes.list.iter().filter(|it| it.value_type.is_none());
+        self.columns.assume_absences(untyped.map(|attribute| &attribute.name));
     }
 }
 

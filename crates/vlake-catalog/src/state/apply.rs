@@ -147,6 +147,9 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
         Operation::RecordColumns { file_ids, columns } => {
             state.columns.record_files(file_ids, columns)?;
         }
+        Operation::VerifyAbsentColumns { present_names } => {
+            state.columns.verify_absences(present_names);
+        }
         Operation::UpdateFileTags { tags } => state.update_file_tags(tags)?,
         Operation::ReplaceColumns { file_id_end, columns } => {
             require!(*file_id_end == state.next_file_id, "files follow file_id_end {file_id_end}");

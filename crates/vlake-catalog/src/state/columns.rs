@@ -91,6 +91,10 @@ pub struct ColumnSet {
     /// The columns of the files below this id are not recorded yet.
     unrecorded_file_end: FileId,
     revision: u32,
+    /// Earlier format versions did not tell an absent attribute from one with only nulls. Files from
+    /// before the upgrade may have these, until `Operation::VerifyAbsentColumns` has committed.
+    #[serde(default)]
+    unverified_names: Arc<[Arc<str>]>,
 }
 
 impl ColumnSet {
@@ -116,6 +120,26 @@ impl ColumnSet {
     pub fn is_absent_attribute(&self, name: &str) -> bool {
         self.unrecorded_file_end == 0
             && self.get_column(name).is_some_and(|column| column.arrow_type == ArrowType::Absent)
+            && !self.unverified_names.iter().any(|it| **it == *name)
+    }
+
+    pub fn get_unverified_names(&self) -> &[Arc<str>] {
+        &self.unverified_names
+    }
+
+    /// Marks the columns without values as absent, subject to [`Self::verify_absences`].
+    pub(crate) fn assume_absences<'a>(&mut self, names: impl Iterator<Item = &'a Arc<str>>) {
+        let lacks_values =
+            |name: &&Arc<str>| !self.get_column(name).is_some_and(Column::has_values);
+        self.unverified_names = names.filter(lacks_values).cloned().collect();
+        for name in self.unverified_names.clone().iter() {
+            self.replace_column(&Column::new_absent(name.clone()));
+        }
+    }
+
+    pub(crate) fn verify_absences(&mut self, present_names: &[Arc<str>]) {
+        self.unverified_names = Arc::default();
+        present_names.iter().for_each(|name| _ = self.insert(&Column::new(name.clone())));
     }
 
     pub fn is_text_partition(&self, name: &str) -> bool {

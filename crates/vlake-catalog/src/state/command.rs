@@ -108,6 +108,7 @@ impl Command {
                 | Operation::ReleaseWrite { .. }
                 | Operation::RecordBuildFailure { .. }
                 | Operation::RecordColumns { .. }
+                | Operation::VerifyAbsentColumns { .. }
                 | Operation::ReplaceColumns { .. }
                 | Operation::UpdateFileTags { .. }
                 | Operation::BeginFold { .. }

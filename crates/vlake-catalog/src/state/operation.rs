@@ -44,6 +44,9 @@ pub enum Operation {
     /// unrecorded files end.
     RecordColumns { file_ids: Range<FileId>, columns: Vec<Column> },
 
+    /// Of the unverified names of the table's columns, only `present_names` are in a file.
+    VerifyAbsentColumns { present_names: Vec<Arc<str>> },
+
     /// An append, an upsert (with `replaced_ids`) or a registration, which stays pending if searches
     /// cannot scan its rows within `limits`.
     GatedWrite {
@@ -164,7 +167,7 @@ impl Operation {
             Self::Upsert { .. } => "upsert",
             Self::RegisterFiles { .. } => "register_files",
             Self::Delete { .. } => "delete",
-            Self::RecordColumns { .. } => "record_columns",
+            Self::RecordColumns { .. } | Self::VerifyAbsentColumns { .. } => "record_columns",
             Self::GatedWrite { is_registration: true, .. } => "register_files",
             Self::GatedWrite { replaced_ids: Some(_), .. } => "upsert",
             Self::GatedWrite { .. } => "append",

@@ -98,6 +98,7 @@ impl Criteria {
         filter.check_presence(&names, |attribute| {
             attribute.value_type.is_none()
                 && snapshot.get_row_count() > 0
+                && !snapshot.needs_upgrade()
                 && snapshot.get_columns().is_absent_attribute(&attribute.name)
         })?;
         Ok(Selection::new(Some(filter.bind(&names)?), returns_attributes))
