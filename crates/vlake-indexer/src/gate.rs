@@ -69,12 +69,15 @@ pub struct IndexGate {
     /// that were admitted before their staging, and of the others.
     direct_values: MemoryBudget,
     committing_values: MemoryBudget,
+    /// Of the writes that have waited for `committing_values` until their timeout. They all see the same head.
+    overdue_values: MemoryBudget,
 }
 
 impl IndexGate {
     pub fn new(cluster: Cluster, options: IndexerOptions) -> Self {
         let value_count = (options.max_uncovered_value_count / LOAD_BUDGET_DIVISOR) as usize;
         let [direct_values, committing_values] = [value_count; 2].map(MemoryBudget::new);
+        let overdue_values = MemoryBudget::new(options.max_uncovered_value_count as usize);
         Self {
             cluster,
             options,
@@ -83,6 +86,7 @@ impl IndexGate {
             queue_limit: Mutex::new(INITIAL_QUEUE_LIMIT),
             direct_values,
             committing_values,
+            overdue_values,
         }
     }
 
@@ -346,10 +350,13 @@ impl WriteGate for IndexGate {
             () = self.wait_for_stall(seen, is_bulk) => Ok(CommitPermit::default()),
             () = sleep(room_timeout), if !is_bulk => {
                 let head = get_head(table, seen)?;
-                if is_index_idle(&head) {
+                if is_index_idle(&head)
+                    && let reservation @ Some(_) =
+                        self.overdue_values.try_reserve(count_values(seen, row_count) as usize)
+                {
                     // The write has waited only for earlier commits. Its limits still route it.
                     let limits = self.select_limits(&head, row_count, true);
-                    return Ok(CommitPermit { limits, reservation: None });
+                    return Ok(CommitPermit { limits, reservation });
                 }
                 let message = format!("the index has no room yet for {row_count} more rows");
                 Err(Error::overloaded(Resource::Index, message))
