@@ -23,6 +23,7 @@ mod commit;
 pub mod copy;
 mod forwarding;
 mod gc;
+mod helping;
 mod legacy;
 mod log;
 mod options;

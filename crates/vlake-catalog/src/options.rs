@@ -28,8 +28,6 @@ pub struct CatalogOptions {
     pub request_timeout: Duration,
     /// The timeout of a commit or a freshness probe, with all retries.
     pub operation_timeout: Duration,
-    /// A committer that has been busy for this long pauses, so that a direct commit can win.
-    pub max_busy_duration: Duration,
 
     /// The shortest time between the starts of overlapping probes. It bounds the request rate.
     pub probe_interval: Duration,
@@ -68,7 +66,6 @@ impl Default for CatalogOptions {
             max_inline_size_bytes: 16 << 10,
             request_timeout: Duration::from_secs(2),
             operation_timeout: Duration::from_secs(30),
-            max_busy_duration: Duration::from_millis(600),
             probe_interval: Duration::from_millis(5),
             probe_hedge_delay: Duration::from_millis(20),
             nodes_per_prober: 16,

@@ -80,6 +80,7 @@ impl Table {
             objects,
             backup_record: Arc::default(),
             checked_entry: Arc::default(),
+            slow_check_count: Arc::default(),
         };
         let replay_queue = ReplayQueue::new(log.objects.replay_limits.clone());
         let inner = TableInner {
@@ -118,6 +119,12 @@ impl Table {
     /// The newest snapshot that this node has read. It may be stale.
     pub fn get_cached_head(&self) -> Result<Snapshot> {
         self.inner.head.get_snapshot()
+    }
+
+    /// The cached head, if this node reaches all its peers. Their announcements then keep it nearly fresh.
+    pub fn find_announced_head(&self) -> Option<Snapshot> {
+        let peers = self.inner.peers.as_ref()?;
+        self.get_cached_head().ok().filter(|_| peers.cluster.is_connected())
     }
 
     /// A snapshot that includes every commit that returned before the future's first poll, which

@@ -203,7 +203,9 @@ impl Cluster {
                 heartbeat::write_if_absent(&**store, address).await.ok();
                 *last_put = Some(started_at..Instant::now());
             }
-            last_put.as_ref().map_or(Duration::ZERO, |put| put.end - put.start)
+            let duration = last_put.as_ref().map_or(Duration::ZERO, |put| put.end - put.start);
+            // On MinIO, a put whose key exists ends after two of its three requests.
+            if store.has_blocking_reads() { duration * 3 / 2 } else { duration }
         };
         timeout(limit, measure).await.ok()
     }

@@ -1,7 +1,8 @@
 //! The failure detector: which peers exist, which answer, and which to ping next. No I/O.
 //!
 //! Ordinary calls do most of the detection. A peer is pinged at once when a call to it has gone
-//! unanswered, and otherwise in rotation, so a node's ping rate does not grow with the cluster.
+//! unanswered, and otherwise in rotation, so a node's ping rate does not grow with the cluster. When several
+//! peers fail at once, all others are pinged.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -186,6 +187,12 @@ impl Peers {
     pub fn select_ping_targets(&mut self, options: &ClusterOptions) -> Vec<Address> {
         let now = Instant::now();
         let is_older = |instant: Option<Instant>, age| instant.is_some_and(|at| now - at >= age);
+        // If this node is cut off, its callers would otherwise try one undetected peer after another.
+        let is_new_failure =
+            |peer: &&Peer| peer.unreachable_since.is_some_and(|at| now - at < options.ping_timeout);
+        let is_partition =
+            self.peers.values().filter(is_new_failure).count() >= ROTATION_PING_COUNT;
+        let rotation_count = if is_partition { usize::MAX } else { ROTATION_PING_COUNT };
         let (mut targets, mut healthy): (Vec<_>, Vec<_>) =
             self.peers.iter_mut().filter(|(_, peer)| !peer.is_ping_in_flight).partition(
                 |(_, peer)| {
@@ -198,7 +205,7 @@ impl Peers {
             peer.pinged_at.is_none() || is_older(peer.pinged_at, options.ping_timeout)
         });
         healthy.sort_by_key(|(_, peer)| peer.pinged_at);
-        targets.extend(healthy.into_iter().take(ROTATION_PING_COUNT));
+        targets.extend(healthy.into_iter().take(rotation_count));
         for (_, peer) in &mut targets {
             (peer.pinged_at, peer.is_ping_in_flight) = (Some(now), true);
         }

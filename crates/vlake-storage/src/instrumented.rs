@@ -284,6 +284,10 @@ impl Store for InstrumentedStore {
         self.shared.inner.check_atomicity().await
     }
 
+    fn prepare_put_if_absent(&self, path: &str) {
+        self.shared.inner.prepare_put_if_absent(path);
+    }
+
     async fn abort_uploads(&self, path: &str) -> Result<()> {
         self.shared.inner.abort_uploads(path).await
     }

@@ -157,6 +157,10 @@ impl Store for SourcedStore {
         self.store.check_atomicity().await
     }
 
+    fn prepare_put_if_absent(&self, path: &str) {
+        self.store.prepare_put_if_absent(path);
+    }
+
     async fn abort_uploads(&self, path: &str) -> Result<()> {
         self.store.abort_uploads(path).await
     }

@@ -76,6 +76,9 @@ pub trait Store: Send + Sync + 'static {
         Ok(())
     }
 
+    /// A hint that a put-if-absent of `path` will follow within a few round trips. It waits for no request.
+    fn prepare_put_if_absent(&self, _path: &str) {}
+
     /// Aborts the unfinished uploads of `path`, whose object exists and is never replaced. On MinIO, a
     /// delayed put-if-absent can otherwise replace it while some of its drives are offline.
     async fn abort_uploads(&self, _path: &str) -> Result<()> {

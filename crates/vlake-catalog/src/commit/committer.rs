@@ -11,19 +11,21 @@ use futures::future;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use vlake_core::{Deadline, Error, ErrorKind, FileId, Result, SnapshotId};
 
 use crate::commit::open_writes::OpenWrites;
+use crate::commit::plan::{Plan, PlanInput, create_commands_entry, plan_batch};
 use crate::commit::waiters::{CONFIRM_TIMEOUT, WaiterId, Waiters};
 use crate::commit::write_window::{MAX_QUEUE_DELAY, WriteWindow};
+use crate::helping::contention::{Contender, Intent, Observations};
+use crate::helping::round::compute_gather_timeout;
 use crate::log::checkpoint::Checkpoint;
-use crate::log::head::{Head, create_table_not_found_error};
-use crate::log::{Body, Entry, is_large_batch};
+use crate::log::head::Head;
+use crate::log::{Entry, is_large_batch};
 use crate::state::State;
-use crate::state::apply::apply;
-use crate::state::command::{Change, Command, StoredCommand};
-use crate::{CatalogOptions, Receipt, Snapshot, Table};
+use crate::state::command::{Change, Command};
+use crate::{Receipt, Snapshot, Table};
 
 const MAX_BATCH_SIZE: usize = 256;
 
@@ -32,12 +34,6 @@ const MAX_FAILURE_COUNT: u32 = 6;
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(5);
 
 const CHECKPOINT_RETRY_DELAY: Duration = Duration::from_secs(5);
-
-/// A competitor needs the rest of a lost put, a read and a put, which take about this many puts.
-const PAUSE_PUT_COUNT: u32 = 4;
-
-/// The first put is the first estimate of the usual one, up to this duration.
-const MAX_FIRST_PUT_DURATION: Duration = Duration::from_millis(250);
 
 /// A put that is unanswered for this many usual puts is sent again.
 const HEDGE_PUT_COUNT: u32 = 3;
@@ -78,7 +74,7 @@ pub(crate) enum Outcome {
     Rejected(Error),
     /// Keys newer than `checked_snapshot` have moved into the key index. Search it and submit again.
     Stale,
-    /// The submitter did not confirm in time that it still waits.
+    /// The submitter did not confirm in time that it still waits, or the role has moved. Submit again.
     Unconfirmed,
     /// The pending writes that begin at these files have no open call. Release them and submit again.
     Blocked(BTreeSet<FileId>),
@@ -89,28 +85,28 @@ type Reply = oneshot::Sender<Result<Outcome>>;
 struct QueuedSubmission {
     submission: Submission,
     deadline: Deadline,
+    /// Whether the committer of the table has been late for it.
+    is_hedge: bool,
+    /// The entry of the latest claim of the committer's role, at its arrival.
+    claim_entry: SnapshotId,
+    /// The number of submissions that this node had queued before it.
+    arrival_number: u64,
     reply: Reply,
 }
 
 #[derive(Default)]
 struct Queue {
+    /// In the order of their arrival.
     waiting: Vec<QueuedSubmission>,
+    arrival_count: u64,
     is_task_running: bool,
-}
-
-/// How long a node has been winning the log without a gap that a competitor could use.
-pub(crate) struct Streak {
-    started_at: Instant,
-    last_put_end: Instant,
-    mean_put_duration: Duration,
 }
 
 pub(crate) struct Committer {
     queue: Mutex<Queue>,
-    /// Notified when `queue` gets a submission.
-    arrival: tokio::sync::Notify,
     /// Held while the node plans and puts an entry.
-    pub streak: tokio::sync::Mutex<Streak>,
+    pub put_lock: tokio::sync::Mutex<()>,
+    pub observations: Observations,
     is_checkpoint_running: AtomicBool,
     pub window: Mutex<WriteWindow>,
     pub waiters: Waiters,
@@ -120,179 +116,48 @@ pub(crate) struct Committer {
 }
 
 impl Committer {
-    /// Returns once the deadline of a waiting submission is at most `margin` away.
-    async fn wait_for_urgent_submission(&self, margin: Duration) {
-        loop {
-            let remaining_time = (self.queue.lock().waiting.iter())
-                .filter(|queued| !queued.reply.is_closed())
-                .map(|queued| queued.deadline.get_remaining_time())
-                .min();
-            let delay = remaining_time.unwrap_or(Duration::MAX).saturating_sub(margin);
-            if timeout(delay, self.arrival.notified()).await.is_err() {
-                return;
-            }
-        }
-    }
-
     pub fn new() -> Self {
-        let now = Instant::now();
-        let streak =
-            Streak { started_at: now, last_put_end: now, mean_put_duration: Duration::ZERO };
         Self {
             queue: Mutex::default(),
-            arrival: Default::default(),
-            streak: streak.into(),
+            put_lock: Default::default(),
+            observations: Observations::default(),
             is_checkpoint_running: false.into(),
             window: Mutex::new(WriteWindow::new()),
             waiters: Waiters::default(),
             open_writes: OpenWrites::default(),
-            last_pointer: (0, now).into(),
+            last_pointer: (0, Instant::now()).into(),
         }
+    }
+
+    pub fn get_arrival_count(&self) -> u64 {
+        self.queue.lock().arrival_count
+    }
+
+    /// Fills `batch` from the queue, and removes the submissions whose calls have ended.
+    fn refill_batch(&self, batch: &mut Vec<QueuedSubmission>) {
+        let waiting = &mut self.queue.lock().waiting;
+        let count = waiting.len().min(MAX_BATCH_SIZE - batch.len());
+        batch.extend(waiting.drain(..count));
+        batch.retain(|it| !it.reply.is_closed());
+    }
+
+    /// Until the earliest deadline of the submissions in `batch` and in the queue.
+    fn find_remaining_time(&self, batch: &[QueuedSubmission]) -> Duration {
+        let queue = self.queue.lock();
+        let submissions = batch.iter().chain(&queue.waiting).filter(|it| !it.reply.is_closed());
+        submissions.map(|it| it.deadline.get_remaining_time()).min().unwrap_or(Duration::MAX)
+    }
+
+    /// The number of the first submissions of `batch` that were queued before entry `id` was created.
+    fn count_queued_before(&self, batch: &[QueuedSubmission], id: SnapshotId) -> usize {
+        let arrival_count = self.observations.count_arrivals_before(id);
+        batch.partition_point(|it| it.arrival_number < arrival_count)
     }
 }
 
-impl CatalogOptions {
-    /// The time for which a committer stops, so that one competitor can win an entry.
-    fn compute_gap(&self, put_duration: Duration) -> Duration {
-        (put_duration * PAUSE_PUT_COUNT).min(self.max_busy_duration / 2)
-    }
-
-    /// The time within which a working committer answers: three puts and a gap.
-    pub(crate) fn compute_answer_time(&self, put_duration: Duration) -> Duration {
-        put_duration * 3 + self.compute_gap(put_duration)
-    }
-
-    /// The longest put with which two puts and a gap take at most `duration`.
-    pub(crate) fn fit_put_duration(&self, duration: Duration) -> Duration {
-        (duration - self.compute_gap(duration / (PAUSE_PUT_COUNT + 2))) / 2
-    }
-}
-
-impl Streak {
-    /// Leaves a gap for each competitor that has just won an entry, so that all take turns. Without
-    /// any, it leaves one gap after `max_busy_duration`, for a node that has not won yet. A submission
-    /// with no more than that time left ends the pause.
-    async fn pause_if_due(&mut self, table: &Table) {
-        let (options, competitor_count) = (table.get_options(), table.count_competitors());
-        let pause = self.compute_pause(options, competitor_count);
-        if self.last_put_end.elapsed() < pause {
-            if competitor_count.unwrap_or(0) == 0
-                && self.started_at.elapsed() < options.max_busy_duration
-            {
-                return;
-            }
-            let duration = pause.saturating_sub(self.last_put_end.elapsed());
-            let gap = async {
-                // On a distant store, the rest of a used gap and a lost put would take most of a deadline.
-                if competitor_count.is_some_and(|it| it <= 1) && pause > options.max_busy_duration {
-                    timeout(duration, table.wait_for_competitor(self.mean_put_duration / 8))
-                        .await
-                        .ok();
-                } else {
-                    sleep(duration).await;
-                }
-            };
-            tokio::select! {
-                biased;
-                () = gap => {}
-                () = table.inner.committer.wait_for_urgent_submission(options.max_busy_duration) => {}
-            }
-        }
-        self.started_at = Instant::now();
-    }
-
-    /// `competitor_count` is `None` on a connected node. Its peers can forward, so it shortens its gap
-    /// on a slow store.
-    pub fn compute_pause(
-        &self,
-        options: &CatalogOptions,
-        competitor_count: Option<usize>,
-    ) -> Duration {
-        let Some(count) = competitor_count else {
-            return options.compute_gap(self.mean_put_duration);
-        };
-        // On a slow store the gap has no slack, because this node's own writes wait for it.
-        let gap = (self.mean_put_duration * (PAUSE_PUT_COUNT - 1))
-            .max(options.compute_gap(self.mean_put_duration));
-        (gap * count.max(1) as u32).min(options.max_busy_duration * 3 / 2)
-    }
-
-    fn record_put(&mut self, started_at: Instant, is_won: bool) {
-        self.last_put_end = Instant::now();
-        if self.mean_put_duration.is_zero() {
-            self.mean_put_duration = started_at.elapsed().min(MAX_FIRST_PUT_DURATION);
-        }
-        self.mean_put_duration = (self.mean_put_duration * 7 + started_at.elapsed()) / 8;
-        if !is_won {
-            self.started_at = self.last_put_end;
-        }
-    }
-}
-
-/// The outcomes of a batch on one head. They hold once `entry` is in the log or, without an entry,
-/// if that head was fresh.
-struct Plan {
-    /// Those of the first submissions. The others must wait for the next entry.
-    outcomes: Vec<Outcome>,
-    entry: Option<(Entry, State)>,
-}
-
-fn plan_batch(
-    table: &Table,
-    head: &Head,
-    submissions: &[Submission],
-    abandoned_writes: &BTreeSet<FileId>,
-) -> Plan {
-    let id = head.id + 1;
-    let mut state = head.snapshot.as_ref().map(|it| State { id, ..it.get_state().clone() });
-    let mut commands: Vec<StoredCommand> = Vec::new();
-    let mut admit = |submission: &Submission| {
-        let state = state.as_mut().filter(|state| state.identity.uuid == submission.table_uuid);
-        let state = state.ok_or_else(|| create_table_not_found_error(table.get_name()))?;
-        let command = &submission.command;
-        let record = state.recent_keys.get(&command.key.key);
-        if let Some(receipt) = command.key.get_receipt(record, state)? {
-            return Ok(Some(Outcome::Committed(receipt)));
-        }
-        if submission.first_snapshot < state.watermarks.oldest_key_snapshot {
-            return Err(Error::unavailable("commit is older than the retention of its key"));
-        }
-        if submission.checked_snapshot < state.checkpoint.snapshot {
-            return Ok(Some(Outcome::Stale));
-        }
-        if submission.is_client_write
-            && abandoned_writes.iter().any(|id| state.pending.find_write(*id).is_some())
-        {
-            return Ok(Some(Outcome::Blocked(abandoned_writes.clone())));
-        }
-        let (next_state, receipt) = apply(state, command)?;
-        // A tombstone does not hide the new rows of a replacement that takes effect in its own entry.
-        if next_state.tombstones.count_ids() > state.tombstones.count_ids()
-            && state.new_rows.has_rows_of_snapshot(id)
-        {
-            return Ok(None);
-        }
-        *state = next_state;
-        commands.push(command.into());
-        Ok(Some(Outcome::Committed(receipt)))
-    };
-    let outcomes = submissions.iter().map_while(|it| admit(it).transpose());
-    let outcomes = outcomes.map(|it| it.unwrap_or_else(Outcome::Rejected)).collect();
-    let state = state.filter(|_| !commands.is_empty());
-    Plan { outcomes, entry: state.map(|state| create_commands_entry(table, head, state, commands)) }
-}
-
-/// `state` is the one after `commands`.
-fn create_commands_entry(
-    table: &Table,
-    head: &Head,
-    state: State,
-    commands: Vec<StoredCommand>,
-) -> (Entry, State) {
-    let body = Body::Commands { checkpoint: state.checkpoint.clone(), commands };
-    let entry = head.create_entry(&table.inner.log.objects, body);
-    let state = State { entry_nonce: entry.nonce, ..state };
-    (entry, state)
+/// Whether `outcome` depends on the planned entry, which follows entry `head_id`.
+fn is_in_planned_entry(outcome: &Outcome, head_id: SnapshotId) -> bool {
+    matches!(outcome, Outcome::Committed(receipt) if receipt.snapshot > head_id)
 }
 
 /// Counts the attempts of one commit that made no progress.
@@ -319,14 +184,25 @@ impl Table {
         &self,
         submission: Submission,
         deadline: Deadline,
+        is_hedge: bool,
     ) -> Result<Outcome> {
         let (reply, outcome) = oneshot::channel();
+        let claim_entry = self.inner.peers.as_ref().map_or(0, |it| it.claim.borrow().get_entry());
         let was_running = {
             let mut queue = self.inner.committer.queue.lock();
-            queue.waiting.push(QueuedSubmission { submission, deadline, reply });
+            let arrival_number = queue.arrival_count;
+            queue.arrival_count += 1;
+            let queued = QueuedSubmission {
+                submission,
+                deadline,
+                is_hedge,
+                claim_entry,
+                arrival_number,
+                reply,
+            };
+            queue.waiting.push(queued);
             std::mem::replace(&mut queue.is_task_running, true)
         };
-        self.inner.committer.arrival.notify_waiters();
         if !was_running {
             self.get_environment().spawn(self.clone().run_committer());
         }
@@ -334,8 +210,9 @@ impl Table {
     }
 
     async fn run_committer(self) {
+        let mut contender = Contender::default();
         loop {
-            let mut streak = self.inner.committer.streak.lock().await;
+            let _put_guard = self.inner.committer.put_lock.lock().await;
             {
                 let mut queue = self.inner.committer.queue.lock();
                 queue.waiting.retain(|it| !it.reply.is_closed());
@@ -344,9 +221,8 @@ impl Table {
                     return;
                 }
             }
-            streak.pause_if_due(&self).await;
             let mut batch = Vec::new();
-            let outcomes: Vec<_> = match self.commit_batch(&mut streak, &mut batch).await {
+            let outcomes: Vec<_> = match self.commit_batch(&mut contender, &mut batch).await {
                 Ok(outcomes) => outcomes.into_iter().map(Ok).collect(),
                 Err(error) => batch.iter().map(|_| Err(error.clone())).collect(),
             };
@@ -358,83 +234,145 @@ impl Table {
         }
     }
 
-    /// `None` on a connected node. A peer that has hedged is also waiting for this one, so yielding
-    /// would not help it.
-    fn count_competitors(&self) -> Option<usize> {
-        let is_connected = self.inner.peers.as_ref().is_some_and(|it| it.cluster.is_connected());
-        (!is_connected).then(|| self.inner.head.count_competitors())
-    }
-
     /// Takes submissions from the queue, and returns [`Plan::outcomes`] for those that it leaves in `batch`.
     async fn commit_batch(
         &self,
-        streak: &mut Streak,
+        contender: &mut Contender,
         batch: &mut Vec<QueuedSubmission>,
     ) -> Result<Vec<Outcome>> {
-        let mut backoff = Backoff::default();
+        let (committer, mut backoff) = (&self.inner.committer, Backoff::default());
         // Whether the cached head was probed after the last submission joined the batch.
         let mut is_fresh = false;
         // A silent peer costs the batch one timeout, not one in each plan.
         let mut abandoned_writes = BTreeSet::new();
         loop {
-            if !is_fresh {
-                let waiting = &mut self.inner.committer.queue.lock().waiting;
-                let count = waiting.len().min(MAX_BATCH_SIZE - batch.len());
-                batch.extend(waiting.drain(..count));
+            match is_fresh {
+                true => batch.retain(|it| !it.reply.is_closed()),
+                false => committer.refill_batch(batch),
             }
-            batch.retain(|it| !it.reply.is_closed());
-            let Plan { outcomes, entry } =
-                self.plan_confirmed_batch(batch, &mut abandoned_writes).await;
-            match entry {
-                Some((entry, state)) => {
-                    if self.put_entry(entry, Some(state), streak, &mut backoff).await? {
-                        metrics::histogram!("vlake_catalog_batch_size").record(batch.len() as f64);
-                        return Ok(outcomes);
-                    }
-                    is_fresh = false;
-                }
-                None if is_fresh
-                    || outcomes.iter().all(|it| matches!(it, Outcome::Committed(_))) =>
-                {
+            let head = self.inner.head.get();
+            let mut plan =
+                self.plan_confirmed_batch(&head, &[], batch, &mut abandoned_writes).await;
+            if let Some(snapshot) = head.snapshot.as_ref().filter(|_| plan.entry.is_some())
+                && self.is_contended(contender, false)
+            {
+                is_fresh = false;
+                let head_state = snapshot.get_state();
+                let turn = self.compete_for_entry(contender, head_state, batch, plan.outcomes);
+                let Some(collected) = turn.await else { continue };
+                committer.refill_batch(batch);
+                plan = self
+                    .plan_confirmed_batch(&head, &collected, batch, &mut abandoned_writes)
+                    .await;
+            }
+            let Plan { outcomes, entry } = plan;
+            let Some((entry, state)) = entry else {
+                if is_fresh || outcomes.iter().all(|it| matches!(it, Outcome::Committed(_))) {
                     return Ok(outcomes);
                 }
-                None => {
-                    self.refresh_head().await?;
-                    is_fresh = true;
-                }
+                self.refresh_head().await?;
+                is_fresh = true;
+                continue;
+            };
+            let is_hedge = batch.iter().any(|queued| queued.is_hedge);
+            if self.put_entry(entry, Some(state), is_hedge, &mut backoff).await? {
+                metrics::histogram!("vlake_catalog_batch_size").record(batch.len() as f64);
+                *contender = Contender::default();
+                return Ok(outcomes);
             }
+            contender.record_loss();
+            self.return_submissions_after_claim(batch);
+            is_fresh = false;
         }
     }
 
-    /// Plans on the cached head. Removes each submission that its submitter does not confirm for the
-    /// planned entry, and plans the rest again. So it does if the head has abandoned writes.
+    /// The winner of the last entry may have claimed the committer's role. The submitters then forward to it.
+    fn return_submissions_after_claim(&self, batch: &mut Vec<QueuedSubmission>) {
+        let selection = self.inner.peers.as_ref().map(|peers| peers.select_committer());
+        let claim_entry = selection.filter(|it| it.peer.is_some()).map_or(0, |it| it.claim_entry);
+        self.inner.committer.refill_batch(batch);
+        for queued in batch.extract_if(.., |queued| queued.claim_entry < claim_entry) {
+            queued.reply.send(Ok(Outcome::Unconfirmed)).ok();
+        }
+    }
+
+    /// Answers the submissions whose `outcomes` hold without a further entry, posts the others and waits for
+    /// this node's turn. Returns the submissions that other writers have posted, or `None` if the entry
+    /// after `head` exists.
+    async fn compete_for_entry(
+        &self,
+        contender: &mut Contender,
+        head: &State,
+        batch: &mut Vec<QueuedSubmission>,
+        outcomes: Vec<Outcome>,
+    ) -> Option<Vec<Submission>> {
+        let committer = &self.inner.committer;
+        let concurrent_count = committer.count_queued_before(batch, head.id);
+        // A refusal holds if its head was fresh, and no command of the planned entry precedes it.
+        let decided_count =
+            (outcomes.iter().take(committer.count_queued_before(batch, head.id + 1)))
+                .take_while(|outcome| !is_in_planned_entry(outcome, head.id))
+                .count();
+        let (mut outcomes, mut posted) = (outcomes.into_iter(), Vec::new());
+        for (index, queued) in std::mem::take(batch).into_iter().enumerate() {
+            match outcomes.next() {
+                Some(outcome) if is_in_planned_entry(&outcome, head.id) => {
+                    posted.extend((index < concurrent_count).then(|| queued.submission.clone()));
+                    batch.push(queued);
+                }
+                Some(outcome)
+                    if index < decided_count || matches!(outcome, Outcome::Committed(_)) =>
+                {
+                    queued.reply.send(Ok(outcome)).ok();
+                }
+                _ => batch.push(queued),
+            }
+        }
+        let get_remaining_time = || committer.find_remaining_time(batch);
+        let intent = Intent::Commands(&posted);
+        let posts = self.wait_for_turn(contender, head, intent, get_remaining_time).await?;
+        let read_timeout = compute_gather_timeout(committer.observations.get_mean_put_duration());
+        let read_timeout = read_timeout.min(get_remaining_time()) / 2;
+        let collected = self.inner.log.collect_submissions(head, posts, sleep(read_timeout)).await;
+        metrics::counter!("vlake_catalog_collected_commands_total")
+            .increment(collected.len() as u64);
+        Some(collected).filter(|_| self.inner.head.get_id() == head.id)
+    }
+
+    /// Plans on `head`. Removes each submission that its submitter does not confirm for the planned
+    /// entry, and plans the rest again. So it does if the head has abandoned writes.
     async fn plan_confirmed_batch(
         &self,
+        head: &Head,
+        collected: &[Submission],
         batch: &mut Vec<QueuedSubmission>,
         abandoned_writes: &mut BTreeSet<FileId>,
     ) -> Plan {
-        let (head, mut confirmed) = (self.inner.head.get(), BTreeSet::new());
-        let mut unchecked_head = head.snapshot.as_ref();
+        let (mut unchecked_head, mut confirmed) = (head.snapshot.as_ref(), BTreeSet::new());
         loop {
-            let submissions: Vec<_> = batch.iter().map(|it| it.submission.clone()).collect();
-            let commands = submissions.iter().map(|submission| &submission.command);
+            let input = PlanInput {
+                head: head.clone(),
+                collected: collected.to_vec(),
+                submissions: batch.iter().map(|it| it.submission.clone()).collect(),
+                concurrent_count: self.inner.committer.count_queued_before(batch, head.id),
+                abandoned_writes: abandoned_writes.clone(),
+            };
+            let commands = collected.iter().chain(&input.submissions).map(|it| &it.command);
             let is_large =
                 head.snapshot.as_ref().is_some_and(|it| is_large_batch(it.get_state(), commands));
-            let (table, job_head, file_ids) =
-                (self.clone(), head.clone(), abandoned_writes.clone());
-            let job = move || plan_batch(&table, &job_head, &submissions, &file_ids);
-            let plan = self.inner.log.objects.run_job(is_large, job).await;
+            let log = self.inner.log.clone();
+            let plan =
+                self.inner.log.objects.run_job(is_large, move || plan_batch(&log, &input)).await;
             if plan.entry.is_none() {
                 return plan;
             }
-            let mut missing: BTreeSet<WaiterId> = (batch.iter().zip(&plan.outcomes))
-                .filter(|(_, outcome)| matches!(outcome, Outcome::Committed(_)))
-                .map(|(queued, _)| queued.submission.waiter.clone())
+            let accepted = (batch.iter().zip(&plan.outcomes))
+                .filter(|(_, outcome)| is_in_planned_entry(outcome, head.id))
+                .map(|(queued, _)| &queued.submission);
+            let has_client_write = accepted.clone().any(|it| it.is_client_write);
+            let mut missing: BTreeSet<WaiterId> = (accepted.map(|it| it.waiter.clone()))
                 .filter(|waiter| !confirmed.contains(waiter))
                 .collect();
-            let has_client_write = batch.iter().zip(&plan.outcomes).any(|(queued, outcome)| {
-                queued.submission.is_client_write && matches!(outcome, Outcome::Committed(_))
-            });
             let check = (unchecked_head.take_if(|_| has_client_write))
                 .map(|it| self.find_abandoned_writes(it.get_state(), CONFIRM_TIMEOUT));
             let confirmations = self.request_confirmations(head.id + 1, &missing);
@@ -456,15 +394,16 @@ impl Table {
     /// Returns once entry `id` exists, and puts entries without commands up to it if no one else does.
     pub(crate) async fn fill_log(&self, id: SnapshotId) -> Result<()> {
         let put_entries = async {
-            let (mut streak, mut backoff) =
-                (self.inner.committer.streak.lock().await, Backoff::default());
+            let (_put_guard, mut backoff) =
+                (self.inner.committer.put_lock.lock().await, Backoff::default());
             self.refresh_head().await?;
             while let head = self.inner.head.get()
                 && let Some(snapshot) = head.snapshot.as_ref().filter(|_| head.id < id)
             {
                 let state = State { id: head.id + 1, ..snapshot.get_state().clone() };
-                let (entry, state) = create_commands_entry(self, &head, state, Vec::new());
-                self.put_entry(entry, Some(state), &mut streak, &mut backoff).await?;
+                let (entry, state) =
+                    create_commands_entry(&self.inner.log, &head, state, Vec::new());
+                self.put_entry(entry, Some(state), false, &mut backoff).await?;
             }
             Ok(())
         };
@@ -481,28 +420,36 @@ impl Table {
         &self,
         entry: Entry,
         state: Option<State>,
-        streak: &mut Streak,
+        claims_role: bool,
         backoff: &mut Backoff,
     ) -> Result<bool> {
-        let (id, head) = (entry.snapshot, &self.inner.head);
+        let (id, head, started_at) = (entry.snapshot, &self.inner.head, Instant::now());
         let checks =
             future::join(head.check_for_gap(self.inner.peers.is_some()), self.check_active());
-        let (checks, started_at) = (checks.await, Instant::now());
-        let put = match checks {
+        if self.inner.committer.observations.is_busy() {
+            self.start_listing_if_due();
+            self.inner.log.prepare_put(id + 1);
+        }
+        let put = match checks.await {
             (Err(error), _) if error.is_damage() => Err(error),
             _ if head.get_id() >= id => Ok(false),
             (_, Err(error)) => Err(error),
-            _ => self.put_with_hedge(&entry, streak.mean_put_duration).await,
+            _ => self.put_with_hedge(&entry).await,
         };
         let is_won = matches!(put, Ok(true));
-        streak.record_put(started_at, is_won);
+        let elapsed = started_at.elapsed();
+        tracing::debug!(table = self.get_name(), id, ?put, ?elapsed, "put of a log entry ended");
         if is_won {
             metrics::counter!("vlake_catalog_log_entries_total").increment(1);
             head.install(id, state, Some(entry));
+            if claims_role {
+                self.inner.peers.iter().for_each(|peers| peers.claim_role(id));
+            }
             self.start_checkpoint_if_due();
         } else {
             metrics::counter!("vlake_catalog_commit_retries_total").increment(1);
-            let mut read = head.read_ahead(head.get_id(), None).await;
+            let is_known = head.get_id() >= id;
+            let mut read = if is_known { Ok(()) } else { head.read_ahead(id - 1, None).await };
             // A killed writer may have left a partial entry, which only `Store::get` repairs.
             if matches!(put, Ok(false)) && head.get_id() < id && self.has_entry_locks() {
                 match self.inner.log.confirm_listed_entry(id).await {
@@ -525,14 +472,15 @@ impl Table {
 
     /// Sends the put twice more while it is late, because a request or a reply may be lost. All have
     /// the same content, so any result is as good. Reports the duration to the write window.
-    async fn put_with_hedge(&self, entry: &Entry, usual_duration: Duration) -> Result<bool> {
+    async fn put_with_hedge(&self, entry: &Entry) -> Result<bool> {
         let (log, window, started_at) =
             (&self.inner.log, &self.inner.committer.window, Instant::now());
         let (limit, was_unloaded) = {
             let window = window.lock();
             (window.get_put_duration_limit(), window.is_unloaded())
         };
-        let hedge_delay = limit.max(usual_duration * HEDGE_PUT_COUNT);
+        let observations = &self.inner.committer.observations;
+        let hedge_delay = limit.max(observations.get_mean_put_duration() * HEDGE_PUT_COUNT);
         let put_after = async |delay| {
             sleep(delay).await;
             log.put(entry).await
@@ -544,18 +492,27 @@ impl Table {
                 sleep(MAX_QUEUE_DELAY).await;
             }
         };
+        let wait_for_loss = async {
+            self.inner.head.wait_for_id(entry.snapshot).await;
+            let snapshot = self.inner.head.find_recent(entry.snapshot);
+            if snapshot.is_none_or(|it| it.get_state().entry_nonce == entry.nonce) {
+                future::pending::<()>().await;
+            }
+        };
         let put = async {
             tokio::select! {
                 biased;
                 result = log.put(entry) => result,
                 result = put_after(hedge_delay) => result,
                 result = put_after(hedge_delay * 3) => result,
+                () = wait_for_loss => Ok(false),
                 never = report_congestion => never,
             }
         };
         let result = self.run_between_probes(entry.snapshot, put).await;
         if matches!(result, Ok(true)) {
             window.lock().record_put(started_at.elapsed(), was_unloaded);
+            observations.record_put(started_at.elapsed());
         }
         result
     }

@@ -12,6 +12,7 @@ use vlake_core::envelope::Format;
 use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 
 use crate::commit::committer::Backoff;
+use crate::helping::contention::{Contender, Intent};
 use crate::log::head::{Head, create_table_not_found_error};
 use crate::log::keys::CommitKey;
 use crate::log::paths;
@@ -83,8 +84,8 @@ impl Table {
     ) -> Result<SnapshotId> {
         let key = CommitKey::new(self.get_environment(), client_key);
         // Only a call that will put an entry keeps this node's commits waiting.
-        let mut streak = None;
-        let mut backoff = Backoff::default();
+        let mut put_guard = None;
+        let (mut backoff, mut contender) = (Backoff::default(), Contender::default());
         self.refresh_head().await?;
         // An activation without a log has no effect, so it comes before the first entry.
         match self.inner.head.get() {
@@ -100,26 +101,33 @@ impl Table {
             let head = self.inner.head.get();
             let last = head.get_lifecycle_snapshot();
             if last > searched_snapshot {
-                streak = None;
+                put_guard = None;
                 if let Some(id) = self.find_lifecycle_key(&key, last).await? {
                     return Ok(id);
                 }
                 searched_snapshot = last;
             }
             let body = create_body(&head, key)?;
-            let Some(streak) = &mut streak else {
-                streak = Some(self.inner.committer.streak.lock().await);
+            if put_guard.is_none() {
+                put_guard = Some(self.inner.committer.put_lock.lock().await);
                 continue;
-            };
+            }
+            if let Some(snapshot) = &head.snapshot
+                && self.is_contended(&contender, true)
+            {
+                let (state, intent) = (snapshot.get_state(), Intent::Exclusive);
+                let turn = self.wait_for_turn(&mut contender, state, intent, || Duration::MAX);
+                if turn.await.is_none() {
+                    continue;
+                }
+            }
             let entry = head.create_entry(&self.inner.log.objects, body);
             let loaded = LoadedEntry { entry, commands: Vec::new() };
             let state = self.inner.log.apply_entry(None, &loaded).await?;
-            if self.put_entry(loaded.entry, state, streak, &mut backoff).await? {
+            if self.put_entry(loaded.entry, state, false, &mut backoff).await? {
                 return Ok(head.id + 1);
             }
-            if self.inner.head.get().get_lifecycle_snapshot() == last {
-                self.request_turn().await;
-            }
+            contender.record_loss();
         }
     }
 

@@ -4,6 +4,7 @@ pub(crate) mod committer;
 pub(crate) mod dropped_keys;
 pub(crate) mod lifecycle;
 pub(crate) mod open_writes;
+pub(crate) mod plan;
 pub(crate) mod submit;
 pub(crate) mod waiters;
 pub(crate) mod write_permit;

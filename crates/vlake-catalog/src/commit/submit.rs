@@ -157,7 +157,7 @@ impl Table {
             }
             submission.checked_snapshot = state.id;
             // A committer that does not answer costs one timeout, not one in each attempt.
-            let schedule = *schedule.get_or_insert_with(|| Schedule::start(deadline, state.id));
+            let schedule = schedule.get_or_insert_with(|| Schedule::start(deadline));
             match self.commit_through_any_node(&submission, schedule).await? {
                 Outcome::Committed(receipt) => return Ok(receipt),
                 Outcome::Stale if self.inner.head.get_id() == state.id => {
@@ -165,7 +165,7 @@ impl Table {
                 }
                 Outcome::Stale | Outcome::Unconfirmed => {}
                 Outcome::Blocked(file_ids) => {
-                    self.release_abandoned_writes(seen, file_ids, deadline, schedule).await?;
+                    self.release_abandoned_writes(seen, file_ids, deadline, *schedule).await?;
                 }
                 Outcome::Rejected(error) => {
                     let is_side_object_fenced = error.kind() == ErrorKind::Fenced

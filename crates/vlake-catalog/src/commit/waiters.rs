@@ -23,7 +23,7 @@ const CONFIRM: Service<(String, SnapshotId, Vec<u64>), Vec<u64>> =
 /// A sender that has stopped delays the others of its batch for this long.
 pub(super) const CONFIRM_TIMEOUT: Duration = Duration::from_millis(200);
 
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct WaiterId {
     /// `None` on a node without a cluster.
     node: Option<Address>,
@@ -111,11 +111,6 @@ impl Table {
             numbers.into_iter().map(move |number| WaiterId { node: node.clone(), number })
         };
         answers.into_iter().flatten().flat_map(create_ids).collect()
-    }
-
-    /// Whether the catalog of `node` answers a call promptly.
-    pub(crate) async fn is_peer_responsive(&self, node: &Address) -> bool {
-        self.call_confirm(node, 0, Vec::new()).await.is_some()
     }
 
     async fn call_confirm(

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
-use vlake_cluster::{Address, Cluster, Role, Service};
+use vlake_cluster::{Address, Cluster, Service};
 use vlake_core::{Deadline, Error, Resource, Result};
 
 use crate::commit::write_window::PermitId;
@@ -71,7 +71,7 @@ impl Table {
     /// `Overloaded`.
     pub async fn admit_write(&self, size_bytes: u64, deadline: Deadline) -> Result<WritePermit> {
         let (id, peers) = (self.get_environment().generate_u64(), self.inner.peers.as_ref());
-        let committer = peers.and_then(|peers| peers.find_other_leader(Role::Ingest));
+        let committer = peers.and_then(|peers| peers.select_committer().peer);
         let permit = WritePermit { table: self.clone(), id, committer };
         let spare_time = deadline.get_remaining_time().saturating_sub(TRANSFER_TIME);
         let call_timeout = spare_time.clamp(REPLY_TIME, compute_committer_timeout(Deadline::NONE));
@@ -96,7 +96,17 @@ impl Table {
         Ok(permit)
     }
 
+    /// Starts the first requests of the next put, so that they run beside the upload of a write.
+    fn prepare_commit(&self) {
+        let (head, has_peers) = (self.inner.head.clone(), self.inner.peers.is_some());
+        if self.inner.committer.put_lock.try_lock().is_ok() {
+            self.inner.log.prepare_put(head.get_id() + 1);
+        }
+        self.get_environment().spawn(async move { drop(head.check_for_gap(has_peers).await) });
+    }
+
     async fn grant_permit(&self, id: PermitId, size_bytes: u64, max_wait: Duration) -> Admission {
+        self.prepare_commit();
         let window = &self.inner.committer.window;
         let admission = window.lock().request_permit(id, size_bytes);
         // At the start of a burst no upload has ended, so no log put has measured the store yet.

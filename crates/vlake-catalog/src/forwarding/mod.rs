@@ -2,4 +2,5 @@
 
 pub(crate) mod forward;
 pub(crate) mod peers;
-pub(crate) mod turns;
+pub(crate) mod role;
+pub(crate) mod router;

@@ -1,13 +1,13 @@
 //! Calls between the catalogs of a cluster. Each saves store requests, and each has a fallback that
 //! needs only the store.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 use vlake_cluster::{Address, Cluster, MemberState, Role, Service};
 use vlake_core::{Deadline, Result, SnapshotId};
@@ -16,14 +16,15 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::commit::write_permit;
 use crate::commit::{open_writes, waiters};
 use crate::forwarding::forward;
+use crate::forwarding::role::{CLAIM_DURATION, ClaimMessage, LatestClaim, Selection};
 use crate::log::Entry;
 use crate::log::entry_locks;
 use crate::{Catalog, Table};
 
-/// Also takes the sender's address and its [`Entry::writer`].
-const ANNOUNCE: Service<(String, Update, (Address, u32)), ()> = Service::new("catalog.announce.v4");
+/// Also takes the sender's [`Entry::writer`].
+const ANNOUNCE: Service<(String, Update, u32), ()> = Service::new("catalog.announce.v5");
 /// Takes the caller's cached head, and answers after a probe that started later.
-const PROBE: Service<(String, SnapshotId), Update> = Service::new("catalog.probe.v3");
+const PROBE: Service<(String, SnapshotId), Update> = Service::new("catalog.probe.v4");
 
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -41,6 +42,7 @@ const DIRECT_PROBE_PERIOD: u64 = 256;
 pub(crate) struct Update {
     head: SnapshotId,
     entries: Vec<Entry>,
+    claim: Option<ClaimMessage>,
 }
 
 pub(crate) struct Peers {
@@ -49,30 +51,41 @@ pub(crate) struct Peers {
     table_hash: u64,
     /// Of the last probe that read the store.
     probe_duration: Mutex<Duration>,
-    /// The [`Entry::writer`] of each member that has announced an entry.
-    writers: Mutex<BTreeMap<Address, u32>>,
+    pub claim: watch::Sender<LatestClaim>,
 }
 
 impl Peers {
     pub fn new(cluster: Cluster, table: &str) -> Self {
-        let (probe_duration, writers) = Default::default();
-        Self { cluster, table_hash: xxh3_64(table.as_bytes()), probe_duration, writers }
+        let (probe_duration, claim) = Default::default();
+        Self { cluster, table_hash: xxh3_64(table.as_bytes()), probe_duration, claim }
     }
 
-    /// The peer whose entries have this [`Entry::writer`].
-    pub fn find_writer(&self, writer: u32) -> Option<Address> {
-        self.writers
-            .lock()
-            .iter()
-            .find(|(_, it)| **it == writer)
-            .map(|(address, _)| address.clone())
+    pub fn select_committer(&self) -> Selection {
+        let (view, own_address) = (self.cluster.get_view(), self.cluster.get_address());
+        self.claim.borrow().select_committer(&view, self.table_hash, own_address, Instant::now())
     }
 
-    fn record_writer(&self, address: Address, writer: u32) {
-        let mut writers = self.writers.lock();
-        if writers.insert(address, writer).is_none() {
-            let view = self.cluster.get_view();
-            writers.retain(|address, _| view.find_member(address).is_some());
+    /// Takes the committer's role, after this node has won `entry` with a hedged commit.
+    pub fn claim_role(&self, entry: SnapshotId) {
+        if self.select_committer().peer.is_none() {
+            return;
+        }
+        metrics::counter!("vlake_catalog_role_claims_total").increment(1);
+        let holder = self.cluster.get_address().clone();
+        self.record_claim(ClaimMessage { entry, holder, remaining_time: CLAIM_DURATION });
+    }
+
+    fn record_claim(&self, claim: ClaimMessage) {
+        self.claim.send_if_modified(|latest| latest.record_claim(claim, Instant::now()));
+    }
+
+    /// Returns once a peer is the committer by a claim after entry `known_entry`.
+    pub async fn wait_for_claim_of_peer(&self, known_entry: SnapshotId) {
+        let mut claims = self.claim.subscribe();
+        while let selection = self.select_committer()
+            && (selection.peer.is_none() || selection.claim_entry <= known_entry)
+        {
+            claims.changed().await.expect("this holds the sender");
         }
     }
 
@@ -83,12 +96,6 @@ impl Peers {
         let preferred = members.take_while(|it| it.address != *self.cluster.get_address());
         preferred.filter(|it| it.is_reachable && it.state == MemberState::Ready).count()
     }
-
-    /// The node with `role` that should do the table's work, unless it is this one.
-    pub fn find_other_leader(&self, role: Role) -> Option<Address> {
-        let leader = self.cluster.get_view().select_leader(role, self.table_hash)?.address.clone();
-        (leader != *self.cluster.get_address()).then_some(leader)
-    }
 }
 
 pub(crate) fn register_services(cluster: &Cluster, catalog: &Catalog) {
@@ -98,11 +105,10 @@ pub(crate) fn register_services(cluster: &Cluster, catalog: &Catalog) {
     open_writes::register_service(cluster, catalog);
     write_permit::register_services(cluster, catalog);
     let get_catalog = catalog.create_weak_accessor();
-    cluster.register(&ANNOUNCE, move |(name, update, (address, writer))| {
+    cluster.register(&ANNOUNCE, move |(name, update, writer)| {
         let table = get_catalog().map(|catalog| catalog.insert_table(&name));
         async move {
             let table = table?;
-            table.inner.peers.iter().for_each(|peers| peers.record_writer(address.clone(), writer));
             // A peer also announces the entries to which it has lost, which may come from a copy.
             if update.entries.iter().any(|entry| entry.writer == writer) {
                 table.inner.activation.set_active();
@@ -124,11 +130,16 @@ pub(crate) fn register_services(cluster: &Cluster, catalog: &Catalog) {
 impl Table {
     pub(crate) fn create_update(&self, after: SnapshotId) -> Update {
         let (head, entries) = self.inner.head.list_entries(after);
-        Update { head, entries }
+        let peers = self.inner.peers.as_ref();
+        let claim = peers.and_then(|peers| peers.claim.borrow().create_message(Instant::now()));
+        Update { head, entries, claim }
     }
 
     /// On success, the cached head is at least the peer's.
     pub(crate) async fn apply_update(&self, update: Update) -> Result<()> {
+        if let Some((peers, claim)) = self.inner.peers.as_ref().zip(update.claim) {
+            peers.record_claim(claim);
+        }
         self.inner.head.record_reported_head(update.head);
         for entry in update.entries {
             if self.inner.head.advance(entry).await.is_err() {
@@ -151,7 +162,7 @@ impl Table {
     pub(crate) fn announce_entries(&self, after: SnapshotId) {
         let Some(peers) = &self.inner.peers else { return };
         let (table, cluster) = (Arc::downgrade(&self.inner), peers.cluster.clone());
-        let sender = (cluster.get_address().clone(), self.inner.log.objects.writer);
+        let sender = self.inner.log.objects.writer;
         let request = (self.get_name().to_owned(), self.create_update(after), sender);
         let mut pending: Vec<Address> =
             cluster.get_view().members.iter().map(|member| member.address.clone()).collect();

@@ -1,12 +1,13 @@
 //! Checks that the log is what its readers and writers assume. The absence of entry N+1 proves that N is
 //! the head only while no entry is lost, and nobody has restored an earlier copy of the table.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::future::{self, MaybeDone};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use vlake_core::{Error, Result, SnapshotId};
 use vlake_storage::ObjectMetadata;
 
@@ -17,6 +18,8 @@ use crate::log::{Entry, Log};
 
 /// A put waits this long for the check of its neighbors. On a slower store the two overlap.
 const NEIGHBOR_CHECK_DELAY: Duration = Duration::from_millis(10);
+/// After this many checks in a row have taken longer, the wait would only delay the put.
+const SLOW_CHECK_COUNT: u64 = 3;
 
 impl Table {
     /// Fails with `Corrupt` if a marker proves that the log has lost the entry after `head_id`.
@@ -92,7 +95,11 @@ impl Log {
         entry: &Entry,
         put: impl Future<Output = Result<bool>>,
     ) -> Result<bool> {
-        let parent = self.check_nonce(entry.snapshot - 1, entry.parent_nonce);
+        if self.slow_check_count.load(Ordering::Relaxed) >= SLOW_CHECK_COUNT {
+            let (parent, is_created) = future::join(self.check_parent(entry), put).await;
+            return parent.and(is_created);
+        }
+        let parent = self.check_parent(entry);
         let mut parent = Box::pin(future::maybe_done(parent));
         let neighbors = future::join(parent.as_mut(), self.contains(entry.snapshot + 1));
         let has_successor = timeout(NEIGHBOR_CHECK_DELAY, neighbors).await.map(|it| it.1);
@@ -106,6 +113,16 @@ impl Log {
         }
         let ((), is_created) = future::join(parent.as_mut(), put).await;
         parent.as_mut().take_output().expect("it was awaited").and(is_created)
+    }
+
+    async fn check_parent(&self, entry: &Entry) -> Result<()> {
+        let started_at = Instant::now();
+        let result = self.check_nonce(entry.snapshot - 1, entry.parent_nonce).await;
+        match result.is_ok() && started_at.elapsed() > NEIGHBOR_CHECK_DELAY {
+            true => drop(self.slow_check_count.fetch_add(1, Ordering::Relaxed)),
+            false => self.slow_check_count.store(0, Ordering::Relaxed),
+        }
+        result
     }
 
     /// As [`Self::find_head`], but one lost entry does not hide the later ones from it.

@@ -2,7 +2,7 @@
 
 mod gap_check;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -22,7 +22,9 @@ use crate::state::command::Payload;
 use gap_check::GapCheckSchedule;
 
 /// The number of entries that a node asks for at once when it has found that it is behind.
-pub(crate) const READ_AHEAD_COUNT: u64 = 3;
+const READ_AHEAD_COUNT: u64 = 3;
+/// The same if the log has still more. A search for the head would take six round trips.
+const SECOND_READ_AHEAD_COUNT: u64 = 24;
 
 /// A check of the log's end is valid for this many times its own duration, up to the limit below.
 const CHECK_VALIDITY_FACTOR: u32 = 50;
@@ -32,9 +34,6 @@ const MAX_CHECK_VALIDITY: Duration = Duration::from_secs(1);
 /// they exceed a small cache by the size below.
 const MIN_RECENT_SNAPSHOT_COUNT: usize = 4;
 const MAX_EXCESS_SIZE_BYTES: usize = 16 << 20;
-
-/// A process counts as a competitor for this many entries after its last.
-const CONTENTION_ENTRY_COUNT: usize = 16;
 
 #[derive(Clone, Default)]
 pub(crate) struct Head {
@@ -99,7 +98,7 @@ pub(crate) struct HeadCache {
     catch_up_lock: Arc<Mutex<()>>,
     /// The time from which a probe must check the log's end again.
     next_check_at: Arc<RwLock<Instant>>,
-    gap_check_schedule: Arc<RwLock<GapCheckSchedule>>,
+    gap_check_schedule: Arc<parking_lot::Mutex<GapCheckSchedule>>,
     /// The latest head that a peer has reported.
     reported_id: Arc<AtomicU64>,
 }
@@ -152,23 +151,9 @@ impl HeadCache {
         (history.head.id, entries.filter(|entry| entry.snapshot > after).cloned().collect())
     }
 
-    /// When this node applied the last entry after `after` whose writer matches, if that is in memory.
-    pub fn find_install_time(
-        &self,
-        after: SnapshotId,
-        is_match: impl Fn(u32) -> bool,
-    ) -> Option<Instant> {
-        let history = self.history.read();
-        let mut later = history.recent.iter().rev().take_while(|it| it.entry.snapshot > after);
-        later.find(|it| is_match(it.entry.writer)).map(|it| it.installed_at)
-    }
-
-    /// The number of other processes that have written one of the last entries.
-    pub fn count_competitors(&self) -> usize {
-        let history = self.history.read();
-        let recent = history.recent.iter().rev().take(CONTENTION_ENTRY_COUNT);
-        let writers = recent.map(|recent| recent.entry.writer);
-        writers.filter(|writer| *writer != self.log.objects.writer).collect::<BTreeSet<_>>().len()
+    /// The [`Entry::writer`] of the head's entry, if that is in memory.
+    pub fn find_writer(&self) -> Option<u32> {
+        self.history.read().recent.back().map(|recent| recent.entry.writer)
     }
 
     /// Makes the durable snapshot `id` the head, unless a newer one is.
@@ -316,18 +301,43 @@ impl HeadCache {
         if id == 0 {
             return self.catch_up(1).await;
         }
+        let (mut last_id, mut has_more) = self.read_entries(id, first, READ_AHEAD_COUNT).await?;
+        if has_more && self.get_id() + 1 >= last_id {
+            let read = self.read_entries(last_id - 1, None, SECOND_READ_AHEAD_COUNT);
+            let (second_last_id, second_has_more) = Box::pin(read).await?;
+            (last_id, has_more) = (last_id.max(second_last_id), second_has_more);
+        }
+        // An absent entry before `last_id` is lost, or was created after its read.
+        if has_more || self.get_id() < last_id { self.catch_up(last_id).await } else { Ok(()) }
+    }
+
+    /// Applies `first`, which follows entry `id`, and up to `count` more entries. Returns the last entry
+    /// that it has found, and whether that is the one after those.
+    async fn read_entries(
+        &self,
+        id: SnapshotId,
+        first: Option<Entry>,
+        count: u64,
+    ) -> Result<(SnapshotId, bool)> {
         let first_id = id + 1 + u64::from(first.is_some());
-        let end_id = first_id + READ_AHEAD_COUNT;
+        let end_id = first_id + count;
         let reads = future::try_join_all((first_id..end_id).map(|id| self.log.read_if_present(id)));
+        let sync_first =
+            async { if first.is_some() { self.log.sync(id + 1).await } else { Ok(()) } };
         // A put may have created the next entry behind a gap, before it noticed the gap.
-        let (entries, has_more, ()) =
-            future::try_join3(reads, self.log.contains(end_id), self.check_head(&self.get()))
-                .await?;
+        let (entries, has_more, (), ()) = future::try_join4(
+            reads,
+            self.log.contains(end_id),
+            self.check_head(&self.get()),
+            sync_first,
+        )
+        .await?;
         let last_id = entries.iter().flatten().last().map_or(0, |entry| entry.snapshot);
         let last_id = if has_more { end_id } else { last_id.max(first_id - 1) };
         for entry in first.into_iter().chain(entries.into_iter().map_while(|entry| entry)) {
-            if entry.snapshot > self.get_id() {
-                self.log.sync(entry.snapshot).await?;
+            // The writer of a later entry has synced this one.
+            if entry.snapshot == last_id && last_id >= first_id && last_id > self.get_id() {
+                self.log.sync(last_id).await?;
             }
             match self.advance(entry).await {
                 // GC has deleted the side object of an expired entry.
@@ -335,8 +345,7 @@ impl HeadCache {
                 result => result?,
             }
         }
-        // An absent entry before `last_id` is lost, or was created after its read.
-        if has_more || self.get_id() < last_id { self.catch_up(last_id).await } else { Ok(()) }
+        Ok((last_id, has_more))
     }
 
     /// If entry `first_id` exists, searches for the head from there, and replays to it from the cached

@@ -20,6 +20,7 @@ pub(crate) mod snapshot_caches;
 pub(crate) mod tombstone_chunks;
 
 use std::ops::RangeInclusive;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
@@ -68,7 +69,7 @@ pub(crate) struct Entry {
     pub nonce: u64,
     /// The nonce of the entry that the writer had read as the previous one.
     pub parent_nonce: u64,
-    /// Random for each process. It only tells a committer how many others compete with it.
+    /// Random for each process. It only tells a committer whether others compete with it.
     pub writer: u32,
     /// The format version whose rules admitted the commands. 0 before version 3.
     pub rules_version: u32,
@@ -112,6 +113,8 @@ pub(crate) struct Log {
     pub backup_record: Arc<Mutex<Option<BackupRecord>>>,
     /// Of the last entry whose nonce a reader has checked.
     pub checked_entry: Arc<Mutex<Option<ObjectMetadata>>>,
+    /// The number of the last checks of a parent entry that took longer than a put waits for one.
+    pub slow_check_count: Arc<AtomicU64>,
 }
 
 impl Log {
@@ -201,6 +204,11 @@ impl Log {
             Ok(is_created)
         };
         self.put_between_neighbors(entry, put).await
+    }
+
+    /// Tells the store that a put of entry `id` is likely to follow soon.
+    pub fn prepare_put(&self, id: SnapshotId) {
+        self.objects.store.prepare_put_if_absent(&self.get_path(id));
     }
 
     /// If the log has `entry`, keeps delayed puts from replacing it on MinIO. Runs in the background.

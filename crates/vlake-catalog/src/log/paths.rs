@@ -7,6 +7,7 @@
 //! TABLE/markers/SNAPSHOT
 //! TABLE/data/CREATED/BUCKET/SEEN-RANDOM.parquet
 //! TABLE/objects/CREATED/staged/SEEN-RANDOM.EXTENSION
+//! TABLE/objects/CREATED/inbox/SEEN-RANDOM.EXTENSION
 //! TABLE/objects/CREATED/builds/BUILD/RANDOM.EXTENSION
 //! TABLE/objects/CREATED/scratch/BUILD/...
 //! ```
@@ -131,6 +132,23 @@ impl Namespace<'_> {
         format!("{}/staged/{seen}-{random:016x}.{extension}", self.get_object_directory()).into()
     }
 
+    pub fn get_inbox_directory(&self) -> String {
+        format!("{}/inbox", self.get_object_directory())
+    }
+
+    pub fn format_inbox_path(&self, seen: SnapshotId, random: u64, extension: &str) -> Arc<str> {
+        format!("{}/{seen}-{random:016x}.{extension}", self.get_inbox_directory()).into()
+    }
+
+    /// The arguments for which [`Self::format_inbox_path`] gives `path`.
+    pub fn parse_inbox_path<'a>(&self, path: &'a str) -> Option<(SnapshotId, u64, &'a str)> {
+        let (seen, rest) = path.rsplit_once('/')?.1.split_once('-')?;
+        let (random, extension) = rest.split_once('.')?;
+        let (seen, random) = (seen.parse().ok()?, u64::from_str_radix(random, 16).ok()?);
+        let is_exact = *self.format_inbox_path(seen, random, extension) == *path;
+        is_exact.then_some((seen, random, extension))
+    }
+
     pub fn format_build_path(&self, id: SnapshotId, random: u64, extension: &str) -> Arc<str> {
         format!("{}/builds/{id}/{random:016x}.{extension}", self.get_object_directory()).into()
     }
@@ -159,6 +177,7 @@ fn parse_managed_path(path: &str) -> Option<(Namespace<'_>, Scope)> {
     let (expected, scope) = match (directory, group) {
         ("data", _) => (namespace.format_data_path(id, random), Scope::Staged(id)),
         (_, "staged") => (namespace.format_staged_path(id, random, extension), Scope::Staged(id)),
+        (_, "inbox") => (namespace.format_inbox_path(id, random, extension), Scope::Staged(id)),
         _ => (namespace.format_build_path(id, random, extension), Scope::Build(id)),
     };
     let extension = extension.strip_prefix(HASHED_PREFIX).unwrap_or(extension);

@@ -337,7 +337,7 @@ async fn sender_finds_the_commit_of_a_committer_that_died_after_its_put() {
     });
     assert_eq!(sender.append(&[7]).await.snapshot, 2);
     assert_eq!(committer.table.get_cached_head().unwrap().get_id(), 2);
-    assert!(sender.store.get_totals(RequestKind::PutIfAbsent).request_count > 0);
+    assert!(committer.store.get_totals(RequestKind::PutIfAbsent).request_count > 0);
     assert_eq!(sender.read_ids().await, [7]);
 }
 
@@ -402,24 +402,27 @@ async fn node_without_peers_commits_while_a_committer_puts_back_to_back() {
 #[tokio::test(start_paused = true)]
 async fn busy_nodes_whose_links_are_all_cut_take_turns() {
     for node_count in [2, 3, 5, 8] {
-        check_turns(node_count).await;
+        check_turns(node_count, Duration::from_secs(300)).await;
     }
 }
 
-/// An open bug: see journal/bug-writes-fail-when-links-of-many-nodes-are-cut.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "24 nodes wait for")]
 async fn many_busy_nodes_whose_links_are_all_cut_take_turns() {
-    check_turns(24).await;
+    check_turns(24, Duration::from_secs(300)).await;
 }
 
-async fn check_turns(node_count: usize) {
+#[tokio::test(start_paused = true)]
+async fn sixty_four_busy_nodes_whose_links_are_all_cut_share_entries() {
+    check_turns(64, Duration::from_secs(40)).await;
+}
+
+async fn check_turns(node_count: usize, duration: Duration) {
     let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
     let nodes = join_all((0..node_count).map(|_| fixture.start_member(&Role::ALL))).await;
     sleep(Duration::from_secs(6)).await;
     nodes.iter().for_each(|node| node.store.set_latency(Some(LatencyProfile::S3)));
     fixture.network.set_link_hook(|_, _| None);
-    let ends_at = Instant::now() + Duration::from_secs(300);
+    let ends_at = Instant::now() + duration;
     let run_client = async |node: &Node| {
         let mut longest = Duration::ZERO;
         while Instant::now() < ends_at {
@@ -430,6 +433,7 @@ async fn check_turns(node_count: usize) {
         longest
     };
     let longest = join_all(nodes.iter().chain(&nodes).map(run_client)).await.into_iter().max();
+    println!("{node_count} nodes wait for {longest:?}");
     assert!(longest < Some(MAX_BLOCKED_DURATION), "{node_count} nodes wait for {longest:?}");
 }
 
@@ -727,10 +731,17 @@ enum UploadStart {
     WithPut,
 }
 
-fn set_request_delays(node: &Node, round_trip: Duration, upload_start: UploadStart) {
+/// Returns the number of log puts that the node has started. The store counts none that is cancelled.
+fn set_request_delays(
+    node: &Node,
+    round_trip: Duration,
+    upload_start: UploadStart,
+) -> Arc<AtomicUsize> {
+    let put_count = Arc::new(AtomicUsize::new(0));
     for store in [&node.store, &node.heartbeat_store] {
-        let last_put = Mutex::new(0);
+        let (last_put, put_count) = (Mutex::new(0), put_count.clone());
         store.set_fault_hook(move |request| {
+            put_count.fetch_add(is_log_put(&request).into(), Ordering::Relaxed);
             let mut trip_count = if request.content.is_some() { 3 } else { 1 };
             if is_log_put(&request) && upload_start == UploadStart::InAdvance {
                 let id: u64 = request.path.rsplit('/').next().unwrap()[..].parse().unwrap();
@@ -739,6 +750,7 @@ fn set_request_delays(node: &Node, round_trip: Duration, upload_start: UploadSta
             Some(Fault::PauseBefore(sleep(round_trip * trip_count).boxed()))
         });
     }
+    put_count
 }
 
 /// Commits as a call does that has spent `used_time` on its upload.
@@ -771,9 +783,7 @@ async fn many_senders_commit_in_time_when_the_committer_loses_a_distant_store() 
     check_senders_without_committer(UploadStart::InAdvance).await;
 }
 
-/// An open bug: see journal/bug-cut-off-node-starves-behind-busy-committer.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "did not complete before its deadline")]
 async fn many_senders_commit_in_time_without_their_committer_if_each_put_takes_three_trips() {
     check_senders_without_committer(UploadStart::WithPut).await;
 }
@@ -784,7 +794,10 @@ async fn check_senders_without_committer(upload_start: UploadStart) {
         let committer = fixture.start_member(&[Role::Ingest]).await;
         let senders = join_all((0..24).map(|_| fixture.start_member(&[Role::Query]))).await;
         sleep(Duration::from_secs(6)).await;
-        senders.iter().for_each(|sender| set_request_delays(sender, round_trip, upload_start));
+        let put_counts: Vec<_> = senders
+            .iter()
+            .map(|sender| set_request_delays(sender, round_trip, upload_start))
+            .collect();
         committer.store.set_fault_hook(|_| Some(Fault::PauseBefore(pending().boxed())));
         let commit_later = async |sender| {
             sleep(Duration::from_millis(600)).await;
@@ -793,13 +806,12 @@ async fn check_senders_without_committer(upload_start: UploadStart) {
         let early_commit = assert_commit_in_time(&senders[0], 4 * round_trip);
         join(early_commit, join_all(senders.iter().map(commit_later))).await;
 
-        // Now all hedge at once, so their direct puts lose, and they forward to the winner.
-        let count_puts =
-            |node: &Node| node.store.get_totals(RequestKind::PutIfAbsent).request_count;
-        let (snapshot, put_count) =
-            (senders[0].get_head().await.get_id(), senders.iter().map(count_puts).sum::<u64>());
+        // Once the claim has expired, all hedge at once. Their direct puts lose, and they forward to the winner.
+        sleep(Duration::from_secs(30)).await;
+        let count_puts = || put_counts.iter().map(|it| it.load(Ordering::Relaxed)).sum::<usize>();
+        let (snapshot, put_count) = (senders[0].get_head().await.get_id(), count_puts());
         join_all(senders.iter().map(commit_later)).await;
-        assert!(senders.iter().map(count_puts).sum::<u64>() >= put_count + 24);
+        assert!(count_puts() >= put_count + 24);
         assert!(senders[0].get_head().await.get_id() <= snapshot + 4);
     }
 }
@@ -856,9 +868,9 @@ async fn check_commits_during_partition(round_trip: Duration, upload_start: Uplo
     let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
     let committer = fixture.start_member(&[Role::Ingest]).await;
     let sender = fixture.start_member(&[Role::Query]).await;
-    [&committer, &sender]
-        .into_iter()
-        .for_each(|node| set_request_delays(node, round_trip, upload_start));
+    for node in [&committer, &sender] {
+        set_request_delays(node, round_trip, upload_start);
+    }
     fixture.network.set_link_hook(|_, _| None);
     sleep(Duration::from_secs(6)).await;
     let commit_busily = async |index: u32| {
@@ -916,4 +928,38 @@ async fn creations_of_an_existing_table_delay_neither_each_other_nor_a_commit() 
     let started_at = Instant::now();
     join(join_all((0..40).map(create_table)), commit).await;
     assert!(started_at.elapsed() < Duration::from_millis(500), "{:?}", started_at.elapsed());
+}
+
+/// The slow node is the preferred committer, and takes writes too.
+#[tokio::test(start_paused = true)]
+async fn slow_committer_hands_its_role_over_and_gets_it_back_when_it_is_fast_again() {
+    let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
+    let slow = fixture.start_member(&[Role::Ingest]).await;
+    let senders = join_all((0..4).map(|_| fixture.start_member(&[Role::Query]))).await;
+    sleep(Duration::from_secs(6)).await;
+    let round_trip = Duration::from_millis(60);
+    for sender in &senders {
+        set_request_delays(sender, round_trip, UploadStart::WithPut);
+    }
+    let slow_put_count =
+        set_request_delays(&slow, Duration::from_millis(350), UploadStart::WithPut);
+    let measure_commit = async |index: u32| {
+        sleep(Duration::from_millis(70) * index).await;
+        let started_at = Instant::now();
+        match senders.get(index as usize % 5) {
+            Some(sender) => assert_commit_in_time(sender, 4 * round_trip).await,
+            None => drop(slow.delete(&[1]).await),
+        }
+        started_at.elapsed()
+    };
+    let durations = join_all((0..1000).map(measure_commit)).await;
+    // Only the commits in flight at the start and at the expiry of each claim wait for the slow node.
+    let late_count = durations.iter().filter(|duration| **duration > 7 * round_trip).count();
+    assert!(late_count < 100, "{late_count} of 1,000 commits waited for more than two puts");
+    assert!(slow_put_count.load(Ordering::Relaxed) < 20);
+
+    let put_count = set_request_delays(&slow, round_trip, UploadStart::WithPut);
+    sleep(Duration::from_secs(30)).await;
+    senders[0].delete(&[1]).await;
+    assert_eq!(put_count.load(Ordering::Relaxed), 1);
 }

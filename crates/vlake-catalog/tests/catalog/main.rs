@@ -5,6 +5,7 @@ mod commits;
 mod freshness;
 mod garbage;
 mod harness;
+mod helping;
 mod idle;
 mod lifecycle;
 mod loads;

@@ -227,6 +227,10 @@ impl Store for LimitedStore {
         self.run_on_path("", shape, |store, _| async move { store.check_atomicity().await }).await
     }
 
+    fn prepare_put_if_absent(&self, path: &str) {
+        self.inner.prepare_put_if_absent(path);
+    }
+
     async fn abort_uploads(&self, path: &str) -> Result<()> {
         let shape = RequestShape { is_hedged: false, ..describe_lookup(0) };
         self.run_on_path(path, shape, |store, path| async move { store.abort_uploads(&path).await })

@@ -16,7 +16,6 @@ use vlake_core::Result;
 use super::S3Store;
 use super::errors::{convert_error, has_code};
 use super::listing::list_upload_ids;
-use super::multipart::S3Multipart;
 use crate::{Multipart, Part, PutOutcome};
 
 /// No object has this path.
@@ -85,14 +84,13 @@ impl S3Store {
         Ok(self.key_locks.has_key_locks())
     }
 
-    /// The upload does not start in advance, because the drives that are online at its start set its parity.
     pub(super) async fn put_conditionally(
         &self,
         path: &str,
         content: Bytes,
         condition: Condition,
     ) -> Result<PutOutcome> {
-        let upload = S3Multipart::start(self.clone(), path).await?;
+        let upload = self.take_or_start_upload(path).await?;
         // For the condition, MinIO takes an object that too few online drives hold for absent. The listing
         // follows the start, so it has the object unless that object's writer can list this upload.
         let is_taken = async {

@@ -14,6 +14,7 @@ mod multipart;
 mod options;
 mod part_hedging;
 mod pools;
+mod prepared_uploads;
 mod repair;
 
 use std::ops::Range;
@@ -44,6 +45,7 @@ pub use self::options::S3Options;
 use self::options::{get_endpoint, is_directory_bucket};
 use self::part_hedging::PartHedging;
 use self::pools::PoolCheck;
+use self::prepared_uploads::PreparedUploads;
 use crate::progress::Progress;
 use crate::store::{
     create_not_found_error, create_range_error, create_unreadable_error, format_directory,
@@ -67,6 +69,7 @@ pub struct S3Store {
     key_prefix: Arc<str>,
     key_locks: KeyLockDetection,
     pool_check: Arc<PoolCheck>,
+    prepared_uploads: Arc<PreparedUploads>,
     read_permits: Arc<Semaphore>,
     detached_read_permits: Arc<Semaphore>,
     listing_order: Arc<Mutex<ListingOrder>>,
@@ -102,6 +105,7 @@ impl S3Store {
             key_prefix: key_prefix.into(),
             key_locks: KeyLockDetection::default(),
             pool_check: Arc::default(),
+            prepared_uploads: Arc::default(),
             read_permits: Arc::new(Semaphore::new(MAX_READ_COUNT)),
             detached_read_permits: Arc::new(Semaphore::new(MAX_DETACHED_READ_COUNT)),
             listing_order: Arc::new(Mutex::new(listing_order)),
@@ -285,6 +289,10 @@ impl Store for S3Store {
     /// MinIO locks a key for its condition, and has a check of its own in [`pools`].
     async fn check_atomicity(&self) -> Result<()> {
         if self.detect_key_locks().await? { Ok(()) } else { self.run_races().await }
+    }
+
+    fn prepare_put_if_absent(&self, path: &str) {
+        self.prepare_upload(path);
     }
 
     async fn abort_uploads(&self, path: &str) -> Result<()> {
