@@ -6,6 +6,7 @@
 
 mod arrow;
 mod attribute_columns;
+mod cached_head;
 mod cpu_queue;
 mod deleted_rows;
 mod delta_pages;
@@ -173,14 +174,15 @@ impl Writer {
         );
         let size_bytes = write.get_size_bytes().unwrap_or(0);
         timer.add_work(Duration::from_secs_f64(size_bytes as f64 / MIN_BYTES_PER_SECOND));
-        let steps = Box::pin(self.run_steps(&timer, table, write, options, gate));
+        let steps = Box::pin(self.run_write(&timer, table, write, options, gate));
         timer.run_operation("write", steps).await
     }
 
+    /// Without a `head`, it reads a fresh one.
     async fn run_steps(
         &self,
         timer: &CallTimer,
-        table: &Table,
+        (table, head): (&Table, Option<Snapshot>),
         write: Write,
         options: WriteOptions,
         gate: &dyn WriteGate,
@@ -201,7 +203,10 @@ impl Writer {
         };
         // A repeated key ends the write with its receipt, without a wait in the queue or a refusal.
         let read_head = async {
-            let head = table.get_fresh_head().await.map_err(Err)?;
+            let head = match head {
+                Some(head) => head,
+                None => table.get_fresh_head().await.map_err(Err)?,
+            };
             if let Some(snapshot) = options.seen_snapshot {
                 head.check_not_recreated(snapshot).map_err(Err)?;
             }

@@ -1,0 +1,68 @@
+//! Runs a small write on the cached head, so that it does not wait for a probe of the log.
+//!
+//! The commit checks the write against the latest state, as it does for any write that was slow. So only a
+//! refusal and the receipt of a repeated key can depend on an outdated head, and they wait for the probe.
+//! See journal/append-request-chain.md.
+
+use std::pin::pin;
+
+use futures::future;
+use vlake_catalog::{Receipt, Snapshot, Table};
+use vlake_core::{CallTimer, ErrorKind, Result};
+
+use super::{Write, WriteGate, WriteOptions, Writer};
+
+/// The write stays in memory for a second attempt. The upload of a larger one hides the probe's cost.
+const MAX_SIZE_BYTES: usize = 256 << 10;
+
+impl Writer {
+    pub(super) async fn run_write(
+        &self,
+        timer: &CallTimer,
+        table: &Table,
+        write: Write,
+        options: WriteOptions,
+        gate: &dyn WriteGate,
+    ) -> Result<Receipt> {
+        // A file with skipped rows records its head, to tell earlier deletes from later ones.
+        let is_eligible = write.get_size_bytes().is_some_and(|size| size <= MAX_SIZE_BYTES)
+            && !options.skips_null_vectors;
+        // The gate's limits are wider until the first generation, which may just have been published.
+        let is_settled =
+            |head: &Snapshot| head.get_generation().is_some() || head.get_build().is_none();
+        let run_steps = |head, write, options| {
+            Box::pin(self.run_steps(timer, (table, head), write, options, gate))
+        };
+        let Some(cached_head) =
+            table.find_announced_head().filter(|head| is_eligible && is_settled(head))
+        else {
+            return run_steps(None, write, options).await;
+        };
+        let cached_id = cached_head.get_id();
+        // The probe starts now, so that a table which is created during the write does not get it.
+        let mut probe = pin!(future::maybe_done(table.get_fresh_head()));
+        let result = tokio::select! {
+            biased;
+            (_, never) = future::join(probe.as_mut(), future::pending()) => never,
+            result = run_steps(Some(cached_head), write.clone(), options.clone()) => result,
+        };
+        let is_final = match &result {
+            Ok(receipt) => receipt.snapshot > cached_id,
+            Err(error) if error.kind() == ErrorKind::Overloaded => {
+                options.idempotency_key.is_none()
+            }
+            // The outcome is unknown.
+            Err(error) => error.kind() == ErrorKind::Unavailable || error.is_damage(),
+        };
+        if is_final {
+            return result;
+        }
+        probe.as_mut().await;
+        let head = probe.take_output().expect("the probe was awaited")?;
+        if head.get_id() == cached_id {
+            result
+        } else {
+            run_steps(Some(head), write, options).await
+        }
+    }
+}
