@@ -32,6 +32,10 @@ enum Episode {
     StoreOutage,
     FlakyStore,
     SlowStore,
+    /// A machine that has just put a log entry gets a slow link to the store.
+    SlowCommitter,
+    /// Such a machine is paused for four fifths of the time.
+    StalledCommitter,
     Partition,
     LossyNetwork,
     ClockSkew,
@@ -40,7 +44,7 @@ enum Episode {
 }
 
 impl Episode {
-    const ALL: [Self; 14] = [
+    const ALL: [Self; 16] = [
         Self::Crash,
         Self::CrashAtWrite,
         Self::Shutdown,
@@ -55,6 +59,8 @@ impl Episode {
         Self::ClockSkew,
         Self::PowerFailure,
         Self::Corruption,
+        Self::SlowCommitter,
+        Self::StalledCommitter,
     ];
 }
 
@@ -174,6 +180,18 @@ impl Simulation {
                 hold_store_condition(StoreCondition::Flaky(choose(rng, &[0.02, 0.1, 0.4]))).await
             }
             Episode::SlowStore => hold_store_condition(StoreCondition::Slow(10)).await,
+            Episode::SlowCommitter => {
+                if let Some(committer) = wait_for_hit(self.set_committer_trap()).await {
+                    committer.set_store_condition(StoreCondition::Slow(choose(rng, &[4, 10, 40])));
+                    sleep(duration).await;
+                    committer.set_store_condition(StoreCondition::Healthy);
+                }
+            }
+            Episode::StalledCommitter => {
+                if let Some(committer) = wait_for_hit(self.set_committer_trap()).await {
+                    committer.stall_for(duration).await;
+                }
+            }
             Episode::Partition => {
                 // Each direction of each link by itself, so most partitions are one-way or partial.
                 let machine_count = self.world.machines.len();
@@ -205,6 +223,14 @@ impl Simulation {
             }
             Episode::Corruption => self.damage_object_temporarily(pattern, duration / 4).await,
         }
+    }
+
+    /// Finds the machine that puts the next log entry.
+    pub fn set_committer_trap(&self) -> Trap {
+        let is_log_put = |_: &Machine, request: Request<'_>| {
+            request.kind == RequestKind::PutIfAbsent && request.path.contains("/log/")
+        };
+        self.set_trap(is_log_put, |_, _| None)
     }
 
     /// Crashes the machine that sends the next write that `condition` accepts.

@@ -132,6 +132,17 @@ impl Machine {
         }
     }
 
+    /// Pauses the process for 0.4 s of every 0.5 s, which is too short for its peers to remove it.
+    pub async fn stall_for(&self, duration: Duration) {
+        let ends_at = Instant::now() + duration;
+        while Instant::now() < ends_at {
+            self.pause();
+            sleep(Duration::from_millis(400)).await;
+            self.resume();
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+
     pub fn set_clock_offset(&self, offset_seconds: i64) {
         self.get_process().inspect(|process| process.host.set_clock_offset(offset_seconds));
     }

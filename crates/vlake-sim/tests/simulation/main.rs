@@ -5,6 +5,7 @@
 //! only the catalog are in that crate's tests.
 
 mod bulk_races;
+mod commit_deadline;
 mod corruption;
 mod index_races;
 mod inspection_races;

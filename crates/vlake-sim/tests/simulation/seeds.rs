@@ -11,7 +11,7 @@ use crate::support::{RECALL_PHASES, assert_recall, count_recall_results};
 const MIN_RECALL_RESULT_COUNT: u64 = 100;
 
 /// Each must be above zero, or the runs have stopped reaching what they are meant to test.
-const REQUIRED_COUNTERS: [&str; 29] = [
+const REQUIRED_COUNTERS: [&str; 31] = [
     "committed_keys",
     "compactions",
     "deferred_writes",
@@ -30,8 +30,10 @@ const REQUIRED_COUNTERS: [&str; 29] = [
     "store_faults/rejected_without_object",
     "vacuumed_files",
     "vlake_catalog_checkpoints_total",
+    "vlake_catalog_collected_commands_total",
     "vlake_catalog_commit_retries_total",
     "vlake_catalog_forward_failures_total",
+    "vlake_catalog_role_claims_total",
     "vlake_fenced_writes_total",
     "vlake_gc_deleted_objects_total",
     "vlake_indexer_commits_total/abandon_build",
