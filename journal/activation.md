@@ -45,7 +45,23 @@ A manual `activate` for each table at an upgrade was rejected: a program that fo
 - **Writes.** A write starts the upgrade itself and waits 1.5 s for it, so a Python process can append right after it connects.
 - **Backups of 081f52b.** I assumed that every backup has a record. These have none, and their tables have the bytes of live ones without the markers. A live store that is a second old has
   no marker either. So the evidence is the store's: `_cluster/clock`, or a secret that no new node has created. A backup on which an old node has run counts as live,
-  and a table that only a Python process of 081f52b has had open, for less than one GC round, counts as a backup. The fixtures of version 2 were stored without `_cluster`, and got a clock object.
+  and a table that only a Python process of 081f52b has had open, for less than one GC round, is told by the order of its writes (see below). The fixtures of version 2 were stored without `_cluster`, and got a clock object.
+
+## What an independent tester (a model) found
+
+Each case was reproduced with the released binaries, except that the second and the fourth need only the current one.
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| An old table with a lost key chunk or deletion vector object could never be written to or dropped, also after `--force`. c75ed3f accepted writes. | The upgrade had to rewrite every object | A forced upgrade keeps the reference, so the object can still be restored. It never gives damaged content a path hash. |
+| A table that was moved to another store and back took commits while it was still being copied | It kept its token, whose record had stayed in the first store | `activate` replaces a token that came with a copy |
+| The first new node, started during the copy of an old table, upgraded the part that had arrived | An earlier snapshot passes the check of `activate` | The automatic upgrade also lists the table once, and refuses an object that names an entry after the head. `activate` does not, because an interrupted backup leaves such objects. |
+| `activate` on a node that ran during a restore wrote nothing, and the table was read-only after a restart | It trusted the cached activation | It reads the store |
+| A backup that 081f52b had made of a table of 0.1.0 was upgraded | Only entries of version 2 counted as the end of such a backup | Those of version 1 count too |
+| A store that a short standalone node of 081f52b had written stayed read-only | It has the paths and bytes of a backup | The timestamps decide, as the last evidence: only a writer stores objects and entries in turn. A table without files, or with equal timestamps, still needs `activate`. |
+
+Two cases stay open: [a copy that brings its activation](bug-partial-copy-with-its-activation-takes-commits.md), and
+[an old backup on which an old node has run](bug-old-backup-on-which-a-node-has-run-is-upgraded.md).
 
 ## Costs
 

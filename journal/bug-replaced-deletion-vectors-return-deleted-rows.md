@@ -32,3 +32,4 @@ The upgrade rewrites every object with its hash, under a name that requires one,
 **Tests.** `catalog_object_with_the_content_of_another_one_is_damaged`, `test_old_catalog_object_with_the_content_of_another_one_is_damaged`,
 `test_old_deletion_vectors_with_the_content_of_others_are_damaged` and `test_old_tombstone_chunk_with_other_ids_of_the_same_snapshots_is_damaged`.
 `test_old_deletion_vectors_with_another_row_of_the_same_file_are_damaged` and `object_without_a_path_hash_is_damaged_in_an_upgraded_table` cover an upgraded table.
+The case `is_upgraded=False` of the first shows the limit, as an expected failure.

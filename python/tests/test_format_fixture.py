@@ -173,11 +173,25 @@ def test_old_tombstone_chunk_with_other_ids_of_the_same_snapshots_is_damaged(dir
 
 
 @ONLY_FORMAT_2
-def test_old_deletion_vectors_with_another_row_of_the_same_file_are_damaged(directory):
+@pytest.mark.parametrize(
+    "is_upgraded",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bug-replaced-deletion-vectors-return-deleted-rows.md",
+            ),
+        ),
+    ],
+)
+def test_old_deletion_vectors_with_another_row_of_the_same_file_are_damaged(directory, is_upgraded):
     content = bytearray(min((directory / "store/loaded").rglob("*.deletions")).read_bytes()[:-4])
-    # Before the upgrade, nothing else records those rows.
-    with open_table(directory / "store", "loaded", "--roles", "query,ingest") as table:
-        table.delete([10**6])
+    if is_upgraded:
+        with open_table(directory / "store", "loaded", "--roles", "query,ingest") as table:
+            table.delete([10**6])
     # The last row number has two bytes, and precedes the magic number and the version.
     content[-10] -= 1
     (directory / "source").mkdir()

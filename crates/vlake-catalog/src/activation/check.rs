@@ -29,6 +29,20 @@ impl Table {
         })
     }
 
+    /// Fails with `Corrupt` if an object's name proves that the log had an entry after its last one.
+    pub(super) async fn check_later_objects(&self) -> Result<()> {
+        let Some(head) = self.inner.head.get().snapshot else { return Ok(()) };
+        let last_object = self.list_later_objects(&head).await?.into_iter().max();
+        self.refresh_head().await?;
+        let head_id = self.inner.head.get_id();
+        let Some((id, path)) = last_object.filter(|(id, _)| *id > head_id) else { return Ok(()) };
+        Err(Error::corrupt(format!(
+            "table {name:?} is incomplete: {path} was written after entry {id}, but the log ends with \
+             entry {head_id}. Complete the copy. If it is complete, run `vlake activate {name}`",
+            name = self.get_name()
+        )))
+    }
+
     async fn check_head_objects(&self, head: &Snapshot) -> Result<()> {
         let log = &self.inner.log;
         let head = log.override_oldest_snapshot(head, head.get_id());

@@ -9,7 +9,8 @@
 //!
 //! A restore replaces the directory, and thereby invalidates the record of the table that was there. The
 //! first creation of a table writes both objects before its log entry. They belong to the log, so they
-//! outlast a drop. Neither is ever overwritten or deleted, and a node reads them only until it has found them.
+//! outlast a drop, and a node reads them only until it has found them. The activation of a copy replaces its
+//! token, so that the copy is not active if it returns to the store from which it came.
 
 mod check;
 pub(crate) mod upgrade;
@@ -31,6 +32,14 @@ const TOKEN_FORMAT: Format = Format { name: "write token", magic: *b"VLWT", vers
 
 /// The result of an activation or of an upgrade, for each caller that waits for it.
 type Attempt = Shared<BoxFuture<'static, Result<()>>>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ActivationMode {
+    /// By the upgrade. No operator has stated that the table is complete.
+    Automatic,
+    Requested,
+    Forced,
+}
 
 #[derive(Default)]
 pub(crate) struct Activation {
@@ -66,10 +75,12 @@ impl Table {
     /// releases do not prevent it.
     pub async fn activate(&self, force: bool) -> Result<SnapshotId> {
         self.refresh_head().await?;
-        while !self.is_writable().await? {
+        let mode = if force { ActivationMode::Forced } else { ActivationMode::Requested };
+        // The cached activation may be that of a directory which a restore has replaced.
+        while self.needs_upgrade() || !self.read_activation().await? {
             let table = self.clone();
             let (attempt, is_own) =
-                self.join_attempt(async move { table.run_activation(force).await });
+                self.join_attempt(async move { table.run_activation(mode).await });
             // The attempt of another caller may have had other preconditions.
             if let Err(error) = attempt.await
                 && is_own
@@ -101,17 +112,23 @@ impl Table {
     }
 
     /// Each step can be repeated, so the next attempt continues that of a node that was killed.
-    async fn run_activation(&self, force: bool) -> Result<()> {
+    async fn run_activation(&self, mode: ActivationMode) -> Result<()> {
+        let force = mode == ActivationMode::Forced;
         self.refresh_head().await?;
         if !force && self.needs_upgrade() {
             upgrade::check_earlier_nodes(&*self.inner.log.objects.store).await?;
         }
-        if !self.is_active().await? {
+        if !self.read_activation().await? {
             self.check_completeness(force).await?;
-            self.write_activation().await?;
+            if mode == ActivationMode::Automatic {
+                self.check_later_objects().await?;
+                self.write_activation().await?;
+            } else {
+                self.replace_activation().await?;
+            }
             tracing::info!(table = self.get_name(), "activated the table");
         }
-        if self.needs_upgrade() { self.upgrade().await } else { Ok(()) }
+        if self.needs_upgrade() { self.upgrade(force).await } else { Ok(()) }
     }
 
     fn needs_upgrade(&self) -> bool {
@@ -144,12 +161,29 @@ impl Table {
 
     /// Concurrent callers agree on one token.
     pub(crate) async fn write_activation(&self) -> Result<()> {
-        let token = TOKEN_FORMAT.encode(&self.get_environment().generate_id());
         let store = &*self.inner.log.objects.store;
-        let token = put_or_read(store, &self.format_token_path(), token).await?;
+        let token = put_or_read(store, &self.format_token_path(), self.generate_token()).await?;
         put_or_read(store, &self.format_record_path(&token), Bytes::new()).await?;
         self.inner.activation.set_active();
         Ok(())
+    }
+
+    /// Also replaces a token that came with a copy. The record is written first, so the token of
+    /// whichever concurrent caller comes last has one.
+    async fn replace_activation(&self) -> Result<()> {
+        let (log, token_path) = (&self.inner.log, self.format_token_path());
+        if log.get_or_confirm_absence(&token_path).await?.is_none() {
+            return self.write_activation().await;
+        }
+        let (store, token) = (&*log.objects.store, self.generate_token());
+        put_or_read(store, &self.format_record_path(&token), Bytes::new()).await?;
+        store.put(&token_path, token).await?;
+        self.inner.activation.set_active();
+        Ok(())
+    }
+
+    fn generate_token(&self) -> Bytes {
+        TOKEN_FORMAT.encode(&self.get_environment().generate_id())
     }
 
     /// It sorts after the other objects of the table, so a copy in the order of the paths writes it last.

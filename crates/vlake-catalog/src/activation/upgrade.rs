@@ -15,7 +15,7 @@ use vlake_core::envelope::Format;
 use vlake_core::{Error, ErrorKind, Result};
 use vlake_storage::Store;
 
-use super::{Attempt, put_or_read};
+use super::{ActivationMode, Attempt, put_or_read};
 use crate::catalog::{has_log, list_root_names};
 use crate::log::objects::{FORMAT_VERSION, REQUEST_CONCURRENCY};
 use crate::log::paths;
@@ -147,7 +147,7 @@ impl Table {
             }
             UpgradeList::read_or_create(&*table.inner.log.objects.store).await?;
             table.check_upgrade_is_automatic().await?;
-            table.run_activation(false).await
+            table.run_activation(ActivationMode::Automatic).await
         };
         self.join_attempt(work).0
     }
@@ -179,12 +179,13 @@ impl Table {
         if !list.table_names.contains(self.get_name()) {
             return Ok(false);
         }
-        // The release of format version 2 wrote backups without a record, and copied no markers. Only its
-        // entries have a nonce and no `rules_version`.
-        let may_be_backup = entry.rules_version == 0 && entry.nonce != 0;
+        // The release of format version 2 wrote backups without a record, and copied no markers. They
+        // may end with an entry of version 1, which has no `rules_version` either.
+        let may_be_backup = entry.rules_version == 0;
         let marker_directory = paths::format_marker_directory(self.get_name());
         Ok(!may_be_backup
             || list.has_earlier_node_run
-            || store.list(&marker_directory).try_next().await?.is_some())
+            || store.list(&marker_directory).try_next().await?.is_some()
+            || self.was_written_in_place().await?)
     }
 }

@@ -34,7 +34,10 @@ impl Table {
     }
 
     /// The paths that name a snapshot after `head`, each with that snapshot.
-    async fn list_later_objects(&self, head: &Snapshot) -> Result<Vec<(SnapshotId, String)>> {
+    pub(crate) async fn list_later_objects(
+        &self,
+        head: &Snapshot,
+    ) -> Result<Vec<(SnapshotId, String)>> {
         let (log, namespace) = (&self.inner.log, head.get_state().get_namespace());
         let mut directories = log.list_numbered_directories(namespace.get_data_directory()).await?;
         directories.retain(|directory| {

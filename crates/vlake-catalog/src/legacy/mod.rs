@@ -16,6 +16,7 @@ mod format_v3;
 pub(crate) mod references;
 mod tombstone_checks;
 pub(crate) mod upgrade;
+mod write_order;
 
 use std::collections::BTreeMap;
 

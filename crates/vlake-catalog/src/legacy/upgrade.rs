@@ -2,11 +2,11 @@
 //!
 //! It is a checkpoint that reuses nothing: every catalog object of the head is written again, to a
 //! new path, and one log entry installs them all. So a node that dies before that entry leaves only
-//! unreachable objects, and of several nodes that upgrade at once, one wins.
+//! unreachable objects, and of several nodes that upgrade at once, one wins. A forced upgrade keeps
+//! the reference to a damaged object, which therefore stays damaged until it is restored.
 
 use std::sync::Arc;
 
-use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use vlake_core::{Deadline, Error, ErrorKind, Result};
@@ -16,7 +16,9 @@ use crate::gc::restore::restore_file_list;
 use crate::legacy::references::Reference;
 use crate::log::checkpoint::{Checkpoint, ReuseLimits};
 use crate::log::files::FileChunk;
+use crate::log::keys::KeyChunk;
 use crate::log::objects::Objects;
+use crate::log::paths::requires_path_hash;
 use crate::log::{Body, Log};
 use crate::state::apply::require;
 use crate::state::command::Change;
@@ -40,6 +42,25 @@ struct StateChanges {
     inferred_attribute_ids: Vec<AttributeId>,
 }
 
+/// What an upgrade does with an object that it cannot rewrite.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum DamagePolicy {
+    Fail,
+    KeepReference,
+}
+
+impl DamagePolicy {
+    fn select_reference<T>(self, rewritten: Result<T>, old: T) -> Result<T> {
+        match rewritten {
+            Err(error) if error.is_damage() && self == Self::KeepReference => {
+                tracing::warn!(%error, "the upgrade keeps a damaged object");
+                Ok(old)
+            }
+            rewritten => rewritten,
+        }
+    }
+}
+
 impl State {
     fn upgrade(&mut self, changes: &StateChanges) {
         self.is_upgraded = true;
@@ -53,7 +74,7 @@ impl State {
 
 impl Upgrade {
     /// Stages all objects of an upgrade of `state`.
-    async fn write(log: &Log, state: &State) -> Result<Self> {
+    async fn write(log: &Log, state: &State, policy: DamagePolicy) -> Result<Self> {
         let objects = &*log.objects;
         for chunk in state.tombstone_chunks.iter() {
             match chunk.read_batches(log).await {
@@ -65,9 +86,13 @@ impl Upgrade {
             }
         }
         let chunks = stream::iter(state.file_chunks.to_vec());
-        let chunks = chunks.map(|chunk| rewrite_chunk(objects, state, chunk));
-        let vectors = stream::iter(state.list_deletion_references(&[]));
-        let vectors = vectors.map(|(path, it)| rewrite_deletion_vectors(objects, state, path, it));
+        let chunks = chunks.map(|chunk| rewrite_chunk(objects, state, chunk, policy));
+        let vectors = stream::iter(Vec::from_iter(state.deletion_vectors.iter().cloned()));
+        let vectors = vectors.map(|old: ObjectRef| async move {
+            let reference = Reference::SizeBytes(old.size_bytes);
+            let rewritten = rewrite_deletion_vectors(objects, state, &old.path, reference).await;
+            policy.select_reference(rewritten, old)
+        });
         let changes = StateChanges {
             file_chunks: chunks.buffered(REWRITE_CONCURRENCY).boxed().try_collect().await?,
             deletion_vectors: vectors.buffered(REWRITE_CONCURRENCY).boxed().try_collect().await?,
@@ -75,7 +100,11 @@ impl Upgrade {
         };
         let mut upgraded = state.clone();
         upgraded.upgrade(&changes);
-        let checkpoint = Checkpoint::write_with(objects, &upgraded, ReuseLimits::NOTHING).await?;
+        let limits = ReuseLimits::for_upgrade(match policy {
+            DamagePolicy::Fail => 0,
+            DamagePolicy::KeepReference => count_unmergeable_key_runs(objects, state).await?,
+        });
+        let checkpoint = Checkpoint::write_with(objects, &upgraded, limits).await?;
         Ok(Self { changes, checkpoint })
     }
 
@@ -95,33 +124,60 @@ impl Upgrade {
         Ok(())
     }
 
+    /// Leaves out the damaged objects that it keeps.
     pub fn list_objects(&self) -> impl Iterator<Item = ObjectUse> {
         (self.changes.file_chunks.iter().flat_map(FileChunk::list_objects))
             .chain(self.changes.deletion_vectors.iter().map(|object| (&object.path).into()))
+            .filter(|object| requires_path_hash(&object.path))
             .chain(self.checkpoint.list_objects())
     }
 }
 
-async fn rewrite_chunk(objects: &Objects, state: &State, chunk: FileChunk) -> Result<FileChunk> {
-    let files = objects.read(&chunk.files, Reference::Files(chunk.clone())).await?;
-    let rewritten = FileChunk::write_files(objects, state, chunk.file_ids.clone(), files).await?;
-    let reference = Reference::DeletionsOfFiles(chunk.file_ids);
-    let vectors =
-        chunk.deletion_vectors.map(|it| rewrite_deletion_vectors(objects, state, it, reference));
-    let deletion_vectors = OptionFuture::from(vectors).await.transpose()?.map(|it| it.path);
-    Ok(FileChunk { deletion_vectors, ..rewritten })
+async fn rewrite_chunk(
+    objects: &Objects,
+    state: &State,
+    chunk: FileChunk,
+    policy: DamagePolicy,
+) -> Result<FileChunk> {
+    let rewrite_files = async {
+        let files = objects.read(&chunk.files, Reference::Files(chunk.clone())).await?;
+        FileChunk::write_files(objects, state, chunk.file_ids.clone(), files).await
+    };
+    let mut rewritten = policy.select_reference(rewrite_files.await, chunk.clone())?;
+    if let Some(old_path) = chunk.deletion_vectors {
+        let reference = Reference::DeletionsOfFiles(chunk.file_ids);
+        let vectors = rewrite_deletion_vectors(objects, state, &old_path, reference).await;
+        rewritten.deletion_vectors =
+            Some(policy.select_reference(vectors.map(|it| it.path), old_path)?);
+    }
+    Ok(rewritten)
 }
 
 async fn rewrite_deletion_vectors(
     objects: &Objects,
     state: &State,
-    old_path: Arc<str>,
+    old_path: &str,
     reference: Reference,
 ) -> Result<ObjectRef> {
-    let vectors: DeletionVectors = objects.read(&old_path, reference).await?;
+    let vectors: DeletionVectors = objects.read(old_path, reference).await?;
     let path = objects.create_path::<DeletionVectors>(state);
     let size_bytes = objects.write(&path, Arc::new(vectors)).await?;
     Ok(ObjectRef { path, size_bytes })
+}
+
+/// The number of key runs up to the last one that has a damaged chunk.
+async fn count_unmergeable_key_runs(objects: &Objects, state: &State) -> Result<usize> {
+    for (index, run) in state.key_runs.iter().enumerate().rev() {
+        let check = |(path, reference): (Arc<str>, Reference)| async move {
+            objects.read::<KeyChunk>(&path, reference).await.map(drop)
+        };
+        let checks = stream::iter(run.list_references()).map(check).buffered(REWRITE_CONCURRENCY);
+        match checks.boxed().try_collect::<()>().await {
+            Err(error) if error.is_damage() => return Ok(index + 1),
+            result => result?,
+        }
+    }
+    Ok(0)
 }
 
 /// Version 2 did not record which types were declared. In a table from before version 3, only the
@@ -160,17 +216,26 @@ impl Table {
     }
 
     /// Upgrades the table, unless that is done. Earlier releases cannot read it afterwards.
-    pub(crate) async fn upgrade(&self) -> Result<()> {
-        let (log, mut may_restore) = (&self.inner.log, true);
+    /// With `force`, a damaged object that the log cannot restore does not prevent it.
+    pub(crate) async fn upgrade(&self, force: bool) -> Result<()> {
+        let (log, mut may_restore, mut policy) = (&self.inner.log, true, DamagePolicy::Fail);
         loop {
             let head = self.get_fresh_head().await?;
             if !head.needs_upgrade() {
                 return Ok(());
             }
-            let upgrade = match Box::pin(Upgrade::write(log, head.get_state())).await {
+            let upgrade = match Box::pin(Upgrade::write(log, head.get_state(), policy)).await {
                 Err(error) if error.is_damage() && std::mem::take(&mut may_restore) => {
                     restore_file_list(log, head.get_state()).await?;
+                    policy = if force { DamagePolicy::KeepReference } else { policy };
                     continue;
+                }
+                Err(error) if error.is_damage() && !force => {
+                    return Err(Error::corrupt(format!(
+                        "{error}. Restore the object. To accept its loss, run `vlake activate {} \
+                         --force`",
+                        self.get_name()
+                    )));
                 }
                 upgrade => Change::Upgrade(Box::new(upgrade?)),
             };

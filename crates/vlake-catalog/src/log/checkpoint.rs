@@ -44,11 +44,21 @@ pub(crate) struct Checkpoint {
 pub(crate) struct ReuseLimits {
     key_run_count: usize,
     tombstone_chunk_count: usize,
+    /// It must keep this many key runs, because the last of them cannot be read.
+    unmerged_key_run_count: usize,
 }
 
 impl ReuseLimits {
-    const ALL: Self = Self { key_run_count: usize::MAX, tombstone_chunk_count: usize::MAX };
-    pub const NOTHING: Self = Self { key_run_count: 0, tombstone_chunk_count: 0 };
+    const ALL: Self = Self {
+        key_run_count: usize::MAX,
+        tombstone_chunk_count: usize::MAX,
+        unmerged_key_run_count: 0,
+    };
+
+    /// Keeps exactly the first `key_run_count` key runs, and no tombstone chunk.
+    pub fn for_upgrade(key_run_count: usize) -> Self {
+        Self { key_run_count, tombstone_chunk_count: 0, unmerged_key_run_count: key_run_count }
+    }
 }
 
 impl Checkpoint {
@@ -73,7 +83,8 @@ impl Checkpoint {
     }
 
     pub async fn write_with(objects: &Objects, state: &State, limits: ReuseLimits) -> Result<Self> {
-        let write_keys = keys::write_run(objects, state, limits.key_run_count);
+        let kept_counts = limits.unmerged_key_run_count..=limits.key_run_count;
+        let write_keys = keys::write_run(objects, state, kept_counts);
         let ((new_file_chunks, deletions), (kept_key_run_count, new_key_run)) =
             future::try_join(write_files(objects, state), write_keys).await?;
         let (tombstone_chunks, tombstones) =

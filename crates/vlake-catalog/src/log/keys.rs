@@ -6,6 +6,7 @@
 //! those runs before it submits. The committer never reads them.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use futures::stream::{self, BoxStream};
@@ -261,19 +262,20 @@ pub(crate) async fn find_records(
 }
 
 /// Merges `state.recent_keys` with the runs that are not much larger. Returns the number of runs
-/// that stay, at most `max_kept_count`, and the run that replaces the others. Holds a few chunks in
+/// that stay, which is in `kept_counts`, and the run that replaces the others. Holds a few chunks in
 /// memory at a time.
 pub(crate) async fn write_run(
     objects: &Objects,
     state: &State,
-    max_kept_count: usize,
+    kept_counts: RangeInclusive<usize>,
 ) -> Result<(usize, KeyRun)> {
     let mut record_count = state.recent_keys.len();
     let mut kept_count = state.key_runs.len();
     let recent = state.recent_keys.iter().map(|(key, record)| (*key, *record)).collect();
     let mut cursors = vec![Cursor::new(stream::iter([Ok(recent)]).boxed())];
     while let Some(run) = state.key_runs[..kept_count].last()
-        && (kept_count > max_kept_count || run.record_count <= record_count * RUN_SIZE_RATIO)
+        && kept_count > *kept_counts.start()
+        && (kept_count > *kept_counts.end() || run.record_count <= record_count * RUN_SIZE_RATIO)
     {
         (kept_count, record_count) = (kept_count - 1, record_count + run.record_count);
         let read = move |(path, reference): (Arc<str>, _)| async move {

@@ -160,6 +160,44 @@ async fn copy_of_a_restored_table_takes_no_commit() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn copy_that_returns_from_the_store_in_which_it_was_activated_takes_no_commit() {
+    let (original, writer) = create_original().await;
+    let moved = start_copy(&original, &["/data/", "/objects/", "/write-token"], 10).await;
+    drop(writer);
+    for path in original.list_paths("").await {
+        original.store.delete(&path).await.unwrap();
+    }
+    let writer = moved.start_node().await;
+    writer.table.activate(false).await.unwrap();
+    while writer.delete(&[1]).await.snapshot < 14 {}
+    for directory in ["/data/", "/objects/", "/write-token"] {
+        copy_objects(&moved, &original, moved.list_paths(directory).await).await;
+    }
+    copy_objects(&moved, &original, (1..=12).map(format_entry_path)).await;
+    check_paused_copy(&moved, &original, LONG_PAUSE).await;
+}
+
+/// An open bug: see journal/bug-partial-copy-with-its-activation-takes-commits.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the node commits to a partial copy")]
+async fn copy_that_brings_its_activation_before_the_end_of_its_log_takes_no_commit() {
+    let (original, _) = create_original().await;
+    let copy = start_copy(&original, &["/data/", "/objects/", "/write-token"], 4).await;
+    let records = original.store.list_all("_active").await.unwrap();
+    copy_objects(&original, &copy, records.into_iter().map(|it| it.path)).await;
+    assert_commits_refused(&copy.start_node().await, Duration::ZERO).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn activation_on_a_node_that_ran_during_the_restore_is_stored() {
+    let (fixture, node) = create_original().await;
+    // A backup of the head differs from its table only in this object.
+    fixture.store.delete(&format!("{TABLE}/write-token")).await.unwrap();
+    node.table.activate(false).await.unwrap();
+    assert_eq!(commit_delete(&fixture.start_node().await).await, None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn copy_with_thousands_of_files_before_its_head_takes_no_commit() {
     // The name of the only later file has as many digits as the head, or one more.
     for head_id in [20, 99] {

@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::future::{join_all, pending};
 use tokio::time::{sleep, timeout};
 use vlake_catalog::{Catalog, CatalogOptions, Operation, Snapshot, Table};
-use vlake_core::envelope::read_version;
+use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES, read_version};
 use vlake_core::{Environment, ErrorKind};
 use vlake_storage::{Fault, InstrumentedStore, MemoryStore, RequestKind, Store};
 
@@ -192,9 +192,50 @@ async fn upgrade_refuses_an_old_object_with_the_content_of_another_table() {
         for path in list_paths(&store, "loaded", &[extension]).await {
             store.put(&path, other_store.get(&other_path).await.unwrap()).await.unwrap();
         }
-        let result = open_table(store.clone(), "loaded", 0).await.activate(true).await;
-        assert_eq!(get_error_kind(result), Some(ErrorKind::Corrupt), "{extension}");
+        let table = open_table(store.clone(), "loaded", 0).await;
+        let error_kind = get_error_kind(table.activate(false).await);
+        assert_eq!(error_kind, Some(ErrorKind::Corrupt), "{extension}");
         assert!(read_head(&store, "loaded").await.needs_upgrade());
+
+        // A forced upgrade must not copy that content to a path whose hash it then has.
+        let old_paths = list_paths(&store, "loaded", &[extension]).await;
+        table.activate(true).await.unwrap();
+        let mut head_paths = read_head(&store, "loaded").await.list_object_paths();
+        head_paths.retain(|path| old_paths.contains(&path.to_string()));
+        let damaged_paths = table.verify().await.unwrap().damaged_paths;
+        assert!(!head_paths.is_empty(), "{extension}");
+        assert!(head_paths.iter().all(|path| damaged_paths.contains(path)), "{damaged_paths:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn forced_upgrade_keeps_lost_objects_until_they_are_restored() {
+    for directory in [FORMAT_2, FORMAT_3] {
+        for extensions in [&[".keys"][..], &[".deletions"], &[".files", ".paths"]] {
+            let (store, original) = (copy_store(directory).await, copy_store(directory).await);
+            let lost_paths = list_paths(&store, "loaded", extensions).await;
+            for path in &lost_paths {
+                store.delete(path).await.unwrap();
+            }
+            let table = open_table(store.clone(), "loaded", 0).await;
+            let error = table.activate(false).await.unwrap_err();
+            assert!(error.to_string().contains("`vlake activate loaded --force`"), "{error}");
+            table.activate(true).await.unwrap();
+            let operation =
+                Operation::UpdateSettings { retention_seconds: Some(1), attributes: None };
+            table.commit(&table.get_cached_head().unwrap(), operation).await.unwrap();
+
+            for path in &lost_paths {
+                store.put(path, original.get(path).await.unwrap()).await.unwrap();
+            }
+            for _ in 0..3 {
+                sleep(Duration::from_secs(10)).await;
+                table.collect_garbage().await.unwrap();
+            }
+            let expected = describe_head(&original, "loaded").await;
+            assert_eq!(describe_head(&store, "loaded").await, expected, "{extensions:?}");
+            assert_eq!(table.verify().await.unwrap().problems, [""; 0]);
+        }
     }
 }
 
@@ -236,6 +277,35 @@ async fn table_with_an_old_tombstone_chunk_opens_if_entries_before_its_checkpoin
         node_store.set_fault_hook(move |request| {
             let id = request.path.strip_prefix("loaded/log/0/000/")?.parse::<u64>().ok()?;
             (request.kind == RequestKind::Get && (2..checkpoint_id).contains(&id)).then(|| {
+                counter.fetch_add(1, Ordering::Relaxed);
+                if is_stalled { Fault::Hold(pending().boxed()) } else { Fault::Fail }
+            })
+        });
+        let opened = open_table(node_store, "loaded", 0).await.get_fresh_head().await.unwrap();
+        assert!(opened.iterate_tombstone_ids().eq(head.iterate_tombstone_ids()));
+        assert!(failure_count.load(Ordering::Relaxed) > 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn table_with_an_old_tombstone_chunk_opens_if_the_side_object_of_a_batch_is_unreadable() {
+    for is_stalled in [false, true] {
+        let store = copy_store(FORMAT_2).await;
+        let head = read_head(&store, "loaded").await;
+        // The chunk has one batch. It gets a retired one of entry 35, whose change is a side object.
+        let path = list_paths(&store, "loaded", &[".tombstones"]).await.remove(0);
+        let content = store.get(&path).await.unwrap();
+        let (payload, trailer) = content.split_at(content.len() - TRAILER_SIZE_BYTES);
+        let format = Format { name: "", magic: *trailer.first_chunk().unwrap(), version: 2 };
+        // In postcard: the snapshot, `file_id_end`, no invisible files, and the one id -1.
+        let batch = [35, 30, 0, 1, 0, 1];
+        store.put(&path, format.seal([&[2], &batch[..], &payload[1..]].concat())).await.unwrap();
+
+        let node_store = Arc::new(InstrumentedStore::new(store, Environment::for_test(0)));
+        let failure_count = Arc::new(AtomicUsize::new(0));
+        let counter = failure_count.clone();
+        node_store.set_fault_hook(move |request| {
+            (request.path.contains("/34-") && request.path.ends_with(".change")).then(|| {
                 counter.fetch_add(1, Ordering::Relaxed);
                 if is_stalled { Fault::Hold(pending().boxed()) } else { Fault::Fail }
             })

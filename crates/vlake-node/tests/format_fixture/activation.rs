@@ -15,7 +15,7 @@ use vlake_core::{Environment, ErrorKind, Result, RowId};
 use vlake_node::{Node, NodeOptions};
 use vlake_storage::{Fault, InstrumentedStore, MemoryStore, Store};
 
-use crate::{check_objects, copy_directory, start_node};
+use crate::{check_objects, copy_directory, copy_store, start_node};
 
 pub const MEMBER_PATH: &str = "_cluster/nodes/earlier:1";
 const TABLE: &str = "loaded";
@@ -71,8 +71,12 @@ async fn copy_table(source: &MemoryStore, destination: &MemoryStore) {
     for path in list_table_paths(source).await {
         destination.put(&path, source.get(&path).await.unwrap()).await.unwrap();
     }
+    copy_registered_files(source, destination).await;
+}
+
+async fn copy_registered_files(source: &MemoryStore, destination: &MemoryStore) {
     for object in source.list_all("").await.unwrap() {
-        if object.path.ends_with(".parquet") {
+        if object.path.ends_with(".parquet") && !object.path.contains("/data/") {
             destination.put(&object.path, source.get(&object.path).await.unwrap()).await.unwrap();
         }
     }
@@ -130,6 +134,86 @@ async fn table_that_is_copied_in_or_restored_after_the_upgrade_is_not_activated_
         assert_inactive(&node, &store).await;
         node.stop().await;
     }
+}
+
+/// The release of format version 2 wrote this backup: it has no record and no markers.
+#[tokio::test(start_paused = true)]
+async fn backup_that_ends_with_an_entry_of_version_1_is_not_activated_automatically() {
+    let store = copy_store().await;
+    for object in store.list_all("narrow/markers").await.unwrap() {
+        store.delete(&object.path).await.unwrap();
+    }
+    let node = start_node(store, &Role::ALL).await;
+    sleep(Duration::from_secs(600)).await;
+    let error = node.request_rebuild("narrow", None).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::TableInactive);
+}
+
+/// An open bug: see journal/bug-old-backup-on-which-a-node-has-run-is-upgraded.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the backup is upgraded")]
+async fn backup_of_version_2_on_which_an_earlier_node_has_run_is_not_activated_automatically() {
+    let store = copy_fixture("format-2", "backup").await;
+    store.put("_cluster/clock", "".into()).await.unwrap();
+    let node = start_node(store, &[Role::Query]).await;
+    sleep(Duration::from_secs(600)).await;
+    assert!(!is_writable(&node).await, "the backup is upgraded");
+}
+
+/// A standalone node of version 2 leaves no marker and no object in `_cluster` before its first GC round.
+#[tokio::test(start_paused = true)]
+async fn table_of_version_2_is_told_from_its_backup_by_the_order_of_its_writes() {
+    // An entry is named after its snapshot, and any other object after the one that its writer had read.
+    fn parse_snapshot(path: &str) -> u64 {
+        let mut names = path.rsplit('/').map(|name| name.split('-').next().unwrap());
+        names.find_map(|name| name.parse().ok()).unwrap()
+    }
+    type GetRank = fn(bool, u64) -> (u64, bool);
+    let write_orders: [(&str, GetRank); 4] = [
+        ("live", |is_entry, id| (id, !is_entry)),
+        ("one backup", |is_entry, _| (0, is_entry)),
+        ("backups from the creation on", |is_entry, id| (u64::from(!is_entry || id > 1), is_entry)),
+        ("copy of the log first", |is_entry, _| (0, !is_entry)),
+    ];
+    let original = copy_fixture("format-2", "store").await;
+    for (order, get_rank) in write_orders {
+        let (store, mut paths) = (Arc::new(MemoryStore::new()), list_table_paths(&original).await);
+        paths.retain(|path| !path.contains("/log/keys/"));
+        paths.sort_by_key(|path| get_rank(path.contains("/log/"), parse_snapshot(path)));
+        for path in paths {
+            sleep(Duration::from_millis(10)).await;
+            store.put(&path, original.get(&path).await.unwrap()).await.unwrap();
+        }
+        copy_registered_files(&original, &store).await;
+        let node = start_node(store, &[Role::Query]).await;
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(is_writable(&node).await, order == "live", "{order}");
+        node.stop().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn table_that_is_still_being_copied_when_the_first_node_starts_is_not_upgraded() {
+    let original = copy_fixture("format-3-c75ed3f", "store").await;
+    let store = copy_fixture("format-3-c75ed3f", "store").await;
+    let mut entry_paths = list_table_paths(&store).await;
+    entry_paths.retain(|path| path.contains("/log/0/"));
+    let missing_paths =
+        Vec::from_iter((8..=entry_paths.len()).map(|id| format!("{TABLE}/log/0/000/{id}")));
+    for path in &missing_paths {
+        store.delete(path).await.unwrap();
+    }
+    let paths = list_table_paths(&store).await;
+    let node = start_node(store.clone(), &Role::ALL).await;
+    sleep(Duration::from_secs(600)).await;
+    let error = commit_change(&node).await.expect_err("the node commits to a partial copy");
+    assert!(error.to_string().contains("`vlake activate loaded`"), "{error}");
+    assert_eq!(list_table_paths(&store).await, paths);
+    for path in &missing_paths {
+        store.put(path, original.get(path).await.unwrap()).await.unwrap();
+    }
+    commit_change(&node).await.unwrap();
+    check_objects(&node, TABLE).await;
 }
 
 #[tokio::test(start_paused = true)]

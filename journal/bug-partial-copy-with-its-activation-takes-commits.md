@@ -1,0 +1,18 @@
+# A partial copy that has its activation takes commits (open)
+
+**Found by** an independent tester of the upgrade (a model), from the limits in [the design](activation.md).
+
+**Symptom.** A tool copies a whole store, or puts a plain copy of a table's directory back into the store from which it was taken. It writes `write-token` and a part of
+the log, and no marker yet. A node that runs meanwhile commits in place of an entry that has not arrived. The tool then overwrites or skips that entry, so an acknowledged write is lost.
+Release c75ed3f refused most of these commits for 60 s, because it listed the table's objects before a node's first commit.
+
+**Cause.** The token and its record are both there, and a partial log has the bytes of a complete, shorter one.
+
+**What is fixed.** A table that was activated in another store has a new token, so it is read-only when it returns. A tool that copies in the order of the paths writes the token last.
+
+**Why it is open.** Only the store's timestamp or version tag of the token could tell a copy. `cp -a` keeps the first and S3 keeps the second, and a change of either would make
+a live table read-only. The listing of c75ed3f [failed first writes on a slow store](bug-slow-listings-fail-first-write.md), and [missed three orders of copying](bug-table-copy-into-running-store-is-damaged.md).
+
+**Workaround.** Start no node on a copy of a whole store until it is complete. Delete `_active/TABLE` before a plain copy returns.
+
+**Test.** `copy_that_brings_its_activation_before_the_end_of_its_log_takes_no_commit`, an expected failure.
