@@ -28,9 +28,9 @@ An upsert does not guess whether another load has stopped: it is refused, and th
 | A failed `finish` is a warning of `ingest` | An error | The load may have finished, and a retry without the key would add all rows again |
 | An expired load stays in the state until its capacity is needed | It leaves with its key | A rerun after a weekend would silently repeat rows. The local record had refused that. |
 | An epoch is at least 1,000 times its snapshot | The snapshot itself; a counter from 0 | Several loads can begin in one entry, and a recreated table must not repeat an epoch |
-| The node stores the 512 smallest hashes of a load's paths and batches | All of them | The state stays small. A changed input that shares 1% of a larger load's hashes is found with a probability of 99.4% (calculated). |
+| The node stores up to 100,000 hashes of a load's paths, and as many of its batches | The smallest 512, as at first | That sample missed one shared batch of 5,000 nine times in ten (calculated). All loads of a table now take at most 9 MB. |
 | A path's hash includes the host name | The path alone | Workers that load other rows from `/tmp/out.parquet` would refuse each other |
-| The keys `KEY/0` to `KEY/3` of an earlier release cause a refusal | Resume such a load; ignore it | Its rows are no prefix of the input. Ignoring it would repeat a finished job's rows after the upgrade. |
+| The node refuses a key whose `KEY/0` to `KEY/3` an earlier release has used. `ingest` then commits the missing batches as a load. | Only refuse, as at first; send the missing batches with their old keys | Such rows are no prefix of the input. Batches with the old keys would be plain appends, which an upsert cannot exclude. |
 
 A prototype fixed only Python's key, by sending `Vlake-Load-Hash` (24 lines). The study that proposed this design estimated four days, and had not measured ordered commits.
 
@@ -68,8 +68,21 @@ and new (`--profile quick`) ran alternately, three times each, and the table has
 The commits that begin and finish a load add about 0.15 s on S3. Python also encodes and hashes its input once more, and still sends its parts one at a time.
 Parts that a load balancer spreads over several nodes were not measured: each waits until its node's head has the predecessor, so they share no entry.
 
+## What an independent tester (a model) found
+
+| Find | Wrong guess | Fix |
+| --- | --- | --- |
+| A rerun of a load that c75ed3f had left gave 6,052 rows for 5,000 | An upgrade step is enough | `ingest` reads the old record, and continues the load |
+| A command that was killed during `finish` repeated all rows in its rerun | The log can replace all local state. But no commit is atomic with the exit of a process. | A local record during that call |
+| `--abort-load` of an unrelated upsert made the aborted job's rerun repeat its rows | Whoever aborts a load also owns it | The aborted load stays, like an expired one, until a finished load includes its input |
+| A key whose first batch had failed refused a smaller `--batch-size` | The first commit may bind the input, although it has no rows | `Restart` replaces the input of a load without rows |
+| Four of five parallel upserts of disjoint files failed | A refusal is rare | The clients wait while the blocking loads make progress |
+
 ## What stays
 
+- A rerun without its key, on another machine, repeats the rows of a command that was killed during `finish`. At c75ed3f, every rerun there needed the key.
+- Parallel commands with one input and no key add its rows once, where c75ed3f added them for each command.
+- Python refuses the key of a write in parts of c75ed3f. That key was bound to the first part only, so the input cannot be verified.
 - The request of an earlier client is a plain append, which may commit after its client's timeout.
 - A single write that timed out may also commit later. Python raises `NoResponseError` for that case, and `UnavailableError` after a node's 503.
 - Python commits an input as one request if the node takes it. A smaller node then refuses the repeat of its key, and commits nothing.

@@ -20,6 +20,11 @@ import vlake
 from vlake._transport import Transport
 
 
+@pytest.fixture(autouse=True)
+def use_state_directory(monkeypatch, tmp_path):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+
+
 def write_row(path, row_id, **columns):
     path.parent.mkdir(parents=True, exist_ok=True)
     pq.write_table(pa.table({"id": [row_id], "vector": [[1.0]]} | columns), path)
@@ -130,6 +135,9 @@ def test_keyed_ingest_of_more_matrices_reuses_no_id(create_table, url, tmp_path,
     for id_flags in [[], ["--first-id=0"]]:
         result = run_command(url, *arguments, *paths, *id_flags)
         assert (result.returncode, list_ids(table)) == (1, [0, 1, 2])
+        assert "the key belongs to other rows" in result.stderr
+    run_command(url, *arguments, paths[0], "--first-id=0").check_returncode()
+    assert list_ids(table) == [0, 1, 2]
 
 
 def test_get_splits_a_batch_that_has_too_many_rows(create_table, url):
@@ -351,6 +359,7 @@ def test_running_ingest_completes_beside_upserts(create_table, url, tmp_path):
         arguments = ["ingest", table.name, tmp_path / "in", "--concurrency=1"]
         run_command(proxy_url, *arguments).check_returncode()
     assert (list_ids(table), exit_codes) == ([0, 1, 2, 9], [1, 1, 1])
+    assert table.get_status().snapshot < 50
 
 
 def test_ingest_replaces_a_stopped_load_without_rows(create_table, url, tmp_path):
@@ -380,11 +389,77 @@ def test_stopped_load_is_listed_and_can_be_aborted(create_table, url, tmp_path, 
     else:
         table.abort_load(key)
     assert "was aborted" in run_command(url, *arguments).stderr
-    assert (send_request(url, requests[0])[0], list_ids(table), table.list_loads()) == (
-        409,
-        [0],
-        [],
-    )
+    assert "was aborted" in run_command(url, *arguments[:3]).stderr
+    assert (send_request(url, requests[0])[0], list_ids(table)) == (409, [0])
+    assert table.list_loads() == [vlake.LoadStatus(key, "aborted", False, 1, 2)]
+    table.abort_load(key)
+    assert table.list_loads() == []
+
+
+@pytest.mark.parametrize("upserted_name", ["9.parquet", "in/0.parquet"])
+def test_rerun_of_a_load_that_an_upsert_has_aborted_repeats_no_row(
+    create_table, url, tmp_path, upserted_name
+):
+    table, directory = create_table(1), tmp_path / "in"
+    for row_id in range(3):
+        write_row(directory / f"{row_id}.parquet", row_id)
+    write_row(tmp_path / "9.parquet", 0)
+    stop_ingest(url, table, directory, 2)
+    arguments = ["ingest", table.name, tmp_path / upserted_name, "--upsert", "--abort-load"]
+    run_command(url, *arguments).check_returncode()
+    result = run_command(url, "ingest", table.name, directory)
+    assert (result.returncode, "was aborted" in result.stderr, list_ids(table)) == (1, True, [0, 1])
+    run_command(url, "ingest", table.name, directory, "--upsert").check_returncode()
+    assert (list_ids(table), table.list_loads()) == ([0, 1, 2], [])
+
+
+def test_key_of_a_load_without_rows_takes_another_input(create_table, url, tmp_path):
+    table, paths = create_table(1), [tmp_path / f"{row_id}.parquet" for row_id in range(2)]
+    for row_id, path in enumerate(paths):
+        write_row(path, row_id)
+    arguments = ["ingest", table.name, "--idempotency-key=job"]
+    with run_proxy(url, 0) as (proxy_url, requests):
+        run_command(proxy_url, *arguments, paths[0])
+    run_command(url, *arguments, paths[1]).check_returncode()
+    assert (send_request(url, requests[0])[0], list_ids(table)) == (409, [1])
+    for flags in [[paths[0]], [paths[1], "--upsert"]]:
+        assert "the key belongs to other rows" in run_command(url, *arguments, *flags).stderr
+
+
+def test_one_shared_batch_of_a_large_stopped_load_is_found(create_table, url, tmp_path):
+    table, lines = create_table(1), [f'{{"id": {id}, "vector": [1]}}\n' for id in range(5000)]
+    (path := tmp_path / "all.jsonl").write_text("".join(lines))
+    with run_proxy(url, 4) as (proxy_url, _):
+        run_command(proxy_url, "ingest", table.name, path, "--batch-size=1", "--concurrency=1")
+    for line in lines[:4]:
+        (path := tmp_path / "one.jsonl").write_text(line)
+        assert "has changed since" in run_command(url, "ingest", table.name, path).stderr
+    assert list_ids(table) == [0, 1, 2, 3]
+
+
+def test_upsert_waits_for_a_running_load(create_table, url, tmp_path):
+    table, is_refused, upserts = create_table(1), threading.Event(), []
+    write_row(path := tmp_path / "1.parquet", 1)
+
+    def record_refusal(url, request):
+        status, body = send_request(url, request)
+        if status == 409:
+            is_refused.set()
+        return status, body
+
+    def begin_upsert_before_append(url, request):
+        if "/append" in request[1]:
+            arguments = [table.name, path, "--upsert", "--retry-seconds=120", "--url", upsert_url]
+            upserts.append(subprocess.Popen([BINARY, "ingest", *arguments]))
+            assert is_refused.wait(120)
+        return send_request(url, request)
+
+    with (
+        run_proxy(url, None, forward=record_refusal) as (upsert_url, _),
+        run_proxy(url, None, forward=begin_upsert_before_append) as (append_url, _),
+    ):
+        run_command(append_url, "ingest", table.name, path).check_returncode()
+        assert ([upsert.wait() for upsert in upserts], list_ids(table)) == ([0], [1])
 
 
 @pytest.mark.parametrize(("call", "exit_code"), [("job", 3), ("append", 3), ("finish", 0)])
@@ -404,6 +479,37 @@ def test_ingest_whose_response_is_lost_adds_each_row_once(
     if exit_code != 0:
         run_command(url, "ingest", table.name, path).check_returncode()
     assert (list_ids(table), table.list_loads()) == ([1], [])
+
+
+_LACKS_RECORD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the record is local")
+
+
+@pytest.mark.parametrize("state", ["state", pytest.param("other_machine", marks=_LACKS_RECORD)])
+def test_ingest_that_is_killed_in_its_last_call_adds_each_row_once(
+    create_table, url, tmp_path, monkeypatch, state
+):
+    table, has_finished, is_killed = create_table(1), threading.Event(), threading.Event()
+    write_row(path := tmp_path / "1.parquet", 1)
+
+    def withhold_last_response(url, request):
+        response = send_request(url, request)
+        if request[1].endswith("/finish"):
+            has_finished.set()
+            assert is_killed.wait(120)
+        return response
+
+    with (
+        run_proxy(url, None, forward=withhold_last_response) as (proxy_url, _),
+        subprocess.Popen([BINARY, "ingest", table.name, path, "--url", proxy_url]) as process,
+    ):
+        assert has_finished.wait(120)
+        process.kill()
+        process.wait()
+        is_killed.set()
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / state))
+    for expected_ids in [[1], [1, 1]]:
+        run_command(url, "ingest", table.name, path).check_returncode()
+        assert list_ids(table) == expected_ids
 
 
 def test_file_that_changes_after_its_validation_is_not_committed(create_table, url, tmp_path):

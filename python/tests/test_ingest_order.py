@@ -47,5 +47,5 @@ def test_rows_with_one_id_keep_the_order_of_the_input(create_table, proxy_url, t
     for path, title in zip(paths, titles, strict=True):
         path.write_text(json.dumps({"id": 1, "vector": [1, 0], "title": title}))
     command = [BINARY, "ingest", table.name, *paths, "--url", proxy_url]
-    subprocess.run(command, check=True)
+    subprocess.run(command, check=True, env={"XDG_STATE_HOME": str(tmp_path)})
     assert table.get([1], columns=["title"])["title"].to_pylist() == titles

@@ -1,12 +1,16 @@
 """Repeats the keyed writes of earlier releases, which `write_key_fixture.py` has committed."""
 
 import json
+import os
 import shutil
 from pathlib import Path
 
 import pytest
 from conftest import fetch_json, run_node
+from test_commands import list_ids, run_command, run_proxy, send_request
 from write_key_fixture import ROW_COUNT, TABLE, append_deferred_rows, ingest_file
+
+import vlake
 
 FIXTURE = Path(__file__).parent / "fixtures/keyed-writes"
 
@@ -37,3 +41,61 @@ def test_deferred_append_of_format_2_repeats_with_its_first_snapshot(directory: 
         response = append_deferred_rows(url)
         check_row_count(url)
     assert response == json.loads((directory / "append/response.json").read_text())
+
+
+@pytest.fixture
+def stopped_loads(directory, monkeypatch):
+    """Yield a node's URL, the input of the loads that c75ed3f left, and the append's record."""
+    directory = (directory / "stopped").resolve()
+    monkeypatch.setenv("XDG_STATE_HOME", str(directory / "state"))
+    [record] = directory.glob("state/vlake/loads/*")
+    record.write_text(record.read_text().replace("DIRECTORY", str(directory)))
+    with run_node(directory / "store") as (_, url):
+        yield url, directory / "rows.jsonl", record
+
+
+def test_stopped_append_resumes_without_its_key(stopped_loads):
+    url, path, _ = stopped_loads
+    table, arguments = vlake.connect(url).open_table("append"), [path, "--batch-size=1"]
+    with run_proxy(url, None, forward=fail_parts) as (proxy_url, _):
+        run_command(proxy_url, "ingest", "append", *arguments)
+    assert (list_ids(table), len(table.list_loads())) == ([0, 2, 3], 1)
+    run_command(url, "ingest", "append", *arguments).check_returncode()
+    assert (list_ids(table), table.list_loads()) == ([0, 1, 2, 3], [])
+    run_command(url, "ingest", "append", *arguments).check_returncode()
+    assert list_ids(table) == [0, 0, 1, 1, 2, 2, 3, 3]
+
+
+def fail_parts(url, request):
+    return (502, b"") if "vlake-load-epoch" in request[3] else send_request(url, request)
+
+
+@pytest.mark.parametrize("name", ["append", "upsert"])
+def test_stopped_load_resumes_with_its_key_on_another_machine(stopped_loads, name):
+    url, path, record = stopped_loads
+    table, key = vlake.connect(url).open_table(name), json.loads(record.read_text())["key"]
+    record.unlink()
+    flags = (
+        ["--upsert", "--idempotency-key=job"] if name == "upsert" else ["--idempotency-key", key]
+    )
+    for batch_size, exit_code in [("1MiB", 1), ("1", 0), ("1", 0)]:
+        result = run_command(url, "ingest", name, path, "--batch-size", batch_size, *flags)
+        assert result.returncode == exit_code, result.stderr
+    assert list_ids(table) == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("change", ["batch size", "expiry", "delete", "revocation"])
+def test_stopped_append_that_cannot_resume_is_refused(stopped_loads, change):
+    url, path, record = stopped_loads
+    table = vlake.connect(url).open_table("append")
+    if change == "expiry":
+        os.utime(record, (0, 0))
+    if change == "delete":
+        table.delete([9])
+    if change == "revocation":
+        table.delete([], idempotency_key=json.loads(record.read_text())["key"] + "/1")
+    arguments = ["ingest", "append", path, *["--batch-size=1"] * (change != "batch size")]
+    result = run_command(url, *arguments)
+    assert (result.returncode, "--upsert" in result.stderr, list_ids(table)) == (1, True, [0, 2, 3])
+    run_command(url, *arguments, "--upsert").check_returncode()
+    assert (list_ids(table), record.exists()) == ([0, 1, 2, 3], False)

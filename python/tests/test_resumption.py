@@ -8,6 +8,7 @@ import threading
 from datetime import date
 from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from types import SimpleNamespace
 
 import duckdb
 import numpy as np
@@ -278,14 +279,28 @@ def test_append_resumes_with_parts_of_another_size(
     assert table.get(range(4000))["id"].to_pylist() == list(range(1, 4000, 2))
 
 
-def test_split_upsert_is_refused_beside_a_stopped_load(create_table, commit_faults):
+def test_split_upsert_is_refused_beside_a_stopped_load(create_table, commit_faults, monkeypatch):
     table, rows = create_table(2), create_rows(3000)
     commit_faults[:] = [vlake.UnavailableError()]
     with pytest.raises(vlake.UnavailableError):
         table.append(rows, idempotency_key="job")
+    monkeypatch.setattr(_writes, "_MAX_PROGRESS_TIMEOUT_SECONDS", 0)
     with pytest.raises(vlake.LoadConflictError, match="job"):
         table.upsert(rows)
     table.abort_load("job")
+    assert table.upsert(rows).row_count == table.get(range(3000)).num_rows == 3000
+
+
+def test_split_upsert_waits_for_a_running_load(create_table, commit_faults, monkeypatch):
+    table, rows = create_table(2), create_rows(3000)
+    commit_faults[:] = [vlake.UnavailableError()]
+    with pytest.raises(vlake.UnavailableError):
+        table.append(rows, idempotency_key="job")
+
+    def finish_append(_):
+        table.append(rows, idempotency_key="job")
+
+    monkeypatch.setattr(_writes, "time", SimpleNamespace(monotonic=lambda: 0, sleep=finish_append))
     assert table.upsert(rows).row_count == table.get(range(3000)).num_rows == 3000
 
 

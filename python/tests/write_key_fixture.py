@@ -2,9 +2,11 @@
 
 python write_key_fixture.py ingest DIRECTORY    # with 0.1.0
 python write_key_fixture.py append DIRECTORY    # with 081f52b
+python write_key_fixture.py stopped DIRECTORY   # with c75ed3f
 """
 
 import json
+import os
 import random
 import shutil
 import subprocess
@@ -16,6 +18,7 @@ from urllib.request import Request, urlopen
 import pyarrow as pa
 import pyarrow.parquet as pq
 from conftest import BINARY, run_node
+from test_commands import run_proxy
 
 TABLE = "items"
 DIMENSION = 8
@@ -45,10 +48,28 @@ def append_deferred_rows(url: str) -> Any:
         return json.load(response)
 
 
+def stop_loads(url: str, directory: Path) -> None:
+    """The append lacks only its second batch, and the upsert has only its first."""
+    os.environ["XDG_STATE_HOME"] = str(directory / "state")
+    lines = [json.dumps({"id": id, "vector": [1]}) + "\n" for id in range(4)]
+    (directory / "rows.jsonl").write_text("".join(lines))
+    for table, flags in [("append", []), ("upsert", ["--upsert", "--idempotency-key=job"])]:
+        run_command(url, "create-table", table, "--dimension=1").check_returncode()
+        with run_proxy(url, 1) as (proxy_url, _):
+            arguments = [str(directory / "rows.jsonl"), "--batch-size=1", "--retry-seconds=2"]
+            run_command(proxy_url, "ingest", table, *arguments, *flags)
+    [record] = directory.glob("state/vlake/loads/*")
+    record.write_text(record.read_text().replace(str(directory), "DIRECTORY"))
+
+
 def write_store(operation: str, directory: Path) -> None:
     with run_node(directory / "store") as (_, url):
-        run_command(url, "create-table", TABLE, "--dimension", str(DIMENSION)).check_returncode()
-        if operation == "ingest":
+        if operation != "stopped":
+            arguments = ["create-table", TABLE, "--dimension", str(DIMENSION)]
+            run_command(url, *arguments).check_returncode()
+        if operation == "stopped":
+            stop_loads(url, directory)
+        elif operation == "ingest":
             schema = pa.schema({"id": pa.int64(), "vector": pa.list_(pa.float32(), DIMENSION)})
             pq.write_table(pa.Table.from_pylist(create_rows(), schema), directory / "rows.parquet")
             ingest_file(url, directory).check_returncode()

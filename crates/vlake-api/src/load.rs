@@ -27,12 +27,15 @@ pub struct OpenLoadRequest {
     #[serde(default)]
     pub abort_loads: bool,
     /// For an append whose key was generated: resumes the open load with `digest`, whatever its key,
-    /// and is refused if another load with one of `fingerprints` has committed rows.
+    /// and is refused if another load with one of its fingerprints has committed rows.
     #[serde(default)]
     pub match_input: bool,
-    /// Hashes of the input's files or parts, which identify it after a change.
+    /// Hashes of the input's parts, which identify it after a change.
     #[serde(default, deserialize_with = "deserialize_truncated::<MAX_FINGERPRINT_COUNT, _, _>")]
     pub fingerprints: Vec<u64>,
+    /// Hashes of the paths of the input's files, which identify it in other parts.
+    #[serde(default, deserialize_with = "deserialize_truncated::<MAX_FINGERPRINT_COUNT, _, _>")]
+    pub path_fingerprints: Vec<u64>,
     /// Fails with `load_not_found` unless the load has committed rows already.
     #[serde(default)]
     pub resume_only: bool,
@@ -67,11 +70,13 @@ pub enum LoadState {
     Open,
     /// It has been idle for 24 hours, and cannot be resumed.
     Expired,
+    /// It was aborted after a commit. It is kept so that a rerun without its key is refused.
+    Aborted,
     Finished,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct LoadList {
-    /// The open and the expired ones, oldest first.
+    /// The unfinished ones, oldest first.
     pub loads: Vec<LoadStatus>,
 }

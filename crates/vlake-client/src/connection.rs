@@ -43,7 +43,7 @@ pub(crate) struct Connection {
     http: reqwest::Client,
     pub url: Url,
     token: Option<String>,
-    retry_timeout: Duration,
+    pub retry_timeout: Duration,
     stall_timeout: Option<Duration>,
     /// Whether a stalled attempt stays open beside its repeat.
     keeps_stalled_attempts: bool,

@@ -1,22 +1,66 @@
 //! The calls of a load, which `docs/api.md` describes.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use reqwest::{Method, RequestBuilder};
 use serde::de::IgnoredAny;
+use tokio::time::{Instant, sleep};
 use vlake_api::*;
 
 use crate::{Client, Result, attach_rows};
 
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
 impl Client {
-    /// Begins the load `key`, or resumes it. No part of an earlier epoch commits afterwards.
+    /// Begins the load `key`, or resumes it. No part of an earlier epoch commits afterwards. An
+    /// upsert waits for the loads that block it, while each of them commits once in the retry timeout.
     pub async fn open_load(
         &self,
         table: &str,
         key: &str,
         request: &OpenLoadRequest,
     ) -> Result<LoadStatus> {
-        let builder = self.create_load_request(Method::POST, table, &[key]);
-        self.connection.write(builder.json(request), None).await
+        let (mut earlier_loads, mut check_time) = (None::<Vec<_>>, Instant::now());
+        loop {
+            let builder = self.create_load_request(Method::POST, table, &[key]);
+            let error = match self.connection.write(builder.json(request), None).await {
+                Err(error)
+                    if request.upsert && error.get_code() == Some(ErrorCode::LoadConflict) =>
+                {
+                    error
+                }
+                result => return result,
+            };
+            if Instant::now() >= check_time {
+                let mut loads = self.list_loads(table).await?.loads;
+                loads
+                    .retain(|it| it.epoch.is_some() && it.next_row < it.row_count && it.key != key);
+                let has_no_progress = |earlier: Vec<_>| {
+                    earlier == loads || loads.iter().any(|it| earlier.contains(it))
+                };
+                if earlier_loads.is_some_and(has_no_progress) {
+                    return Err(error);
+                }
+                (earlier_loads, check_time) =
+                    (Some(loads), Instant::now() + self.connection.retry_timeout);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// An append or an upsert whose key is also bound to `load_hash`.
+    pub async fn write_with_load_hash(
+        &self,
+        table: &str,
+        is_upsert: bool,
+        (format, body): (RowFormat, Bytes),
+        idempotency_key: &str,
+        load_hash: &str,
+    ) -> Result<WriteResponse> {
+        let request = self.create_write(table, if is_upsert { "upsert" } else { "append" });
+        let request = attach_rows(request.header(LOAD_HASH_HEADER, load_hash), format, body);
+        self.connection.upload(request, Some(idempotency_key)).await
     }
 
     /// Commits the rows of `load` that begin at the offset `first_row` of its input. Fails with

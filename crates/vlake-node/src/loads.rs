@@ -1,6 +1,6 @@
 //! The `loads` resource. The catalog's `apply` has the rules; this module selects the next change.
 //!
-//! The first commit of a load has its key as the idempotency key, so the key names one input, and no
+//! The first commit of a load has its key as the idempotency key, so the key names one load, and no
 //! other write. Its last commit has a derived key, whose receipt answers the repeats of a finished load.
 
 use futures::future::try_join_all;
@@ -9,8 +9,7 @@ use vlake_api::{
     MAX_FINGERPRINT_COUNT, MAX_IDEMPOTENCY_KEY_SIZE_BYTES, OpenLoadRequest, WriteResponse,
 };
 use vlake_catalog::{
-    IdempotencyKey, Load, LoadChange, LoadInput, MAX_STORED_FINGERPRINT_COUNT, Operation, Receipt,
-    Snapshot, Table,
+    IdempotencyKey, Load, LoadChange, LoadInput, Operation, Receipt, Snapshot, Table,
 };
 use vlake_core::{Deadline, Error, ErrorKind, Result};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
@@ -39,8 +38,10 @@ impl Node {
         idempotency_key: Option<String>,
     ) -> Result<LoadStatus> {
         check_request(key, &request)?;
-        request.fingerprints.sort_unstable();
-        request.fingerprints.dedup();
+        for fingerprints in [&mut request.fingerprints, &mut request.path_fingerprints] {
+            fingerprints.sort_unstable();
+            fingerprints.dedup();
+        }
         let request_id = match idempotency_key {
             Some(text) => xxh3_64(text.as_bytes()),
             None => self.shared.environment.generate_id() as u64,
@@ -134,11 +135,8 @@ async fn plan_step(
     request: &OpenLoadRequest,
     request_id: u64,
 ) -> Result<Step> {
-    if let Some(load) = head.find_load(key).filter(|load| !head.is_load_expired(load)) {
-        if !has_input(load, request) {
-            return Err(create_reuse_error(key));
-        }
-        return plan_resumption(head, key, load, request, request_id);
+    if let Some(load) = head.find_load(key).filter(|load| !head.is_load_inactive(load)) {
+        return plan_keyed_resumption(head, key, load, request, request_id);
     }
     let is_key_used = table.find_receipt(head, &create_key(key, request)).await?.is_some();
     if let Some(receipt) =
@@ -157,8 +155,8 @@ async fn plan_step(
     if is_key_used {
         // The lookups may have read a newer head, in which a concurrent request has begun the load.
         let newer_head = table.get_cached_head()?;
-        return match newer_head.find_load(key) {
-            Some(load) => plan_resumption(&newer_head, key, load, request, request_id),
+        return match newer_head.find_load(key).filter(|load| !newer_head.is_load_inactive(load)) {
+            Some(load) => plan_keyed_resumption(&newer_head, key, load, request, request_id),
             None => Err(create_conflict_error(format!(
                 "load {key:?} was aborted: upsert the input with another key to load each id once"
             ))),
@@ -168,7 +166,8 @@ async fn plan_step(
     plan_new_load(head, key, request, request_id)
 }
 
-/// The rows of a load of an earlier release are no prefix of its input, so it cannot be resumed.
+/// The rows of a load of an earlier release are no prefix of its input, so only its client can tell
+/// which are missing.
 async fn check_legacy_keys(table: &Table, head: &Snapshot, key: &str) -> Result<()> {
     let check_key = async |index| {
         let batch_key = IdempotencyKey { key: format!("{key}/{index}"), content_hash: 0 };
@@ -181,6 +180,29 @@ async fn check_legacy_keys(table: &Table, head: &Snapshot, key: &str) -> Result<
         })
     };
     try_join_all((0..LEGACY_FIRST_BATCH_COUNT).map(check_key)).await.map(drop)
+}
+
+/// A key is bound to its input by the first part, so a load that failed before it can be corrected.
+fn plan_keyed_resumption(
+    head: &Snapshot,
+    key: &str,
+    load: &Load,
+    request: &OpenLoadRequest,
+    request_id: u64,
+) -> Result<Step> {
+    if has_input(load, request) {
+        return plan_resumption(head, key, load, request, request_id);
+    }
+    if load.next_row > 0 || load.input.is_upsert != request.upsert || load.request_id == request_id
+    {
+        return Err(create_reuse_error(key));
+    }
+    if request.resume_only {
+        return Err(create_not_found_error(key));
+    }
+    let restart =
+        LoadChange::Restart { epoch: load.epoch, input: create_input(request), request_id };
+    Ok(Step::Commit(plan_abort(head, key, request).unwrap_or(restart)))
 }
 
 fn plan_resumption(
@@ -200,25 +222,26 @@ fn plan_resumption(
     Ok(Step::Commit(change.unwrap_or(LoadChange::Resume { epoch: load.epoch, request_id })))
 }
 
-/// For a `key` that is unused, or that of an expired load.
+/// For a `key` that is unused, or that of an inactive load.
 fn plan_new_load(
     head: &Snapshot,
     key: &str,
     request: &OpenLoadRequest,
     request_id: u64,
 ) -> Result<Step> {
+    let input = create_input(request);
     // The repeat of an upsert adds no row twice.
     let is_related = |(other_key, load): &(&str, &Load)| {
         (*other_key == key || request.match_input)
             && !(request.upsert || load.input.is_upsert)
-            && is_overlapping(load, request)
+            && load.input.is_overlapping(&input)
     };
     let related_loads: Vec<_> = head.iterate_loads().filter(is_related).collect();
-    let is_resumable = |load: &Load| has_input(load, request) && !head.is_load_expired(load);
+    let is_resumable = |load: &Load| has_input(load, request) && !head.is_load_inactive(load);
     // The load with the most rows decides, because a load without rows can be replaced.
     match related_loads.into_iter().max_by_key(|(_, it)| (it.next_row, is_resumable(it))) {
         Some((other_key, load)) if is_resumable(load) || load.next_row > 0 => {
-            if load.request_id != request_id {
+            if load.request_id != request_id || !is_resumable(load) {
                 check_resumption(head, other_key, load, request)?;
             }
             return plan_resumption(head, other_key, load, request, request_id);
@@ -245,7 +268,9 @@ fn check_resumption(
     load: &Load,
     request: &OpenLoadRequest,
 ) -> Result<()> {
-    let cause = if head.is_load_expired(load) {
+    let cause = if load.is_aborted {
+        "it was aborted:".to_owned()
+    } else if head.is_load_inactive(load) {
         "it stopped over 24 hours ago:".to_owned()
     } else if !has_input(load, request) {
         "the input or --batch-size has changed since: finish it with its own input, or".to_owned()
@@ -259,18 +284,18 @@ fn check_resumption(
     };
     Err(create_conflict_error(format!(
         "load {key:?} has committed some of these files or rows, and {cause} add --upsert \
-         --abort-load to load each id once, or an unused --idempotency-key to append all rows"
+         --abort-load to load each id once, or an unused --idempotency-key to append all rows; \
+         `vlake loads --abort` aborts a load, and forgets an aborted one"
     )))
 }
 
 /// Selects a load that the upsert `key` replaces.
 fn plan_abort(head: &Snapshot, key: &str, request: &OpenLoadRequest) -> Option<LoadChange> {
+    let input = create_input(request);
     let is_replaced = |(other_key, load): &(&str, &Load)| {
-        let is_in_conflict = match load.is_complete() || head.is_load_expired(load) {
-            true => is_overlapping(load, request),
-            false => true,
-        };
+        let is_in_conflict = !load.is_complete() || load.input.is_overlapping(&input);
         request.upsert
+            && !head.is_load_inactive(load)
             && *other_key != key
             && (request.abort_loads && is_in_conflict
                 || has_input(load, request) && !load.is_complete())
@@ -285,12 +310,6 @@ fn create_abort(load: &Load) -> LoadChange {
 fn has_input(Load { input, .. }: &Load, request: &OpenLoadRequest) -> bool {
     (&*input.digest, input.row_count, input.is_upsert)
         == (&*request.digest, request.row_count, request.upsert)
-}
-
-/// The fingerprints of `request` are sorted.
-fn is_overlapping(Load { input, .. }: &Load, request: &OpenLoadRequest) -> bool {
-    *input.digest == request.digest
-        || input.fingerprints.iter().any(|it| request.fingerprints.binary_search(it).is_ok())
 }
 
 /// Returns `None` if the load has changed since `head`.
@@ -321,8 +340,10 @@ fn check_request(key: &str, request: &OpenLoadRequest) -> Result<()> {
     if key.contains(char::is_control) {
         return Err(Error::invalid_argument(format!("key {key:?} has a control character")));
     }
-    if request.fingerprints.len() > MAX_FINGERPRINT_COUNT {
-        let message = format!("fingerprints has more than {MAX_FINGERPRINT_COUNT} values");
+    if request.fingerprints.len().max(request.path_fingerprints.len()) > MAX_FINGERPRINT_COUNT {
+        let message = format!(
+            "fingerprints or path_fingerprints has more than {MAX_FINGERPRINT_COUNT} values"
+        );
         return Err(Error::new(ErrorKind::TooLarge, message));
     }
     if request.abort_loads && !request.upsert {
@@ -331,19 +352,20 @@ fn check_request(key: &str, request: &OpenLoadRequest) -> Result<()> {
     Ok(())
 }
 
+/// The fingerprints of `request` are sorted.
 fn create_input(request: &OpenLoadRequest) -> LoadInput {
-    let fingerprints = request.fingerprints.iter().take(MAX_STORED_FINGERPRINT_COUNT);
     LoadInput {
         digest: request.digest.as_str().into(),
         row_count: request.row_count,
         is_upsert: request.upsert,
-        fingerprints: fingerprints.copied().collect(),
+        fingerprints: request.fingerprints.as_slice().into(),
+        path_fingerprints: request.path_fingerprints.as_slice().into(),
     }
 }
 
 /// Its hash is stored, so it must be the same in every release.
 fn create_key(key: &str, request: &OpenLoadRequest) -> IdempotencyKey {
-    let content = format!("load {} {} {}", request.upsert, request.row_count, request.digest);
+    let content = format!("load {}", request.upsert);
     IdempotencyKey { key: key.into(), content_hash: xxh3_128(content.as_bytes()) }
 }
 
@@ -353,12 +375,16 @@ fn create_finish_key(key: &str, digest: &str) -> IdempotencyKey {
 }
 
 fn describe_load(head: &Snapshot, key: &str, load: &Load) -> LoadStatus {
-    let is_expired = head.is_load_expired(load);
+    let state = match head.is_load_inactive(load) {
+        true if load.is_aborted => LoadState::Aborted,
+        true => LoadState::Expired,
+        false => LoadState::Open,
+    };
     LoadStatus {
         key: key.into(),
-        state: if is_expired { LoadState::Expired } else { LoadState::Open },
+        state,
         upsert: load.input.is_upsert,
-        epoch: (!is_expired).then_some(load.epoch),
+        epoch: (state == LoadState::Open).then_some(load.epoch),
         next_row: load.next_row,
         row_count: load.input.row_count,
         snapshot: load.last_snapshot,

@@ -53,7 +53,7 @@ class WriteResult:
 class LoadStatus:
     """A write in parts that has committed `next_row` of its `row_count` rows.
 
-    `state` is "open", or "expired" if the load has been idle for 24 hours.
+    `state` is "open", "aborted", or "expired" if the load has been idle for 24 hours.
     """
 
     key: str

@@ -83,7 +83,7 @@ class Transport:
     ) -> None:
         self._urls = urls
         self._timeout = timeout
-        self._retry_timeout = retry_timeout
+        self.retry_timeout = retry_timeout
         self._headers = {"Authorization": f"Bearer {token.strip()}"} if token else {}
         self._call_numbers = itertools.count(random.SystemRandom().randrange(len(urls)))
         self._is_closed = False
@@ -203,10 +203,10 @@ class Transport:
                     error_type = NoResponseError
                 node.avoided_until = time.monotonic() + _AVOIDANCE_SECONDS
             # `retry_timeout` begins when all nodes have failed once.
-            deadline = min(deadline, time.monotonic() + self._retry_timeout)
+            deadline = min(deadline, time.monotonic() + self.retry_timeout)
             if time.monotonic() + backoff_seconds > deadline:
                 raise error_type(
-                    f"no node answered within {self._retry_timeout} s: {node.url}: {failure}"
+                    f"no node answered within {self.retry_timeout} s: {node.url}: {failure}"
                 ) from failure
             time.sleep(backoff_seconds * random.SystemRandom().uniform(0.5, 1.0))
             backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)

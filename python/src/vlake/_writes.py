@@ -4,6 +4,7 @@ import contextlib
 import datetime
 import hashlib
 import re
+import time
 from collections.abc import Iterator
 from typing import Any
 from urllib.parse import quote, unquote, urlencode
@@ -26,6 +27,9 @@ _PART_SIZE_BYTES = 16 << 20
 _PART_SIZE_DIVISORS = (1, 2, 4, 8, 16)
 _REGISTRATION_SIZE_BYTES = 256 << 20
 _REGISTRATION_FILE_COUNT = 1000
+# An upsert waits for another load while that commits at least once in this time.
+_MAX_PROGRESS_TIMEOUT_SECONDS = 10.0
+_POLL_INTERVAL_SECONDS = 0.2
 _KEY_REUSED = "idempotency_key_reused"
 
 Response = dict[str, Any]
@@ -64,7 +68,7 @@ class TableWriter:
         path, row_count = f"{self._path}/loads/{quote(key, safe='')}", sum(map(len, parts))
         request = {"digest": digest, "row_count": row_count, "upsert": call == "upsert"}
         with _explain_resumption("stopped before the first part", key):
-            load = self._transport.write(path, encode_json(request))
+            load = self._open_load(path, key, request)
         self._seen_snapshot, next_row, end_row = load["snapshot"], load["next_row"], 0
         for part in parts:
             end_row += part.num_rows
@@ -83,6 +87,30 @@ class TableWriter:
             finish_request = encode_json({"digest": digest})
             response: Response = self._transport.write(f"{path}/finish", finish_request)
         return response
+
+    def _open_load(self, path: str, key: str, request: dict[str, Any]) -> Response:
+        """Begin or resume the load at `path`. An upsert waits for the loads that are running."""
+        timeout = min(self._transport.retry_timeout, _MAX_PROGRESS_TIMEOUT_SECONDS)
+        earlier_progress, check_time = None, 0.0
+        while True:
+            try:
+                load: Response = self._transport.write(path, encode_json(request))
+                return load
+            except LoadConflictError:
+                if not request["upsert"]:
+                    raise
+                if time.monotonic() >= check_time:
+                    progress = {
+                        (other["epoch"], other["next_row"])
+                        for other in self._transport.read(f"{self._path}/loads")["loads"]
+                        if other["state"] == "open"
+                        and other["next_row"] < other["row_count"]
+                        and other["key"] != key
+                    }
+                    if progress == earlier_progress or progress & (earlier_progress or set()):
+                        raise
+                    earlier_progress, check_time = progress, time.monotonic() + timeout
+            time.sleep(_POLL_INTERVAL_SECONDS)
 
     def add_files(
         self, paths: list[str], remove: list[str], allow_field_ids: bool, key: str | None

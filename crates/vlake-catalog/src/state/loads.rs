@@ -18,9 +18,9 @@ use crate::state::State;
 use crate::state::apply::require;
 use crate::{DataFile, Snapshot};
 
-/// With [`MAX_STORED_FINGERPRINT_COUNT`], it limits the loads of a table to about 1.3 MB.
 pub const MAX_OPEN_LOAD_COUNT: usize = 256;
-pub const MAX_STORED_FINGERPRINT_COUNT: usize = 512;
+/// Of all loads of a table, which therefore take at most about 9 MB.
+const MAX_STORED_FINGERPRINT_COUNT: usize = 1_000_000;
 /// Exceeds the commands of a log entry. Epochs are derived from snapshots, so that a table does not
 /// repeat those of a dropped table with its name.
 const EPOCHS_PER_SNAPSHOT: u64 = 1000;
@@ -32,8 +32,38 @@ pub struct LoadInput {
     /// Includes the rows that are skipped for a null vector, as row offsets do.
     pub row_count: u64,
     pub is_upsert: bool,
-    /// The smallest hashes of the input's files and parts, which identify it after a change.
+    /// The sorted hashes of the input's parts, which identify it after a change.
     pub fingerprints: Arc<[u64]>,
+    /// The sorted hashes of the paths of its files, which identify it in other parts.
+    #[serde(default)]
+    pub path_fingerprints: Arc<[u64]>,
+}
+
+impl LoadInput {
+    pub fn is_overlapping(&self, other: &Self) -> bool {
+        self.digest == other.digest || self.count_shared(other).any(|(count, _)| count > 0)
+    }
+
+    /// Whether `other` has all parts or all files of this input.
+    fn is_subset(&self, other: &Self) -> bool {
+        self.digest == other.digest
+            || self.count_shared(other).any(|(count, total)| count > 0 && count == total)
+    }
+
+    /// For each kind of fingerprint, how many of this input's `other` has, and how many there are.
+    fn count_shared(&self, other: &Self) -> impl Iterator<Item = (usize, usize)> {
+        let pairs = [
+            (&self.fingerprints, &other.fingerprints),
+            (&self.path_fingerprints, &other.path_fingerprints),
+        ];
+        pairs.into_iter().map(|(own, other)| {
+            (own.iter().filter(|it| other.binary_search(it).is_ok()).count(), own.len())
+        })
+    }
+
+    fn count_fingerprints(&self) -> usize {
+        self.fingerprints.len() + self.path_fingerprints.len()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,6 +79,8 @@ pub struct Load {
     pub first_snapshot: SnapshotId,
     /// The last one that changed the load.
     pub last_snapshot: SnapshotId,
+    #[serde(default)]
+    pub is_aborted: bool,
 }
 
 impl Load {
@@ -70,15 +102,19 @@ pub enum LoadChange {
     /// No load may have `key`. An upsert fails with `LoadConflict` while another load accepts parts,
     /// and so does every load beyond [`MAX_OPEN_LOAD_COUNT`].
     Begin { key: Arc<str>, input: LoadInput, request_id: u64 },
-    /// Gives an unexpired load a new epoch. An upsert fails as in `Begin`.
+    /// Gives an active load a new epoch. An upsert fails as in `Begin`.
     Resume { epoch: u64, request_id: u64 },
-    /// Removes a complete load. The receipt has the number of rows that the load added.
+    /// Begins an active load without rows again, with another input.
+    Restart { epoch: u64, input: LoadInput, request_id: u64 },
+    /// Removes a complete load, and the inactive ones whose input it includes. The receipt has the
+    /// number of rows that the load added.
     Finish { epoch: u64 },
-    /// Removes a load. With `requires_no_rows`, none of its parts may have committed.
+    /// Removes a load. An append with rows and fingerprints stays as inactive until its second abort.
+    /// With `requires_no_rows`, none of its parts may have committed.
     Abort { epoch: u64, requires_no_rows: bool },
 }
 
-/// The loads that have neither finished nor been aborted.
+/// The loads that have not been removed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Loads {
     /// Oldest first, each with its key.
@@ -103,10 +139,10 @@ impl Loads {
 }
 
 impl State {
-    /// An expired load accepts no part, and blocks no upsert. It stays in the state until a new load
-    /// needs its capacity, so that a late rerun is refused and does not repeat its rows.
-    fn is_load_expired(&self, load: &Load) -> bool {
-        load.last_snapshot < self.watermarks.oldest_key_snapshot
+    /// An aborted or expired load accepts no part, and blocks no upsert. It stays in the state until a
+    /// new load needs its capacity, so that a rerun is refused and does not repeat its rows.
+    fn is_load_inactive(&self, load: &Load) -> bool {
+        load.is_aborted || load.last_snapshot < self.watermarks.oldest_key_snapshot
     }
 
     /// The `row_count` in the receipt of `change`.
@@ -121,7 +157,7 @@ impl State {
             LoadChange::Begin { key, input, request_id } => {
                 require!(self.loads.open.iter().all(|it| it.0 != *key), "load {key:?} is open");
                 self.check_upsert_is_alone(key, input)?;
-                self.free_load_capacity()?;
+                self.free_load_capacity(input)?;
                 let load = Load {
                     input: input.clone(),
                     epoch: self.loads.create_epoch(snapshot),
@@ -130,19 +166,27 @@ impl State {
                     added_row_count: 0,
                     first_snapshot: snapshot,
                     last_snapshot: snapshot,
+                    is_aborted: false,
                 };
                 self.loads.open.push_back((key.clone(), load));
             }
             LoadChange::Resume { epoch, request_id } => {
                 let index = self.loads.get_index(*epoch)?;
                 let (key, load) = &self.loads.open[index];
-                require!(!self.is_load_expired(load), "load {key:?} has expired");
+                require!(!self.is_load_inactive(load), "load {key:?} is inactive");
                 if !load.is_complete() {
                     self.check_upsert_is_alone(key, &load.input)?;
                 }
                 let epoch = self.loads.create_epoch(snapshot);
                 let load = &mut self.loads.open[index].1;
                 (load.epoch, load.request_id, load.last_snapshot) = (epoch, *request_id, snapshot);
+            }
+            LoadChange::Restart { epoch, input, request_id } => {
+                let (key, load) = self.loads.open.remove(self.loads.get_index(*epoch)?);
+                require!(load.next_row == 0, "load {key:?} has rows");
+                require!(!self.is_load_inactive(&load), "load {key:?} is inactive");
+                let (input, request_id) = (input.clone(), *request_id);
+                self.change_load(&LoadChange::Begin { key, input, request_id })?;
             }
             LoadChange::Finish { epoch } => {
                 let (key, load) = self.loads.open.remove(self.loads.get_index(*epoch)?);
@@ -151,10 +195,21 @@ impl State {
                     let message = format!("load {key:?} has {next_row} of its {row_count} rows");
                     return Err(Error::new(ErrorKind::LoadConflict, message));
                 }
+                let is_kept = |(_, other): &&(Arc<str>, Load)| {
+                    !(self.is_load_inactive(other) && other.input.is_subset(&load.input))
+                };
+                self.loads.open = self.loads.open.iter().filter(is_kept).cloned().collect();
             }
             LoadChange::Abort { epoch, requires_no_rows } => {
-                let (key, load) = self.loads.open.remove(self.loads.get_index(*epoch)?);
+                let index = self.loads.get_index(*epoch)?;
+                let (key, load) = self.loads.open.remove(index);
                 require!(!requires_no_rows || load.next_row == 0, "load {key:?} has rows");
+                let could_repeat_rows = load.next_row > 0 && !load.input.is_upsert;
+                if could_repeat_rows && !load.is_aborted && load.input.count_fingerprints() > 0 {
+                    let epoch = self.loads.create_epoch(snapshot);
+                    let load = Load { epoch, last_snapshot: snapshot, is_aborted: true, ..load };
+                    self.loads.open.insert(index, (key, load));
+                }
             }
         }
         Ok(())
@@ -166,7 +221,7 @@ impl State {
             input.is_upsert
                 && **other_key != *key
                 && !load.is_complete()
-                && !self.is_load_expired(load)
+                && !self.is_load_inactive(load)
         };
         let Some((other_key, load)) = self.loads.open.iter().find(is_blocking) else {
             return Ok(());
@@ -179,19 +234,24 @@ impl State {
         Err(Error::new(ErrorKind::LoadConflict, message))
     }
 
-    fn free_load_capacity(&mut self) -> Result<()> {
-        if self.loads.open.len() < MAX_OPEN_LOAD_COUNT {
+    fn free_load_capacity(&mut self, input: &LoadInput) -> Result<()> {
+        let inputs = self.loads.open.iter().map(|(_, load)| &load.input).chain([input]);
+        let fingerprint_count: usize = inputs.map(LoadInput::count_fingerprints).sum();
+        if self.loads.open.len() < MAX_OPEN_LOAD_COUNT
+            && fingerprint_count <= MAX_STORED_FINGERPRINT_COUNT
+        {
             return Ok(());
         }
-        let index = self.loads.open.iter().position(|(_, load)| self.is_load_expired(load));
+        let index = self.loads.open.iter().position(|(_, load)| self.is_load_inactive(load));
         let index = index.ok_or_else(|| {
             let message = format!(
-                "the table has {MAX_OPEN_LOAD_COUNT} open loads, which is the limit: finish or abort one"
+                "the table has reached its limit of {MAX_OPEN_LOAD_COUNT} open loads, or of \
+                 {MAX_STORED_FINGERPRINT_COUNT} fingerprints in them: finish or abort one"
             );
             Error::new(ErrorKind::LoadConflict, message)
         })?;
         self.loads.open.remove(index);
-        Ok(())
+        self.free_load_capacity(input)
     }
 
     /// Advances the load of `part` by the rows of `files`.
@@ -202,7 +262,7 @@ impl State {
         is_upsert: bool,
     ) -> Result<()> {
         let index = self.loads.find_index(epoch);
-        let Some(index) = index.filter(|it| !self.is_load_expired(&self.loads.open[*it].1)) else {
+        let Some(index) = index.filter(|it| !self.is_load_inactive(&self.loads.open[*it].1)) else {
             let message = format!(
                 "no open load has epoch {epoch}: the load has ended, or another client has resumed it"
             );
@@ -239,7 +299,7 @@ impl DataFile {
 }
 
 impl Snapshot {
-    /// The loads that have neither finished nor been aborted, oldest first, each with its key.
+    /// The loads that have not been removed, oldest first, each with its key.
     pub fn iterate_loads(&self) -> impl Iterator<Item = (&str, &Load)> {
         self.get_state().loads.open.iter().map(|(key, load)| (&**key, load))
     }
@@ -248,9 +308,9 @@ impl Snapshot {
         self.iterate_loads().find(|it| it.0 == key).map(|it| it.1)
     }
 
-    /// Whether `load` has been idle for as long as idempotency keys are kept.
-    pub fn is_load_expired(&self, load: &Load) -> bool {
-        self.get_state().is_load_expired(load)
+    /// Whether `load` was aborted, or has been idle for as long as idempotency keys are kept.
+    pub fn is_load_inactive(&self, load: &Load) -> bool {
+        self.get_state().is_load_inactive(load)
     }
 
     /// Whether the load of `part` lacks rows before it.

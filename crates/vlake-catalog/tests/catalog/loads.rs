@@ -11,8 +11,14 @@ use vlake_core::ErrorKind::{self, Conflict, InvalidArgument, LoadConflict, PartO
 use crate::harness::*;
 
 pub fn create_begin(key: &str, row_count: u64, is_upsert: bool) -> Operation {
-    let fingerprints = [u64::MAX].into();
-    let input = LoadInput { digest: "digest".into(), row_count, is_upsert, fingerprints };
+    let (fingerprints, path_fingerprints) = ([u64::MAX].into(), [].into());
+    let input = LoadInput {
+        digest: "digest".into(),
+        row_count,
+        is_upsert,
+        fingerprints,
+        path_fingerprints,
+    };
     Operation::ChangeLoad(LoadChange::Begin { key: key.into(), input, request_id: 0 })
 }
 

@@ -134,6 +134,23 @@ async fn rerun_of_an_expired_load_is_refused_and_an_upsert_is_not() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn expired_load_is_forgotten_when_another_has_committed_its_input() {
+    let node = TestNode::start(&[Role::Ingest, Role::Query]).await;
+    let load = node.node.open_load(TABLE, "job", create_request(), None).await.unwrap();
+    append_part(&node, &load, 0).await.unwrap();
+    node.append_rows(100..101).await;
+    sleep(Duration::from_secs(25 * 3600)).await;
+    node.node.collect_garbage(TABLE).await.unwrap();
+    let request = OpenLoadRequest { match_input: false, ..create_request() };
+    let load = node.node.open_load(TABLE, "unused", request, None).await.unwrap();
+    try_join_all(list_offsets(&load).map(|row| append_part(&node, &load, row))).await.unwrap();
+    let request = FinishLoadRequest { digest: create_request().digest };
+    node.node.finish_load(TABLE, "unused", request).await.unwrap();
+    let load = node.node.open_load(TABLE, "generated", create_request(), None).await.unwrap();
+    assert_eq!((load.state, load.next_row), (LoadState::Open, 0));
+}
+
+#[tokio::test(start_paused = true)]
 async fn upsert_begins_when_the_pending_writes_are_visible() {
     let (store, environment) = (TestStore::new(), Environment::for_test(2));
     let transport = LocalNetwork::new().create_transport(&environment, "node:1");

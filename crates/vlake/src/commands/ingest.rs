@@ -8,6 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use clap::Args;
 use futures::channel::mpsc;
 use futures::{SinkExt, Stream, StreamExt, TryStreamExt, future, stream};
@@ -15,14 +16,16 @@ use tokio::task::spawn_blocking;
 use vlake_catalog::TableSettings;
 use vlake_client::{
     AttributeType, Client, ErrorCode, LoadState, LoadStatus, MAX_FINGERPRINT_COUNT,
-    OpenLoadRequest, TableStatus,
+    OpenLoadRequest, RowFormat, TableStatus,
 };
-use vlake_table::{InputRules, RowCounts};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+use vlake_table::{InputRules, RowCounts, Write};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Command;
 use super::bulk::{BulkArguments, BulkSummary, flush_writes, get_error_code, retry_refusals};
+use super::legacy::{LegacyLoad, is_key_reused};
 use super::load_parts::{Part, commit_parts};
+use super::load_records::LoadRecords;
 use super::output::{Output, create_progress_bar};
 use crate::input::{
     AttributeTypes, Batch, FileFormat, IdSource, InputFile, check_distinct_ids, open_dataset,
@@ -108,22 +111,37 @@ impl Command for Ingest {
         }
         // The validation may have taken long.
         let table = client.get_table_status(&self.table).await?;
-        let batches = &input_summary.batches;
+        let mut batches = input_summary.batches;
+        let commit_count = batches.iter().filter(|batch| batch.row_count > 0).count() as u64;
+        let hashes = Vec::from_iter(batches.iter().map(|batch| batch.hash));
+        let paths = Vec::from_iter(input.files.iter().filter_map(InputFile::find_canonical_path));
+        let nonempty_batches = batches.iter().filter(|batch| batch.row_count > 0);
         let request = OpenLoadRequest {
-            digest: compute_digest(batches),
+            digest: compute_digest(&hashes),
             row_count: row_count + skipped_row_count,
             upsert: self.upsert,
             abort_loads: self.abort_load,
             match_input: self.idempotency_key.is_none(),
-            fingerprints: list_fingerprints(&input.files, batches),
+            fingerprints: select_fingerprints(nonempty_batches.map(|batch| batch.hash as u64)),
+            path_fingerprints: select_fingerprints(paths.iter().map(|path| hash_path(path))),
             resume_only: false,
             seen_snapshot: Some(table.snapshot),
         };
-        let load = self.open_load(client, &table, &input.files, &request).await?;
+        let mut records = LoadRecords::read_overlapping(&table, &paths, &hashes);
+        // The repeat of an upsert adds no row twice.
+        let needs_record = request.match_input && !self.upsert;
+        if needs_record {
+            self.idempotency_key = records.find_key(client).await?;
+        }
+        let load = self.open_load(client, &table, &input, &request, &mut batches).await?;
+        let batches = &batches;
+        // The key of a legacy load differs from that of the load that continues it.
+        let key = self.idempotency_key.as_ref().filter(|_| load.row_count < request.row_count);
+        let is_resumed = load.next_row > 0 || key.is_some();
         // The default of --first-id applies only while the table is empty.
         let has_default_ids = self.find_file_without_ids(&input.files).is_some();
         let id_flag = if has_default_ids { " --first-id 0" } else { "" };
-        let resume_flags = format!("--idempotency-key {}{id_flag}", load.key);
+        let resume_flags = format!("--idempotency-key {}{id_flag}", key.unwrap_or(&load.key));
         if load.next_row > 0 && load.state == LoadState::Open {
             eprintln!("resuming an earlier run at row {} of {}", load.next_row, load.row_count);
         } else if batches.len() > 1 {
@@ -138,7 +156,7 @@ impl Command for Ingest {
                 commit_parts(&writer, &self.table, &load, parts, concurrency, &bar).await?;
             bar.finish_and_clear();
             // An earlier run may have deferred its rows.
-            if writer.defers_writes() || load.next_row > 0 && !self.upsert {
+            if writer.defers_writes() || is_resumed && !self.upsert {
                 let flush = flush_writes(client, &self.table).await;
                 return flush
                     .context("all rows are saved, and become visible once they are indexed");
@@ -149,6 +167,11 @@ impl Command for Ingest {
             let (next_row, row_count) = (bar.position(), load.row_count);
             format!("stopped after {next_row} of {row_count} rows; to resume, add {resume_flags}")
         })?;
+        if needs_record && let Err(error) = records.save_key(&load.key, &request.digest) {
+            eprintln!(
+                "warning: if this command stops now, only {resume_flags} resumes it: {error:#}"
+            );
+        }
         // The load may have finished despite an error, and a rerun would then add its rows again.
         let snapshot = match client.finish_load(&self.table, &load.key, &request.digest).await {
             Ok(response) => response.snapshot,
@@ -160,7 +183,6 @@ impl Command for Ingest {
                 last_snapshot
             }
         };
-        let commit_count = batches.iter().filter(|batch| batch.row_count > 0).count() as u64;
         let mut value = serde_json::to_value(BulkSummary { snapshot, row_count, commit_count })?;
         value["skipped_row_count"] = skipped_row_count.into();
         output.print(&value, |_| {
@@ -169,7 +191,8 @@ impl Command for Ingest {
                 0 => text,
                 _ => format!("{text}, and skipped {skipped_row_count} with a null vector"),
             }
-        })
+        })?;
+        records.remove_included()
     }
 }
 
@@ -205,19 +228,33 @@ impl Ingest {
         bail!("{name} holds no ids, and {cause}: pass --first-id or --ids-file")
     }
 
+    /// Sets the `row_count` of the `batches` that a legacy load has committed to 0.
     async fn open_load(
         &self,
         client: &Client,
         table: &TableStatus,
-        files: &[InputFile],
+        input: &Input,
         request: &OpenLoadRequest,
+        batches: &mut [BatchSummary],
     ) -> Result<LoadStatus> {
         // The rows that the table has may be those of this load.
-        let id_check = self.check_default_ids(table, files);
+        let id_check = self.check_default_ids(table, &input.files);
         let request = OpenLoadRequest { resume_only: id_check.is_err(), ..request.clone() };
         let generate_key = || format!("{:032x}", rand::random::<u128>());
         let key = self.idempotency_key.clone().unwrap_or_else(generate_key);
-        let load = retry_refusals(|| client.open_load(&self.table, &key, &request)).await;
+        let mut load = retry_refusals(|| client.open_load(&self.table, &key, &request)).await;
+        if load.as_ref().is_err_and(is_key_reused)
+            && let Some((file_index, batch)) = input.stream_batches().next().await.transpose()?
+        {
+            let legacy_load = LegacyLoad { client, table: &self.table, key: &key };
+            let batch = input.files[file_index].add_constants(batch, &input.rules)?;
+            if let Some(indexes) = legacy_load.list_batches(&request, &batch, batches.len()).await?
+            {
+                indexes.into_iter().for_each(|index| batches[index].row_count = 0);
+                let row_count = batches.iter().map(|batch| batch.row_count).sum();
+                load = legacy_load.open_continuation(&request, row_count).await;
+            }
+        }
         load.map_err(|error| match (get_error_code(&error), id_check) {
             (Some(ErrorCode::LoadNotFound), Err(id_error)) => id_error,
             (Some(ErrorCode::IdempotencyKeyReused), _) => error.context(
@@ -258,7 +295,7 @@ impl Input {
                     check_distinct_ids(&batch, &rules)?;
                 }
                 let request = files[file_index].add_constants(batch.clone(), &rules)?;
-                let hash = xxh3_128(&request.content);
+                let hash = compute_content_hash(request.content);
                 anyhow::Ok((file_index, batch, row_counts, columns, hash))
             };
             spawn_blocking(survey).await?.with_context(|| self.files[file_index].name.clone())
@@ -302,7 +339,7 @@ impl Input {
             let file = &self.files[file_index];
             let batch = file.add_constants(batch, &self.rules)?;
             ensure!(
-                xxh3_128(&batch.content) == summary.hash,
+                compute_content_hash(batch.content.clone()) == summary.hash,
                 "{} has changed since its validation",
                 file.name
             );
@@ -342,20 +379,24 @@ impl Input {
     }
 }
 
-fn compute_digest(batches: &[BatchSummary]) -> String {
-    let hashes: Vec<u8> = batches.iter().flat_map(|batch| batch.hash.to_le_bytes()).collect();
-    format!("{:032x}", xxh3_128(&hashes))
+/// The same in every release, and for every format.
+fn compute_content_hash(content: Bytes) -> u128 {
+    Write::Append { format: RowFormat::Parquet, content }.compute_hash()
 }
 
-/// Identifies the rows of a load also among other files, or in other batches. A path counts only on
-/// this host, because jobs on other hosts may load other rows from the same path.
-fn list_fingerprints(files: &[InputFile], batches: &[BatchSummary]) -> Vec<u64> {
-    let system = rustix::system::uname();
-    let hash_path =
-        |path: String| xxh3_64(&[system.nodename().to_bytes(), path.as_bytes()].concat());
-    let paths = files.iter().filter_map(InputFile::find_canonical_path).map(hash_path);
-    let batches = batches.iter().filter(|batch| batch.row_count > 0).map(|batch| batch.hash as u64);
-    BTreeSet::from_iter(paths.chain(batches)).into_iter().take(MAX_FINGERPRINT_COUNT).collect()
+fn compute_digest(batch_hashes: &[u128]) -> String {
+    let content = batch_hashes.iter().flat_map(|hash| hash.to_le_bytes()).collect();
+    format!("{:032x}", compute_content_hash(content))
+}
+
+/// A path counts only on this host, because jobs on other hosts may load other rows from it.
+fn hash_path(path: &str) -> u64 {
+    xxh3_64(&[rustix::system::uname().nodename().to_bytes(), path.as_bytes()].concat())
+}
+
+/// Two large inputs select the same ones among the hashes that they share.
+fn select_fingerprints(hashes: impl Iterator<Item = u64>) -> Vec<u64> {
+    BTreeSet::from_iter(hashes).into_iter().take(MAX_FINGERPRINT_COUNT).collect()
 }
 
 fn get_settings(table: &TableStatus) -> TableSettings {

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use clap::Args;
-use vlake_client::{Client, LoadState, LoadStatus};
+use vlake_client::{Client, LoadStatus};
 
 use super::Command;
 use super::output::{Output, format_table};
@@ -11,7 +11,7 @@ use super::output::{Output, format_table};
 pub struct Loads {
     /// The table's name
     table: String,
-    /// Abort the load with this key first. Its committed rows stay
+    /// Abort the load with this key first. Its committed rows stay. A second abort forgets the load
     #[arg(long, value_name = "KEY")]
     abort: Option<String>,
 }
@@ -25,7 +25,7 @@ impl Command for Loads {
             vec![
                 load.key.clone(),
                 if load.upsert { "upsert" } else { "append" }.to_owned(),
-                if load.state == LoadState::Expired { "expired" } else { "open" }.to_owned(),
+                format!("{:?}", load.state).to_lowercase(),
                 format!("{} of {}", load.next_row, load.row_count),
             ]
         };

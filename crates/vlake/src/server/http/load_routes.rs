@@ -41,7 +41,7 @@ pub fn create_router() -> OpenApiRouter<Arc<Services>> {
         .routes(routes!(finish_load))
 }
 
-/// Lists the loads that have neither finished nor been aborted.
+/// Lists the loads that have not finished.
 #[utoipa::path(
     get, path = "/v1/tables/{table}/loads", params(TablePath),
     responses((status = 200, description = "OK", body = LoadList), Errors),
