@@ -560,6 +560,21 @@ def test_inferred_float_attribute_takes_the_narrower_type_of_the_source(lake):
         assert search_rows(table, filter="ratio = 0.1") == [{"id": 1}]
 
 
+def test_inferred_float_attribute_takes_the_wider_type_of_a_restored_source(lake):
+    directory = lake.warehouse / "widened"
+    table = lake.connection.create_table("widened", DIMENSION, metric="l2", attributes=["ratio"])
+    # The second value is the 32-bit float that is nearest to 0.1.
+    for ratios in [pa.array([0.1, 0.10000000149011612]), pa.array([0.1, 0.2], pa.float32())]:
+        rows = create_rows([1, 2]).append_column("ratio", ratios)
+        write_deltalake(directory, rows, mode="overwrite", schema_mode="overwrite")
+        table.sync(delta=directory)
+    DeltaTable(directory).restore(0)
+    table.sync(delta=directory)
+    assert search_rows(table, filter="ratio = 0.1") == [{"id": 1}]
+    assert search_rows(table, filter="ratio > 0.1") == [{"id": 2}]
+    assert table.get_status().attribute_types == {"ratio": "float64"}
+
+
 def test_declared_type_of_a_partition_attribute_stays_after_an_empty_version(lake):
     directory, types = lake.warehouse / "declared", {"ratio": "float64"}
     table = lake.connection.create_table(

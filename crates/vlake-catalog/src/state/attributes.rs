@@ -115,16 +115,22 @@ impl Attributes {
         Ok(())
     }
 
-    /// Makes a `float64` attribute `float32` if `column` has only such values. Both types encode a value
-    /// alike, so the attribute keeps its id and needs no rebuild.
-    pub fn narrow_float_type(&mut self, column: &Column) {
-        let is_selected = |attribute: &Attribute| {
-            attribute.name == column.name && attribute.value_type == Some(AttributeType::Float64)
+    /// Gives a float attribute the width of `column`, if all its values have one. Both types encode a value
+    /// alike, so the attribute keeps its id and needs no rebuild. Format version 3 only narrowed.
+    pub fn update_float_type(&mut self, column: &Column, is_entry_before_v4: bool) {
+        use AttributeType::{Float32, Float64};
+        let (old_type, new_type) = match column.natural_types {
+            types if types == TypeSet::from_iter([Float32]) => (Float64, Float32),
+            types if types == TypeSet::from_iter([Float64]) && !is_entry_before_v4 => {
+                (Float32, Float64)
+            }
+            _ => return,
         };
-        if column.natural_types == TypeSet::from_iter([AttributeType::Float32])
-            && let Some(index) = self.list.iter().position(is_selected)
-        {
-            Arc::make_mut(&mut self.list)[index].value_type = Some(AttributeType::Float32);
+        let is_selected = |attribute: &Attribute| {
+            attribute.name == column.name && attribute.value_type == Some(old_type)
+        };
+        if let Some(index) = self.list.iter().position(is_selected) {
+            Arc::make_mut(&mut self.list)[index].value_type = Some(new_type);
         }
     }
 

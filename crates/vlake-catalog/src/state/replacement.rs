@@ -187,7 +187,7 @@ impl Replacement {
         state.row_count -= self.count_removed_rows();
         for column in &self.replaced_columns {
             state.columns.replace_column(column);
-            state.attributes.narrow_float_type(column);
+            state.attributes.update_float_type(column, state.is_entry_before(4));
         }
         if let Some(source) = &self.source {
             state.removals.set_deleted_skipped_positions(0, &source.deleted_skipped_positions);

@@ -35,23 +35,29 @@ pub(super) fn select_replaced_columns(
     let columns = added_columns.iterate_names().filter_map(|name| added_columns.get_column(name));
     let mut columns = Vec::from_iter(columns.filter(is_replaced).cloned());
 
-    // A summary of 32-bit floats narrows the attribute, so the schema must decide and not the files.
+    // The summary of floats gives the attribute its width, so the schema must decide and not the files.
     let source_types = DeclaredSchema::parse_other_columns(version);
     for attribute in head.get_attributes().iter() {
-        if attribute.value_type != Some(AttributeType::Float64) {
-            continue;
-        }
-        columns.retain(|column| column.name != attribute.name);
-        if head.is_attribute_type_inferred(attribute)
-            && source_types.get(&*attribute.name) == Some(&DeclaredType::Leaf(json!("float32")))
-        {
+        let other_type = match attribute.value_type {
+            Some(AttributeType::Float32) => AttributeType::Float64,
+            Some(AttributeType::Float64) => AttributeType::Float32,
+            _ => continue,
+        };
+        let natural_types = TypeSet::from_iter([other_type]);
+        let description = json!(other_type.to_string());
+        let is_retyped = head.is_attribute_type_inferred(attribute)
+            && source_types.get(&*attribute.name) == Some(&DeclaredType::Leaf(description.clone()));
+        columns.retain(|column| {
+            column.name != attribute.name || !(is_retyped || column.natural_types == natural_types)
+        });
+        if is_retyped {
             columns.push(Column {
-                natural_types: TypeSet::from_iter([AttributeType::Float32]),
+                natural_types,
                 convertible_types: TypeSet::from_iter([
                     AttributeType::Float32,
                     AttributeType::Float64,
                 ]),
-                arrow_type: ArrowType::Described(json!("float32").to_string().into()),
+                arrow_type: ArrowType::Described(description.to_string().into()),
                 ..Column::new(attribute.name.clone())
             });
         }
