@@ -16,6 +16,10 @@ rows count, so the list can have a file without a deleted row. Omitting one with
 **Second fix.** A sync did not record the source's deletes of rows with a null vector, so a purge did not list a file that had only such deletes. Format version 4 has a bitmap of
 them for each file, which a sync replaces whenever it changes, also after a restore. Recording them in the file's layout would have registered and indexed the file again for each delete,
 and counting all skipped rows would have listed such files for good. The first sync of an earlier release's table with skipped rows lists all files, to fill the bitmaps.
+An independent tester (a model) found that a purge before that sync, or of a table that was detached, still omitted the file. All skipped rows of such a table's files now count.
+
+**Open.** Format version 2 did not record a detachment, so the files of a table that 081f52b has detached look like those of `add-files`, and are still omitted.
+`test_purge_counts_all_skipped_rows_of_a_detached_table[2]` in `python/tests/test_history_upgrade.py` is an expected failure.
 
 **Tests.** `test_purge_lists_a_file_with_a_skipped_copy_of_a_deleted_row`, `test_purge_counts_only_the_skipped_rows_that_are_deleted` and
 `test_purge_counts_the_skipped_rows_of_an_earlier_release` in `python/tests/test_row_matching.py`.

@@ -40,28 +40,31 @@ The review proposed: the synced file is in the new file's log, or the sequence n
 | Gap | Considered | Chosen |
 | --- | --- | --- |
 | The sequence number is always 0 in format version 1, and the log has 100 entries by default. A follower that was down for longer would be refused. | The number in the file's name: it is a convention, and begins again when a table moves to another catalog. The snapshots' parent ids: after a rollback, the stale snapshot descends from the current one. | Follow the log of the oldest logged file, for up to 256 files. It is only needed if the sequence numbers are equal or a branch was abandoned. |
-| The first abandoned file leaves the logs of its descendants, whose sequence numbers may be higher than any that the table has seen. | Refuse whatever has no proof by ancestry. That would refuse plain use for good, in a table that deletes its old metadata files. | After a rollback, the ancestry is followed first. Only if it is broken does the sequence number decide, and it must exceed that of the abandoned branch. |
+| The first abandoned file leaves the logs of its descendants, whose sequence numbers may be higher than any that the table has seen. | Refuse whatever has no proof by ancestry. That would refuse plain use for good, in a table that deletes its old metadata files. | After a rollback, the ancestry is followed first. If it is broken, the file must have a snapshot that was synced after the rollback. |
 | A second replacement returns to the first abandoned file. The rest of that branch would then descend from the synced file. | | All abandoned commits are recorded, up to 1,024. |
+| A higher sequence number was accepted from any branch. An independent tester (a model) synced a restored source, and a stale answer then replaced its rows by those of the longer, abandoned branch. | Prove the fork from the metadata logs: that needs the deleted files, and would refuse every commit of a writer that keeps no log. | The binding has the id of the snapshot with its sequence number. A file with another snapshot under that number is refused. It costs no read. |
+
+The first design let a sequence number above all synced ones decide after a rollback too. That was wrong: the abandoned branch can have grown after its last sync.
+Refusing everything without ancestry would have refused a table that deletes its old metadata files after each long pause, so a shared snapshot counts as ancestry.
 
 A file is identified by a hash of its name and its `last-updated-ms`, which format version 3 recorded too. The time is only compared for equality.
 
 ## Tables of earlier releases
 
-Every fingerprint has the UUID, so `legacy.rs` derives a binding with epoch 0. Format version 2 recorded only the sequence number: an equal one is accepted once.
+Every fingerprint has the UUID, so `legacy.rs` derives a binding with epoch 0. Format version 2 recorded only the sequence number and the snapshot. Accepting any file with an equal
+number let a stale answer undo a rollback, and in Iceberg's format version 1 every commit, so such a file must also have that snapshot.
+No earlier release recorded the file's path, so the first replacement searches the 256 newest files beside the named one for it. Without that, the commits between the two were not abandoned.
 Format version 3 recorded only the file: its first sync needs the ancestry. Using the recorded time for that one sync would have kept the first of the two
 reproduced bugs. The fallback that kept the files of format version 2 when a full listing needed too much memory is gone; such a sync gets 413.
 
 ## Limits
 
-- If the source is restored to the very file that the table has, and a stale replica then names a file of the abandoned branch, that file is a descendant, and the table
-  follows it. The current file is then refused, with the command that repairs the table. No reader can know of a rollback that nobody has told it about.
-- After a rollback, a file of the abandoned branch is accepted if the table has never seen it, its sequence number is the highest so far, and the files between
-  have been deleted.
-- After format version 2, a stale file with the synced sequence number is accepted if it comes first. The next current answer descends from it, and is accepted too.
+Two cases stay open: [a restore that no sync has seen](bug-stale-response-restores-unseen-commits.md), and
+[a rollback that format version 2 has synced](bug-stale-response-undoes-rollback-after-upgrade.md).
 
 ## Tests
 
-`python/tests/test_source_binding.py` and `test_superseded_syncs.py` use the real writers. Each refusal is checked in three steps: the error, the unchanged table, and the rows after the
+`python/tests/test_source_binding.py`, `test_history_upgrade.py` and `test_superseded_syncs.py` use the real writers. Each refusal is checked in three steps: the error, the unchanged table, and the rows after the
 command that the message names. `source_only_moves_forward_within_its_epoch` checks the rule in `apply`. They replace the tests of the guesses, which asserted that a
 plain sync follows a swapped or recreated source.
 

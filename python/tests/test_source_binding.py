@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -234,3 +235,80 @@ def test_replacement_returns_to_an_abandoned_branch(lake, catalog, table):
     source.append(create_rows([3]))
     table.sync(iceberg=source)
     assert_equal_rows(table, create_rows(range(4)))
+
+
+def restore_source(catalog, location):
+    catalog.drop_table("media.items")
+    return catalog.register_table("media.items", location)
+
+
+def append_rows(source, row_ids):
+    """Commit each row separately."""
+    for row_id in row_ids:
+        source.append(create_rows([row_id]))
+
+
+@pytest.mark.parametrize("properties", [{}, NO_OLD_FILES])
+def test_other_branch_with_a_higher_sequence_number_needs_a_replacement(
+    lake, catalog, table, properties
+):
+    source = create_source(catalog, "items", create_rows([0]), properties=dict(properties))
+    fork_path = Path(source.metadata_location.removeprefix("file://"))
+    fork_content = fork_path.read_bytes()
+    append_rows(source, range(1, 5))
+    abandoned_response = record_response(source)
+    fork_path.write_bytes(fork_content)
+    source = restore_source(catalog, fork_path.as_uri())
+    append_rows(source, [10])
+    table.sync(iceberg=source)
+    assert_refused(table, vlake.StaleMetadataError, iceberg=abandoned_response)
+    assert_equal_rows(table, create_rows([0, 10]))
+    replace_after_refusal(lake, table, vlake.StaleMetadataError, iceberg=abandoned_response)
+    assert_equal_rows(table, create_rows(range(5)))
+
+
+@pytest.mark.parametrize("is_expired", [False, True])
+def test_abandoned_branch_is_refused_without_its_old_metadata_files(catalog, table, is_expired):
+    source = create_source(catalog, "items", create_rows([0]), properties=dict(NO_OLD_FILES))
+    fork_path = Path(source.metadata_location.removeprefix("file://"))
+    fork_content = fork_path.read_bytes()
+    append_rows(source, [1])
+    table.sync(iceberg=source)
+    append_rows(source, range(2, 9))
+    if is_expired:
+        old_ids = [snapshot.snapshot_id for snapshot in source.snapshots()[:-1]]
+        source.maintenance.expire_snapshots().by_ids(old_ids).commit()
+    abandoned_response = record_response(source)
+    fork_path.write_bytes(fork_content)
+    source = restore_source(catalog, fork_path.as_uri())
+    table.sync(iceberg=source, replace_source=True)
+    # The second sync has no ancestry either, but its file has the synced snapshot.
+    for row_ids in [[10], [11, 12, 13, 14], []]:
+        assert_refused(table, vlake.StaleMetadataError, iceberg=abandoned_response)
+        append_rows(source, row_ids)
+        table.sync(iceberg=source)
+        assert_equal_rows(table, source.scan().to_arrow())
+
+
+def test_replacement_by_a_later_version_abandons_nothing(catalog, table):
+    source = create_source(catalog, "items", create_rows([0]), properties=dict(NO_OLD_FILES))
+    table.sync(iceberg=source)
+    for row_ids, replace_source in [(range(1, 4), True), (range(4, 7), False)]:
+        append_rows(source, row_ids)
+        table.sync(iceberg=source, replace_source=replace_source)
+    assert_equal_rows(table, create_rows(range(7)))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the file descends from the synced one"
+)
+def test_stale_response_does_not_restore_commits_that_no_sync_has_seen(catalog, table):
+    source = create_source(catalog, "items", create_rows([0]))
+    synced_location = source.metadata_location
+    table.sync(iceberg=source)
+    append_rows(source, [1])
+    abandoned_response = record_response(source)
+    table.sync(iceberg=restore_source(catalog, synced_location), replace_source=True)
+    with suppress(vlake.StaleMetadataError):
+        table.sync(iceberg=abandoned_response)
+    assert_equal_rows(table, create_rows([0]))

@@ -43,7 +43,7 @@ from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.table.update import RemoveSchemasUpdate
 from pyiceberg.transforms import BucketTransform
 from pyiceberg.typedef import Record
-from pyiceberg.types import LongType, StringType
+from pyiceberg.types import DoubleType, LongType, StringType
 
 import vlake
 
@@ -186,6 +186,39 @@ def test_column_gets_its_new_type_after_an_empty_version(lake, catalog):
         table.sync(iceberg=source)
         assert table.get([1], columns=["price"])["price"].to_pylist() == [price]
         catalog.drop_table("media.retyped")
+
+
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_float_attribute_follows_the_promotion_of_its_column(lake, catalog, is_declared):
+    name, types = f"promoted{int(is_declared)}", {"ratio": "float32"} if is_declared else {}
+    table = lake.connection.create_table(
+        name, DIMENSION, metric="l2", attributes=["ratio"], attribute_types=types
+    )
+    rows = create_rows([1]).append_column("ratio", pa.array([0.1], pa.float32()))
+    table.sync(iceberg=(source := create_source(catalog, name, rows)))
+    table.wait_until_indexed()
+    with source.update_schema() as update:
+        update.update_column("ratio", DoubleType())
+    for row_id in [2, 3]:
+        table.sync(iceberg=source)
+        assert_equal_rows(table, source.scan().to_arrow())
+        source.append(create_rows([row_id], ratio=lambda _: 0.1))
+    status = table.get_status()
+    assert (status.attribute_types, status.pending_attributes) == (
+        types or {"ratio": "float64"},
+        [],
+    )
+    assert search_rows(table, filter="ratio > 0.1") == ([] if is_declared else [{"id": 1}])
+
+
+def test_dropped_source_that_no_sync_has_seen_is_refused(lake, catalog):
+    table = lake.create_table("unseen")
+    dropped_source = create_source(catalog, "unseen", create_rows([1]))
+    dropped_source.refresh = lambda: None
+    catalog.drop_table("media.unseen")
+    location = (lake.warehouse / "unseen-successor").as_uri()
+    table.sync(iceberg=create_source(catalog, "unseen", create_rows([7]), location=location))
+    assert_refused(table, vlake.SourceMismatchError, iceberg=dropped_source)
 
 
 def test_command_follower_waits_for_a_stale_replica(lake, catalog, tmp_path):

@@ -56,7 +56,7 @@ impl SyncBase {
         Ok(SourceBinding { epoch: current.epoch, ..new })
     }
 
-    fn explain_refusal(&self, error: &Error) -> Error {
+    pub fn explain_refusal(&self, error: &Error) -> Error {
         let cause = match error.kind() {
             ErrorKind::SourceMismatch => "created again, moved or swapped",
             _ => "restored from an earlier version",

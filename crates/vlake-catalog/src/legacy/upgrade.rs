@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use vlake_core::{Deadline, Error, ErrorKind, Result};
+use vlake_core::{Deadline, Error, ErrorKind, FileId, Result};
 use vlake_filter::AttributeId;
 
 use crate::gc::restore::restore_file_list;
@@ -62,7 +62,18 @@ impl DamagePolicy {
 }
 
 impl State {
+    fn get_unrecorded_file_id_end(&self) -> FileId {
+        let was_synced = self.get_latest_source().is_some()
+            || self.source.is_some()
+            || self.last_detach_snapshot > 0;
+        match was_synced && !self.is_upgraded {
+            true => self.next_file_id,
+            false => self.removals.unrecorded_file_id_end,
+        }
+    }
+
     fn upgrade(&mut self, changes: &StateChanges) {
+        self.removals.unrecorded_file_id_end = self.get_unrecorded_file_id_end();
         self.is_upgraded = true;
         self.file_chunks = Arc::new(changes.file_chunks.clone());
         self.deletion_vectors = changes.deletion_vectors.iter().cloned().collect();
@@ -206,6 +217,12 @@ impl Snapshot {
     /// Whether an earlier format version has created the table, and its upgrade has not run.
     pub fn needs_upgrade(&self) -> bool {
         !self.get_state().is_upgraded
+    }
+
+    /// Whether [`Self::get_deleted_skipped_positions`] may lack some, because only an earlier release
+    /// has synced the file.
+    pub fn has_unrecorded_skipped_deletes(&self, file_id: FileId) -> bool {
+        file_id < self.get_state().get_unrecorded_file_id_end()
     }
 }
 

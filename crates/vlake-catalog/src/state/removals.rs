@@ -29,6 +29,9 @@ pub(crate) struct Removals {
     /// See [`crate::Snapshot::get_deleted_skipped_positions`]. They stay for as long as their file does.
     #[serde(default, deserialize_with = "crate::log::objects::deserialize_map")]
     pub deleted_skipped_positions: imbl::OrdMap<FileId, Arc<RoaringBitmap>>,
+    /// An earlier release may have synced the files below this id, and did not record those positions.
+    #[serde(default)]
+    pub unrecorded_file_id_end: FileId,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

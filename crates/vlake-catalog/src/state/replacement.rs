@@ -191,6 +191,10 @@ impl Replacement {
         }
         if let Some(source) = &self.source {
             state.removals.set_deleted_skipped_positions(0, &source.deleted_skipped_positions);
+            // The first version with a binding comes from a listing of all files with skipped rows.
+            if source.new.as_ref().is_some_and(|version| version.binding.is_some()) {
+                state.removals.unrecorded_file_id_end = 0;
+            }
             state.source = source.new.clone().map(Arc::new);
             if source.new.is_none() && !state.is_entry_before(3) {
                 state.last_detach_snapshot = state.id;

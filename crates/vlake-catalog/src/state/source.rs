@@ -36,8 +36,11 @@ pub struct SourceBinding {
     pub commit_id: Option<u64>,
     /// The Iceberg metadata file, from which a replacement finds the commits that it abandons.
     pub metadata_path: Option<String>,
-    /// The highest Delta version or Iceberg `last-sequence-number` of the synced and the abandoned commits.
-    pub max_sequence_number: Option<i64>,
+    /// The Delta version, or the Iceberg `last-sequence-number`.
+    pub sequence_number: Option<i64>,
+    /// The Iceberg snapshot with `sequence_number`, unless an abandoned commit may have it too.
+    #[serde(default)]
+    pub last_snapshot_id: Option<i64>,
     /// The commits that a replacement has rolled back. Their descendants are refused too.
     pub abandoned_commit_ids: Vec<u64>,
 }
@@ -77,15 +80,17 @@ impl SourceBinding {
     }
 
     /// Fails with `SourceMismatch` if `new` is of another source, and with `StaleMetadata` unless it is the
-    /// synced commit or a later one. Its nearest known ancestor decides, and otherwise its sequence number.
+    /// synced commit or a later one. Its nearest known ancestor decides. Without one its sequence number
+    /// does, unless there is an abandoned branch, whose numbers may be the higher ones.
     pub fn check_successor(&self, new: &Self, ancestor_ids: &[u64]) -> Result<()> {
         if !self.is_same_source(new) {
             let message = format!("the source is {new}, but the table follows {self}");
             return Err(Error::new(ErrorKind::SourceMismatch, message));
         }
         let mut commit_ids = new.commit_id.iter().chain(ancestor_ids).copied();
-        let has_higher_number = self.max_sequence_number.is_some()
-            && new.max_sequence_number > self.max_sequence_number;
+        let has_higher_number = self.abandoned_commit_ids.is_empty()
+            && self.sequence_number.is_some()
+            && new.sequence_number > self.sequence_number;
         let problem = match commit_ids.find(|commit_id| self.is_known_commit(*commit_id)) {
             Some(commit_id) if self.commit_id == Some(commit_id) => return Ok(()),
             Some(_) => "is on a branch that a replacement of the source has abandoned",

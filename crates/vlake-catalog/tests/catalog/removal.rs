@@ -117,6 +117,7 @@ async fn source_only_moves_forward_within_its_epoch() {
         (1, "a", &[20, 19], 6, None),
         (2, "a", &[19], 6, None),
         (2, "a", &[21, 20, 19], 7, Some(StaleMetadata)),
+        (2, "a", &[25, 24], 9, Some(StaleMetadata)),
         (2, "a", &[30, 19], 6, None),
         (1, "a", &[31, 30], 7, Some(Conflict)),
         (3, "b", &[1], 0, None),
@@ -126,7 +127,7 @@ async fn source_only_moves_forward_within_its_epoch() {
             epoch,
             uuid: uuid.into(),
             commit_id: Some(commit_ids[0]),
-            max_sequence_number: Some(sequence_number),
+            sequence_number: Some(sequence_number),
             abandoned_commit_ids: Vec::from_iter((epoch == 2).then_some(20)),
             ..SourceBinding::default()
         });

@@ -72,7 +72,7 @@ pub(crate) fn create_binding(uuid: &str, directory: &str, version: Version) -> S
         uuid: uuid.to_owned(),
         directory: Some(directory.to_owned()),
         commit_id: Some(version),
-        max_sequence_number: Some(version as i64),
+        sequence_number: Some(version as i64),
         ..SourceBinding::default()
     }
 }

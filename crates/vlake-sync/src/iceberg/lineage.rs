@@ -1,19 +1,23 @@
 //! Finds the ancestors of a metadata file, by which a binding orders it.
 //!
 //! A file's `metadata-log` names a limited number of its predecessors. The oldest of them has a log too,
-//! so the ancestry continues for as long as those files exist.
+//! so the ancestry continues for as long as those files exist. A file's snapshots outlast its log: each
+//! sequence number belongs to one snapshot of a branch, so that snapshot's id tells two branches apart.
+
+use std::cmp::Ordering;
 
 use serde::Deserialize;
 use vlake_catalog::SourceBinding;
-use vlake_core::Result;
+use vlake_core::{Error, ErrorKind, Result};
 
 use super::metadata::{get_file_name, read_text};
 use crate::binding::SyncBase;
+use crate::legacy;
 use crate::listing::compute_hash;
 use crate::reader::LakeReader;
 
 /// The most metadata files that one search for an ancestor reads.
-const MAX_READ_COUNT: usize = 256;
+pub(crate) const MAX_READ_COUNT: usize = 256;
 /// Those nearest to the fork are kept, because each later commit of the branch descends from them.
 const MAX_ABANDONED_COMMIT_COUNT: usize = 1024;
 /// Stands for the UUID that a table of format version 1 may lack.
@@ -22,13 +26,23 @@ pub(super) const NIL_UUID: &str = "00000000-0000-0000-0000-000000000000";
 /// The fields of a metadata file that give its position in the table's history.
 #[derive(Clone, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-pub(super) struct Commit {
+pub(crate) struct Commit {
     pub last_updated_ms: i64,
     /// Always 0 in format version 1.
     #[serde(default)]
     pub last_sequence_number: i64,
+    pub current_snapshot_id: Option<i64>,
     /// The oldest entry first.
     metadata_log: Option<Vec<LogEntry>>,
+    pub snapshots: Option<Vec<SnapshotKey>>,
+}
+
+#[derive(Clone, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) struct SnapshotKey {
+    pub snapshot_id: i64,
+    /// Absent or 0 for a snapshot of format version 1.
+    sequence_number: Option<i64>,
 }
 
 #[derive(Clone, Deserialize)]
@@ -41,6 +55,18 @@ struct LogEntry {
 impl Commit {
     pub fn has_ancestor(&self, file_name: &str) -> bool {
         self.iterate_log().any(|entry| get_file_name(&entry.metadata_file) == file_name)
+    }
+
+    fn find_snapshot_id(&self, sequence_number: i64) -> Option<i64> {
+        let number = Some(sequence_number).filter(|number| *number > 0)?;
+        let mut snapshots = self.snapshots.iter().flatten();
+        snapshots.find(|it| it.sequence_number == Some(number)).map(|it| it.snapshot_id)
+    }
+
+    /// Whether it has the last snapshot of `binding`, or another one with that sequence number.
+    /// `None` if either has expired that snapshot.
+    fn has_last_snapshot(&self, binding: &SourceBinding) -> Option<bool> {
+        Some(self.find_snapshot_id(binding.sequence_number?)? == binding.last_snapshot_id?)
     }
 
     /// From the parent backwards.
@@ -68,30 +94,57 @@ pub(super) fn bind_commit(
     let mut new = SourceBinding {
         commit_id: Some(commit_id),
         metadata_path: Some(reader.resolve_path(location)?),
-        max_sequence_number: Some(commit.last_sequence_number),
+        sequence_number: Some(commit.last_sequence_number),
+        last_snapshot_id: commit.find_snapshot_id(commit.last_sequence_number),
         ..source
     };
     let Some(current) = base.binding.as_ref().filter(|current| current.is_same_source(&new)) else {
         return Ok((base.bind_version(new, &[])?, Vec::new()));
     };
-    // Sequence numbers order the commits of one branch, unless they are equal.
-    let is_ordered = current.abandoned_commit_ids.is_empty()
-        && current.max_sequence_number.is_some_and(|it| it != commit.last_sequence_number);
-    let ancestor_ids = match current.is_known_commit(commit_id) && base.new_epoch.is_none() {
-        true => Vec::new(),
-        false => {
-            let max_read_count = if is_ordered { 0 } else { MAX_READ_COUNT };
-            list_ancestors(reader, commit, max_read_count, |id| current.commit_id == Some(id))?
-        }
-    };
-    if base.new_epoch.is_some() {
+    let base = &legacy::complete_base(reader, base, current, location, commit)?;
+    let current = base.binding.as_ref().unwrap_or(current);
+    let is_forked = commit.has_last_snapshot(current) == Some(false);
+    let ancestor_ids = find_ancestors(reader, base, current, commit_id, commit)?;
+    let is_successor = !is_forked && current.check_successor(&new, &ancestor_ids).is_ok();
+    new.abandoned_commit_ids = current.abandoned_commit_ids.clone();
+    if base.new_epoch.is_some() && !is_successor {
         let kept_ids = [&[commit_id][..], &ancestor_ids].concat();
         new.abandoned_commit_ids = list_abandoned_commits(reader, current, &kept_ids)?;
-    } else {
-        new.abandoned_commit_ids = current.abandoned_commit_ids.clone();
+        new.last_snapshot_id.take_if(|_| !new.abandoned_commit_ids.is_empty());
+    } else if is_forked {
+        let message = "the source's version is on another branch than the synced one";
+        return Err(base.explain_refusal(&Error::new(ErrorKind::StaleMetadata, message)));
+    } else if !new.abandoned_commit_ids.is_empty() && new.sequence_number == current.sequence_number
+    {
+        new.last_snapshot_id = current.last_snapshot_id;
     }
-    new.max_sequence_number = new.max_sequence_number.max(current.max_sequence_number);
     Ok((base.bind_version(new, &ancestor_ids)?, ancestor_ids))
+}
+
+/// The ancestors of `commit` that decide whether it follows `current`, from its parent backwards.
+fn find_ancestors(
+    reader: &LakeReader,
+    base: &SyncBase,
+    current: &SourceBinding,
+    commit_id: u64,
+    commit: &Commit,
+) -> Result<Vec<u64>> {
+    if current.commit_id == Some(commit_id)
+        || (current.is_known_commit(commit_id) && base.new_epoch.is_none())
+    {
+        return Ok(Vec::new());
+    }
+    let order = current.sequence_number.map(|number| commit.last_sequence_number.cmp(&number));
+    let has_last_snapshot = commit.has_last_snapshot(current);
+    if has_last_snapshot == Some(true) && order.is_some_and(Ordering::is_gt) {
+        return Ok(Vec::from_iter(current.commit_id));
+    }
+    // Sequence numbers order the commits of one branch, unless they are equal.
+    let is_ordered = current.abandoned_commit_ids.is_empty()
+        && has_last_snapshot != Some(false)
+        && order.is_some_and(Ordering::is_ne);
+    let max_read_count = if is_ordered { 0 } else { MAX_READ_COUNT };
+    list_ancestors(reader, commit, max_read_count, |id| current.commit_id == Some(id))
 }
 
 /// The commits that are abandoned once the commit and the ancestors in `kept_ids` replace `current`.
@@ -143,12 +196,12 @@ fn list_ancestors(
 }
 
 /// `None` if the file was deleted, is damaged or lies outside the node's sources.
-fn read_commit(reader: &LakeReader, location: &str) -> Result<Option<Commit>> {
+pub(crate) fn read_commit(reader: &LakeReader, location: &str) -> Result<Option<Commit>> {
     reader.try_optional_read(|| Ok(serde_json::from_slice(&read_text(reader, location)?).ok()))
 }
 
 /// The directory is left out, because a client and the log may spell it differently. The time is only
 /// compared for equality: it distinguishes two files that have had one name.
-fn compute_commit_id(location: &str, updated_at_ms: i64) -> u64 {
+pub(crate) fn compute_commit_id(location: &str, updated_at_ms: i64) -> u64 {
     compute_hash(&(Some(get_file_name(location)), updated_at_ms))
 }

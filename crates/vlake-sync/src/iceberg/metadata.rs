@@ -9,7 +9,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use vlake_core::Result;
 
-use super::lineage::Commit;
+use super::lineage::{Commit, SnapshotKey};
 use super::table_metadata::TableMetadata;
 use crate::locations::format_directory;
 use crate::reader::{LakeReader, attach_reservation, create_absent_source_error};
@@ -90,7 +90,9 @@ fn read_metadata_file(
     let content = read_text(reader, &location)?;
     let convert_error = |error| reader.convert_error(&describe_file(&location), error);
     let fields = UsedFields::extract(&content, base_snapshot_id).map_err(convert_error)?;
-    reader.keep_memory(fields.count_bytes() * EXPANSION_FACTOR)?;
+    reader.keep_memory(
+        fields.count_bytes() * EXPANSION_FACTOR + size_of_val(&*fields.snapshot_keys),
+    )?;
     let (metadata, commit) = fields.parse_metadata().map_err(convert_error)?;
     Ok(MetadataFile { location, metadata, commit })
 }
@@ -122,38 +124,38 @@ fn describe_file(location: &str) -> String {
 /// The parts of a metadata file that a sync needs, as JSON text.
 struct UsedFields<'a> {
     snapshots: Vec<&'a RawValue>,
+    /// Of all snapshots.
+    snapshot_keys: Vec<SnapshotKey>,
     other_fields: BTreeMap<String, &'a RawValue>,
 }
 
 impl<'a> UsedFields<'a> {
     fn extract(content: &'a [u8], base_snapshot_id: Option<i64>) -> serde_json::Result<Self> {
-        #[derive(Deserialize)]
-        struct SnapshotKey {
-            #[serde(rename = "snapshot-id")]
-            id: i64,
-        }
         let mut fields: BTreeMap<String, &RawValue> = serde_json::from_slice(content)?;
         let get_text = |name: &str| fields.get(name).copied().map_or("null", RawValue::get);
         let used_ids = [serde_json::from_str(get_text("current-snapshot-id"))?, base_snapshot_id];
         let all_snapshots: Option<Vec<&RawValue>> = serde_json::from_str(get_text("snapshots"))?;
-        let mut snapshots = Vec::new();
+        let (mut snapshots, mut snapshot_keys) = (Vec::new(), Vec::new());
         for snapshot in all_snapshots.into_iter().flatten() {
-            if used_ids.contains(&Some(serde_json::from_str::<SnapshotKey>(snapshot.get())?.id)) {
+            let key: SnapshotKey = serde_json::from_str(snapshot.get())?;
+            if used_ids.contains(&Some(key.snapshot_id)) {
                 snapshots.push(snapshot);
             }
+            snapshot_keys.push(key);
         }
         fields.retain(|name, _| name != "snapshots" && !UNUSED_FIELDS.contains(&name.as_str()));
-        Ok(Self { snapshots, other_fields: fields })
+        Ok(Self { snapshots, snapshot_keys, other_fields: fields })
     }
 
     fn count_bytes(&self) -> usize {
         self.snapshots.iter().chain(self.other_fields.values()).map(|it| it.get().len()).sum()
     }
 
-    fn parse_metadata(&self) -> serde_json::Result<(TableMetadata, Commit)> {
+    fn parse_metadata(self) -> serde_json::Result<(TableMetadata, Commit)> {
         let mut metadata = serde_json::to_value(&self.other_fields)?;
         metadata["snapshots"] = serde_json::to_value(&self.snapshots)?;
-        let commit = Commit::deserialize(&metadata)?;
+        let mut commit = Commit::deserialize(&metadata)?;
+        commit.snapshots = Some(self.snapshot_keys);
         Ok((TableMetadata::parse_json(metadata)?, commit))
     }
 }
@@ -162,7 +164,7 @@ pub(super) fn get_file_name(location: &str) -> &str {
     location.rsplit('/').next().unwrap_or_default()
 }
 
-fn strip_metadata_suffix(name: &str) -> Option<&str> {
+pub(crate) fn strip_metadata_suffix(name: &str) -> Option<&str> {
     METADATA_SUFFIXES.iter().find_map(|suffix| name.strip_suffix(suffix))
 }
 

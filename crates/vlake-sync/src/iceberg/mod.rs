@@ -6,9 +6,9 @@
 mod columns;
 mod deletes;
 mod escaped_names;
-mod lineage;
+pub(crate) mod lineage;
 mod manifests;
-mod metadata;
+pub(crate) mod metadata;
 mod schema;
 mod table_metadata;
 mod types;
@@ -22,7 +22,6 @@ use vlake_table::PartitionValue;
 
 pub(crate) use self::columns::ColumnNames;
 use self::deletes::apply_deletes;
-pub(crate) use self::lineage::identify_source;
 use self::manifests::{
     Entry, Manifest, convert_partition_value, read_manifest_list, reject_encryption,
 };
@@ -68,7 +67,7 @@ pub(crate) fn list_version(
     let schema = &metadata.get_current_schema().columns;
     let snapshot = metadata.current_snapshot_id.and_then(|id| metadata.find_snapshot(id));
     let table_path = reader.resolve_path(&metadata.location)?;
-    let source = identify_source(&metadata.uuid, &table_path);
+    let source = lineage::identify_source(&metadata.uuid, &table_path);
     let (binding, ancestor_ids) = lineage::bind_commit(reader, base, source, &location, &commit)?;
     let is_same_source = base.binding.as_ref().is_some_and(|it| it.is_same_source(&binding));
     let state = State { schema_hash: metadata.schema_hash, paths_hash: table.hash_paths(snapshot) };

@@ -45,8 +45,9 @@ pub(super) struct Snapshot {
 #[derive(Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub(super) struct PartitionField {
-    /// A transform of several columns has none.
     source_id: Option<i32>,
+    /// Format version 3 may have it in place of `source_id`.
+    source_ids: Option<Vec<i32>>,
     transform: String,
 }
 
@@ -133,7 +134,8 @@ impl TableMetadata {
 impl PartitionField {
     /// The id of the column whose unchanged value the partition has.
     pub fn get_identity_column_id(&self) -> Option<i32> {
-        self.source_id.filter(|_| self.transform == "identity")
+        let source_id = self.source_id.or_else(|| self.source_ids.as_ref()?.first().copied());
+        source_id.filter(|_| self.transform == "identity")
     }
 }
 
@@ -161,6 +163,13 @@ mod tests {
         assert_eq!(metadata.uuid, super::super::lineage::NIL_UUID);
         assert_eq!((&*metadata.location, metadata.current_snapshot_id), ("s3://lake/items", None));
         assert!(metadata.get_current_schema().columns.has_field("id"));
+        assert_eq!(metadata.partition_fields[&0][0].get_identity_column_id(), Some(1));
+    }
+
+    #[test]
+    fn identity_partition_may_name_its_column_in_source_ids() {
+        let spec = json!({"spec-id": 0, "fields": [{"transform": "identity", "source-ids": [1]}]});
+        let metadata = parse_metadata(json!({"partition-specs": [spec]})).unwrap();
         assert_eq!(metadata.partition_fields[&0][0].get_identity_column_id(), Some(1));
     }
 

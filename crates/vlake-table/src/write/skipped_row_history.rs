@@ -114,10 +114,11 @@ impl Writer {
         for (&file_id, file) in files.iter().filter(|(_, file)| file.skipped_row_count > 0) {
             let excluded_positions = LakeFile::from_file(file)?.map(|it| it.excluded_positions);
             let deleted_positions = head.get_deleted_skipped_positions(file_id);
-            row_counts.insert(
-                file_id,
-                (excluded_positions.unwrap_or_default() | deleted_positions).len(),
-            );
+            let row_count = match head.has_unrecorded_skipped_deletes(file_id) {
+                true => file.skipped_row_count.into(),
+                false => (excluded_positions.unwrap_or_default() | deleted_positions).len(),
+            };
+            row_counts.insert(file_id, row_count);
         }
         // A table that follows a source takes no deletes by id.
         if head.get_source().is_some() {
@@ -149,6 +150,9 @@ impl Writer {
         }
         if !rows.is_empty() {
             self.add_deleted_rows(head, &histories, rows, &mut row_counts).await?;
+        }
+        for (file_id, row_count) in &mut row_counts {
+            *row_count = u64::from(files[file_id].skipped_row_count).min(*row_count);
         }
         Ok(row_counts)
     }
