@@ -12,7 +12,7 @@ use vlake_core::{Environment, Error, Result};
 
 use crate::directory::DirectoryStore;
 use crate::limiter::TransientFailure;
-use crate::s3::S3Store;
+use crate::s3::{S3Store, record_failed_race};
 use crate::{PutOutcome, S3Options, Store};
 
 const RACING_WRITER_COUNT: u8 = 4;
@@ -127,6 +127,7 @@ async fn run_racing_puts(store: &dyn Store, environment: &Environment) -> Result
         .zip(outcomes)
         .any(|(writer, outcome)| outcome == PutOutcome::Created && content != [writer][..]);
     if has_false_winner || late_outcome == PutOutcome::Created || !is_unchanged {
+        record_failed_race(store).await;
         return Err(Error::invalid_argument(
             "store replaced an object on a put-if-absent (If-None-Match: *), so it would lose commits",
         ));

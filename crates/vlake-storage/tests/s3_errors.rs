@@ -237,6 +237,19 @@ async fn listed_object_that_a_range_read_misses_is_not_lost_behind_a_proxy_of_mi
 }
 
 #[tokio::test]
+async fn range_read_reports_an_absent_object_if_the_credentials_allow_no_other_key() {
+    let handler = async |uri: Uri| match uri.path() {
+        "/bucket/prefix/exports/file" => {
+            (StatusCode::NOT_FOUND, "<Error><Code>NoSuchKey</Code></Error>")
+        }
+        _ => (StatusCode::FORBIDDEN, "<Error><Code>AccessDenied</Code></Error>"),
+    };
+    let store = open_served_store(axum::Router::new().fallback(handler)).await;
+    let error = store.get_range("exports/file", 0..1).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::ObjectNotFound, "{error}");
+}
+
+#[tokio::test]
 async fn listing_skips_invalid_keys_and_markers() {
     let store = open_scripted_store(|_, uri, _| {
         let query = uri.query().unwrap();

@@ -148,8 +148,20 @@ async fn start_server(server: Server) -> (Arc<Mutex<Server>>, Arc<dyn Store>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     Environment::for_test(0).spawn(async { axum::serve(listener, router).await.unwrap() });
-    let store = open_store("s3://bucket", &S3Options::for_endpoint(&endpoint, "key", "secret"));
+    let options = S3Options::for_endpoint(&endpoint, "key", "secret");
+    let store = open_store("s3://bucket/prefix", &options);
     (server, Arc::new(LimitedStore::new(store.unwrap(), Environment::for_test(0))))
+}
+
+#[tokio::test]
+async fn server_that_has_failed_the_first_race_stays_refused() {
+    let (server, store) =
+        start_server(Server { atomic_key_count: Some(0), ..Server::default() }).await;
+    let environment = Environment::for_test(0);
+    check_put_if_absent(&*store, &environment).await.unwrap_err();
+    server.lock().atomic_key_count = None;
+    let error = check_put_if_absent(&*store, &environment).await.unwrap_err();
+    assert!(error.to_string().contains("_checks/not-atomic"), "{error}");
 }
 
 #[tokio::test]
@@ -185,7 +197,7 @@ async fn start_listing_server(
     let mut paths: Vec<String> = (0..50).map(|index| format!("a/images-v2/{index:02}")).collect();
     paths.push("a/images.parquet".into());
     paths.extend((0..1100).map(|index| format!("a/images/{index:04}")));
-    let objects = paths.iter().map(|path| (path.clone(), Bytes::new())).collect();
+    let objects = paths.iter().map(|path| (format!("prefix/{path}"), Bytes::new())).collect();
     let server = Server { objects, get_sort_key: Some(get_sort_key), ..Server::default() };
     let (server, store) = start_server(server).await;
     (server, store, paths)
@@ -216,14 +228,15 @@ async fn listing_starts_at_its_offset_on_a_server_with_byte_order() {
     server.lock().queries.clear();
     assert_eq!(list_paths(&*store, Some(&paths[1149])).await.unwrap(), paths[1150..]);
     let queries = &server.lock().queries;
-    assert!(queries.iter().all(|query| query.get("start-after") == Some(&paths[1149])));
+    let expected = format!("prefix/{}", paths[1149]);
+    assert!(queries.iter().all(|query| query.get("start-after") == Some(&expected)));
 }
 
 #[tokio::test]
 async fn listing_out_of_order_fails_and_the_next_one_is_sorted() {
     let (server, store, mut paths) = start_listing_server(ORDER_WITH_ONE_INVERSION).await;
     paths.insert(0, "a/first/file".into());
-    server.lock().objects.insert(paths[0].clone(), Bytes::new());
+    server.lock().objects.insert(format!("prefix/{}", paths[0]), Bytes::new());
     assert_eq!(list_paths(&*store, None).await.unwrap_err().kind(), ErrorKind::Unavailable);
     assert!(list_paths(&*store, None).await.unwrap() == paths);
 }

@@ -35,8 +35,8 @@ impl S3Store {
         if is_atomic && record?.is_none() {
             return Ok(());
         }
-        if !is_atomic && let Err(error) = self.put(FAILURE_PATH, FAILURE_CONTENT.into()).await {
-            tracing::warn!(%error, "cannot record that the store has failed its check");
+        if !is_atomic {
+            record_failed_race(self).await;
         }
         Err(Error::invalid_argument(format!(
             "store has accepted two concurrent put-if-absent requests (If-None-Match: *) for one \
@@ -85,6 +85,13 @@ impl S3Store {
             return Ok(winner_count);
         }
         Err(failure.unwrap_or_else(|| Error::unavailable(format!("puts of {path:?} timed out"))))
+    }
+}
+
+/// Makes the later checks of `store` fail too.
+pub(crate) async fn record_failed_race(store: &dyn Store) {
+    if let Err(error) = store.put(FAILURE_PATH, FAILURE_CONTENT.into()).await {
+        tracing::warn!(%error, "cannot record that the store has failed its check");
     }
 }
 

@@ -35,6 +35,7 @@ use tokio::time::sleep;
 use vlake_core::{Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use self::atomicity::record_failed_race;
 use self::credentials::BackgroundCredentials;
 use self::errors::{convert_error, get_status, ignore_absence};
 use self::key_locks::{Condition, KeyLockDetection};
@@ -46,6 +47,7 @@ use self::options::{get_endpoint, is_directory_bucket};
 use self::part_hedging::PartHedging;
 use self::pools::PoolCheck;
 use self::prepared_uploads::PreparedUploads;
+use crate::limiter::TransientFailure;
 use crate::progress::Progress;
 use crate::store::{
     create_not_found_error, create_range_error, create_unreadable_error, format_directory,
@@ -218,7 +220,12 @@ impl Store for S3Store {
             return Ok(content);
         }
         // MinIO also misses an object whose drives are offline. A source gets no put that would detect it.
-        if !self.detect_key_locks().await? || self.find_listed_etag(path).await?.is_none() {
+        let is_minio = match self.detect_key_locks().await {
+            // A source's credentials need not allow that request, and MinIO names itself also in a refusal.
+            Err(error) if error.get_source::<TransientFailure>().is_none() => false,
+            result => result?,
+        };
+        if !is_minio || self.find_listed_etag(path).await?.is_none() {
             return Err(create_not_found_error(path));
         }
         let content = self.get_range_if_present(path, &range).await?;
