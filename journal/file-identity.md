@@ -36,4 +36,8 @@ Now every such file is compared whole. The bound on one call stays, because the 
 files are read again next time. A file above 1 GiB is compared in one call, as it was validated in one. Each page lists up to 100,000 objects again.
 None of this was timed.
 
+**A page must end before the client's timeout.** At first only its size was bounded, and the node dropped the work with the call. So on a slow store no retry made progress, while the
+results in memory had survived one. An independent tester (a model) listed 1,500 touched files on a mock with 80 ms for a read and a timeout of 1.2 s: the earlier code finished in 2 attempts, and
+the new one not in 8. A page now begins no comparison after 10 s. That does not bound one large file, so the comparison and its commit also go on without the caller.
+
 A removed file is still compared in each run, whatever its tag, because a wrong "unchanged" would silently omit new rows.

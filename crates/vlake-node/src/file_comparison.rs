@@ -4,12 +4,15 @@
 //! its checksums, and its tag is then committed, so that no node reads it again. See journal/file-identity.md.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::Semaphore;
+use futures::future::OptionFuture;
+use futures::{StreamExt, stream};
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::Instant;
 use vlake_api::Registration;
 use vlake_catalog::{DataFile, Operation, Snapshot};
-use vlake_core::{ErrorKind, FileId, Result};
+use vlake_core::{Error, ErrorKind, FileId, Result};
 use vlake_storage::ObjectMetadata;
 use vlake_table::measure_footer_size_bytes;
 
@@ -22,6 +25,8 @@ const COMPARISON_PERMIT_COUNT: usize = 64;
 const PERMIT_SIZE_BYTES: u64 = 1 << 20;
 /// Bounds the records that a page holds, and its requests if the files are small.
 const MAX_COMPARED_FILE_COUNT: usize = 10_000;
+/// A page begins no comparison after this time, so that it ends before a client's timeout on a slow store.
+const MAX_START_DELAY: Duration = Duration::from_secs(10);
 
 /// An object that only its content can tell from the table's file at its path.
 struct Comparison {
@@ -29,6 +34,7 @@ struct Comparison {
     index: usize,
     file_id: FileId,
     record: DataFile,
+    version_tag: u64,
     is_removed: bool,
 }
 
@@ -47,22 +53,34 @@ impl Node {
         let (table, head) = self.open_snapshot(table, None).await?;
         let (mut registrations, comparisons) =
             self.plan_comparisons(&head, objects, is_named, removed_paths).await?;
-        let mut tags = Vec::new();
-        for Comparison { index, file_id, is_removed, .. } in
-            self.select_unchanged_files(&head, comparisons).await?
-        {
+        let node = self.clone();
+        let compare = async move {
+            let (unchanged, next_index) = node.select_unchanged_files(&head, comparisons).await?;
+            let registered = unchanged.iter().filter(|it| !it.is_removed);
+            let tags = Vec::from_iter(registered.map(|it| (it.file_id, it.version_tag)));
+            // The tags only save later reads, so a table that accepts no commit is listed too.
+            if may_commit
+                && !tags.is_empty()
+                && let commit = table.commit(&head, Operation::UpdateFileTags { tags })
+                && let Err(error) = run_call("the commit", commit).await
+            {
+                tracing::warn!(table = table.get_name(), %error, "cannot record the tags of verified files");
+            }
+            Result::Ok((unchanged, next_index))
+        };
+        let (unchanged, next_index) = if may_commit {
+            // One large file can outlast every attempt of a client, so the work goes on without its caller.
+            let (sender, receiver) = oneshot::channel();
+            self.shared.environment.spawn(async move { drop(sender.send(compare.await)) });
+            receiver.await.map_err(|_| Error::unavailable("the node is stopping"))??
+        } else {
+            compare.await?
+        };
+        for Comparison { index, is_removed, .. } in unchanged {
             registrations[index] =
                 if is_removed { Registration::Removed } else { Registration::Registered };
-            tags.extend((!is_removed).then_some((file_id, objects[index].version_tag)));
         }
-        // The tags only save later reads, so a table that accepts no commit is listed too.
-        if may_commit
-            && !tags.is_empty()
-            && let commit = table.commit(&head, Operation::UpdateFileTags { tags })
-            && let Err(error) = run_call("the commit", commit).await
-        {
-            tracing::warn!(table = table.get_name(), %error, "cannot record the tags of verified files");
-        }
+        registrations.truncate(next_index.unwrap_or(usize::MAX));
         Ok(registrations)
     }
 
@@ -104,30 +122,43 @@ impl Node {
                 if is_full && !comparisons.is_empty() {
                     break;
                 }
-                comparisons.push(Comparison { index, file_id, record, is_removed });
+                let version_tag = object.version_tag;
+                comparisons.push(Comparison { index, file_id, record, version_tag, is_removed });
             }
             registrations.push(if is_removed { Registration::New } else { Registration::Changed });
         }
         Ok((registrations, comparisons))
     }
 
+    /// Returns the unchanged files, and the index of the first object whose comparison could not begin
+    /// within `MAX_START_DELAY`.
     async fn select_unchanged_files(
         &self,
         head: &Snapshot,
         comparisons: Vec<Comparison>,
-    ) -> Result<Vec<Comparison>> {
+    ) -> Result<(Vec<Comparison>, Option<usize>)> {
         let (reader, permits) =
             (&self.create_reader(head), &Semaphore::new(COMPARISON_PERMIT_COUNT));
-        let compare = |comparison: Comparison| async move {
+        let deadline = Instant::now() + MAX_START_DELAY;
+        let compare = |(number, comparison): (usize, Comparison)| async move {
             let _permits = permits.acquire_many(count_permits(&comparison.record)).await;
-            match reader.verify_file(&comparison.record).await {
-                Err(error) if error.kind() == ErrorKind::Corrupt => Ok(None),
-                result => result.map(|()| Some(comparison)),
-            }
+            let is_started = number == 0 || Instant::now() < deadline;
+            let verification = is_started.then(|| reader.verify_file(&comparison.record));
+            let result = OptionFuture::from(verification).await;
+            (comparison, result)
         };
-        let results = stream::iter(comparisons).map(compare).buffered(COMPARISON_PERMIT_COUNT);
-        let results: Vec<_> = results.try_collect().await?;
-        Ok(results.into_iter().flatten().collect())
+        let results = stream::iter(comparisons).enumerate().map(compare);
+        let mut results = results.buffered(COMPARISON_PERMIT_COUNT).boxed();
+        let mut unchanged = Vec::new();
+        while let Some((comparison, result)) = results.next().await {
+            match result {
+                None => return Ok((unchanged, Some(comparison.index))),
+                Some(Ok(())) => unchanged.push(comparison),
+                Some(Err(error)) if error.kind() == ErrorKind::Corrupt => {}
+                Some(Err(error)) => return Err(error),
+            }
+        }
+        Ok((unchanged, None))
     }
 }
 

@@ -169,3 +169,58 @@ async fn page_ends_at_the_compared_size_and_verified_files_do_not_count_again() 
         assert_eq!(pages.len(), expected_page_count);
     }
 }
+
+/// Registers `file_count` files and changes their tags. Each read of one then takes `read_time`.
+async fn start_node_with_touched_files(
+    file_count: usize,
+    read_time: Duration,
+) -> (Node, ListStoreFilesRequest) {
+    let (node, store) = start_node(std::iter::empty()).await;
+    let request = serde_json::from_value(json!({"name": "media", "dimension": 2})).unwrap();
+    node.create_table(request, None).await.unwrap();
+    let rows = json!({"rows": [{"id": 1, "vector": [1, 2]}]}).to_string();
+    node.append("media", RowFormat::Json, rows.into(), None).await.unwrap();
+    let content = store.get(&store.list_all("media/data").await.unwrap()[0].path).await.unwrap();
+    let paths = Vec::from_iter((0..file_count).map(|index| format!("export/{index:03}.parquet")));
+    let put_files = async || {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        for path in &paths {
+            store.put(path, content.clone()).await.unwrap();
+        }
+    };
+    put_files().await;
+    node.add_files("media", paths.clone(), None).await.unwrap();
+    put_files().await;
+    store.set_fault_hook(move |request| {
+        let is_file_read = request.kind == RequestKind::Get && request.path.ends_with(".parquet");
+        is_file_read.then(|| Fault::PauseBefore(Box::pin(tokio::time::sleep(read_time))))
+    });
+    let (prefix, table) = ("export".into(), Some("media".into()));
+    (node, ListStoreFilesRequest { prefix, after: None, table })
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_page_of_a_slow_comparison_ends_within_the_timeout_of_a_client() {
+    let (node, mut request) = start_node_with_touched_files(300, Duration::from_secs(2)).await;
+    let mut files = Vec::new();
+    while files.is_empty() || request.after.is_some() {
+        let page = node.list_store_files(request.clone(), false);
+        let page = tokio::time::timeout(Duration::from_secs(60), page).await.unwrap().unwrap();
+        files.extend(page.files);
+        request.after = page.next_after;
+    }
+    assert_eq!(files.len(), 300);
+    assert!(files.iter().all(|file| file.registration == Some(Registration::Registered)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn comparison_that_outlasts_its_caller_is_not_repeated() {
+    let read_time = Duration::from_secs(10);
+    let (node, request) = start_node_with_touched_files(1, read_time).await;
+    let list_files =
+        || tokio::time::timeout(read_time / 2, node.list_store_files(request.clone(), true));
+    list_files().await.expect_err("the file is not read");
+    tokio::time::sleep(read_time).await;
+    let page = list_files().await.expect("the file is read again").unwrap();
+    assert_eq!(page.files[0].registration, Some(Registration::Registered));
+}
