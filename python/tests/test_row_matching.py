@@ -96,6 +96,29 @@ def test_compaction_with_a_renamed_column_reorders_no_rows(create_table, store):
     assert table.get([1], columns=["state"])["state"].to_pylist() == ["a", "b"]
 
 
+@pytest.mark.parametrize(
+    ("old_values", "new_columns"),
+    [
+        ([{"a": 1}, {"a": 2}], {"value": [{"b": 2}, {"b": 1}]}),
+        ([1, 2], {"value": pa.nulls(2, pa.int64()), "number": [2, 1]}),
+        ([1, 2], {"value": ["2", "1"]}),
+    ],
+    ids=["renamed field", "renamed beside nulls", "converted"],
+)
+def test_compaction_with_a_changed_column_reorders_no_rows(
+    create_table, store, old_values, new_columns
+):
+    table = create_table(2)
+    old_rows = create_rows([1, 1, 2, 2], value=old_values * 2, region=["a", "a", "a", "b"])
+    table.add_files(old_path := write_file(store, f"{table.name}-old.parquet", old_rows))
+    rows = create_rows([1, 1], region=["a", "a"], **new_columns)
+    with pytest.raises(vlake.InvalidArgumentError, match="their order cannot be kept"):
+        table.add_files(write_file(store, f"{table.name}.parquet", rows), remove=old_path)
+    rows = create_rows([2, 2], region=["b", "a"], **new_columns)
+    table.add_files(write_file(store, f"{table.name}.parquet", rows), remove=old_path)
+    assert table.get([2], columns=["region"])["region"].to_pylist() == ["a", "b"]
+
+
 def test_compaction_may_drop_the_column_that_tells_two_rows_apart(create_table, store):
     table = create_table(2)
     path = write_file(store, f"{table.name}.parquet", create_rows([1, 1], job=[7, 7]))

@@ -426,7 +426,10 @@ impl<'a> Comparison<'a> {
             let hash_exact =
                 |side, row| combine_hashes(&fingerprints[&(side, row)], &names, |it| it.exact);
             let first_part_index = matcher.undecided_groups.len();
-            let mut result = matcher.split_group(group, hash_normalized);
+            let (changed, mut result) = match matcher.split_off_equal_rows(group, hash_normalized) {
+                Ok(changed) => (changed, Ok(())),
+                Err(location) => (Group::default(), Err(location)),
+            };
             // NaN differs from null only among added rows that have kept that difference.
             for part in matcher.undecided_groups.split_off(first_part_index) {
                 let hashes = part.added.iter().map(|row| hash_exact(Side::Added, *row));
@@ -435,7 +438,17 @@ impl<'a> Comparison<'a> {
                     _ => result = result.and(matcher.split_group(part, hash_exact)),
                 }
             }
-            // A renamed column may be all that tells a deleted row from the others, or two live rows apart.
+            match compared {
+                Compared::OtherColumns if changed.live.len() > 1 => {
+                    let names = select_unchanged_names(&changed, &names, &fingerprints);
+                    let hash_unchanged = |side, row| {
+                        combine_hashes(&fingerprints[&(side, row)], &names, |it| it.normalized)
+                    };
+                    result = result.and(matcher.split_group(changed, hash_unchanged));
+                }
+                _ => matcher.match_in_order(&changed),
+            }
+            // A renamed or changed column may be all that tells a deleted row from the others, or two live rows apart.
             for part in &matcher.undecided_groups[first_part_index..] {
                 let has_distinct_rows = |side, names| {
                     let rows = part.iterate_rows().filter(|row| row.0 == side);
@@ -473,8 +486,8 @@ impl<'a> Comparison<'a> {
         let (path, id) = self.locate_added_row(location).await?;
         Ok(Error::invalid_argument(format!(
             "several rows with id {} have one vector, and differ only in columns that have other \
-             names in {path:?} than in remove, so their order cannot be kept. Also keep such a \
-             column under its old name, or first replace these rows by an upsert",
+             names or values in {path:?} than in remove, so their order cannot be kept. Also keep \
+             such a column with its old name and values, or first replace these rows by an upsert",
             RowIdRef::from(&id)
         )))
     }
@@ -488,6 +501,25 @@ impl<'a> Comparison<'a> {
             RowIdRef::from(&id)
         )))
     }
+}
+
+/// Those of `names` in which the added rows of `group` have every value of its live rows.
+fn select_unchanged_names(
+    group: &Group,
+    names: &BTreeSet<Arc<str>>,
+    fingerprints: &BTreeMap<(Side, Location), Fingerprint>,
+) -> BTreeSet<Arc<str>> {
+    let is_unchanged = |name: &&Arc<str>| {
+        let names = BTreeSet::from([Arc::clone(name)]);
+        let hash_values = |side| {
+            let rows = group.iterate_rows().filter(|row| row.0 == side);
+            let hashes =
+                rows.map(|row| combine_hashes(&fingerprints[&row], &names, |it| it.normalized));
+            BTreeSet::from_iter(hashes)
+        };
+        hash_values(Side::Removed).is_subset(&hash_values(Side::Added))
+    };
+    names.iter().filter(is_unchanged).cloned().collect()
 }
 
 /// The first of `lost_files` in which a tombstone hides `id`, whether or not the file has that id.

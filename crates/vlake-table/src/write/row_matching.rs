@@ -109,13 +109,23 @@ impl Matcher {
         self.matches.extend(group.added.iter().copied().zip(matches));
     }
 
-    /// Divides `group` into those with equal fingerprints. If a deleted row has no copy, it fails with
-    /// an added row that may be a changed one: it equals no removed row, or is a surplus copy of one.
+    /// As [`Self::split_off_equal_rows`], and matches the remaining rows in their order.
     pub fn split_group(
         &mut self,
         group: Group,
         get_fingerprint: impl Fn(Side, Location) -> u64,
     ) -> Result<(), Location> {
+        self.split_off_equal_rows(group, get_fingerprint).map(|rest| self.match_in_order(&rest))
+    }
+
+    /// Divides `group` into those with equal fingerprints, and returns the live and the added rows that
+    /// equal none of the other side. If a deleted row has no copy, it fails with an added row that may be
+    /// a changed one: it equals no removed row, or is a surplus copy of one.
+    pub fn split_off_equal_rows(
+        &mut self,
+        group: Group,
+        get_fingerprint: impl Fn(Side, Location) -> u64,
+    ) -> Result<Group, Location> {
         let mut parts: BTreeMap<u64, Group> = BTreeMap::new();
         for &row in &group.live {
             parts.entry(get_fingerprint(Side::Removed, row)).or_default().live.push(row);
@@ -141,9 +151,8 @@ impl Matcher {
         let has_no_copy =
             |row: &Location| parts[&get_fingerprint(Side::Removed, *row)].added.is_empty();
         changed.live = group.live.into_iter().filter(has_no_copy).collect();
-        self.match_in_order(&changed);
         parts.into_values().for_each(|part| self.add_group(part));
-        Ok(())
+        Ok(changed)
     }
 }
 
