@@ -20,6 +20,9 @@ SeaweedFS 4.18 is atomic, but a put that meets a locked key sleeps before it tri
 - **The races run below the limiter.** Its minimum limit is 8 small requests, and a queue starts the puts of a race at different times.
 - **Only S3 pays.** A directory gets its atomicity from the kernel, and MinIO has [its own trials](bug-minio-with-two-pools-loses-acknowledged-appends.md). Both send no further request.
 - **A failure is recorded in the store.** moto failed 1 of 300 races (*audit*), and no check that fits in a start detects that reliably. With the record, one detection by any node stops all later starts.
+- **Throttled races are paced.** At first a round without an outcome failed the check, and the limiter began all 64 races again. On an atomic mock with a limit of 50 writes a second, the node sent
+  154,000 requests, left 1,584 objects and exited after 64 s (an independent tester, a model). Now each round follows after a second, with one race more than the last one decided, and failed deletes are repeated.
+  A race whose second put was throttled counts only in a round in which every race had a winner, because a limit on all writes would otherwise pass a server without a lock.
 - **The first race records its failure too.** It did not at first, so a server that failed only that race passed the next start. An independent tester (a model) showed that on a mock.
 - **Not built: a record of a success.** It would make later starts free, but would survive a downgrade of the server and a copy of the store.
 - **Not built: withholding the last byte of each body** until all requests are sent. That exposed SeaweedFS 4.09 in 100 of 100 races (*audit*). `object_store` takes only

@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use md5::{Digest, Md5};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use vlake_core::{Environment, ErrorKind};
 use vlake_storage::{LimitedStore, Part, S3Options, Store, check_put_if_absent, open_store};
 
@@ -35,6 +35,10 @@ struct Server {
     conditional_keys: Vec<String>,
     /// The status of a conditional put of an existing key, if not 412.
     conflict_status: Option<u16>,
+    /// Further puts and deletes within a second get 503.
+    max_writes_per_second: Option<usize>,
+    write_times: Vec<Instant>,
+    request_count: usize,
     has_md5_etags: bool,
     /// For the next attempt of a part.
     part_delay: Duration,
@@ -53,7 +57,9 @@ impl Server {
         headers: &HeaderMap,
         body: Bytes,
     ) -> (u16, String, Bytes) {
+        self.request_count += 1;
         let (status, body) = match method {
+            Method::PUT | Method::DELETE if !self.admit_write() => (503, Bytes::new()),
             _ if query.contains_key("list-type") => self.list_objects(query),
             _ if query.contains_key("uploads") => (200, "<R><UploadId>1</UploadId></R>".into()),
             Method::PUT if query.contains_key("uploadId") => {
@@ -79,6 +85,13 @@ impl Server {
             },
         };
         (status, "1".into(), body)
+    }
+
+    fn admit_write(&mut self) -> bool {
+        self.write_times.retain(|time| time.elapsed() < Duration::from_secs(1));
+        let is_admitted = self.max_writes_per_second.is_none_or(|it| self.write_times.len() < it);
+        self.write_times.extend(is_admitted.then(Instant::now));
+        is_admitted
     }
 
     fn put_object(&mut self, key: &str, headers: &HeaderMap, content: Bytes) -> u16 {
@@ -181,12 +194,29 @@ async fn server_that_fails_only_the_last_race_is_refused_until_its_record_is_del
 
 #[tokio::test]
 async fn atomic_server_passes_with_any_status_for_a_conflict_and_keeps_no_object() {
-    for status in [412, 409, 429] {
+    for status in [412, 409, 429, 503] {
         let (server, store) =
             start_server(Server { conflict_status: Some(status), ..Server::default() }).await;
         check_put_if_absent(&*store, &Environment::for_test(0)).await.unwrap();
         let server = server.lock();
         assert_eq!((server.objects.len(), server.conditional_keys.len()), (0, 65), "{status}");
+    }
+}
+
+#[tokio::test]
+async fn server_that_limits_its_writes_passes_only_if_it_is_atomic_and_keeps_no_object() {
+    // The second server fails only races that its limit has postponed.
+    for (atomic_key_count, is_accepted) in [(None, true), (Some(45), false)] {
+        let max_writes_per_second = Some(40);
+        let server = Server { max_writes_per_second, atomic_key_count, ..Server::default() };
+        let (server, store) = start_server(server).await;
+        let result = check_put_if_absent(&*store, &Environment::for_test(0)).await;
+        let expected = (!is_accepted).then_some(ErrorKind::InvalidArgument);
+        assert_eq!(result.err().map(|error| error.kind()), expected);
+        let server = server.lock();
+        let expected = Vec::from_iter((!is_accepted).then_some("prefix/_checks/not-atomic"));
+        assert_eq!(Vec::from_iter(server.objects.keys()), expected);
+        assert!(server.request_count < 2000, "{}", server.request_count);
     }
 }
 
