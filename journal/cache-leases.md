@@ -40,8 +40,12 @@ This replaces the call `query.evict_purged_rows`, the records of the standalone 
   when an address is ambiguous.
 - **The first lease lasts 20 s,** and the node extends it as soon as it has started. A process that is ended during its start has no chance to delete it.
 - **A node without a lease may cache while it reads the log.** The first idea was to keep its caches empty until it has a lease again. Then a store that is full for an hour would make every
-  search cold, and the index would be loaded and dropped in a loop. Such a node now probes each log every 2 s, evicts after a purge like any other, and clears a
-  table whose probe fails. No purge waits for it, so it can be some seconds late. It must have been unable to write for a whole lease while another node could.
+  search cold, and the index would be loaded and dropped in a loop. Such a node now probes each log every second, evicts after a purge like any other, and clears a
+  table whose probe fails. At first no purge waited for it, so it could evict after `done`. A completion now waits 3 s after the collection, which covers two probes. Waiting only beside an expired
+  lease was rejected: that object is deleted later, and a node whose first put has failed has none.
+- **A lock file proves that a process has ended.** A node that was killed and started again at another port, as each Python connection to a store is, delayed purges by an hour. Each node now locks
+  a file in the temporary directory, and a node that can lock another's file deletes that lease. A process id in the lease was rejected, because a missing process proves nothing between containers or cloned
+  machines. A killed node leaves its empty file until a node of that store finds it.
 - **A restart keeps the part of the disk cache that the current index refers to.** Deleting all of it would be simpler, but a rolling restart would then read the whole index
   again. The node removes the rest before it is ready, and after 60 s at the latest, also if it could not open all tables.
 
@@ -53,6 +57,7 @@ This replaces the call `query.evict_purged_rows`, the records of the standalone 
 - **The restart of the index work panicked,** because the indexer registered its service a second time. A standalone node that resumes that work after a cluster has
   stopped takes the same path, so it had this bug before.
 - **The tests searched the disk cache for a whole id.** A checksum between two blocks divides about one id in 20, and the search then found nothing before the purge. They search for each half.
+- **A query node with a disk cache never acknowledged beside an unreadable table,** because it kept the objects of the tables that it had not opened. That now holds only during its start.
 - **Retrying the lease's deletion for 5 s** made each stop during an outage that slow. It is tried three times now.
 
 ## Cost
@@ -64,6 +69,3 @@ reads all leases about every 2 s, and so does each status call. A purge has one 
 
 `cache_leases.rs` in `vlake-node`, `python/tests/test_cache_leases.py`, and the MinIO test of the first bug above. The simulator's nodes have leases of 20 s, so its crashes and outages let
 some expire, and it still requires that each purge ends.
-
-One tester's script lost its precondition. It kills a node during a backup, starts another at a new address, and waits for a purge, which now waits for the killed node's lease.
-It passes if the first node has `--cache-lease-seconds 10`. `backup_after_one_that_stopped_before_its_sweep_deletes_purged_rows` in `vlake-node` checks the same promise.

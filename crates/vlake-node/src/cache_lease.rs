@@ -4,6 +4,7 @@
 //! own clock from before the put, and takes it for lost after three quarters of its duration.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,8 @@ use tokio::time::{Instant, sleep, timeout};
 use vlake_cluster::{Lease, LeaseHolder, LiveLease, list_live_leases};
 use vlake_core::{Environment, Error, Result, SnapshotId};
 use vlake_storage::Store;
+
+use crate::lease_lock::LeaseLocks;
 
 /// Of the first put. A process that ends during its start then delays a purge only this long.
 const STARTUP_DURATION: Duration = Duration::from_secs(20);
@@ -27,6 +30,7 @@ const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct CacheLease {
     store: Arc<dyn Store>,
     holder: LeaseHolder,
+    locks: Option<LeaseLocks>,
     lease: Mutex<Lease>,
     is_changed: Notify,
     /// `None` while the node has no lease.
@@ -46,9 +50,12 @@ impl CacheLease {
         address: &str,
         is_standalone: bool,
         duration: Duration,
+        lock_directory: Option<PathBuf>,
     ) -> Self {
+        let holder = LeaseHolder::new(address, environment.generate_u64());
         Self {
-            holder: LeaseHolder::new(address, environment.generate_u64()),
+            locks: lock_directory.map(|directory| LeaseLocks::new(directory, &holder)),
+            holder,
             store,
             lease: Mutex::new(Lease { is_standalone, duration, purges: BTreeMap::new() }),
             is_changed: Notify::new(),
@@ -72,6 +79,11 @@ impl CacheLease {
         self.losses.subscribe()
     }
 
+    /// Makes the node drop all that it holds.
+    pub fn report_loss(&self) {
+        self.losses.send_replace(());
+    }
+
     /// Returns when the store has the acknowledgement.
     pub async fn acknowledge_purge(&self, table_uuid: u128, snapshot: SnapshotId) {
         if self.lease.lock().purges.insert(table_uuid, snapshot) != Some(snapshot) {
@@ -92,7 +104,7 @@ impl CacheLease {
         table_uuid: u128,
         snapshot: SnapshotId,
     ) -> Result<Vec<String>> {
-        let leases = list_live_leases(&*self.store).await?.into_iter();
+        let leases = self.list_running_leases().await?.into_iter();
         let is_waiting = |it: &LiveLease| it.lease.purges.get(&table_uuid) < Some(&snapshot);
         Ok(leases.filter(is_waiting).map(|it| it.name).collect())
     }
@@ -113,17 +125,17 @@ impl CacheLease {
             )));
         }
         tracing::info!(node = name, "releasing the cache lease of a node that is gone");
-        holder.delete_lease(&*self.store).await
+        self.delete_lease(holder).await
     }
 
     /// Ends the renewals and deletes the lease. After a failure, the lease expires.
     pub async fn release(&self) {
         let release = async {
             *self.is_released.lock().await = true;
-            let mut result = self.holder.delete_lease(&*self.store).await;
+            let mut result = self.delete_lease(&self.holder).await;
             for _ in 1..DELETION_ATTEMPT_COUNT {
                 if result.is_err() {
-                    result = self.holder.delete_lease(&*self.store).await;
+                    result = self.delete_lease(&self.holder).await;
                 }
             }
             result
@@ -165,12 +177,32 @@ impl CacheLease {
     /// An address identifies a member, so an earlier member with this node's address has ended.
     async fn release_predecessors(&self) -> Result<()> {
         let is_member = !self.lease.lock().is_standalone;
-        for LiveLease { holder, lease, .. } in list_live_leases(&*self.store).await? {
+        for LiveLease { holder, lease, .. } in self.list_running_leases().await? {
             let is_predecessor = holder.address == self.holder.address && holder != self.holder;
             if is_predecessor && is_member && !lease.is_standalone {
-                holder.delete_lease(&*self.store).await?;
+                self.delete_lease(&holder).await?;
             }
         }
+        Ok(())
+    }
+
+    /// Deletes and leaves out the leases of the processes that have ended on this machine.
+    async fn list_running_leases(&self) -> Result<Vec<LiveLease>> {
+        let has_ended = |lease: &LiveLease| {
+            lease.holder != self.holder
+                && self.locks.as_ref().is_some_and(|locks| locks.has_ended(&lease.holder))
+        };
+        let leases = list_live_leases(&*self.store).await?.into_iter();
+        let (ended_leases, leases): (Vec<_>, _) = leases.partition(has_ended);
+        for lease in ended_leases {
+            self.delete_lease(&lease.holder).await?;
+        }
+        Ok(leases)
+    }
+
+    async fn delete_lease(&self, holder: &LeaseHolder) -> Result<()> {
+        holder.delete_lease(&*self.store).await?;
+        self.locks.iter().for_each(|locks| locks.remove_file(holder));
         Ok(())
     }
 
@@ -199,7 +231,7 @@ impl CacheLease {
         if self.deadline.lock().take_if(|deadline| *deadline <= Instant::now()).is_some() {
             tracing::warn!("the cache lease was not renewed in time: clearing the caches");
             metrics::counter!("vlake_cache_lease_losses_total").increment(1);
-            self.losses.send_replace(());
+            self.report_loss();
         }
     }
 }

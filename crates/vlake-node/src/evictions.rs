@@ -24,7 +24,10 @@ const EVICTION_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// The members of a cluster together read the leases about once in this time while a purge waits.
 const COMPLETION_INTERVAL: Duration = Duration::from_secs(2);
 /// A node without a lease reads each table's log this often, and waits this long for it.
-const HEAD_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+const HEAD_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A purge is done this long after its collection at the earliest. Within two of those intervals, a node
+/// without a lease has read of it or cleared its caches. The rest is slack for its clock and that work.
+const COMPLETION_DELAY: Duration = HEAD_CHECK_INTERVAL.saturating_mul(3);
 
 pub(crate) struct Evictions {
     pub environment: Environment,
@@ -77,17 +80,23 @@ impl Evictions {
         future::join(self.follow_purges(&table), self.check_head_without_lease(&table)).await;
     }
 
-    /// No purge waits for a node without a lease. It may refill its caches only while it can read the
-    /// log, as on a store that is full, because it then learns of a purge by itself.
+    /// A purge waits only [`COMPLETION_DELAY`] for a node without a lease. It may refill its caches only
+    /// while it can read the log, as on a store that is full, because it then learns of a purge by itself.
     async fn check_head_without_lease(&self, table: &Table) {
+        let mut was_readable = false;
         loop {
-            sleep(HEAD_CHECK_INTERVAL).await;
-            if !self.lease.is_held()
-                && !matches!(timeout(HEAD_CHECK_INTERVAL, table.get_fresh_head()).await, Ok(Ok(_)))
-                && !self.lease.is_held()
-            {
+            let interval = sleep(HEAD_CHECK_INTERVAL);
+            let is_readable = !self.lease.is_held()
+                && matches!(timeout(HEAD_CHECK_INTERVAL, table.get_fresh_head()).await, Ok(Ok(_)));
+            if !is_readable && !self.lease.is_held() {
+                if was_readable {
+                    // The index work may have loaded rows too.
+                    self.lease.report_loss();
+                }
                 self.query_engine.clear_caches(Some(table.get_name())).await;
             }
+            was_readable = is_readable;
+            interval.await;
         }
     }
 
@@ -105,9 +114,11 @@ impl Evictions {
             let progress = get_progress(&heads.borrow_and_update());
             let finish_purge = async {
                 if let Some((uuid, snapshot, completed_snapshot)) = progress {
+                    let completion_delay = sleep(COMPLETION_DELAY);
                     self.evict_rows(table).await;
                     if completed_snapshot < Some(snapshot) {
                         self.lease.acknowledge_purge(uuid, snapshot).await;
+                        completion_delay.await;
                         self.complete_purge(table, uuid, snapshot).await;
                     }
                     self.lease.remove_acknowledgement(uuid);

@@ -11,6 +11,7 @@ mod file_comparison;
 mod files;
 mod hints;
 mod index_role;
+mod lease_lock;
 mod legacy;
 mod loads;
 mod maintenance;
@@ -150,6 +151,7 @@ impl Node {
             &address,
             options.is_standalone,
             options.cache_lease_duration,
+            options.lock_directory,
         ));
         future::join(lease.acquire(), cluster.join(MemberState::Warming)).await;
 

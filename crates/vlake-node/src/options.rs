@@ -1,5 +1,6 @@
 //! A node's settings, and the division of its memory limit.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use vlake_catalog::CatalogOptions;
@@ -35,6 +36,9 @@ pub struct NodeOptions {
     /// A purge waits this long for a node that has stopped without notice. A node that cannot write to the
     /// store for three quarters of it clears its caches.
     pub cache_lease_duration: Duration,
+    /// A node holds a lock file here, so that no purge waits for a killed node of the same machine.
+    /// `None` suits a node that is not a process of its own.
+    pub lock_directory: Option<PathBuf>,
     /// Bounds the decoding and encoding of all writes in flight.
     pub write_memory_bytes: usize,
     /// Bounds the results of all large searches in flight, apart from `exact` ones.
@@ -60,6 +64,7 @@ impl NodeOptions {
             is_standalone: false,
             disk_cache: None,
             cache_lease_duration: Duration::from_secs(3600),
+            lock_directory: None,
             write_memory_bytes: plan.write_bytes,
             result_memory_bytes: plan.result_bytes,
             exact_result_memory_bytes: plan.exact_result_bytes,

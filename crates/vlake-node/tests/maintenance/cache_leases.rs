@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
+use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 use vlake_api::{PurgePhase, PurgeRequest, PurgeStatus, SearchRequest};
 use vlake_cluster::Role;
@@ -99,6 +100,40 @@ async fn node_without_a_lease_caches_only_while_it_can_read_the_log() {
     reader.store.0.set_outage(true);
     sleep(Duration::from_secs(10)).await;
     assert!(!is_caching(&reader));
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_without_a_lease_has_read_of_a_purge_before_it_is_done() {
+    let node = start_indexed_node().await;
+    let reader = start_reader(&node, 3, true).await;
+    let fail_lease = |path: &str| path.contains("/leases/").then_some(Fault::Fail);
+    reader.store.0.set_fault_hook(move |request| fail_lease(request.path));
+    sleep(2 * LEASE_DURATION).await;
+    let table = reader.node.get_catalog().open_table(TABLE).await.unwrap();
+    for id in 10..15 {
+        assert_nearest_row(&reader, 7).await;
+        node.delete_rows(id..id + 1).await;
+        let response = node.node.purge_table(TABLE, PurgeRequest::default()).await.unwrap();
+        while get_purge_status(&node).await.phase != PurgePhase::Done {
+            sleep(Duration::from_millis(20)).await;
+        }
+        let purge = table.get_cached_head().unwrap().get_collected_purge();
+        assert_eq!(purge.map(|it| it.snapshot), Some(response.snapshot));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_with_a_disk_cache_acknowledges_a_purge_beside_an_unreadable_table() {
+    let (node, directory) = (start_indexed_node().await, tempfile::tempdir().unwrap());
+    let request = json!({"name": "unreadable", "dimension": 2});
+    node.node.create_table(serde_json::from_value(request).unwrap(), None).await.unwrap();
+    let store = node.store.create_handle();
+    let fail_table = |path: &str| path.starts_with("unreadable/").then_some(Fault::Fail);
+    store.0.set_fault_hook(move |request| fail_table(request.path));
+    let disk_cache = Some(DiskCache::open(directory.path(), 1 << 20).unwrap());
+    let options = NodeOptions { disk_cache, ..create_options(READER, &[Role::Query]) };
+    let _reader = store.start_node_with_options(options, 3).await;
+    assert_eq!(purge_row(&node).await.phase, PurgePhase::Done);
 }
 
 #[tokio::test(start_paused = true)]

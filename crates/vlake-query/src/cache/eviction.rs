@@ -1,6 +1,7 @@
 //! Evicts what a node holds of a table from before its latest collected purge, or all of it.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use rustc_hash::FxHashSet;
 use vlake_catalog::Snapshot;
@@ -44,8 +45,10 @@ impl Cache {
                 key.table_uuid != head.get_uuid() || current_paths.contains(&key.path)
             });
         }
-        let has_disk = self.loader.disk.is_some();
-        if has_disk && self.peers.is_query_node && !self.planner.knows_all_tables() {
+        // A starting node keeps the objects of the tables that it has yet to open.
+        let is_starting =
+            !self.planner.knows_all_tables() && !self.is_disk_swept.load(Ordering::Relaxed);
+        if self.loader.disk.is_some() && self.peers.is_query_node && is_starting {
             return false;
         }
         self.remove_unused_disk_objects().await;
@@ -79,6 +82,7 @@ impl Cache {
         if self.loader.disk.is_some() {
             let compute = self.resources.environment.get_compute();
             compute.run(Priority::Background, self.prepare_disk_removal()).await;
+            self.is_disk_swept.store(true, Ordering::Relaxed);
         }
     }
 

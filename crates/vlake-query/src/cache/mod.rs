@@ -20,6 +20,7 @@ pub(crate) mod uncovered_files;
 mod weak_map;
 
 use std::cmp::Reverse;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -50,6 +51,8 @@ use crate::fan_out::Peers;
 pub(crate) struct Cache {
     /// When warming first met a table that did not open.
     first_open_failure_at: OnceLock<Instant>,
+    /// Whether the disk cache has lost the unused objects of an earlier process.
+    is_disk_swept: AtomicBool,
     pub resources: Arc<Resources>,
     pub peers: Arc<Peers>,
     pub loader: Arc<Loader>,
@@ -74,6 +77,7 @@ impl Cache {
         let cache = Arc::new(Self {
             loader: Arc::new(Loader::new(store, disk_cache, options)),
             first_open_failure_at: OnceLock::new(),
+            is_disk_swept: AtomicBool::new(false),
             tables: ArcSwap::default(),
             models: WeakMap::default(),
             shards: WeakMap::default(),

@@ -165,6 +165,7 @@ async fn start_services(
         &environment,
     )?;
     options.is_standalone = *standalone;
+    options.lock_directory = Some(std::env::temp_dir());
     options.cluster.zone = zone.as_deref().map(Into::into);
     options.indexer.max_rebuild_row_rate =
         arguments.max_rebuild_row_rate.map(|rate| rate.get().into());
