@@ -55,14 +55,18 @@ def start_purge(table):
 
 
 @pytest.mark.parametrize("interface", ["python", "command"])
-def test_purge_waits_for_a_killed_node_until_it_is_released(tmp_path, lake, interface):
+def test_purge_waits_for_a_killed_node_until_it_is_released(monkeypatch, tmp_path, lake, interface):
     url, connection, table = lake
+    # The other node does not find its lock file, as if it ran on another machine.
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
     with run_query_node(tmp_path) as (_, peer_url):
         warm_cache(tmp_path, peer_url)
     start_purge(table)
     name = peer_url.removeprefix("http://")
     wait_until(lambda: table.get_purge_status().waiting_nodes == [name])
     assert table.get_purge_status().phase == "caches"
+    with pytest.raises(TimeoutError, match=name):
+        table.purge(wait=True, timeout=0)
     with pytest.raises(vlake.InvalidArgumentError, match=name):
         connection.release_node("127.0.0.1:1")
     if interface == "python":
@@ -71,6 +75,18 @@ def test_purge_waits_for_a_killed_node_until_it_is_released(tmp_path, lake, inte
         subprocess.run([BINARY, "release-node", name, "--url", url], check=True)
     wait_until(lambda: table.get_purge_status().phase == "done")
     assert "/v1/cluster/release-node" in fetch_json(f"{url}/openapi.json")["paths"]
+
+
+@pytest.mark.parametrize("flags", [[], ["--standalone"]])
+def test_purge_waits_for_a_node_of_the_same_machine_only_until_it_is_killed(tmp_path, lake, flags):
+    table = lake[2]
+    with run_query_node(tmp_path, *flags) as (peer, peer_url):
+        warm_cache(tmp_path, peer_url)
+        peer.send_signal(signal.SIGSTOP)
+        start_purge(table)
+        name = peer_url.removeprefix("http://")
+        wait_until(lambda: table.get_purge_status().waiting_nodes == [name])
+    wait_until(lambda: table.get_purge_status().phase == "done")
 
 
 def test_stopped_node_delays_no_purge_and_drops_its_rows_at_its_next_start(tmp_path, lake):

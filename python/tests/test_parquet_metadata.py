@@ -32,9 +32,10 @@ def append_content(url, table, content, content_type=PARQUET_TYPE):
     urlopen(Request(f"{url}/v1/tables/{table.name}/append", content, headers)).close()
 
 
-def encode_parquet(rows):
+def encode_parquet(rows, **options):
     file = io.BytesIO()
-    rows.write_parquet(file) if isinstance(rows, pl.DataFrame) else pq.write_table(rows, file)
+    write_file = pl.DataFrame.write_parquet if isinstance(rows, pl.DataFrame) else pq.write_table
+    write_file(rows, file, **options)
     return file.getvalue()
 
 
@@ -107,6 +108,21 @@ def test_purge_erases_an_enum_value_from_a_file_without_deleted_rows(node, write
     assert table.purge().rewritten_file_count == 0
 
 
+def test_purge_erases_a_dictionary_value_from_a_file_without_an_arrow_schema(node):
+    store, url, connection = node
+    table = connection.create_table("no-schema", 2)
+    for ids, indexes in [([0, 1], [1, 0]), ([2, 3], [0, 0])]:
+        labels = pa.DictionaryArray.from_arrays(indexes, ["public", SECRET])
+        rows = pa.table(ROWS | {"id": ids, "label": labels})
+        append_content(url, table, encode_parquet(rows, store_schema=False, compression="none"))
+    table.delete([0])
+    table.purge()
+    for path in list_paths(store, url, table):
+        labels = pq.read_table(path, read_dictionary=["label"])["label"].chunk(0)
+        assert labels.dictionary.to_pylist() == ["public"]
+    assert table.purge().rewritten_file_count == 0
+
+
 PERIODS = pa.array(pd.period_range("2024-05", periods=2, freq="M"))
 TENSOR_TYPE = pa.fixed_shape_tensor(pa.float32(), [1, 2])
 EXTENSION_VALUES = {
@@ -134,6 +150,23 @@ def test_extension_type_is_restored_after_each_kind_of_write(node, name):
     assert table.get([0, 1], columns=["value"])["value"].equals(expected)
 
 
+@pytest.mark.parametrize("other_type", ["daily", "integer"])
+def test_periods_are_never_returned_as_ordinals_if_the_files_disagree(node, other_type):
+    table = node[2].create_table(f"disagreeing-{other_type}", 2)
+    daily = pa.array(pd.period_range("2024-05-01", periods=2, freq="D"))
+    others = daily if other_type == "daily" else daily.storage
+    for start, values in [(0, PERIODS), (2, others), (4, pa.nulls(2, pa.int64()))]:
+        table.append(ROWS | {"id": [start, start + 1], "value": values})
+    absent_ids = list(range(100, 1200))
+    # The absent ids divide a call into several requests.
+    for gap in [[], absent_ids]:
+        values = table.get([4, *gap, 0], columns=["value"])["value"]
+        assert (values.type, values.to_pylist()) == (PERIODS.type, [None, PERIODS[0].as_py()])
+        assert table.get([*gap, 2], columns=["value"])["value"].type == others.type
+        with pytest.raises(vlake.InvalidArgumentError, match="pandas periods"):
+            table.get([0, *gap, 2], columns=["value"])
+
+
 def test_unknown_extension_type_is_returned_as_its_storage(node):
     table = node[2].create_table("unknown", 2)
     field = pa.field("value", pa.int16(), metadata={"ARROW:extension:name": "example.unknown"})
@@ -148,7 +181,7 @@ def test_json_append_stores_each_attribute_with_its_type(node):
     cases = {
         "boolean": (True, pa.scalar(True)),
         "integer": (3.0, pa.scalar(3)),
-        "float32": (0.1, pa.scalar(0.1, pa.float32())),
+        "float32": (0.1, pa.scalar(0.1)),
         "float64": (2, pa.scalar(2.0)),
         "date": ("2024-01-02", pa.scalar(date(2024, 1, 2))),
         "timestamp": ("2024-01-02T03:00:00+02:00", pa.scalar(instant, pa.timestamp("us"))),
@@ -171,10 +204,16 @@ def test_json_append_keeps_the_digits_that_the_usual_type_lacks(node):
     _, url, connection = node
     types = {"a": "float32", "b": "timestamp"}
     table = connection.create_table("digits", 2, attributes=list(types), attribute_types=types)
-    values = {"a": 0.123456789012, "b": "2024-01-02T03:04:05.123456789"}
-    content = json.dumps({"rows": [{"id": 1, "vector": [1, 0]} | values]})
-    append_content(url, table, content.encode(), "application/json")
-    body = json.dumps({"ids": [1], "columns": list(values)}).encode()
+    rows = [
+        {"a": 0.1, "b": "2024-01-02T03:04:05"},
+        {"a": 0.123456789012, "b": "2024-01-02T03:04:05.123456789"},
+    ]
+    for row_id, values in enumerate(rows):
+        content = json.dumps({"rows": [{"id": row_id, "vector": [1, 0]} | values]})
+        append_content(url, table, content.encode(), "application/json")
+    body = json.dumps({"ids": [0, 1], "columns": list(types)}).encode()
     request = Request(f"{url}/v1/tables/digits/get", body, {"Content-Type": "application/json"})
     with urlopen(request) as response:
-        assert json.load(response)["rows"][0]["columns"] == values
+        assert [row["columns"] for row in json.load(response)["rows"]] == rows
+    table.set_attributes(["a"], {"a": "float64"})
+    assert table.search([1, 0], filter="a = 0.1")["id"].to_pylist() == [0]

@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
+from vlake._errors import InvalidArgumentError
 from vlake._values import is_same_value
 
 _UNITS_PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
@@ -24,8 +25,7 @@ def convert_results(
     field_types: Mapping[str, pa.DataType],
     *,
     columns: Sequence[str],
-    column_types: Mapping[str, Any],
-    snapshot: int,
+    responses: Sequence[Mapping[str, Any]],
     row_counts: Sequence[int] | None = None,
 ) -> pa.Table:
     """Return the fields and `columns` of `rows`. `row_counts` has the rows of each query."""
@@ -35,12 +35,34 @@ def convert_results(
     for name, data_type in field_types.items():
         arrays[name] = pa.array([row[name] for row in rows], data_type)
     for name in dict.fromkeys(columns):
-        array = _convert_column([row["columns"][name] for row in rows], column_types.get(name))
+        values = [row["columns"][name] for row in rows]
+        array = _convert_column(values, _select_description(name, responses))
         while name in arrays:
             name = f"columns.{name}"
         arrays[name] = array
-    metadata = {b"snapshot": b"%d" % snapshot}
+    metadata = {b"snapshot": b"%d" % responses[0]["snapshot"]}
     return pa.Table.from_arrays(list(arrays.values()), list(arrays), metadata=metadata)
+
+
+def _select_description(name: str, responses: Sequence[Mapping[str, Any]]) -> Any:
+    """Return the type on which the responses with values in column `name` agree, or `None`."""
+
+    def has_values(response: Mapping[str, Any]) -> bool:
+        items = response.get("rows") or response.get("results") or []
+        rows = (row for item in items for row in (item if isinstance(item, list) else [item]))
+        return any(row["columns"][name] is not None for row in rows)
+
+    sources = list(filter(has_values, responses)) or responses[:1]
+    first, *others = [response.get("column_types", {}).get(name) for response in sources]
+    if all(it == first for it in others) and not (isinstance(first, dict) and "mixed" in first):
+        return first
+    # The storage of other extensions has a meaning by itself.
+    if '"extension": "pandas.period"' in json.dumps([first, *others]):
+        raise InvalidArgumentError(
+            f"column {name!r} has pandas periods beside those of another frequency or another "
+            "type, which one Arrow column cannot hold; store it with one type in all files"
+        )
+    return None
 
 
 def _convert_column(values: list[Any], description: Any) -> Any:

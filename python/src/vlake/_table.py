@@ -453,8 +453,7 @@ class Table:
             rows,
             {"id": self._id_type, "distance": pa.float64(), "file": pa.string(), "row": pa.int64()},
             columns=columns,
-            column_types=responses[0].get("column_types", {}),
-            snapshot=responses[0]["snapshot"],
+            responses=responses,
             row_counts=row_counts,
         )
 
@@ -486,8 +485,7 @@ class Table:
             [row for response in responses for row in response["rows"]],
             field_types,
             columns=columns,
-            column_types=responses[0].get("column_types", {}),
-            snapshot=responses[0]["snapshot"],
+            responses=responses,
         )
 
     def _read_batches(
@@ -536,7 +534,15 @@ class Table:
             def is_purged(_: TableStatus) -> bool:
                 return (self.get_purge_status().completed_snapshot or 0) >= int(snapshot)
 
-            self._poll_status(is_purged, snapshot, timeout, "purged")
+            try:
+                self._poll_status(is_purged, snapshot, timeout, "purged")
+            except TimeoutError as error:
+                if not (nodes := self.get_purge_status().waiting_nodes):
+                    raise
+                raise TimeoutError(
+                    f"the purge of table {self.name!r} waits for the caches of {', '.join(nodes)} "
+                    f"after {timeout} s; for a node that is gone for good, call release_node"
+                ) from error
         files = (file for part in parts for file in part["registered_files"])
         return PurgeResult(
             snapshot,

@@ -12,7 +12,7 @@ use crate::schema::{Extension, LeafType, Node, Shape, TimeUnit};
 /// Keeps the catalog's summary of the columns small.
 const MAX_DESCRIPTION_SIZE_BYTES: usize = 4 << 10;
 
-pub(super) fn describe_column(node: &Node, descriptor: &SchemaDescriptor) -> ArrowType {
+pub(crate) fn describe_column(node: &Node, descriptor: &SchemaDescriptor) -> ArrowType {
     let text = describe_node(node, descriptor).map(|description| description.to_string());
     let text = text.filter(|text| text.len() <= MAX_DESCRIPTION_SIZE_BYTES);
     text.map_or(ArrowType::Unknown, |text| ArrowType::Described(text.into()))

@@ -18,6 +18,19 @@ pub(crate) struct Extension {
     pub list_size: Option<i32>,
 }
 
+impl Node {
+    /// At any depth.
+    pub fn has_extension(&self) -> bool {
+        self.extension.is_some()
+            || match &self.shape {
+                Shape::List(element) => element.has_extension(),
+                Shape::Map(entry) => entry.iter().any(Self::has_extension),
+                Shape::Struct(fields) => fields.iter().any(|(_, field)| field.has_extension()),
+                _ => false,
+            }
+    }
+}
+
 /// The extensions of an Arrow field and of its descendants.
 pub(super) struct ExtensionTree {
     extension: Option<Arc<Extension>>,

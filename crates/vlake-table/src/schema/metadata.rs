@@ -10,7 +10,8 @@ use arrow_schema::extension::{EXTENSION_TYPE_METADATA_KEY, EXTENSION_TYPE_NAME_K
 use arrow_schema::{DataType, FieldRef, Fields, Schema};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use parquet::arrow::{ARROW_SCHEMA_META_KEY, PARQUET_FIELD_ID_META_KEY, encode_arrow_schema};
-use parquet::file::metadata::{FileMetaData, KeyValue};
+use parquet::basic::Encoding;
+use parquet::file::metadata::{FileMetaData, KeyValue, ParquetMetaData};
 use serde_json::{Map, Value};
 
 use super::hints::{PANDAS_KEY, find_value, parse_arrow_schema, visit_arrow_schema};
@@ -20,8 +21,8 @@ const FIELD_KEYS: [&str; 3] =
 /// pandas needs the names and types in `columns` to restore an index.
 const PANDAS_KEYS: [&str; 5] =
     ["index_columns", "column_indexes", "columns", "creator", "pandas_version"];
-/// This writer puts only the values that occur into a dictionary page.
-const OWN_WRITER_PREFIX: &str = "parquet-rs";
+/// These writers put only the values that occur into a dictionary page.
+const EXACT_DICTIONARY_WRITERS: [&str; 3] = ["parquet-rs", "parquet-mr", "DuckDB"];
 
 /// Whether the file has metadata outside the allowlist.
 pub(crate) fn has_foreign_metadata(metadata: &FileMetaData) -> bool {
@@ -43,13 +44,21 @@ pub(crate) fn has_foreign_metadata(metadata: &FileMetaData) -> bool {
         || !visit_arrow_schema(metadata, is_schema_allowed).is_ok_and(|it| it.unwrap_or(true))
 }
 
-/// Other writers store all values of an Arrow dictionary in its page, also those of other files' rows.
-pub(crate) fn has_foreign_dictionary(metadata: &FileMetaData) -> bool {
-    let has_dictionary = |schema: arrow_ipc::Schema<'_>| {
+/// Other writers store all values of a categorical type in its page, also those of other files' rows.
+/// Only an Arrow schema tells that a dictionary page is not of such a type.
+pub(crate) fn has_foreign_dictionary(metadata: &ParquetMetaData) -> bool {
+    let has_dictionary_type = |schema: arrow_ipc::Schema<'_>| {
         flatten_fields(schema).iter().any(|field| field.dictionary().is_some())
     };
-    !metadata.created_by().is_some_and(|name| name.starts_with(OWN_WRITER_PREFIX))
-        && matches!(visit_arrow_schema(metadata, has_dictionary), Ok(Some(true)))
+    let has_dictionary_page = || {
+        let chunks = metadata.row_groups().iter().flat_map(|row_group| row_group.columns());
+        let mut encodings = chunks.flat_map(|chunk| chunk.encodings());
+        encodings.any(|it| matches!(it, Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY))
+    };
+    let writer = metadata.file_metadata().created_by().unwrap_or_default();
+    !EXACT_DICTIONARY_WRITERS.iter().any(|name| writer.starts_with(name))
+        && (visit_arrow_schema(metadata.file_metadata(), has_dictionary_type).ok().flatten())
+            .unwrap_or_else(has_dictionary_page)
 }
 
 /// The allowed entries of a whole file.

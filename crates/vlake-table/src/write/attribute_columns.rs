@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use arrow_array::builder::{ListBuilder, StringBuilder};
 use arrow_array::{
-    Array, ArrayRef, BooleanArray, Date32Array, Float32Array, Float64Array, Int64Array,
-    StringArray, TimestampMicrosecondArray, TimestampNanosecondArray,
+    Array, ArrayRef, BooleanArray, Date32Array, Float64Array, Int64Array, StringArray,
+    TimestampMicrosecondArray, TimestampNanosecondArray,
 };
 use arrow_schema::{DataType, Field};
 use vlake_catalog::Snapshot;
-use vlake_filter::{Attribute, AttributeType, TypeSet, Value, decode_float};
+use vlake_filter::{Attribute, AttributeType, Value};
 
 use super::json::{Cells, parse_cells, parse_string};
 use crate::attributes::convert_json;
@@ -23,17 +23,7 @@ impl AttributeColumns {
     pub fn new(snapshot: &Snapshot) -> Self {
         let describe_attribute = |attribute: &Attribute| {
             let column = snapshot.get_columns().get_column(&attribute.name);
-            let float32_only = TypeSet::from_iter([AttributeType::Float32]);
-            let value_type = match attribute.value_type? {
-                // Beside other types, a float32 is returned with the digits of the equal float64.
-                AttributeType::Float32
-                    if column
-                        .is_some_and(|it| it.natural_types.unite(float32_only) != float32_only) =>
-                {
-                    AttributeType::Float64
-                }
-                value_type => value_type,
-            };
+            let value_type = attribute.value_type?;
             Some((attribute.name.clone(), (value_type, column.and_then(|it| it.time_zone.clone()))))
         };
         Self(snapshot.get_attributes().iter().filter_map(describe_attribute).collect())
@@ -58,8 +48,6 @@ impl AttributeColumns {
                 _ => None,
             };
         let parse_integer = |text: &str| i64::try_from(parse_number(text)?).ok();
-        let parse_float = |text: &str| parse_number(text).map(decode_float);
-        let build_float64 = || build_flat_array::<_, Float64Array>(cells, row_count, parse_float);
         match value_type {
             AttributeType::Boolean => {
                 build_flat_array::<_, BooleanArray>(cells, row_count, |text| {
@@ -69,13 +57,12 @@ impl AttributeColumns {
             AttributeType::Integer => {
                 build_flat_array::<_, Int64Array>(cells, row_count, parse_integer)
             }
-            AttributeType::Float32 => {
-                build_flat_array::<_, Float32Array>(cells, row_count, |text| {
-                    narrow_float(parse_float(text)?)
+            // A 32-bit float is another number than the one that was sent.
+            AttributeType::Float32 | AttributeType::Float64 => {
+                build_flat_array::<f64, Float64Array>(cells, row_count, |text| {
+                    parse_number(text).and_then(|_| text.parse().ok())
                 })
-                .or_else(build_float64)
             }
-            AttributeType::Float64 => build_float64(),
             AttributeType::Date => build_flat_array::<_, Date32Array>(cells, row_count, |text| {
                 parse_number(text)?.try_into().ok()
             }),
@@ -125,10 +112,4 @@ fn build_list_array(cells: &Cells<'_>, row_count: usize) -> Option<ArrayRef> {
         builder.append_option(list.transpose().ok()?);
     }
     Some(Arc::new(builder.finish()))
-}
-
-/// Returns `None` if a search would return the float32 with other digits.
-fn narrow_float(value: f64) -> Option<f32> {
-    let narrow = value as f32;
-    (narrow.to_string().parse() == Ok(value)).then_some(narrow)
 }

@@ -57,8 +57,7 @@ impl Writer {
         let footer = file.fetch_range(range).await?;
         let inspect_footer = move || {
             let metadata = decode_footer(&footer.verify()?)?;
-            let metadata = metadata.file_metadata();
-            Ok(has_foreign_metadata(metadata) || has_foreign_dictionary(metadata))
+            Ok(has_foreign_metadata(metadata.file_metadata()) || has_foreign_dictionary(&metadata))
         };
         let compute = self.environment.get_compute();
         let result =

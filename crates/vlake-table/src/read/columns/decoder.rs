@@ -7,6 +7,7 @@ use vlake_filter::{ColumnBuilder, ID_ATTRIBUTE};
 use super::ColumnRead;
 use super::assemble::Assembler;
 use super::entries::LeafEntries;
+use super::extensions::describe_extension;
 use super::leaves::LeafDecoder;
 use super::memory::Charge;
 use crate::attributes::{AttributeSource, list_constants};
@@ -17,7 +18,8 @@ use crate::schema::{FileSchema, Node, RangeIndex, encode_partition_value};
 
 /// Where a requested column gets its values in this file.
 enum Origin {
-    Stored(Node),
+    /// With its description, if it has an extension type.
+    Stored(Node, Option<String>),
     Index(RangeIndex),
     /// JSON text.
     Constant(String),
@@ -72,11 +74,12 @@ impl FileDecoder {
                     let entries = leaves.leaves.get_mut(&index).expect("it was added");
                     entries.widens_float32 = column.has_unknown_type;
                 }
+                let description = describe_extension(node, metadata.file_metadata().schema_descr());
                 let mut node = node.clone();
                 if let Some(declared_type) = read.declared_schema.columns.get(&column.name) {
                     declared_type.project_node(&mut node, read.declared_schema.ignores_case);
                 }
-                Origin::Stored(node)
+                Origin::Stored(node, description)
             } else if let Some(index) = schema.find_range_index(&column.name) {
                 Origin::Index(index.clone())
             } else {
@@ -106,12 +109,18 @@ impl FileDecoder {
             charge.resize(charged_bytes + builder.get_size_bytes())?;
             attribute_columns.push(Some(builder.finish()));
         }
+        let mut has_values = vec![false; origins.len()];
         let mut assembler = Assembler::new(&leaves.leaves);
         let mut texts = Vec::with_capacity(leaves.positions.len());
         for (row, &position) in leaves.positions.iter().enumerate() {
             assembler.start_row();
             texts.push(read.write_object(|index, text| match &origins[index] {
-                Origin::Stored(node) => assembler.write_value(node, text),
+                Origin::Stored(node, _) => {
+                    let start = text.values.len();
+                    assembler.write_value(node, text)?;
+                    has_values[index] |= text.values[start..] != *b"null";
+                    Ok(())
+                }
                 Origin::Index(index) => {
                     text.extend(index.get_value(position.into()).to_string().as_bytes())
                 }
@@ -121,6 +130,11 @@ impl FileDecoder {
                     read.columns[index].write_attribute(column.get_value(row), text)
                 }
             })?);
+        }
+        for (index, origin) in origins.iter().enumerate().filter(|(index, _)| has_values[*index]) {
+            if let Origin::Stored(_, description) = origin {
+                read.extension_types.record_type(index, description.clone());
+            }
         }
         drop((leaves, attribute_columns, charge));
         texts.into_iter().zip(use_counts).map(|(text, &count)| text.finish_json(count)).collect()

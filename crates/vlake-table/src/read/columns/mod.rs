@@ -6,6 +6,7 @@
 mod assemble;
 mod decoder;
 mod entries;
+mod extensions;
 mod leaves;
 mod memory;
 mod spans;
@@ -26,6 +27,7 @@ use crate::attributes::AttributeWriter;
 use crate::errors::{catch_decoder_panic, format_column_names};
 use crate::schema::{DeclaredSchema, encode_json_string};
 use decoder::FileDecoder;
+use extensions::ExtensionTypes;
 pub(crate) use leaves::LeafDecoder;
 pub use memory::ColumnBudgets;
 use memory::{Account, ChargedVec};
@@ -39,6 +41,7 @@ pub struct ColumnRead {
     columns: Arc<[RequestedColumn]>,
     /// Is empty for a comparison of files, which reads their own fields.
     declared_schema: Arc<DeclaredSchema>,
+    extension_types: Arc<ExtensionTypes>,
     account: Arc<Account>,
     max_buffer_bytes: usize,
 }
@@ -113,6 +116,7 @@ impl ColumnRead {
         Self {
             columns: columns.collect(),
             declared_schema: Arc::default(),
+            extension_types: Arc::default(),
             account: Account::new(budgets),
             max_buffer_bytes,
         }
@@ -145,7 +149,7 @@ impl ColumnRead {
         let source_types = (snapshot.get_source())
             .filter(|_| self.columns.iter().any(|column| column.has_unknown_type))
             .map(DeclaredSchema::parse_other_columns);
-        let describe = |requested: &RequestedColumn| {
+        let describe = |(index, requested): (usize, &RequestedColumn)| {
             let declared_type = (self.declared_schema.columns.get(&requested.name)).or_else(|| {
                 source_types.as_ref().filter(|_| requested.has_unknown_type)?.get(&requested.name)
             });
@@ -160,11 +164,12 @@ impl ColumnRead {
                     let stored_type = stored_text.and_then(|text| serde_json::from_str(text).ok());
                     serde_json::json!(declared_type.merge_leaves(stored_type.as_ref())?).to_string()
                 }
-                (None, None) => stored_text?.to_string(),
+                (None, None) => (self.extension_types.describe_type(index))
+                    .or_else(|| stored_text.map(ToString::to_string))?,
             };
             Some(format!("{}:{description}", encode_json_string(&requested.name)))
         };
-        let members: Vec<String> = self.columns.iter().filter_map(describe).collect();
+        let members: Vec<String> = self.columns.iter().enumerate().filter_map(describe).collect();
         let text = RawValue::from_string(format!("{{{}}}", members.join(",")));
         ColumnValues::new(Arc::new(text.unwrap_or_default()))
     }
