@@ -6,6 +6,8 @@
 the log, and no marker yet. A node that runs meanwhile commits in place of an entry that has not arrived. The tool then overwrites or skips that entry, so an acknowledged write is lost.
 Release c75ed3f refused most of these commits for 60 s, because it listed the table's objects before a node's first commit.
 
+The automatic upgrade does the same to a table of an earlier release that is being copied when the store's first new node starts, if no object names a missing entry.
+
 **Cause.** The token and its record are both there, and a partial log has the bytes of a complete, shorter one.
 
 **What is fixed.** A table that was activated in another store has a new token, so it is read-only when it returns. A tool that copies in the order of the paths writes the token last.
@@ -13,6 +15,8 @@ Release c75ed3f refused most of these commits for 60 s, because it listed the ta
 **Why it is open.** Only the store's timestamp or version tag of the token could tell a copy. `cp -a` keeps the first and S3 keeps the second, and a change of either would make
 a live table read-only. The listing of c75ed3f [failed first writes on a slow store](bug-slow-listings-fail-first-write.md), and [missed three orders of copying](bug-table-copy-into-running-store-is-damaged.md).
 
-**Workaround.** Start no node on a copy of a whole store until it is complete. Delete `_active/TABLE` before a plain copy returns.
+**Workaround.** Start no node on a copy of a whole store until it is complete. Delete `_active/TABLE` before a plain copy returns. Start a store's first
+new node before or after the copy of an old table.
 
-**Test.** `copy_that_brings_its_activation_before_the_end_of_its_log_takes_no_commit`, an expected failure.
+**Tests.** `copy_that_brings_its_activation_before_the_end_of_its_log_takes_no_commit` and
+`copy_that_lacks_only_its_last_entry_when_the_first_node_starts_is_not_upgraded`, both expected failures.

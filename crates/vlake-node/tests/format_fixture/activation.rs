@@ -216,6 +216,18 @@ async fn table_that_is_still_being_copied_when_the_first_node_starts_is_not_upgr
     check_objects(&node, TABLE).await;
 }
 
+/// An open bug: see journal/bug-partial-copy-with-its-activation-takes-commits.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the partial copy is upgraded")]
+async fn copy_that_lacks_only_its_last_entry_when_the_first_node_starts_is_not_upgraded() {
+    let store = copy_fixture("format-3-c75ed3f", "store").await;
+    let entry_count = store.list_all(&format!("{TABLE}/log/0")).await.unwrap().len();
+    store.delete(&format!("{TABLE}/log/0/000/{entry_count}")).await.unwrap();
+    let node = start_node(store, &[Role::Query]).await;
+    sleep(Duration::from_secs(600)).await;
+    assert!(!is_writable(&node).await, "the partial copy is upgraded");
+}
+
 #[tokio::test(start_paused = true)]
 async fn upgrade_waits_for_a_missing_data_file() {
     let store = copy_fixture("format-3", "store").await;
