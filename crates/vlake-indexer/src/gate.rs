@@ -69,7 +69,7 @@ pub struct IndexGate {
     /// that were admitted before their staging, and of the others.
     direct_values: MemoryBudget,
     committing_values: MemoryBudget,
-    /// Of the writes that have waited for `committing_values` until their timeout. They all see the same head.
+    /// The same for the writes that have waited for `committing_values` until their timeout.
     overdue_values: MemoryBudget,
 }
 
@@ -303,6 +303,27 @@ impl IndexGate {
                 .ok();
         }
     }
+
+    /// For a write at its timeout. If the index is idle, the write has waited only for earlier commits.
+    async fn admit_if_idle(
+        &self,
+        table: &Table,
+        seen: &Snapshot,
+        row_count: u64,
+    ) -> Result<CommitPermit> {
+        if is_index_idle(&get_head(table, seen)?) {
+            // Writes that arrive together time out together, and the head shows none of them yet.
+            let reservation =
+                self.overdue_values.reserve(count_values(seen, row_count) as usize).await;
+            let head = get_head(table, seen)?;
+            if is_index_idle(&head) {
+                let limits = self.select_limits(&head, row_count, true);
+                return Ok(CommitPermit { limits, reservation: Some(reservation) });
+            }
+        }
+        let message = format!("the index has no room yet for {row_count} more rows");
+        Err(Error::overloaded(Resource::Index, message))
+    }
 }
 
 #[async_trait]
@@ -348,19 +369,7 @@ impl WriteGate for IndexGate {
             biased;
             permit = wait_for_room => permit,
             () = self.wait_for_stall(seen, is_bulk) => Ok(CommitPermit::default()),
-            () = sleep(room_timeout), if !is_bulk => {
-                let head = get_head(table, seen)?;
-                if is_index_idle(&head)
-                    && let reservation @ Some(_) =
-                        self.overdue_values.try_reserve(count_values(seen, row_count) as usize)
-                {
-                    // The write has waited only for earlier commits. Its limits still route it.
-                    let limits = self.select_limits(&head, row_count, true);
-                    return Ok(CommitPermit { limits, reservation });
-                }
-                let message = format!("the index has no room yet for {row_count} more rows");
-                Err(Error::overloaded(Resource::Index, message))
-            }
+            () = sleep(room_timeout), if !is_bulk => self.admit_if_idle(table, seen, row_count).await,
         }
     }
 }
