@@ -16,7 +16,7 @@ pub struct History {
     /// The nodes that clients call are `0..serving_node_count`; index-only nodes follow them.
     pub serving_node_count: usize,
     pub episodes: Vec<Episode>,
-    /// Faults outside the schedule, which the proxies have measured. They may overlap.
+    /// The store's late responses, which the proxies have measured. They may overlap.
     #[serde(default)]
     pub store_stalls: Vec<Range<Duration>>,
     pub faults_ended_at: Duration,

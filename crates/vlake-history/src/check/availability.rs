@@ -1,16 +1,10 @@
 //! Checks that calls succeed where they must, and that background work resumes after the faults.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use super::timeline::{TableHistory, Watermark};
 use super::{Guarantee, Report};
 use crate::history::{Call, Episode, Fault, History, Request, Response, Search};
-
-/// A 503 that comes sooner or later is not the end of a deadline.
-const DEADLINE_LATENCIES: Range<Duration> = Duration::from_millis(2800)..Duration::from_secs(4);
-/// Stalls that take more of a run excuse no call.
-const MAX_STALL_SHARE: f64 = 0.15;
 
 /// Checks that each error is one that the API allows for its request, and that a request that has
 /// to be refused is.
@@ -59,7 +53,6 @@ fn may_be_missing(table: &TableHistory, call: &Call) -> bool {
 
 pub fn check_never_blocked(history: &History, limit: Option<Duration>, report: &mut Report) {
     let (mut refused_burst_call, mut has_accepted_burst_call) = (None, false);
-    let are_stalls_rare = compute_stall_share(history) <= MAX_STALL_SHARE;
     report.add_count("requests that the store stalled", history.store_stalls.len());
     for call in &history.calls {
         let is_burst =
@@ -73,15 +66,14 @@ pub fn check_never_blocked(history: &History, limit: Option<Duration>, report: &
         if is_excused {
             continue;
         }
-        if are_stalls_rare && has_missed_deadline_in_stall(history, call) {
-            report.add_count("deadlines missed during a stall of the store", 1);
-            continue;
-        }
         if is_burst && call.response.has_error_code("overloaded") {
             refused_burst_call = Some(call);
         }
         if matches!(call.response, Response::Lost(_) | Response::Error { status: 503, .. }) {
-            let problem = "the node was running and reached the store".to_owned();
+            let stall = find_longest_stall(history, call);
+            let problem = format!(
+                "the node was running and reached the store, whose longest stall meanwhile took {stall:.3?}"
+            );
             report.add_call_violation(Guarantee::NeverBlocked, call, problem);
         } else if limit.is_some() && call.response.has_error_code("overloaded") && !is_burst {
             let problem = "a node that can meet a latency limit is not out of capacity".to_owned();
@@ -104,27 +96,11 @@ pub fn check_never_blocked(history: &History, limit: Option<Duration>, report: &
     }
 }
 
-fn has_missed_deadline_in_stall(history: &History, call: &Call) -> bool {
-    matches!(call.response, Response::Error { status: 503, .. })
-        && has_bounded_work(call.request)
-        && DEADLINE_LATENCIES.contains(&(call.returned_at - call.sent_at))
-        && history
-            .store_stalls
-            .iter()
-            .any(|it| it.start < call.returned_at && call.sent_at < it.end)
-}
-
-/// The share of the run in which the store stalled any request.
-fn compute_stall_share(history: &History) -> f64 {
-    let mut stalls = history.store_stalls.clone();
-    stalls.sort_unstable_by_key(|stall| stall.start);
-    let (mut total, mut end) = (Duration::ZERO, Duration::ZERO);
-    for stall in stalls {
-        total += stall.end.saturating_sub(stall.start.max(end));
-        end = end.max(stall.end);
-    }
-    let run_duration = history.calls.iter().map(|call| call.returned_at).max();
-    total.div_duration_f64(run_duration.unwrap_or(Duration::MAX))
+/// A stall excuses no call, but helps to find the cause of its failure.
+fn find_longest_stall(history: &History, call: &Call) -> Duration {
+    let stalls = history.store_stalls.iter();
+    let overlapping = stalls.filter(|it| it.start < call.returned_at && call.sent_at < it.end);
+    overlapping.map(|stall| stall.end - stall.start).max().unwrap_or_default()
 }
 
 /// The latency limit does not apply to a request that reads the whole table, or waits for a rebuild.

@@ -501,26 +501,15 @@ fn failure_of_an_available_node_is_detected() {
 }
 
 #[test]
-fn only_a_deadline_that_is_missed_during_a_rare_stall_of_the_store_is_excused() {
+fn deadline_that_is_missed_during_a_stall_of_the_store_is_a_violation() {
     let (mut script, second) = (Script::new(), Duration::from_secs(1));
     script.time += 60 * second;
-    script.add_call(Request::Status, create_error(503, "unavailable"));
-    let sent_at = script.get_last_call().sent_at;
-    script.get_last_call().returned_at = sent_at + 3 * second;
-    script.time += 3 * second;
-    script.history.store_stalls = vec![sent_at..sent_at + second; 20];
-    assert_detects(Guarantee::NeverBlocked, &script, |script| script.history.store_stalls.clear());
+    let sent_at = script.time;
+    script.history.store_stalls = vec![sent_at..sent_at + second];
     assert_detects(Guarantee::NeverBlocked, &script, |script| {
-        script.history.store_stalls = vec![sent_at - second..sent_at; 2];
+        script.add_call(Request::Status, create_error(503, "unavailable"));
+        script.get_last_call().returned_at = sent_at + 3 * second;
     });
-    assert_detects(Guarantee::NeverBlocked, &script, |script| {
-        script.history.store_stalls.push(Duration::ZERO..10 * second);
-    });
-    for latency in [second, 5 * second] {
-        assert_detects(Guarantee::NeverBlocked, &script, |script| {
-            script.get_last_call().returned_at = sent_at + latency;
-        });
-    }
 }
 
 #[test]
