@@ -29,5 +29,7 @@ a margin of under 20 ms in each round trip. On overloaded cores, every run of th
 
 So a longer pause again moves the failures to the committer. The added request also fails 47 of 49 commits of 24 senders whose committer loses a store that is 120 ms away.
 
-`node_that_is_cut_off_from_a_busy_committer_commits_in_time_with_a_round_trip_of_150_ms` and
-`many_senders_commit_in_time_without_their_committer_if_each_put_takes_three_trips` are expected to fail.
+**Second fix.** [The hand-over](committer-hand-over.md) ends the failures of the 24 senders, and [helping](commit-helping.md) replaces the pause: the committer stops once it has listed the other node's post.
+
+**Open.** At 150 ms, the other node needs a put for its post, up to two puts until the committer has noticed it and stopped, two or three reads and its own put. With its staging, that can exceed the deadline.
+`node_that_is_cut_off_from_a_busy_committer_commits_in_time_with_a_round_trip_of_150_ms` is expected to fail.

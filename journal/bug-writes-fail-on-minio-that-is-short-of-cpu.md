@@ -42,3 +42,5 @@ Another reader (a model) approved it on the condition, now met, that a 503 after
 
 **A distant MinIO.** An independent tester of stores (a model), on an overloaded machine, saw 503 for 14% of the appends at a distance of 200 ms without any fault, and for 33 to 68% of those of ten nodes
 whose committer lost a MinIO 120 ms away. Both were about the same before and after the fix.
+
+**The exception is gone.** With [the hand-over](committer-hand-over.md) and [fewer requests](append-request-chain.md), the check excuses no 503 again. It still measures the stalls, and names them in its report.

@@ -1,4 +1,4 @@
-# Writes fail when the links of many nodes are cut (open)
+# Writes failed when the links of many nodes were cut
 
 **Found by** an independent tester of stress (a model). With all peer links of 24 writing nodes cut and the latency of S3, 1 to 3% of the
 appends to one table get 503 at their deadline. Nothing is lost, and a repeat succeeds.
@@ -29,7 +29,6 @@ With 24 nodes and today's checks of the log:
 
 None was kept. A longer pause also [fails a committer's own writes](bug-cut-off-node-starves-behind-busy-committer.md) on a distant store.
 
-**Not built:** forwarding through the store, so that one entry holds the commands of many nodes. A command that waits there cannot be
-[confirmed by its call](bug-write-refused-with-400-commits-later.md), so one that got 503 could follow a later write within one entry.
+**Fix.** [Helping](commit-helping.md): one entry holds the commands of all waiting nodes, and the pauses are gone.
 
-**Test.** `many_busy_nodes_whose_links_are_all_cut_take_turns`, which is expected to fail.
+**Tests.** `many_busy_nodes_whose_links_are_all_cut_take_turns`, `sixty_four_busy_nodes_whose_links_are_all_cut_share_entries`, and `writes_end_in_time_when_all_links_are_cut` in the simulator.

@@ -78,3 +78,7 @@ partition: with 5 nodes, 1,551 in place of 6,596. Each entry still holds up to 2
 
 A log put waited 2 s for its timeout. It is now sent again after 200 ms more than the fastest recent put, or three usual puts if
 that is later. Both have the same content, so it does not matter which one is stored.
+
+## What has replaced these rules
+
+[A claim of the committer's role](committer-hand-over.md) has replaced the extended wait and the forwarding to the last writer, and [helping](commit-helping.md) the pauses.

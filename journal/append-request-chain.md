@@ -1,0 +1,35 @@
+# The store requests of an append
+
+**Problem.** An append on MinIO took eight requests in sequence: two for the probe, three for the data file and three for the log entry. It also waited for the put in flight twice,
+in the probe and in the committer's queue. At a distance of 60 ms its median was 0.76 s, against 0.39 s at 081f52b, whose shorter paths [lost data](bug-hedged-put-destroys-acknowledged-file-on-minio.md).
+
+The bound with safe uploads is three round trips for the file, two for the entry, and on average one for the put in flight: 0.36 s.
+
+| Option | Saves, in round trips | Verdict |
+| --- | --- | --- |
+| Send the probe's read and listing together | 1 | Not built. It adds a listing to each probe that finds an entry, and keeps the wait for the put in flight. |
+| Upload beside the probe, and compare the heads before the commit | Up to 3 | Not built. The probe can outlast the upload, because it pauses during a put. |
+| Run the write on the cached head, and use the probe only after a refusal | 2, and the probe's pause | Chosen, for up to 256 KiB on a node that gets announcements. To the commit, an old head looks like a slow write. |
+| Start the entry's upload at any time in advance | 1.5 | Removed earlier: an upload from before an outage [keeps the lower parity](bug-rolling-restart-of-minio-loses-acknowledged-writes.md). |
+| Start it beside the previous put, or with the write's permit, and abort it after five round trips | 1.5 | Chosen, only where a start takes over 20 ms. The time in which an outage can lower an entry's parity grows from two round trips to at most seven. |
+| A plain put of the data file | 2 | Rejected: a hedged put can destroy the file. |
+
+With both, the median of 15 appends a second on five nodes fell from 0.79 to 0.43 s, in development builds on an overloaded machine. The two were not timed apart; the savings above are counts.
+
+**What failed.** The first version also used a cached head from before the table's first generation, for which the gate has twice the limits. Four nodes then exceeded the scan budget
+in the simulator, so such a head is not used while a first build runs. A file with skipped rows records its head, and always probes.
+
+## The checks of the log
+
+The checks for gaps and for a restored table had made a search after 6 s of idleness cost 4.7 reads and 4 listings, where 081f52b had one read. A commit waited 10 ms for reads
+that take longer on S3. These are an independent tester's figures (a model), on Ceph with the latency of S3.
+
+| Option | Verdict |
+| --- | --- |
+| Check in the background, or once a minute | Rejected. The first search after an idle period could then answer from before a gap, and a commit could fill it. |
+| One listing of the parent directory in place of two | Chosen. A listing after the head's key also shows the later directories. |
+| Overlapping probes share the listing | Chosen, for 100 ms. Unlimited sharing let a stalled listing fail the probes that should hedge it, which two tests showed. |
+| The committer starts the listing when it grants a permit | Chosen. It then runs beside the upload. |
+| No wait for the neighbors after three slow checks | Chosen. On such a store the wait never had their result. The parent is still checked beside the put, and the successor by the probes and the listing. |
+
+So the protection is the same, and a search after an idle period still waits for one listing, beside its three reads. I did not repeat the tester's measurement.

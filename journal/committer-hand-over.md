@@ -1,0 +1,43 @@
+# The committer's role moves with the log
+
+**Problem.** A committer that was slow but alive kept its role. With MinIO 60 ms away and the committer's requests taking 350 ms, 8 to 11 of 240 appends on healthy
+nodes got 503 at c75ed3f, and their median rose from 0.76 to 1.7 s. With the committer stopped 80% of the time, 6 to 9 did. A committer that was stopped
+throughout caused none, because all nodes then agreed on a successor. An independent tester (a model) found this, and measured these figures.
+
+Each write waited for the committer, hedged with a direct commit, and raced with the other hedges. Every wait was a multiple of a put's duration, and
+each entry of the slow committer extended it.
+
+| Option | Verdict |
+| --- | --- |
+| Tune the hedge's timers | [Earlier attempts](bug-cut-off-node-starves-behind-busy-committer.md) only moved the failures between nodes. |
+| Each sender avoids a committer for 30 s after a hedge | A prototype's: two of seven runs had no failure, and five had 18 to 56. The senders probably chose different committers. |
+| The committer announces that its puts are slow | Not built. It cannot tell its own slowness from the store's without the others' figures, and a stalled process reports late. |
+| A hedge goes to the next node in the ranking | Not built. It saves one race, but adds a second timeout when that node is slow too. |
+| The node whose hedge wins an entry claims the role for 30 s | Chosen. The log orders the claims, so the decision is shared. The winner has just been faster than the committer, whatever the cause. |
+
+A claim expires so that the role returns to an ingest node, and tables stay spread over the nodes. If the preferred node is still slow, the writes in flight then hedge once more.
+The ranking also skips a degraded node, unless over a third of the ingest nodes are impaired.
+
+The claim replaced three rules: a wait that each entry of the committer extended, forwarding to the writer of the newest entry, and the committer's pause in the
+hedge's delay. What remains is a state machine without I/O (`forwarding/router.rs`), with one timer. A hedge is never due before three small puts of the sender,
+which keeps [a saturated store](commit-forwarding.md) from causing races. On MinIO that test put ends after two of its three requests, so it counts one and a half times.
+
+## Results
+
+The tester's script, with five nodes, 15 appends a second and the slow link. These are development builds on six cores of an overloaded machine, one run a row.
+
+| Code | 503s of 240 | Median, s | Maximum, s |
+| --- | --- | --- | --- |
+| c75ed3f, the tester's runs | 8 to 11 | 1.7 | Over 3 |
+| The hand-over by itself | 0 | 0.79 | 2.09 |
+| With [the shorter chain](append-request-chain.md) and [helping](commit-helping.md) | 0 | 0.42 | 1.76 |
+
+## What failed
+
+- The claim first went out in an announcement of its own, just after that of the entry. The losers had begun their next put by then, one of them won and claimed
+  again, and 24 senders at 120 ms missed their deadline. The entry and its claim now travel together, and a loser returns its batch before it plans again.
+
+## Open
+
+A sender whose own puts take a second still waits three of them for a failed committer, because it cannot tell that from a saturated store.
+`sender_commits_in_time_without_its_committer_if_a_put_takes_a_second` is expected to fail.
