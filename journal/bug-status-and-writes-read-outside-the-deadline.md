@@ -9,4 +9,5 @@ to notice a drop, before its own deadline begins.
 
 **Open.** Each of a write's two reads has a deadline of its own, so on a slow store the write can take over 3 s. No fix was tried.
 
-**Tests.** `status_does_not_wait_for_a_stalled_progress_report`. `write_with_a_slow_body_ends_within_one_deadline` is an expected failure.
+**Tests.** `status_does_not_wait_for_a_stalled_progress_report`. A write of up to 256 KiB now [skips its third read](append-request-chain.md), so `write_with_a_slow_body_ends_within_one_deadline` passes.
+`large_write_with_a_slow_body_ends_within_one_deadline` is an expected failure.

@@ -40,15 +40,25 @@ async fn status_does_not_wait_for_a_stalled_progress_report() {
     assert!(status.expect("the status has timed out").unwrap().rebuild.is_some());
 }
 
+#[tokio::test(start_paused = true)]
+async fn write_with_a_slow_body_ends_within_one_deadline() {
+    check_write_with_slow_body(1).await;
+}
+
 /// An open bug: see journal/bug-status-and-writes-read-outside-the-deadline.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the write has timed out")]
-async fn write_with_a_slow_body_ends_within_one_deadline() {
+async fn large_write_with_a_slow_body_ends_within_one_deadline() {
+    check_write_with_slow_body(40_000).await;
+}
+
+async fn check_write_with_slow_body(id_count: i64) {
     let (node, store) = start_node().await;
     let miss = Latency::from_millis(1100, 1100);
     store.set_latency(Some(LatencyProfile { miss, ..LatencyProfile::S3 }));
     let write = async {
-        let body = sleep(Duration::from_millis(10)).map(|()| Ok(vec![RowId::Int64(1)]));
+        let body = sleep(Duration::from_millis(10))
+            .map(|()| Ok((0..id_count).map(RowId::Int64).collect()));
         node.delete(TABLE, node.receive_write(TABLE, body).await?, None).await
     };
     timeout(MAX_RESPONSE_TIME, write).await.expect("the write has timed out").unwrap();
