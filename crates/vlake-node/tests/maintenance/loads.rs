@@ -114,14 +114,19 @@ async fn competing_clients_on_a_faulty_store_commit_each_row_once() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn rerun_of_an_expired_load_is_refused_and_an_upsert_is_not() {
+async fn start_node_with_expired_load() -> (TestNode, LoadStatus) {
     let node = TestNode::start(&[Role::Ingest, Role::Query]).await;
     let load = node.node.open_load(TABLE, "job", create_request(), None).await.unwrap();
     append_part(&node, &load, 0).await.unwrap();
     node.append_rows(100..101).await;
     sleep(Duration::from_secs(25 * 3600)).await;
     node.node.collect_garbage(TABLE).await.unwrap();
+    (node, load)
+}
+
+#[tokio::test(start_paused = true)]
+async fn rerun_of_an_expired_load_is_refused_and_an_upsert_is_not() {
+    let (node, load) = start_node_with_expired_load().await;
     assert_eq!(node.node.list_loads(TABLE).await.unwrap().loads[0].state, LoadState::Expired);
     for key in ["job", "generated"] {
         let error = node.node.open_load(TABLE, key, create_request(), None).await.unwrap_err();
@@ -135,12 +140,7 @@ async fn rerun_of_an_expired_load_is_refused_and_an_upsert_is_not() {
 
 #[tokio::test(start_paused = true)]
 async fn expired_load_is_forgotten_when_another_has_committed_its_input() {
-    let node = TestNode::start(&[Role::Ingest, Role::Query]).await;
-    let load = node.node.open_load(TABLE, "job", create_request(), None).await.unwrap();
-    append_part(&node, &load, 0).await.unwrap();
-    node.append_rows(100..101).await;
-    sleep(Duration::from_secs(25 * 3600)).await;
-    node.node.collect_garbage(TABLE).await.unwrap();
+    let (node, _) = start_node_with_expired_load().await;
     let request = OpenLoadRequest { match_input: false, ..create_request() };
     let load = node.node.open_load(TABLE, "unused", request, None).await.unwrap();
     try_join_all(list_offsets(&load).map(|row| append_part(&node, &load, row))).await.unwrap();
