@@ -159,6 +159,8 @@ async fn upsert_begins_when_the_pending_writes_are_visible() {
     let node = Node::start(environment, store.0.clone(), transport, options).await.unwrap();
     let node = TestNode { node, store };
     node.create_table(TABLE).await;
+    // A write is pending only if the node's view of the cluster has an index node.
+    sleep(Duration::from_secs(1)).await;
     node.store.0.set_latency(Some(LatencyProfile::S3));
     let begin_upsert = async {
         while node.get_status().await.pending_row_count == 0 {
