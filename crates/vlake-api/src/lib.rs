@@ -30,8 +30,8 @@ pub use operations::{
 };
 pub use purge::{PurgePhase, PurgeRequest, PurgeResponse, PurgeStatus, ReleasedNode, UnpurgedFile};
 pub use search::{
-    BatchSearchRequest, BatchSearchResponse, SearchRequest, SearchResponse, SearchResult,
-    SearchStats,
+    BatchSearchRequest, BatchSearchResponse, CalibrateRequest, CalibrateResponse, SearchPath,
+    SearchRequest, SearchResponse, SearchResult, SearchStats, TakenPath,
 };
 pub use sync::{SourceStatus, SyncRequest, SyncResponse};
 pub use table::{
@@ -61,6 +61,9 @@ pub const MAX_IDEMPOTENCY_KEY_SIZE_BYTES: usize = 256;
 pub const MAX_BODY_SIZE_BYTES: usize = 256 << 20;
 pub const MAX_K: usize = 1_000;
 pub const MAX_BATCH_VECTOR_COUNT: usize = 1_000;
+pub const MAX_CALIBRATION_VECTOR_COUNT: usize = 10_000;
+pub const MIN_RECALL_TARGET: f64 = 0.8;
+pub const MAX_RECALL_TARGET: f64 = 0.99;
 pub const MAX_DELETE_ID_COUNT: usize = 1_000_000;
 /// Of the ids of a `get`, and of the rows that have them.
 pub const MAX_GET_ROW_COUNT: usize = 10_000;

@@ -8,10 +8,60 @@ use utoipa::ToSchema;
 use crate::id::Id;
 use crate::list::deserialize_truncated;
 use crate::vector::EncodedVector;
-use crate::{ColumnValues, MAX_BATCH_VECTOR_COUNT, MAX_COLUMN_COUNT, RowId, Vector, is_default};
+use crate::{
+    ClassRecallStatus, ColumnValues, MAX_BATCH_VECTOR_COUNT, MAX_CALIBRATION_VECTOR_COUNT,
+    MAX_COLUMN_COUNT, RowId, Vector, is_default,
+};
 
 fn get_default_k() -> usize {
     10
+}
+
+/// The paths that a search may take.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum SearchPath {
+    /// The calibrated path if the table has measured the recall of such queries, and otherwise the conservative one.
+    #[default]
+    Auto,
+    Conservative,
+}
+
+/// The path that a search took through the indexed rows, from the cheapest to the costliest.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum TakenPath {
+    Calibrated,
+    #[default]
+    Conservative,
+    Exact,
+}
+
+/// Sample queries, from which a table learns to answer searches like them on the calibrated path.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CalibrateRequest {
+    /// 1 to 10,000 distinct queries. Those of earlier requests that did not suffice count too.
+    #[schema(value_type = Vec<EncodedVector>)]
+    #[serde(deserialize_with = "deserialize_truncated::<MAX_CALIBRATION_VECTOR_COUNT, _, _>")]
+    pub vectors: Vec<Vector>,
+    #[serde(default = "get_default_k")]
+    pub k: usize,
+    /// At most 2,048 bytes.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub filter: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct CalibrateResponse {
+    /// A snapshot that has all that the queries have taught.
+    pub snapshot: u64,
+    /// The classes that take the calibrated path there.
+    pub classes: Vec<ClassRecallStatus>,
+    /// The distinct queries that no class admits yet, because there are too few like them.
+    pub pending_query_count: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -44,6 +94,12 @@ pub struct SearchRequest {
     #[serde(default, skip_serializing_if = "is_default")]
     #[serde(deserialize_with = "deserialize_truncated::<MAX_COLUMN_COUNT, _, _>")]
     pub columns: Vec<String>,
+    /// `conservative` keeps the search off the calibrated path.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub search_path: SearchPath,
+    /// The mean recall of a search on the calibrated path, 0.8 to 0.99. By default 0.95.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub recall_target: Option<f64>,
 }
 
 impl SearchRequest {
@@ -58,6 +114,8 @@ impl SearchRequest {
             exact: false,
             rescore: false,
             columns: Vec::new(),
+            search_path: SearchPath::Auto,
+            recall_target: None,
         }
     }
 
@@ -86,6 +144,12 @@ pub struct BatchSearchRequest {
     #[serde(default, skip_serializing_if = "is_default")]
     #[serde(deserialize_with = "deserialize_truncated::<MAX_COLUMN_COUNT, _, _>")]
     pub columns: Vec<String>,
+    /// `conservative` keeps the search off the calibrated path.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub search_path: SearchPath,
+    /// The mean recall of a search on the calibrated path, 0.8 to 0.99. By default 0.95.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub recall_target: Option<f64>,
 }
 
 impl BatchSearchRequest {
@@ -105,6 +169,8 @@ impl BatchSearchRequest {
             exact: false,
             rescore: false,
             columns: Vec::new(),
+            search_path: SearchPath::Auto,
+            recall_target: None,
         }
     }
 }
@@ -154,11 +220,35 @@ pub struct SearchResult {
     pub columns: Option<ColumnValues>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SearchStats {
     pub probed_cluster_count: u64,
     pub scanned_row_count: u64,
     pub uncovered_file_count: u64,
     /// Reads of index or data objects that the query waited for, on all nodes.
     pub storage_read_count: u64,
+    /// In a batch, the costliest path of any search.
+    #[serde(default)]
+    pub search_path: TakenPath,
+    /// The class that admitted the query to the calibrated path. In a batch, the class of all searches, or null.
+    #[serde(default)]
+    pub query_class: Option<String>,
+    /// The time in the HTTP server, from the parsed request to the complete answer.
+    #[serde(default)]
+    pub elapsed_ms: f64,
+}
+
+impl SearchStats {
+    /// The statistics of the searches of both, which have read the same snapshot.
+    pub fn combine(self, other: Self) -> Self {
+        Self {
+            probed_cluster_count: self.probed_cluster_count + other.probed_cluster_count,
+            scanned_row_count: self.scanned_row_count + other.scanned_row_count,
+            uncovered_file_count: self.uncovered_file_count,
+            storage_read_count: self.storage_read_count + other.storage_read_count,
+            search_path: self.search_path.max(other.search_path),
+            query_class: self.query_class.filter(|name| Some(name) == other.query_class.as_ref()),
+            elapsed_ms: self.elapsed_ms + other.elapsed_ms,
+        }
+    }
 }

@@ -166,10 +166,17 @@ pub struct RecallStatus {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ClassRecallStatus {
-    /// `stored`, `stored_dense`, `live`, `live_distant` or `filtered`.
+    /// `stored`, `stored_dense`, `live`, `live_distant` or `filtered`, which are measured on the conservative path, or
+    /// `traffic_1` and so on, which take the calibrated path.
     pub name: String,
     pub query_count: u64,
     pub recall: f64,
+    /// The effort of most of its searches.
+    #[serde(default)]
+    pub search_effort: f32,
+    /// For a class on the calibrated path, its share of the table's recent searches on the node that answers.
+    #[serde(default)]
+    pub search_share: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -47,7 +47,9 @@ pub use snapshot::Snapshot;
 pub use state::attributes::{
     AttributeDefinition, MAX_ATTRIBUTE_COUNT, MAX_ATTRIBUTE_VALUE_SIZE_BYTES,
 };
-pub use state::calibration::{Calibration, ClassRecall, MeasuredRecall, QueryClass};
+pub use state::calibration::{
+    Calibration, ClassRecall, ClassSummary, LearnedClasses, MeasuredRecall, QueryClass,
+};
 pub use state::columns::{ArrowType, Column, ColumnSet};
 pub use state::id_runs::{IdRun, RowPosition};
 pub use state::loads::{Load, LoadChange, LoadInput, LoadPart, MAX_OPEN_LOAD_COUNT};

@@ -194,6 +194,15 @@ impl Client {
         self.connection.fetch_json(self.create_post(table, "search").json(request)).await
     }
 
+    /// Has no deadline.
+    pub async fn calibrate_table(
+        &self,
+        table: &str,
+        request: &CalibrateRequest,
+    ) -> Result<CalibrateResponse> {
+        self.connection.fetch_json(self.create_post(table, "calibrate").json(request)).await
+    }
+
     pub async fn search_batch(
         &self,
         table: &str,

@@ -3,6 +3,7 @@
 //! - `model`: what a generation fixes at training time, and how it turns a row into an [`Entry`].
 //! - `run`: the stored and in-memory forms of entries.
 //! - `attribute`: the columns of the entries' ids and attribute values, which filters read.
+//! - `classes`: the kinds of queries whose recall has been measured, and which take a cheaper path.
 //! - `legacy`: the formats of earlier releases.
 //! - `search`: the coordinator's [`Search`], which plans rounds, and the [`Query`] that executes them.
 //!
@@ -10,6 +11,7 @@
 //! for the transformed query `q` and row `x`. Higher is nearer.
 
 mod attribute;
+mod classes;
 mod legacy;
 mod model;
 mod run;
@@ -17,6 +19,10 @@ mod search;
 
 pub use attribute::{
     AttributeGroup, IndexedColumn, MAX_GROUP_ROW_COUNT, OverlayAttributes, ValueRows,
+};
+pub use classes::{
+    CURVE_EFFORTS, MeasuredQuery, Membership, Observation, RecallCurve, STRATUM_QUERY_COUNT,
+    SearchFeatures, SearchKind, Stratum, TrafficClass, TrafficClasses, normalize_query,
 };
 pub use model::{Branch, IndexOptions, MAX_PRECISION, Model, ShardMap, SourceRow, Transform};
 pub use run::{
@@ -26,9 +32,9 @@ pub use run::{
 };
 pub use search::{
     Calibration, Estimate, MAX_AMBIGUOUS_ROW_COUNT, MIN_EFFORT, Matches, MissingSections,
-    PROMISED_K, Part, Probe, Query, Refine, Round, RoundFilter, RoundResult, RowOptions, Rows,
-    Search, Selection, StopParameters, TARGET_RECALL, Trial, WorkCounts,
-    compute_max_uncovered_distance, list_unresolved_rows,
+    PROMISED_K, PROMISED_RECALL, Part, Probe, Query, Refine, Round, RoundFilter, RoundResult,
+    RowOptions, Rows, Search, Selection, StopParameters, TARGET_RECALL, Trial, WorkCounts,
+    compute_max_uncovered_distance, compute_min_effort, list_unresolved_rows,
 };
 
 pub type ClusterId = u32;

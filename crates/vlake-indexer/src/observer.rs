@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use vlake_catalog::{BaseRun, DeltaRun, Generation, MeasuredRecall, Snapshot};
+use vlake_catalog::{BaseRun, DeltaRun, Generation, LearnedClasses, MeasuredRecall, Snapshot};
 
 /// Every call is optional work. The indexer cancels the hints for a delta or a base run after a timeout,
 /// and publishes all the same. `snapshot` is a recent head of the table.
@@ -26,4 +26,13 @@ pub trait IndexObserver: Send + Sync + 'static {
         snapshot: &Snapshot,
         generation: &Generation,
     ) -> Option<MeasuredRecall>;
+
+    /// `generation` is calibrated, and about to be published. Returns the classes of `snapshot` as measured on it.
+    async fn measure_classes(
+        &self,
+        _snapshot: &Snapshot,
+        _generation: &Generation,
+    ) -> Option<LearnedClasses> {
+        None
+    }
 }

@@ -82,6 +82,14 @@ pub async fn verify_runs(
         let truth = bytes.and_then(|bytes| GroundTruth::decode(&bytes, snapshot.get_settings()));
         outcomes.push((&object.path, truth.map(drop).map_err(|it| it.with_context(&object.path))));
     }
+    if let (Some(stored), None) = (&generation.calibration.classes, next_cursor) {
+        let (path, dimension) = (&stored.classes.path, snapshot.get_settings().dimension);
+        let classes = store
+            .get(path)
+            .await
+            .and_then(|bytes| vlake_index::TrafficClasses::decode(&bytes, dimension));
+        outcomes.push((path, classes.map(drop).map_err(|it| it.with_context(path))));
+    }
     let mut problems = Vec::new();
     for (path, outcome) in outcomes {
         let Err(error) = outcome else { continue };

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use vlake_catalog::{BaseRun, DataFile, DeltaRun, Generation, MeasuredRecall, Snapshot, Table};
+use vlake_catalog::{
+    BaseRun, DataFile, DeltaRun, Generation, LearnedClasses, MeasuredRecall, Snapshot, Table,
+};
 use vlake_indexer::IndexObserver;
 use vlake_query::QueryEngine;
 use vlake_table::WriteObserver;
@@ -43,5 +45,19 @@ impl IndexObserver for CacheWarmer {
         let (recall, table) =
             (self.0.calibrate_generation(snapshot, generation).await, snapshot.get_table_name());
         recall.inspect_err(|error| tracing::warn!(table, %error, "recall is not measured")).ok()
+    }
+
+    async fn measure_classes(
+        &self,
+        snapshot: &Snapshot,
+        generation: &Generation,
+    ) -> Option<LearnedClasses> {
+        let (classes, table) =
+            (self.0.measure_classes(snapshot, generation).await, snapshot.get_table_name());
+        classes
+            .inspect_err(
+                |error| tracing::warn!(table, %error, "query classes are not carried over"),
+            )
+            .ok()?
     }
 }

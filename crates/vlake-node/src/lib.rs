@@ -6,6 +6,7 @@
 mod attributes;
 mod backup;
 mod cache_lease;
+mod calibration;
 mod evictions;
 mod file_comparison;
 mod files;

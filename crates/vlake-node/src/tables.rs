@@ -200,7 +200,9 @@ impl Node {
             tombstone_count: head.get_tombstone_count() as u64,
             generation: generation.map(|generation| generation.number),
             index_size_bytes: generation.map_or(0, |generation| sum_object_sizes(generation)),
-            recall: generation.and_then(|generation| describe_recall(&generation.calibration)),
+            recall: generation.and_then(|generation| {
+                describe_recall(&generation.calibration, self.describe_learned_classes(head))
+            }),
             source: head.get_source().map(describe_source),
             rebuild: self.describe_rebuild(head, deadline).await,
             rebuild_error: head.get_build_failure().map(|failure| RebuildError {
@@ -261,19 +263,24 @@ pub fn describe_source(source: &vlake_catalog::SourceVersion) -> vlake_api::Sour
     }
 }
 
-fn describe_recall(calibration: &Calibration) -> Option<RecallStatus> {
+fn describe_recall(
+    calibration: &Calibration,
+    learned_classes: Vec<ClassRecallStatus>,
+) -> Option<RecallStatus> {
     let recall = calibration.recall.as_ref().filter(|recall| !recall.classes.is_empty())?;
     let describe_class = |class: &ClassRecall| ClassRecallStatus {
         name: class.class.get_name().to_owned(),
         query_count: class.query_count as u64,
         recall: class.recall,
+        search_effort: recall.search_effort,
+        search_share: None,
     };
     Some(RecallStatus {
         snapshot: recall.snapshot,
         meets_target: recall.meets_target,
         search_effort: recall.search_effort,
         precision: calibration.precision,
-        classes: recall.classes.iter().map(describe_class).collect(),
+        classes: recall.classes.iter().map(describe_class).chain(learned_classes).collect(),
     })
 }
 

@@ -7,9 +7,12 @@ use bytes::Bytes;
 use tokio::time::sleep;
 use tokio_util::sync::DropGuard;
 use vlake_api::{
-    BatchSearchRequest, BatchSearchResponse, GetRequest, SearchRequest, SearchResponse,
+    BatchSearchRequest, BatchSearchResponse, CalibrateRequest, GetRequest, MAX_BATCH_VECTOR_COUNT,
+    SearchRequest, SearchResponse,
 };
-use vlake_catalog::{BaseRun, Catalog, DataFile, DeltaRun, Generation, MeasuredRecall, Snapshot};
+use vlake_catalog::{
+    BaseRun, Catalog, DataFile, DeltaRun, Generation, LearnedClasses, MeasuredRecall, Snapshot,
+};
 use vlake_cluster::Cluster;
 use vlake_core::{Deadline, Environment, Reservation, Result};
 use vlake_storage::{DiskCache, Store};
@@ -19,7 +22,10 @@ use crate::admission::Resources;
 use crate::cache::hints::{self, Change};
 use crate::cache::{Cache, MemoryUsage, ResidencyPriority, measure_memory};
 use crate::fan_out::Peers;
-use crate::recall::{RecallMonitor, request_calibration, request_live_queries};
+use crate::recall::{
+    RecallMonitor, request_calibration, request_class_measurement, request_learning,
+    request_live_queries,
+};
 use crate::search::{self, GetOutput, Searcher};
 
 /// Cheap to clone. Its background tasks end when the last clone is dropped.
@@ -137,7 +143,7 @@ impl QueryEngine {
     /// Has the query nodes load the generation of `seen`'s build.
     pub async fn warm_generation(&self, seen: &Snapshot, generation: &Generation) {
         let build_id = seen.get_build().map(|build| build.id);
-        let change = Change::Generation { build_id, generation: generation.clone() };
+        let change = Change::Generation { build_id, generation: Box::new(generation.clone()) };
         hints::send_change(&self.searcher.cache, seen, change).await;
     }
 
@@ -169,6 +175,45 @@ impl QueryEngine {
         seen: &Snapshot,
         generation: &Generation,
     ) -> Result<MeasuredRecall> {
+        let calibration = request_calibration(&self.searcher.peers, seen, generation);
+        self.keep_generation_warm(seen, generation, calibration).await
+    }
+
+    /// Has a query node measure the classes of `head` on the pending `generation`, and returns the classes for it.
+    pub async fn measure_classes(
+        &self,
+        head: &Snapshot,
+        generation: &Generation,
+    ) -> Result<Option<LearnedClasses>> {
+        let measurement = request_class_measurement(&self.searcher.peers, head, generation);
+        self.keep_generation_warm(head, generation, measurement).await
+    }
+
+    /// Has a query node learn from the sample queries of `request`. Returns the number of distinct queries that it keeps
+    /// until there are enough like them.
+    pub async fn learn_queries(&self, head: &Snapshot, request: CalibrateRequest) -> Result<usize> {
+        /// A larger call would delay the searches on its connection.
+        const MAX_CALL_SIZE_BYTES: usize = 4 << 20;
+        let (queries, mut pending_count) = (search::parse_sample_queries(head, request)?, 0);
+        let query_count =
+            (MAX_CALL_SIZE_BYTES / size_of_val(&*queries[0].vector)).min(MAX_BATCH_VECTOR_COUNT);
+        for queries in queries.chunks(query_count) {
+            pending_count = request_learning(&self.searcher.peers, head, queries.to_vec()).await?;
+        }
+        Ok(pending_count)
+    }
+
+    /// The share of this node's recent searches of the table that the class at `index` has admitted.
+    pub fn get_class_share(&self, head: &Snapshot, index: usize) -> f64 {
+        self.searcher.traffic.get_class_share(head, index)
+    }
+
+    async fn keep_generation_warm<T>(
+        &self,
+        seen: &Snapshot,
+        generation: &Generation,
+        work: impl Future<Output = T>,
+    ) -> T {
         // Each search reads the store for the shards of an owner that has missed the hint.
         const HINT_INTERVAL: Duration = Duration::from_secs(3);
         let repeat_hint = async {
@@ -179,7 +224,7 @@ impl QueryEngine {
         };
         tokio::select! {
             biased;
-            recall = request_calibration(&self.searcher.peers, seen, generation) => recall,
+            output = work => output,
             never = repeat_hint => never,
         }
     }

@@ -64,6 +64,10 @@ pub struct QueryOptions {
     /// The share of the node's cores that the recall monitor may use, and periodic calibrations as
     /// much again. Zero disables both.
     pub monitor_cpu_share: f64,
+    /// A table learns classes of queries once its conservative searches take this share of a node's cores, or one of
+    /// them takes `slow_search_cpu_time`. Both are estimated from work counts. It needs a `monitor_cpu_share`.
+    pub learning_cpu_share: f64,
+    pub slow_search_cpu_time: Duration,
     /// The shortest interval between two samples of the recall monitor.
     pub monitor_interval: Duration,
     /// The number of sampled queries on which the monitor decides whether to recalibrate.
@@ -99,6 +103,8 @@ impl Default for QueryOptions {
             calibration_interval: Duration::from_secs(300),
             max_brute_force_read_count: 20,
             monitor_cpu_share: 0.01,
+            learning_cpu_share: 0.25,
+            slow_search_cpu_time: Duration::from_millis(100),
             monitor_interval: Duration::from_millis(20),
             monitor_window_size: 256,
         }

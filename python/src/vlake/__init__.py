@@ -20,6 +20,7 @@ from vlake._errors import (
 from vlake._sync import SourceStatus, SyncResult
 from vlake._table import (
     BackupResult,
+    CalibrationResult,
     ClassRecall,
     LoadStatus,
     PurgeResult,
@@ -34,6 +35,7 @@ from vlake._table import (
 
 __all__ = [
     "BackupResult",
+    "CalibrationResult",
     "ClassRecall",
     "Connection",
     "InvalidArgumentError",

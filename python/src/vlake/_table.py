@@ -116,11 +116,25 @@ class RebuildFailure:
 
 @dataclass(frozen=True)
 class ClassRecall:
-    """The mean recall@10 of one class of queries."""
+    """The mean recall of one class of queries.
+
+    A class on the calibrated path has `search_share`, its share of the node's recent searches.
+    """
 
     name: str
     query_count: int
     recall: float
+    search_effort: float = 0.0
+    search_share: float | None = None
+
+
+@dataclass(frozen=True)
+class CalibrationResult:
+    """The classes on the calibrated path, and the number of queries that none admits yet."""
+
+    snapshot: int
+    classes: list[ClassRecall]
+    pending_query_count: int
 
 
 @dataclass(frozen=True)
@@ -422,6 +436,8 @@ class Table:
         exact: bool = False,
         rescore: bool = False,
         columns: Sequence[str] = (),
+        search_path: str = "auto",
+        recall_target: float | None = None,
     ) -> pa.Table:
         """Return the `k` nearest rows to one vector, or to each row of a matrix, nearest first.
 
@@ -430,12 +446,15 @@ class Table:
         The result has the columns `id`, `distance`, `file`, `row` and `columns`, and for a matrix
         also `query_index`. All of it is from one snapshot, which its schema metadata names.
         `exact` searches by brute force, and `rescore` replaces estimated distances by exact ones.
+        `search_path="conservative"` keeps the search off the calibrated path, on which
+        `recall_target` (0.8 to 0.99) selects the mean recall.
         """
         if (vectors is None) == (id is None):
             raise InvalidArgumentError("search takes either vectors or id")
         columns = _convert_list("columns", columns)
         request: dict[str, Any] = {"k": k, "exact": exact, "rescore": rescore, "columns": columns}
         request |= {"snapshot": snapshot} | ({} if filter is None else {"filter": filter})
+        request |= {"search_path": search_path, "recall_target": recall_target}
         matrix = None if vectors is None else _convert_queries(vectors)
         row_counts = None
         if matrix is None or matrix.ndim == 1:
@@ -456,6 +475,21 @@ class Table:
             responses=responses,
             row_counts=row_counts,
         )
+
+    def calibrate(
+        self, vectors: npt.ArrayLike, k: int = 10, *, filter: str | None = None
+    ) -> CalibrationResult:
+        """Measure a matrix of sample queries, so that searches like them take the calibrated path.
+
+        Give a few thousand distinct queries of each kind, with the `k` and `filter` of the searches.
+        """
+        encoded = list(map(_encode_vector, np.atleast_2d(_convert_queries(vectors))))
+        for start in range(0, max(len(encoded), 1), _MAX_BATCH_VECTOR_COUNT):
+            batch = encoded[start : start + _MAX_BATCH_VECTOR_COUNT]
+            request = {"vectors": batch, "k": k, "filter": filter}
+            response = self._transport.read(f"{self._path}/calibrate", request)
+        classes = [_parse_record(ClassRecall, item) for item in response["classes"]]
+        return CalibrationResult(response["snapshot"], classes, response["pending_query_count"])
 
     def get(
         self,

@@ -299,10 +299,15 @@ async fn run_trial(
     };
     let recording = table.run_load(&options).await?;
     setup::save_history(arguments, table)?;
-    let Report { searches, violations, .. } = table.check_recording(recording);
+    let Report { searches, violations, calibrated_answer_fraction, .. } =
+        table.check_recording(recording);
     ensure!(violations.is_empty(), "{}", violations.join("\n"));
     let unanswered_count = searches.refused_count + searches.failed_count;
-    eprintln!("trial at {rate:.0}/s: {}, {unanswered_count} unanswered", searches.latency);
+    eprintln!(
+        "trial at {rate:.0}/s: {}, {unanswered_count} unanswered, {:.2}% calibrated",
+        searches.latency,
+        100.0 * calibrated_answer_fraction
+    );
     if searches.refused_count > 0 {
         tokio::time::sleep(RECOVERY_PAUSE).await;
     }

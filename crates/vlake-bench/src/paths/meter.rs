@@ -163,11 +163,30 @@ async fn run_client(
         let mut request = template.clone();
         request.vectors = vectors.by_ref().take(template.vectors.len()).collect();
         let stats = if let [_] = request.vectors[..] {
-            let BatchSearchRequest { mut vectors, k, filter, snapshot, exact, rescore, columns } =
-                request;
+            let BatchSearchRequest {
+                mut vectors,
+                k,
+                filter,
+                snapshot,
+                exact,
+                rescore,
+                columns,
+                search_path,
+                recall_target,
+            } = request;
             let vector = vectors.remove(0);
-            let request =
-                SearchRequest { vector, id: None, k, filter, snapshot, exact, rescore, columns };
+            let request = SearchRequest {
+                vector,
+                id: None,
+                k,
+                filter,
+                snapshot,
+                exact,
+                rescore,
+                columns,
+                search_path,
+                recall_target,
+            };
             embedded::retry_refusals(|| node.search(TABLE, request.clone())).await?.stats
         } else {
             embedded::retry_refusals(|| node.search_batch(TABLE, request.clone())).await?.stats

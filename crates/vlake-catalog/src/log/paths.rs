@@ -52,6 +52,8 @@ pub enum ObjectKind {
     DeltaRun,
     DeletionVectors,
     GroundTruth,
+    Classes,
+    ClassSamples,
     IdRun,
     /// Temporary: no operation adds it.
     RowHashes,
@@ -67,6 +69,8 @@ impl ObjectKind {
             Self::DeltaRun => "delta",
             Self::DeletionVectors => "v4.deletions",
             Self::GroundTruth => "ground-truth",
+            Self::Classes => "classes",
+            Self::ClassSamples => "class-samples",
             Self::IdRun => "ids",
             Self::RowHashes => "row-hashes",
         }

@@ -209,6 +209,15 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
             calibration.ground_truth = ground_truth.clone().or(calibration.ground_truth.take());
         }
         Operation::ChangeLoad(change) => state.change_load(change)?,
+        Operation::SetClasses { generation, replaced_path, classes } => {
+            let current = &mut get_generation(state, *generation)?.calibration.classes;
+            let current_path = current.as_ref().map(|it| &it.classes.path);
+            require!(
+                current_path == replaced_path.as_ref(),
+                "replaced_path {replaced_path:?} is not the current one, {current_path:?}"
+            );
+            *current = Some(classes.clone());
+        }
         Operation::RequestRebuild => state.is_rebuild_requested = true,
         Operation::RequestPurge => state.request_purge(),
         Operation::UpdateSettings { retention_seconds, attributes } => {

@@ -14,9 +14,52 @@ pub struct Calibration {
     pub ground_truth: Option<ObjectRef>,
     /// `None` until a query node has measured it.
     pub recall: Option<MeasuredRecall>,
+    /// Without them, all searches take the conservative path.
+    #[serde(default)]
+    pub classes: Option<LearnedClasses>,
+}
+
+/// The classes of live queries that take the calibrated path, as measured on one generation.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LearnedClasses {
+    /// What a search needs to classify its query.
+    pub classes: ObjectRef,
+    /// The queries on which they were measured.
+    pub samples: ObjectRef,
+    /// Of the classes that have an enabled stratum.
+    pub summaries: Vec<ClassSummary>,
+}
+
+impl LearnedClasses {
+    pub fn list_objects(&self) -> [&ObjectRef; 2] {
+        [&self.classes, &self.samples]
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClassSummary {
+    /// Its position among the classes.
+    pub index: usize,
+    /// That of its first enabled stratum.
+    pub search_effort: f32,
+    /// The enabled strata, their measured queries, and their lowest recall.
+    pub stratum_count: usize,
+    pub query_count: usize,
+    pub recall: f64,
+}
+
+impl ClassSummary {
+    /// The name by which users know the class at `index`.
+    pub fn format_name(index: usize) -> String {
+        format!("traffic_{}", index + 1)
+    }
 }
 
 impl Calibration {
+    pub fn list_objects(&self) -> impl Iterator<Item = &ObjectRef> {
+        self.ground_truth.iter().chain(self.classes.iter().flat_map(LearnedClasses::list_objects))
+    }
+
     /// Whether no search effort was found to reach the target.
     pub fn misses_target(&self) -> bool {
         self.recall.as_ref().is_some_and(|recall| !recall.meets_target)

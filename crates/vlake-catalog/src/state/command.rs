@@ -85,12 +85,15 @@ impl Command {
                     objects.push(object.into());
                     objects.extend(deletion_vectors.iter().map(|object| (&object.path).into()));
                 }
+                Operation::SetClasses { classes, .. } => {
+                    objects.extend(classes.list_objects().map(ObjectUse::from))
+                }
                 Operation::SetSearchEffort { ground_truth, .. } => {
                     objects.extend(ground_truth.iter().map(Into::into));
                 }
                 Operation::PublishGeneration { output, .. } => {
                     objects.push((&output.model).into());
-                    objects.extend(output.calibration.ground_truth.iter().map(Into::into));
+                    objects.extend(output.calibration.list_objects().map(Into::into));
                     objects.extend(output.bases.iter().map(|(object, _)| object.into()));
                     objects.extend(output.deltas.iter().map(|delta| (&delta.object).into()));
                     objects

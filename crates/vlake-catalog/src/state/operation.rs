@@ -104,6 +104,9 @@ pub enum Operation {
         ground_truth: Option<ObjectRef>,
     },
 
+    /// Replaces the generation's classes, whose first object must be at `replaced_path`.
+    SetClasses { generation: u64, replaced_path: Option<Arc<str>>, classes: crate::LearnedClasses },
+
     /// Records a request that the next `BeginBuild` takes over.
     RequestRebuild,
 
@@ -177,6 +180,7 @@ impl Operation {
             Self::MergeDeltas { .. } => "merge_deltas",
             Self::BeginFold { .. } => "begin_fold",
             Self::FoldShard { .. } => "fold_shard",
+            Self::SetClasses { .. } => "set_classes",
             Self::SetSearchEffort { .. } => "set_search_effort",
             Self::RequestRebuild => "request_rebuild",
             Self::UpdateSettings { .. } => "update_settings",

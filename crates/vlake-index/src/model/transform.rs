@@ -207,6 +207,12 @@ impl Transform {
         (self.metric == Metric::Cosine).then(|| squared_norm / product.max(f32::MIN_POSITIVE))
     }
 
+    /// The typical squared distance of a row from the center, in the units of [`crate::normalize_query`].
+    pub(crate) fn compute_query_space_variance(&self) -> f64 {
+        let norm = if self.metric == Metric::Dot { self.typical_norm } else { 1.0 };
+        (self.scale * norm).powi(-2)
+    }
+
     /// The point of the table's center as a query.
     pub(crate) fn apply_to_center(&self) -> Vec<f32> {
         self.apply_to_query(&self.center).0

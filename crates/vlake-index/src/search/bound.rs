@@ -64,7 +64,8 @@ pub(crate) struct ScanErrors {
     /// The norm of a vector is this times its factor.
     norm_ratio: f32,
     norms: QueryNorms,
-    rarity: f32,
+    /// The query's rarity if the bound allows for it, and otherwise 0.
+    pub rarity: f32,
     typical_outside_share: f32,
     outlier_weight: f32,
 }

@@ -3,7 +3,8 @@
 /// The `k` of the recall promise.
 pub const PROMISED_K: usize = 10;
 
-/// The promise is 0.95. The rest covers the sampling error, and queries unlike the measured ones.
+pub const PROMISED_RECALL: f64 = 0.95;
+/// The difference from the promise covers the sampling error, and queries unlike the measured ones.
 pub const TARGET_RECALL: f64 = 0.965;
 /// Stored rows often pass with less, but say nothing about the classes of queries that no calibration has seen.
 pub const MIN_EFFORT: f32 = 1.0;
@@ -19,6 +20,11 @@ const MIN_RECALL_GAIN: f64 = 0.005;
 /// A class's standard error is the square root of the miss rate times the overlap. This power of the overlap, as
 /// an effort, keeps that about constant.
 const OVERLAP_EXPONENT: f64 = 2.0 / 3.0;
+
+/// See [`Calibration::allow_for_overlap`].
+pub fn compute_min_effort(overlap: f64) -> f32 {
+    MAX_EFFORT * overlap.powf(OVERLAP_EXPONENT) as f32
+}
 
 /// `while let Some(effort) = calibration.get_trial_effort() { calibration.record_trial(...) }`.
 /// `T` is what the caller has measured in a trial.
@@ -58,7 +64,7 @@ impl<T> Calibration<T> {
     /// If a few rows answer all queries, as under dot with a large offset, each missed row costs a class of
     /// queries much of its recall. A sample cannot show that this is rare enough, however large it is.
     pub fn allow_for_overlap(&mut self, overlap: f64) {
-        self.min_effort = self.min_effort.max(MAX_EFFORT * overlap.powf(OVERLAP_EXPONENT) as f32);
+        self.min_effort = self.min_effort.max(compute_min_effort(overlap));
         self.trial_effort = self.trial_effort.map(|effort| effort.max(self.min_effort));
     }
 

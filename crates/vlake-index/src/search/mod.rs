@@ -23,7 +23,9 @@ mod round;
 mod round_filter;
 mod route;
 
-pub use self::calibration::{Calibration, MIN_EFFORT, PROMISED_K, TARGET_RECALL, Trial};
+pub use self::calibration::{
+    Calibration, MIN_EFFORT, PROMISED_K, PROMISED_RECALL, TARGET_RECALL, Trial, compute_min_effort,
+};
 pub use self::execute::{Matches, MissingSections, Part, Refine, Rows, Selection};
 pub use self::plan::{Search, StopParameters};
 pub use self::query::Query;

@@ -77,8 +77,16 @@ impl<'a> Query<'a> {
     /// Gives a cosine query the length `scale`; see [`super::plan`].
     pub(super) fn set_scale(&mut self, scale: f32) {
         if scale != self.scale {
+            let rarity = self.errors.rarity;
             *self = Self::with_scale(self.model, &self.vector, scale, None);
+            self.errors.rarity = rarity;
         }
+    }
+
+    /// Sets the scale, and whether the scan bound allows for rows on the query's rare dimensions.
+    pub(super) fn configure_scan(&mut self, scale: f32, allows_for_rarity: bool) {
+        self.set_scale(scale);
+        self.errors.rarity = if allows_for_rarity { self.rarity } else { 0.0 };
     }
 
     pub(super) fn is_dot(&self) -> bool {

@@ -46,6 +46,11 @@ impl Rebuild {
                 return context.commit(Operation::AbandonBuild { build_id: self.build.id }).await;
             }
         }
+        if let Some(observer) = &context.node.observer {
+            let (head, generation) = (context.get_head()?, self.build.create_generation(&output));
+            output.calibration.classes =
+                self.activity.run_wait(observer.measure_classes(&head, &generation)).await;
+        }
         let _guard = self.finish_catch_up(model, &mut output).await?;
         context.commit(Operation::PublishGeneration { build_id: self.build.id, output }).await
     }

@@ -2,10 +2,18 @@
 
 use std::time::Duration;
 
-use vlake_core::Metric;
-use vlake_workload::ndarray::{Axis, concatenate};
-use vlake_workload::{Generator, Stream, Vectors};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use vlake_api::{
+    CalibrateRequest, PurgeRequest, SearchPath, SearchRequest, SearchResponse, TakenPath,
+};
+use vlake_catalog::LearnedClasses;
+use vlake_core::{ErrorKind, Metric, RowId};
+use vlake_storage::Store;
+use vlake_workload::ndarray::{Axis, concatenate, s};
+use vlake_workload::{Generator, GroundTruth, Stream, Vectors};
 
+use crate::generate_noise;
 use crate::table::{Measurement, TestTable};
 
 const DIMENSION: usize = 64;
@@ -53,8 +61,316 @@ async fn measure_scan_growth(seed: u64, row_count: usize) -> [f64; 2] {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the scanned rows grew by")]
 async fn scanned_rows_of_measured_traffic_grow_far_slower_than_the_table() {
     let growth = measure_scan_growth(41, 60_000).await;
     assert!(growth[0] <= 1.6 && growth[1] <= 3.2, "the scanned rows grew by {growth:.2?}");
+}
+
+const ROW_COUNT: usize = 100_000;
+
+fn create_request(queries: &Vectors, k: usize, filter: Option<&str>) -> CalibrateRequest {
+    let vectors = queries.rows().into_iter().map(|query| query.to_vec().into()).collect();
+    CalibrateRequest { vectors, k, filter: filter.map(str::to_owned) }
+}
+
+async fn create_table(metric: Metric, generator: &Generator) -> TestTable {
+    TestTable::build_with_default_monitor(
+        metric,
+        generator.generate_rows(Stream::Base, 0..ROW_COUNT),
+    )
+    .await
+}
+
+async fn calibrate_streams(table: &TestTable, generator: &Generator) {
+    table
+        .node
+        .calibrate_table("t", create_request(&generate_load(generator), 10, None))
+        .await
+        .unwrap();
+}
+
+/// Also checks the recall of each stream.
+async fn check_streams_are_calibrated(table: &TestTable, generator: &Generator) {
+    for measurement in measure_streams(table, generator).await {
+        assert!(measurement.calibrated_share > 0.95, "{measurement}");
+    }
+}
+
+async fn get_classes(table: &TestTable) -> Option<LearnedClasses> {
+    let head =
+        table.node.get_catalog().open_table("t").await.unwrap().get_fresh_head().await.unwrap();
+    head.get_generation().unwrap().calibration.classes.clone()
+}
+
+/// Sends `template` with each of `queries`.
+async fn search_all(
+    table: &TestTable,
+    queries: &Vectors,
+    template: &SearchRequest,
+) -> Vec<SearchResponse> {
+    let mut responses = Vec::new();
+    for query in queries.rows() {
+        let request = SearchRequest { vector: query.to_vec().into(), ..template.clone() };
+        responses.push(table.node.search("t", request).await.unwrap());
+    }
+    responses
+}
+
+fn compute_recall(truth: &GroundTruth, responses: &[SearchResponse]) -> f64 {
+    let list_ids = |response: &SearchResponse| {
+        Vec::from_iter(response.results.iter().map(|result| match result.id {
+            RowId::Int64(id) => id,
+            RowId::String(_) => unreachable!("the table has int64 ids"),
+        }))
+    };
+    truth.compute_mean_recall(responses.iter().map(list_ids))
+}
+
+fn compute_calibrated_share(responses: &[SearchResponse]) -> f64 {
+    responses.iter().filter(|it| it.stats.search_path == TakenPath::Calibrated).count() as f64
+        / responses.len() as f64
+}
+
+fn generate_unseen_queries(generator: &Generator, stream: Stream) -> Vectors {
+    generator.generate_rows(stream, LOAD_QUERY_COUNT..LOAD_QUERY_COUNT + MEASURED_QUERY_COUNT)
+}
+
+fn normalize_rows(mut rows: Vectors) -> Vectors {
+    rows.rows_mut().into_iter().for_each(|mut row| row /= row.dot(&row).sqrt());
+    rows
+}
+
+#[tokio::test(start_paused = true)]
+async fn lightly_used_table_stays_on_the_conservative_path() {
+    let generator = Generator::new(42, DIMENSION);
+    let table = create_table(Metric::Cosine, &generator).await;
+    table.send_load(&generate_load(&generator), 20 * LOAD_INTERVAL).await;
+    assert_eq!(get_classes(&table).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn calibrate_teaches_each_kind_of_traffic_under_each_metric() {
+    for (seed, metric) in (43..).zip(crate::METRICS) {
+        let generator = Generator::new(seed, DIMENSION);
+        let table = create_table(metric, &generator).await;
+        calibrate_streams(&table, &generator).await;
+        check_streams_are_calibrated(&table, &generator).await;
+        assert_eq!(get_classes(&table).await.unwrap().summaries.len(), STREAMS.len());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_selects_the_path_and_the_recall() {
+    let generator = Generator::new(46, DIMENSION);
+    let (table, default) =
+        (create_table(Metric::Cosine, &generator).await, SearchRequest::new(Vec::new(), 10));
+    let queries = generate_unseen_queries(&generator, Stream::CrossModalQuery);
+    let (truth, before) =
+        (table.compute_truth(&queries, 10), search_all(&table, &queries, &default).await);
+    calibrate_streams(&table, &generator).await;
+
+    // That snapshot has no classes.
+    let pinned = SearchRequest { snapshot: Some(before[0].snapshot), ..default.clone() };
+    for template in
+        [pinned, SearchRequest { search_path: SearchPath::Conservative, ..default.clone() }]
+    {
+        for (actual, expected) in search_all(&table, &queries, &template).await.iter().zip(&before)
+        {
+            assert_eq!(
+                (&actual.results, actual.stats.search_path),
+                (&expected.results, TakenPath::Conservative)
+            );
+        }
+    }
+    let mut scanned_row_counts = Vec::new();
+    for recall_target in [0.8, 0.95, 0.99] {
+        let responses = search_all(
+            &table,
+            &queries,
+            &SearchRequest { recall_target: Some(recall_target), ..default.clone() },
+        )
+        .await;
+        let recall = compute_recall(&truth, &responses);
+        assert!(recall >= recall_target, "recall {recall} is below {recall_target}");
+        scanned_row_counts.push(responses.iter().map(|it| it.stats.scanned_row_count).sum::<u64>());
+    }
+    assert!(scanned_row_counts.is_sorted_by(|less, more| less < more), "{scanned_row_counts:?}");
+    for recall_target in [0.79, 1.0, f64::NAN] {
+        let request = SearchRequest {
+            recall_target: Some(recall_target),
+            ..SearchRequest::new(queries.row(0).to_vec(), 10)
+        };
+        assert_eq!(
+            table.node.search("t", request).await.unwrap_err().kind(),
+            ErrorKind::InvalidArgument
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn larger_k_and_filters_are_calibrated_only_by_searches_of_their_kind() {
+    let generator = Generator::new(47, DIMENSION);
+    let (table, rows) = (
+        create_table(Metric::Cosine, &generator).await,
+        generator.generate_rows(Stream::Base, 0..ROW_COUNT),
+    );
+    let samples = generator.generate_rows(Stream::CrossModalQuery, 0..2000);
+    let queries = generate_unseen_queries(&generator, Stream::CrossModalQuery);
+    for (k, id_end) in [(10, None), (100, None), (10, Some(13_000))] {
+        let filter = id_end.map(|end| format!("id < {end}"));
+        let template =
+            SearchRequest { filter: filter.clone(), ..SearchRequest::new(Vec::new(), k) };
+        assert_eq!(compute_calibrated_share(&search_all(&table, &queries, &template).await), 0.0);
+        table
+            .node
+            .calibrate_table("t", create_request(&samples, k, filter.as_deref()))
+            .await
+            .unwrap();
+        let responses = search_all(&table, &queries, &template).await;
+        let truth = GroundTruth::compute(&rows, &queries, Metric::Cosine, k, |_, id| {
+            id_end.is_none_or(|end| id < end)
+        });
+        let (recall, share) =
+            (compute_recall(&truth, &responses), compute_calibrated_share(&responses));
+        assert!(
+            recall >= 0.95 && share > 0.95,
+            "k {k}, {filter:?}: recall {recall}, share {share}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repetitions_of_few_queries_teach_nothing() {
+    let generator = Generator::new(48, DIMENSION);
+    let table = create_table(Metric::Cosine, &generator).await;
+    let copies =
+        crate::generate_bursts(1, &generator.generate_rows(Stream::Query, 0..100), 40, 0.02);
+    let response =
+        table.node.calibrate_table("t", create_request(&copies, 10, None)).await.unwrap();
+    assert_eq!((response.classes.len(), response.pending_query_count), (0, 100));
+}
+
+#[tokio::test(start_paused = true)]
+async fn popular_outlier_is_measured_by_itself_and_admits_no_other() {
+    let generator = Generator::new(49, DIMENSION);
+    let table = create_table(Metric::Cosine, &generator).await;
+    calibrate_streams(&table, &generator).await;
+    let outliers = normalize_rows(generate_noise(1, (40, DIMENSION)));
+    let responses = search_all(&table, &outliers, &SearchRequest::new(Vec::new(), 10)).await;
+    let rejected =
+        Vec::from_iter((0..40).filter(|&index| responses[index].stats.query_class.is_none()));
+    let (popular, others) =
+        (outliers.select(Axis(0), &rejected[..1]), outliers.select(Axis(0), &rejected[1..]));
+    let copies = crate::generate_bursts(2, &popular, 4000, 0.01);
+    table.send_load(&copies, LOAD_INTERVAL).await;
+    let measurement =
+        table.measure_recall("copies", &copies.slice(s![..100, ..]).to_owned(), 10).await;
+    assert!(measurement.keeps_promise() && measurement.calibrated_share == 1.0, "{measurement}");
+    assert_eq!(table.measure_recall("others", &others, 10).await.calibrated_share, 0.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rare_concepts_keep_their_recall_beside_calibrated_traffic() {
+    const CONCEPT_COUNT: usize = 24;
+    let (generator, rng) = (Generator::new(50, 192), &mut Xoshiro256PlusPlus::seed_from_u64(1));
+    let concepts = normalize_rows(generate_noise(2, (CONCEPT_COUNT, 192)));
+    let mut rows = generator.generate_rows(Stream::Base, 0..ROW_COUNT);
+    for index in 0..20 * CONCEPT_COUNT {
+        rows.row_mut(rng.random_range(0..ROW_COUNT))
+            .scaled_add(0.5, &concepts.row(index % CONCEPT_COUNT));
+    }
+    let table = TestTable::build_with_default_monitor(Metric::Cosine, rows).await;
+    calibrate_streams(&table, &generator).await;
+    check_streams_are_calibrated(&table, &generator).await;
+    for (stream, weight) in STREAMS.into_iter().flat_map(|it| [(it, 0.35), (it, 0.75), (it, 1.5)]) {
+        let offsets = concepts.select(
+            Axis(0),
+            &Vec::from_iter((0..MEASURED_QUERY_COUNT).map(|index| index % CONCEPT_COUNT)),
+        );
+        let queries = generate_unseen_queries(&generator, stream) + offsets * weight;
+        table
+            .check_recall(&format!("{stream:?} with a concept of weight {weight}"), &queries, 10)
+            .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn audits_notice_new_rows_that_the_calibrated_path_misses() {
+    const ALIGNED_ROW_COUNT: usize = 10;
+    let generator = Generator::new(51, DIMENSION);
+    let mut table = create_table(Metric::Cosine, &generator).await;
+    calibrate_streams(&table, &generator).await;
+    // Each of these queries gets results in unrelated clusters.
+    let queries = generator.generate_rows(Stream::CrossModalQuery, 10_000..11_000);
+    let offsets = normalize_rows(&queries - &queries.mean_axis(Axis(0)).unwrap());
+    let offsets = offsets
+        .select(Axis(0), &Vec::from_iter((0..1000 * ALIGNED_ROW_COUNT).map(|index| index % 1000)));
+    table
+        .append(
+            &(generator.generate_rows(Stream::Base, ROW_COUNT..ROW_COUNT + offsets.nrows())
+                + offsets * 0.8),
+        )
+        .await;
+    table.wait_until(|status| status.uncovered_row_count == 0).await;
+    let first = queries.slice(s![..MEASURED_QUERY_COUNT, ..]).to_owned();
+    let measurement = table.measure_recall("before the audits", &first, 10).await;
+    assert!(!measurement.keeps_promise(), "{measurement}");
+    table.send_load(&queries, 500 * LOAD_INTERVAL).await;
+    table.check_recall("after the audits", &first, 10).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rebuild_keeps_the_classes_and_purge_erases_them() {
+    let generator = Generator::new(52, DIMENSION);
+    let mut table = create_table(Metric::Cosine, &generator).await;
+    calibrate_streams(&table, &generator).await;
+    let learned = get_classes(&table).await.unwrap();
+    table.append(&generator.generate_rows(Stream::Base, ROW_COUNT..2 * ROW_COUNT)).await;
+    table.delete((0..ROW_COUNT as i64).step_by(9)).await;
+    table.rebuild().await;
+    assert_ne!(get_classes(&table).await.unwrap().classes, learned.classes);
+    check_streams_are_calibrated(&table, &generator).await;
+
+    table.node.purge_table("t", PurgeRequest::default()).await.unwrap();
+    table.wait_until(|status| status.rebuild.is_none()).await;
+    assert_eq!(get_classes(&table).await, None);
+    let one_query = generator.generate_rows(Stream::Query, 0..1);
+    let response =
+        table.node.calibrate_table("t", create_request(&one_query, 10, None)).await.unwrap();
+    assert_eq!(response.pending_query_count, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_classes_make_searches_conservative_until_they_are_learned_again() {
+    let generator = Generator::new(53, DIMENSION);
+    let table = create_table(Metric::Cosine, &generator).await;
+    calibrate_streams(&table, &generator).await;
+    table.store.delete(&get_classes(&table).await.unwrap().classes.path).await.unwrap();
+    table.node.get_query_engine().clear_caches(None).await;
+    assert!(measure_streams(&table, &generator).await.iter().all(|it| it.calibrated_share == 0.0));
+    calibrate_streams(&table, &generator).await;
+    check_streams_are_calibrated(&table, &generator).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn calibrate_refuses_invalid_requests() {
+    let generator = Generator::new(54, DIMENSION);
+    let table =
+        TestTable::build(Metric::Cosine, generator.generate_rows(Stream::Base, 0..5000)).await;
+    let (queries, long_filter) =
+        (generator.generate_rows(Stream::Query, 0..3), format!("id < 5{}", " ".repeat(3000)));
+    for (request, expected) in [
+        (create_request(&Vectors::zeros((0, DIMENSION)), 10, None), "number of vectors"),
+        (create_request(&Vectors::ones((10_001, DIMENSION)), 10, None), "number of vectors"),
+        (create_request(&Vectors::ones((2, 3)), 10, None), "vectors[0]"),
+        (create_request(&queries, 0, None), "k is not"),
+        (create_request(&queries, 10, Some("color = 1")), "color"),
+        (create_request(&queries, 10, Some(&long_filter)), "length of filter"),
+    ] {
+        let error = table.node.calibrate_table("t", request).await.unwrap_err();
+        assert!(
+            error.kind() == ErrorKind::InvalidArgument && error.to_string().contains(expected),
+            "{error}"
+        );
+    }
 }

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use arrow_ipc::writer::StreamWriter;
 use tokio::time::{sleep, timeout};
-use vlake_api::{CreateTableRequest, RowFormat, SearchRequest, SearchStats, TableStatus};
+use vlake_api::{
+    CreateTableRequest, RowFormat, SearchRequest, SearchStats, TableStatus, TakenPath,
+};
 use vlake_cluster::{LocalNetwork, Role};
 use vlake_core::{Environment, Metric, RowId};
 use vlake_index::Model;
@@ -26,8 +28,8 @@ const DELETE_ID_COUNT: usize = 50_000;
 const INDEX_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct TestTable {
-    node: Node,
-    store: Arc<MemoryStore>,
+    pub node: Node,
+    pub store: Arc<MemoryStore>,
     metric: Metric,
     /// A row's id is its index.
     rows: Vectors,
@@ -248,6 +250,7 @@ pub struct Measurement {
     pub mean_scanned_row_count: u64,
     /// The share of the searches that read the store.
     pub read_share: f64,
+    pub calibrated_share: f64,
 }
 
 impl Measurement {
@@ -255,7 +258,10 @@ impl Measurement {
         let (ids, stats): (Vec<_>, Vec<_>) = answers.into_iter().unzip();
         let scanned_row_count: u64 = stats.iter().map(|stats| stats.scanned_row_count).sum();
         let read_count = stats.iter().filter(|stats| stats.storage_read_count > 0).count();
+        let calibrated_count =
+            stats.iter().filter(|it| it.search_path == TakenPath::Calibrated).count();
         let measurement = Self {
+            calibrated_share: calibrated_count as f64 / stats.len() as f64,
             label: format!("{label}, {metric:?}"),
             recall: truth.compute_mean_recall(ids),
             mean_scanned_row_count: scanned_row_count / stats.len() as u64,
@@ -272,11 +278,11 @@ impl Measurement {
 
 impl fmt::Display for Measurement {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { label, recall, mean_scanned_row_count, read_share } = self;
+        let Self { label, recall, mean_scanned_row_count, read_share, calibrated_share } = self;
         write!(
             formatter,
             "{label}: recall {recall:.3}, {mean_scanned_row_count} rows scanned, \
-             {read_share:.2} of the searches read the store"
+             {read_share:.2} of the searches read the store, {calibrated_share:.3} are calibrated"
         )
     }
 }

@@ -71,7 +71,7 @@ struct FileHint {
 pub(crate) enum Change {
     Delta { model: ObjectRef, delta: DeltaRun },
     Base { model: ObjectRef, round: Option<FoldRound>, shard: usize, base: BaseRun },
-    Generation { build_id: Option<SnapshotId>, generation: Generation },
+    Generation { build_id: Option<SnapshotId>, generation: Box<Generation> },
 }
 
 pub(crate) fn register_services(cache: &Arc<Cache>) {
@@ -195,10 +195,10 @@ async fn receive_change(cache: Arc<Cache>, (origin, change): (Origin, Change)) -
             }
             // A repeated hint keeps the view, whose tombstones match those of a running calibration.
             let is_same = |index: &Arc<IndexView>| {
-                index.get_build_id() == build_id && *index.generation == generation
+                index.get_build_id() == build_id && *index.generation == *generation
             };
             let index = table.get_pending_generation().filter(is_same);
-            let index = index.unwrap_or_else(|| create_pending_index(generation));
+            let index = index.unwrap_or_else(|| create_pending_index(*generation));
             table.retain_pending_index(None, index.clone());
             // Every node routes, whether or not it holds a shard.
             index.load_model(&Context::new(&cache.resources, Priority::Background)).await?;

@@ -5,9 +5,10 @@ use std::sync::{Arc, OnceLock};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use futures::{FutureExt, StreamExt, stream};
-use vlake_catalog::{DeltaRun, Generation, Snapshot};
+use vlake_catalog::{DeltaRun, Generation, ObjectRef, Snapshot};
 use vlake_core::{Error, FileId, Result, SnapshotId};
-use vlake_index::Model;
+use vlake_index::{Model, TrafficClasses};
+use vlake_storage::is_damaged_or_unreadable;
 
 use super::loader::{CONCURRENT_READ_COUNT, Loader};
 use super::shard::{Shard, ShardSlot, estimate_directory_bytes};
@@ -32,6 +33,9 @@ impl ModelSlot {
     }
 }
 
+/// Shared by all views that have the same classes.
+pub(crate) type ClassesSlot = OnceLock<Arc<TrafficClasses>>;
+
 /// For each shard, a version that has resident scan sections or heads, and covers the view.
 pub(crate) type ResolvedShards = Vec<OnceLock<Arc<Shard>>>;
 
@@ -45,6 +49,7 @@ pub(crate) struct IndexView {
     /// The size of all deltas in the store.
     pub delta_bytes: u64,
     pub model: Arc<ModelSlot>,
+    classes: Option<Arc<ClassesSlot>>,
     pub slots: Vec<Arc<ShardSlot>>,
     /// Lets a warm query borrow shards without a lock or a reference count.
     pub resolved: ArcSwap<ResolvedShards>,
@@ -69,6 +74,8 @@ impl IndexView {
             covered_end: generation.get_covered_end(),
             delta_bytes: sum_sizes(&generation.deltas),
             model: cache.models.get_or_default(create_key(&generation.model.path)),
+            classes: (generation.calibration.classes.as_ref())
+                .map(|it| cache.classes.get_or_default(create_key(&it.classes.path))),
             slots: slots.collect(),
             resolved: ArcSwap::from_pointee(vec![OnceLock::new(); generation.bases.len()]),
             generation,
@@ -134,6 +141,49 @@ impl IndexView {
                 slot.model.store(Some(model.clone()));
                 loader.borrow_memory(size_bytes.max(object.size_bytes));
                 Ok(model)
+            }
+            .boxed()
+        });
+        load.await
+    }
+
+    /// If their object is lost or damaged, the result has no class, so that all searches are conservative.
+    pub async fn load_classes(&self, context: &Context<'_>) -> Result<Option<Arc<TrafficClasses>>> {
+        let Some((slot, stored)) =
+            self.classes.as_ref().zip(self.generation.calibration.classes.as_ref())
+        else {
+            return Ok(None);
+        };
+        match slot.get() {
+            Some(classes) => Ok(Some(classes.clone())),
+            None => Box::pin(self.read_classes(context, slot.clone(), stored.classes.clone()))
+                .await
+                .map(Some),
+        }
+    }
+
+    async fn read_classes(
+        &self,
+        context: &Context<'_>,
+        slot: Arc<ClassesSlot>,
+        object: ObjectRef,
+    ) -> Result<Arc<TrafficClasses>> {
+        let (loader, dimension) = (self.loader.clone(), self.snapshot.get_settings().dimension);
+        context.expect_transfer(object.size_bytes);
+        let key = (self.create_key(&object.path), Item::Offset(0));
+        let load = self.loader.loads.run(context, key, 0, move |context| {
+            async move {
+                let decode = |bytes: Vec<u8>| {
+                    context.compute(move || TrafficClasses::decode(&bytes, dimension))
+                };
+                let classes = match loader.read_object(context, &object, decode).await {
+                    Err(error) if is_damaged_or_unreadable(&error) => {
+                        tracing::error!(path = %object.path, %error, "query classes are lost");
+                        TrafficClasses::default()
+                    }
+                    result => result?,
+                };
+                Ok(slot.get_or_init(|| Arc::new(classes)).clone())
             }
             .boxed()
         });

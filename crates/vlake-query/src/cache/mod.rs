@@ -32,7 +32,7 @@ use vlake_core::{ErrorKind, FileId, Result};
 use vlake_storage::{DiskCache, Store};
 
 pub(crate) use self::disk_segment::{DiskAccess, DiskSegment};
-use self::index_view::ModelSlot;
+use self::index_view::{ClassesSlot, ModelSlot};
 pub(crate) use self::index_view::{IndexView, ResolvedShards};
 pub(crate) use self::loader::{Loader, get_range_size, split_by_size};
 pub(crate) use self::memory_cache::Item;
@@ -59,6 +59,7 @@ pub(crate) struct Cache {
     catalog: Catalog,
     tables: ArcSwap<FxHashMap<Arc<str>, Arc<TableState>>>,
     models: WeakMap<ObjectKey, ModelSlot>,
+    classes: WeakMap<ObjectKey, ClassesSlot>,
     /// By base run and its `file_id_end`: a fold may keep the object and move its end.
     shards: WeakMap<(ObjectKey, FileId), ShardSlot>,
     files: WeakMap<ObjectKey, FileSlot>,
@@ -80,6 +81,7 @@ impl Cache {
             is_disk_swept: AtomicBool::new(false),
             tables: ArcSwap::default(),
             models: WeakMap::default(),
+            classes: WeakMap::default(),
             shards: WeakMap::default(),
             files: WeakMap::default(),
             planner: Planner::new(options.max_load_bytes_per_thread * resources.get_thread_count()),

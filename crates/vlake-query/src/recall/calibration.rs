@@ -4,6 +4,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 use vlake_catalog::{Generation, MeasuredRecall, ObjectKind, ObjectRef, Operation, Snapshot};
 use vlake_cluster::{Member, Role, Service};
@@ -31,7 +33,7 @@ pub(super) enum Reason {
 }
 
 /// The query node that calibrates the table, and the one that replaces it.
-fn select_calibrating_nodes(peers: &Peers, snapshot: &Snapshot) -> Vec<Member> {
+pub(super) fn select_calibrating_nodes(peers: &Peers, snapshot: &Snapshot) -> Vec<Member> {
     let members = peers.cluster.get_view();
     members.select_owners(Role::Query, snapshot.get_uuid() as u64, 2).into_iter().cloned().collect()
 }
@@ -41,10 +43,22 @@ pub(crate) async fn request_calibration(
     seen: &Snapshot,
     generation: &Generation,
 ) -> Result<MeasuredRecall> {
+    call_calibrating_node(peers, seen, &CALIBRATE, (Origin::new(seen), generation.clone())).await
+}
+
+/// Calls the node that replaces it if the first one fails.
+pub(super) async fn call_calibrating_node<
+    Request: Clone + Serialize,
+    Response: DeserializeOwned,
+>(
+    peers: &Peers,
+    snapshot: &Snapshot,
+    service: &LongService<Request, Response>,
+    request: Request,
+) -> Result<Response> {
     let mut result = Err(Error::unavailable("no query node is alive to calibrate the generation"));
-    for member in select_calibrating_nodes(peers, seen) {
-        let request = (Origin::new(seen), generation.clone());
-        result = peers.call_until_done(&member.address, &CALIBRATE, request).await;
+    for member in select_calibrating_nodes(peers, snapshot) {
+        result = peers.call_until_done(&member.address, service, request.clone()).await;
         if result.is_ok() {
             break;
         }

@@ -10,7 +10,7 @@ use vlake_table::TestQuery;
 
 use crate::admission::Context;
 use crate::cache::{IndexView, TableState, View};
-use crate::search::{Searcher, rescore_neighbors, search_index};
+use crate::search::{IndexPlan, PathChoice, Searcher, rescore_neighbors, search_index};
 
 /// Fewer queries than this say too little about the recall of their class.
 pub(super) const MIN_CLASS_SIZE: usize = 16;
@@ -92,17 +92,31 @@ impl Evaluator<'_> {
         }
         let (metric, k) =
             (self.view.snapshot.get_settings().metric, query.get_result_count(PROMISED_K));
-        let mut results = self.search_rows(query, k, (effort, &StopParameters::FITTED)).await?;
-        if results.len() > k {
+        let results = self.search_rows(query, k, (effort, &StopParameters::FITTED)).await?;
+        let results = self.resolve_results(query, PROMISED_K, results).await?;
+        Ok(query.compute_recall(metric, PROMISED_K, &results))
+    }
+
+    /// Returns what a client would get of the `results` of an index search, and gives `query` the exact distances that
+    /// their recall at `k` needs.
+    pub async fn resolve_results(
+        &self,
+        query: &mut TestQuery,
+        k: usize,
+        mut results: Vec<Neighbor>,
+    ) -> Result<Vec<Neighbor>> {
+        let (metric, result_count) =
+            (self.view.snapshot.get_settings().metric, query.get_result_count(k));
+        if results.len() > result_count {
             self.rescore_rows(query, &mut results).await?;
-            results.truncate(k);
+            results.truncate(result_count);
             query.add_neighbors(results.clone());
         }
         let mut unknown_rows = results.clone();
-        unknown_rows.retain(|row| query.needs_distance(metric, PROMISED_K, row));
+        unknown_rows.retain(|row| query.needs_distance(metric, k, row));
         self.rescore_rows(query, &mut unknown_rows).await?;
         query.add_neighbors(unknown_rows);
-        Ok(query.compute_recall(metric, PROMISED_K, &results))
+        Ok(results)
     }
 
     /// Returns rows with their exact distances. It asks for more of them while the index has put one
@@ -136,8 +150,9 @@ impl Evaluator<'_> {
     ) -> Result<Vec<Neighbor>> {
         let Self { searcher, context, table, index, .. } = *self;
         let filter = query.selection.get_filter().cloned();
-        let effort = (effort, parameters, RowOptions { filter, ..RowOptions::default() });
-        let answer = search_index(&searcher.peers, context, table, index, &query.vector, k, effort);
+        let options = RowOptions { filter, ..RowOptions::default() };
+        let plan = IndexPlan { k, effort, parameters, options, path: PathChoice::Conservative };
+        let answer = search_index(&searcher.peers, context, table, index, &query.vector, plan);
         Ok(answer.await?.neighbors)
     }
 

@@ -2,6 +2,7 @@
 //!
 //! - `calibration` finds a generation's search effort from its stored ground truth: before it is
 //!   published, at intervals while the table changes, and when the monitor finds recall too low.
+//! - `classes` learns which live queries can take the calibrated path, and audits those.
 //! - `monitor` measures live queries, which `samples` keeps.
 //! - `purge` drops those queries, and the cached objects, after a purge.
 //! - `effort` tries efforts until each class of queries passes.
@@ -9,6 +10,7 @@
 
 mod brute_force;
 mod calibration;
+mod classes;
 mod effort;
 mod evaluator;
 mod monitor;
@@ -24,6 +26,8 @@ use tokio::time::sleep;
 use vlake_storage::{Store, StoreClass};
 
 pub(crate) use self::calibration::request_calibration;
+use self::classes::Learners;
+pub(crate) use self::classes::{request_class_measurement, request_learning};
 use self::samples::Samples;
 pub(crate) use self::samples::request_live_queries;
 use crate::admission::Context;
@@ -38,21 +42,25 @@ const MAX_CONCURRENT_CALIBRATION_COUNT: usize = 4;
 pub(crate) struct RecallMonitor {
     searcher: Arc<Searcher>,
     samples: Mutex<Samples>,
+    learners: Learners,
     sample_added: Notify,
     calibration_permits: Semaphore,
 }
 
 impl RecallMonitor {
     pub fn start(searcher: Arc<Searcher>) -> Arc<Self> {
-        let (samples, sample_added) = Default::default();
+        let (samples, learners, sample_added) = Default::default();
         let calibration_permits = Semaphore::new(MAX_CONCURRENT_CALIBRATION_COUNT);
-        let monitor = Arc::new(Self { searcher, samples, sample_added, calibration_permits });
+        let monitor =
+            Arc::new(Self { searcher, samples, learners, sample_added, calibration_permits });
         calibration::register_service(&monitor);
+        classes::register_services(&monitor);
         samples::register_service(&monitor);
         let resources = &monitor.searcher.resources;
         if resources.options.monitor_cpu_share > 0.0 {
             resources.spawn_background(monitor.clone().run_sampler());
             resources.spawn_background(monitor.clone().run_monitor());
+            resources.spawn_background(monitor.clone().run_traffic_reports());
             resources.spawn_background(monitor.clone().run_periodic_calibrations());
         }
         monitor

@@ -6,8 +6,14 @@ use vlake_catalog::Snapshot;
 use super::RecallMonitor;
 
 impl RecallMonitor {
-    pub async fn evict_purged_rows(&self, head: &Snapshot) -> bool {
+    fn drop_queries(&self, head: &Snapshot) {
         self.samples.lock().remove_table(head);
+        self.learners.remove_table(head);
+        self.searcher.traffic.remove_table(head);
+    }
+
+    pub async fn evict_purged_rows(&self, head: &Snapshot) -> bool {
+        self.drop_queries(head);
         self.searcher.cache.evict_purged_objects(head).await
     }
 
@@ -15,7 +21,7 @@ impl RecallMonitor {
         let mut tables = self.searcher.cache.list_open_tables();
         tables.retain(|table| table_name.is_none_or(|name| name == table.handle.get_name()));
         for head in tables.iter().filter_map(|table| table.handle.get_cached_head().ok()) {
-            self.samples.lock().remove_table(&head);
+            self.drop_queries(&head);
         }
         self.searcher.cache.clear_tables(&tables).await;
     }

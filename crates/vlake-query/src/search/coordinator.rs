@@ -6,9 +6,9 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use vlake_api::{
     BatchSearchRequest, BatchSearchResponse, ColumnValues, MAX_BATCH_VECTOR_COUNT, MAX_K,
-    SearchRequest, SearchResponse, SearchResult, SearchStats,
+    SearchRequest, SearchResponse, SearchResult, SearchStats, TakenPath,
 };
-use vlake_catalog::Snapshot;
+use vlake_catalog::{ClassSummary, Snapshot};
 use vlake_core::{
     Deadline, Error, ErrorKind, FileId, Neighbor, Reservation, Result, RowId, SnapshotId,
 };
@@ -67,10 +67,22 @@ pub(crate) async fn search(
     request: SearchRequest,
     deadline: Deadline,
 ) -> Result<SearchResponse> {
-    let SearchRequest { vector, id, k, filter, snapshot, exact, rescore, columns } = request;
+    let SearchRequest {
+        vector,
+        id,
+        k,
+        filter,
+        snapshot,
+        exact,
+        rescore,
+        columns,
+        search_path,
+        recall_target,
+    } = request;
     let _permit = admit_search(searcher, k)?;
     let context = Context::for_search(&searcher.resources, deadline, true);
-    let criteria = Criteria::parse(&context, k, filter, columns, exact).await?;
+    let criteria =
+        Criteria::parse(&context, k, filter, columns, exact, (search_path, recall_target)).await?;
     let (parameters, vector) = (Parameters { criteria, snapshot, rescore }, vector.values);
     if vector.is_empty() == id.is_none() {
         return Err(Error::invalid_argument("a search takes either a vector with values or an id"));
@@ -136,7 +148,17 @@ pub(crate) async fn search_batch(
     request: BatchSearchRequest,
     deadline: Deadline,
 ) -> Result<BatchSearchResponse> {
-    let BatchSearchRequest { vectors, k, filter, snapshot, exact, rescore, columns } = request;
+    let BatchSearchRequest {
+        vectors,
+        k,
+        filter,
+        snapshot,
+        exact,
+        rescore,
+        columns,
+        search_path,
+        recall_target,
+    } = request;
     let _permit = admit_search(searcher, k)?;
     if vectors.len() > MAX_BATCH_VECTOR_COUNT {
         return Err(Error::invalid_argument(format!(
@@ -145,7 +167,8 @@ pub(crate) async fn search_batch(
         )));
     }
     let context = Context::for_search(&searcher.resources, deadline, true);
-    let criteria = Criteria::parse(&context, k, filter, columns, exact).await?;
+    let criteria =
+        Criteria::parse(&context, k, filter, columns, exact, (search_path, recall_target)).await?;
     let queries = Queries::Vectors(Arc::new(vectors.into_iter().map(|it| it.values).collect()));
     let parameters = Parameters { criteria, snapshot, rescore };
     search_one_snapshot(searcher, table_name, queries, parameters, deadline).await
@@ -266,7 +289,7 @@ async fn search_vectors(
             let vector = &plan.vectors[index];
             let search = async {
                 let mut answer = match exact_neighbors {
-                    Some(neighbors) => Answer { neighbors, ..Answer::default() },
+                    Some(neighbors) => Answer { neighbors, is_exact: true, ..Answer::default() },
                     None => {
                         context.expect_scan(value_count);
                         if index > 0 {
@@ -308,11 +331,14 @@ async fn search_vectors(
     context.count_reads(column_context.get_read_count());
 
     let mut stats = create_stats(context, snapshot);
-    for Outcome { stats: query_stats, .. } in &outcomes {
-        stats.probed_cluster_count += query_stats.probed_cluster_count;
-        stats.storage_read_count += query_stats.storage_read_count;
-        stats.scanned_row_count +=
-            if is_exact { snapshot.get_row_count() } else { query_stats.scanned_row_count };
+    if let Some(sums) = outcomes.iter().map(|it| it.stats.clone()).reduce(SearchStats::combine) {
+        stats = SearchStats {
+            storage_read_count: stats.storage_read_count + sums.storage_read_count,
+            ..sums
+        };
+    }
+    if is_exact {
+        stats.scanned_row_count = snapshot.get_row_count() * outcomes.len() as u64;
     }
     if !parameters.criteria.is_exact {
         searcher.sampler.sample_query(
@@ -335,7 +361,9 @@ async fn complete_answer(
     parameters: &Parameters,
     answer: Answer,
 ) -> Result<Outcome> {
-    let Answer { mut neighbors, probed_cluster_count, scanned_row_count, .. } = answer;
+    let Answer {
+        mut neighbors, probed_cluster_count, scanned_row_count, membership, is_exact, ..
+    } = answer;
     let snapshot = &view.snapshot;
     if parameters.rescore && !parameters.criteria.is_exact {
         Box::pin(rescore_neighbors(context, view, vector, &mut neighbors)).await?;
@@ -358,8 +386,19 @@ async fn complete_answer(
         results.push(SearchResult { id, distance, file, row, columns: None });
     }
     let scanned_row_count = scanned_row_count + snapshot.get_uncovered_row_count();
-    let stats =
-        SearchStats { probed_cluster_count, scanned_row_count, ..create_stats(context, snapshot) };
+    let search_path = match membership {
+        Some(_) => TakenPath::Calibrated,
+        None if is_exact || view.index.is_none() => TakenPath::Exact,
+        None => TakenPath::Conservative,
+    };
+    let query_class = membership.map(|it| ClassSummary::format_name(it.class));
+    let stats = SearchStats {
+        probed_cluster_count,
+        scanned_row_count,
+        search_path,
+        query_class,
+        ..create_stats(context, snapshot)
+    };
     Ok(Outcome { results, rows, stats })
 }
 

@@ -9,7 +9,7 @@ use vlake_index::{MIN_EFFORT, PROMISED_K, RowOptions, StopParameters};
 
 use super::Searcher;
 use super::criteria::SearchSpec;
-use super::index_search::{Answer, search_index};
+use super::index_search::{Answer, IndexPlan, PathChoice, search_index};
 use super::rescore::{
     estimate_min_pruned_distance, merge_rescored, rescore_ambiguous, rescore_imprecise,
 };
@@ -56,11 +56,24 @@ pub(super) async fn search_covered_files(
     };
     // The results beyond `spec.k` replace imprecise rows that turn out to be none.
     let (mut extra_count, mut needs_rescoring) = (0, false);
+    let mut path = PathChoice::Conservative;
+    if let Some(recall_target) = spec.recall_target
+        && let Some(classes) = index.load_classes(context).await?
+    {
+        path = PathChoice::Auto { classes, recall_target };
+    }
     loop {
-        let effort = (select_effort(&index.generation), &StopParameters::FITTED, options.clone());
-        let k = spec.k + extra_count;
-        let mut answer =
-            search_index(&searcher.peers, context, table, index, vector, k, effort).await?;
+        // No class has measured a search that must start again.
+        let path = std::mem::replace(&mut path, PathChoice::Conservative);
+        let (k, effort) = (spec.k + extra_count, select_effort(&index.generation));
+        let plan = IndexPlan {
+            k,
+            effort,
+            parameters: &StopParameters::FITTED,
+            options: options.clone(),
+            path,
+        };
+        let mut answer = search_index(&searcher.peers, context, table, index, vector, plan).await?;
         if !answer.is_inconclusive && !answer.imprecise_rows.is_empty() {
             context.stages.start_stage(Stage::Rescoring);
             let rescore = rescore_imprecise(context, view, vector, k, &mut answer);
@@ -95,7 +108,9 @@ pub(super) async fn search_covered_files(
                 }
             }
         }
+        searcher.traffic.record_search(table, &view.snapshot, vector, spec, &answer);
         if answer.is_inconclusive {
+            (answer.membership, answer.is_exact) = (None, true);
             answer.estimates.clear();
             context.stages.start_stage(Stage::Rescoring);
             answer.neighbors =

@@ -1,30 +1,43 @@
 //! The filter and the columns of a request, and their meaning on a snapshot.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use vlake_api::{MAX_RECALL_TARGET, MIN_RECALL_TARGET, SearchPath};
 use vlake_catalog::Snapshot;
-use vlake_core::Result;
+use vlake_core::{Error, Result};
 use vlake_filter::{Attribute, Filter, encode_row, read_row};
+use vlake_index::PROMISED_RECALL;
 use vlake_table::Selection;
 
 use crate::admission::Context;
 
 /// Parsing this much takes about 100 µs.
 const MAX_INLINE_FILTER_SIZE_BYTES: usize = 1 << 10;
+/// A search with a longer filter is not sampled for the classes, and so takes the conservative path.
+pub(super) const MAX_LEARNED_FILTER_SIZE_BYTES: usize = 2 << 10;
 
 /// What a search finds on one snapshot, apart from its vector.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SearchSpec {
     pub k: usize,
     pub selection: Selection,
+    /// `None` selects the conservative path. Only the coordinator needs this and `filter_text`.
+    #[serde(skip)]
+    pub recall_target: Option<f64>,
+    #[serde(skip)]
+    pub filter_text: Option<Arc<str>>,
 }
 
 pub(super) struct Criteria {
     pub k: usize,
     filter: Option<Filter>,
     pub filter_size_bytes: usize,
+    /// See [`SearchSpec::recall_target`].
+    recall_target: Option<f64>,
+    filter_text: Option<Arc<str>>,
     pub columns: Vec<String>,
     /// Brute force reads attributes from the data files, and so has those that the index lacks.
     pub is_exact: bool,
@@ -39,18 +52,45 @@ impl Criteria {
         filter: Option<String>,
         columns: Vec<String>,
         is_exact: bool,
+        (path, recall_target): (SearchPath, Option<f64>),
     ) -> Result<Self> {
         let filter_size_bytes = filter.as_ref().map_or(0, String::len);
+        let recall_target = recall_target.unwrap_or(PROMISED_RECALL);
+        if !(MIN_RECALL_TARGET..=MAX_RECALL_TARGET).contains(&recall_target) {
+            return Err(Error::invalid_argument(format!(
+                "recall_target {recall_target} is not between {MIN_RECALL_TARGET} and {MAX_RECALL_TARGET}"
+            )));
+        }
+        let may_be_calibrated =
+            path == SearchPath::Auto && filter_size_bytes <= MAX_LEARNED_FILTER_SIZE_BYTES;
+        let recall_target = may_be_calibrated.then_some(recall_target);
+        let filter_text = filter.as_deref().filter(|_| may_be_calibrated).map(Arc::from);
         let filter = match filter {
             None => None,
             Some(text) if text.len() <= MAX_INLINE_FILTER_SIZE_BYTES => Some(Filter::parse(&text)?),
             Some(text) => Some(Box::pin(context.compute(move || Filter::parse(&text))).await?),
         };
-        Ok(Self { k, filter, filter_size_bytes, columns, is_exact, omits_attributes: false.into() })
+        Ok(Self {
+            k,
+            filter,
+            filter_size_bytes,
+            recall_target,
+            filter_text,
+            columns,
+            is_exact,
+            omits_attributes: false.into(),
+        })
     }
 
     pub fn bind(&self, snapshot: &Snapshot) -> Result<SearchSpec> {
-        Ok(SearchSpec { k: self.k, selection: self.bind_selection(snapshot)? })
+        let selection =
+            bind_selection(snapshot, self.filter.as_ref(), self.returns_attributes(snapshot))?;
+        Ok(SearchSpec {
+            k: self.k,
+            selection,
+            recall_target: self.recall_target,
+            filter_text: self.filter_text.clone(),
+        })
     }
 
     /// Whether each candidate holds all attributes of its row.
@@ -80,27 +120,35 @@ impl Criteria {
             *row = output.into_boxed_slice().into();
         }
     }
+}
 
-    fn bind_selection(&self, snapshot: &Snapshot) -> Result<Selection> {
-        let (attributes, returns_attributes) =
-            (snapshot.get_attributes(), self.returns_attributes(snapshot));
-        let Some(filter) = &self.filter else {
-            return Ok(Selection::new(None, returns_attributes));
-        };
+/// The selection of a search that has the filter `text` and no columns.
+pub(crate) fn bind_filter_text(snapshot: &Snapshot, text: Option<&str>) -> Result<Selection> {
+    bind_selection(snapshot, text.map(Filter::parse).transpose()?.as_ref(), false)
+}
 
-        let id_attribute = snapshot.get_settings().create_id_attribute();
-        let alias = Attribute { name: "id".into(), ..id_attribute.clone() };
-        // Results call the id column `id`, so a filter may too, unless another column has that name.
-        let has_alias = id_attribute.name != alias.name && !snapshot.get_columns().has_column("id");
-        let mut names = [&attributes[..], &[id_attribute]].concat();
-        names.extend(has_alias.then_some(alias));
-        // An application may search its table before the first write.
-        filter.check_presence(&names, |attribute| {
-            attribute.value_type.is_none()
-                && snapshot.get_row_count() > 0
-                && !snapshot.needs_upgrade()
-                && snapshot.get_columns().is_absent_attribute(&attribute.name)
-        })?;
-        Ok(Selection::new(Some(filter.bind(&names)?), returns_attributes))
-    }
+fn bind_selection(
+    snapshot: &Snapshot,
+    filter: Option<&Filter>,
+    returns_attributes: bool,
+) -> Result<Selection> {
+    let attributes = snapshot.get_attributes();
+    let Some(filter) = filter else {
+        return Ok(Selection::new(None, returns_attributes));
+    };
+
+    let id_attribute = snapshot.get_settings().create_id_attribute();
+    let alias = Attribute { name: "id".into(), ..id_attribute.clone() };
+    // Results call the id column `id`, so a filter may too, unless another column has that name.
+    let has_alias = id_attribute.name != alias.name && !snapshot.get_columns().has_column("id");
+    let mut names = [&attributes[..], &[id_attribute]].concat();
+    names.extend(has_alias.then_some(alias));
+    // An application may search its table before the first write.
+    filter.check_presence(&names, |attribute| {
+        attribute.value_type.is_none()
+            && snapshot.get_row_count() > 0
+            && !snapshot.needs_upgrade()
+            && snapshot.get_columns().is_absent_attribute(&attribute.name)
+    })?;
+    Ok(Selection::new(Some(filter.bind(&names)?), returns_attributes))
 }

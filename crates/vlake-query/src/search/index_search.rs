@@ -2,9 +2,13 @@
 
 use std::iter;
 use std::sync::Arc;
+use std::time::Duration;
 
 use vlake_core::{Error, Neighbor, Priority, Result};
-use vlake_index::{Estimate, MAX_AMBIGUOUS_ROW_COUNT, Query, RowOptions, Search, StopParameters};
+use vlake_index::{
+    Estimate, MAX_AMBIGUOUS_ROW_COUNT, Membership, Query, RowOptions, Search, SearchFeatures,
+    StopParameters, TrafficClasses,
+};
 
 use super::executor::Executor;
 use super::remote_round::distribute_round;
@@ -12,12 +16,45 @@ use crate::admission::{Context, Stage};
 use crate::cache::{IndexView, TableState};
 use crate::fan_out::Peers;
 
+/// What an opened cluster, a scanned row and a refined row cost, and a further dimension of the last. They were
+/// measured on AMD Zen 5 cores. A count, unlike a clock, includes the work of peers and is the same in a simulation.
+const CLUSTER_NANOS: f64 = 1500.0;
+const SCANNED_ROW_NANOS: f64 = 3.0;
+const REFINED_ROW_NANOS: f64 = 50.0;
+const REFINED_DIMENSION_NANOS: f64 = 0.15;
+
+pub(crate) enum PathChoice {
+    Conservative,
+    /// The calibrated path if `classes` admit the query.
+    Auto {
+        classes: Arc<TrafficClasses>,
+        recall_target: f64,
+    },
+    /// See [`Search::into_trial`].
+    Trial,
+}
+
+pub(crate) struct IndexPlan {
+    pub k: usize,
+    /// A search that a class admits has the effort of its stratum instead.
+    pub effort: f32,
+    pub parameters: &'static StopParameters,
+    pub options: RowOptions,
+    pub path: PathChoice,
+}
+
 #[derive(Default)]
 pub(crate) struct Answer {
     /// Nearest first.
     pub neighbors: Vec<Neighbor>,
     pub probed_cluster_count: u64,
     pub scanned_row_count: u64,
+    pub estimated_cpu_time: Duration,
+    /// `None` unless the search took the calibrated path.
+    pub membership: Option<Membership>,
+    /// Whether all covered files were scanned exactly.
+    pub is_exact: bool,
+    pub features: SearchFeatures,
     /// If so, `neighbors` has more than `k` rows. See [`Search::finish`].
     pub is_ambiguous: bool,
     /// If so, even a rescoring of `neighbors` may miss the nearest rows.
@@ -34,15 +71,21 @@ pub(crate) async fn search_index(
     table: &Arc<TableState>,
     index: &Arc<IndexView>,
     vector: &[f32],
-    k: usize,
-    (effort, parameters, options): (f32, &'static StopParameters, RowOptions),
+    IndexPlan { k, effort, parameters, options, path }: IndexPlan,
 ) -> Result<Answer> {
     let report_error = |error: &Error| table.report_index_error(context.resources, index, error);
     let executor = Executor::load(context, index, vector).await.inspect_err(report_error)?;
     let mut query = Query::new(&executor.model, vector);
-    let mut search = Search::with_parameters(&query, k, effort, parameters)
+    let search = Search::with_parameters(&query, k, effort, parameters)
         .with_outlying_clusters(index.generation.outlying_clusters.clone())
         .with_row_options(options);
+    let mut search = match path {
+        PathChoice::Conservative => search,
+        PathChoice::Auto { classes, recall_target } => {
+            search.with_classes(&query, &classes, recall_target)
+        }
+        PathChoice::Trial => search.into_trial(),
+    };
     context.stages.start_stage(Stage::Local);
     let mut wide_permit = None;
     for stage in iter::once(Stage::SeedRound).chain(iter::repeat(Stage::LaterRounds)) {
@@ -78,7 +121,12 @@ pub(crate) async fn search_index(
         search.add_result(result);
     }
     let probed_cluster_count = search.get_probed_cluster_count() as u64;
-    let scanned_row_count = search.get_work().scanned_row_count;
+    let (work, membership, features) =
+        (search.get_work(), search.get_membership(), search.get_features());
+    let cpu_nanos = CLUSTER_NANOS * probed_cluster_count as f64
+        + SCANNED_ROW_NANOS * work.scanned_row_count as f64
+        + (REFINED_ROW_NANOS + REFINED_DIMENSION_NANOS * vector.len() as f64)
+            * work.refined_row_count as f64;
     let is_out_of_range = search.is_out_of_range(&query);
     let imprecise_rows = search.list_imprecise_rows(&query);
     let estimates = search.list_estimates(&query);
@@ -89,7 +137,11 @@ pub(crate) async fn search_index(
     Ok(Answer {
         neighbors,
         probed_cluster_count,
-        scanned_row_count,
+        scanned_row_count: work.scanned_row_count,
+        estimated_cpu_time: Duration::from_nanos(cpu_nanos as u64),
+        membership,
+        is_exact: false,
+        features,
         is_ambiguous,
         is_inconclusive,
         imprecise_rows,

@@ -21,9 +21,11 @@ mod id_memory;
 mod index_search;
 mod remote_round;
 mod rescore;
+mod sample_queries;
 pub(crate) mod sampler;
 mod shared_scan;
 mod speculation;
+pub(crate) mod traffic;
 mod uncovered_scan;
 mod view_search;
 
@@ -31,12 +33,15 @@ use std::sync::Arc;
 
 pub(crate) use self::coordinator::{search, search_batch};
 pub(crate) use self::covered_search::select_effort;
+pub(crate) use self::criteria::bind_filter_text;
 pub(crate) use self::data_files::rescore_neighbors;
 pub(crate) use self::get::get_rows;
 pub use self::get::{FoundRows, GetOutput};
-pub(crate) use self::index_search::search_index;
+pub(crate) use self::index_search::{Answer, IndexPlan, PathChoice, search_index};
+pub(crate) use self::sample_queries::parse_sample_queries;
 use self::sampler::Sampler;
 use self::shared_scan::SharedScans;
+use self::traffic::Traffic;
 use crate::admission::Resources;
 use crate::cache::Cache;
 use crate::fan_out::Peers;
@@ -47,12 +52,14 @@ pub(crate) struct Searcher {
     pub cache: Arc<Cache>,
     pub shared_scans: SharedScans,
     pub sampler: Sampler,
+    pub traffic: Traffic,
 }
 
 impl Searcher {
     pub fn start(resources: Arc<Resources>, peers: Arc<Peers>, cache: Arc<Cache>) -> Arc<Self> {
         let (shared_scans, sampler) = (SharedScans::default(), Sampler::default());
-        let searcher = Arc::new(Self { resources, peers, cache, shared_scans, sampler });
+        let traffic = Traffic::new(resources.clone());
+        let searcher = Arc::new(Self { resources, peers, cache, shared_scans, sampler, traffic });
         remote_round::register_service(&searcher);
         uncovered_scan::register_service(&searcher);
         searcher

@@ -221,7 +221,7 @@ async fn scan_file(reader: &Reader, file_id: FileId, file: QueuedFile) {
         let is_hidden = Arc::new(move |id: RowIdRef<'_>, row: u32| {
             deleted_rows.contains(row) || snapshot.is_hidden(id, file_id, row)
         });
-        let SearchSpec { k, selection } = search.spec.clone();
+        let SearchSpec { k, selection, .. } = search.spec.clone();
         FileSearch { queries: search.vectors.clone(), k, is_hidden, selection }
     };
     let snapshots =

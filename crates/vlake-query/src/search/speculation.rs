@@ -110,8 +110,9 @@ async fn wait_until_outdated(table: &Table, snapshot: &Snapshot) {
 fn differs_by_appends(older: &Snapshot, newer: &Snapshot) -> bool {
     // A merge of deltas changes none of these.
     fn describe_index(snapshot: &Snapshot) -> Option<impl PartialEq> {
-        let Generation { model, search_effort, bases, .. } = &**snapshot.get_generation()?;
-        Some((model, search_effort, bases, snapshot.get_covered_end()))
+        let Generation { model, search_effort, bases, calibration, .. } =
+            &**snapshot.get_generation()?;
+        Some((model, search_effort, bases, &calibration.classes, snapshot.get_covered_end()))
     }
     older.get_id() == newer.get_id()
         || older.get_id() < newer.get_id()

@@ -245,7 +245,7 @@ fn scan_loaded(
     spec: &SearchSpec,
     max_distance: f64,
 ) -> ExactResult {
-    let (snapshot, SearchSpec { k, selection }) = (&view.snapshot, spec);
+    let (snapshot, SearchSpec { k, selection, .. }) = (&view.snapshot, spec);
     let mut search = ExactSearch::new(snapshot.get_settings().metric, vector, *k, max_distance);
     for file in files {
         let Some(is_match) = selection.create_matcher(&file.attributes, 0, file.row_count as usize)

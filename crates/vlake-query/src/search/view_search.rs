@@ -54,7 +54,8 @@ pub(super) async fn find_candidates(
         let neighbors = Box::pin(scan).await?.remove(0);
         let scanned_row_count =
             snapshot.get_row_count().saturating_sub(snapshot.get_uncovered_row_count());
-        let index_answer = Answer { neighbors, scanned_row_count, ..Answer::default() };
+        let index_answer =
+            Answer { neighbors, scanned_row_count, is_exact: true, ..Answer::default() };
         return Ok(Candidates { index_answer, uncovered_rows: Vec::new() });
     }
     let search_index = || search_covered_files(searcher, context, table, view, vector, spec);

@@ -147,6 +147,8 @@ pub struct Report {
     pub mean_storage_read_count: f64,
     /// The share of answers that waited for a store read.
     pub cold_answer_fraction: f64,
+    /// The share of answers that took the calibrated path.
+    pub calibrated_answer_fraction: f64,
     pub append_latency: LatencySummary,
     pub delete_latency: LatencySummary,
     /// From the response to an append until the index covers it, polled every 100 ms.
@@ -186,6 +188,7 @@ impl LiveTable {
             mean_uncovered_file_count: compute_mean(searches.stats.uncovered_file_count),
             mean_storage_read_count: compute_mean(searches.stats.storage_read_count),
             cold_answer_fraction: compute_mean(searches.cold_answer_count),
+            calibrated_answer_fraction: compute_mean(searches.calibrated_answer_count),
             append_latency: writes.append_latencies.summarize(),
             delete_latency: writes.delete_latencies.summarize(),
             index_lag: writes.index_lags.summarize(),
@@ -236,6 +239,7 @@ impl fmt::Display for Report {
         lines
             .extend(self.cross_modal_recall.map(|recall| ("  cross-modal", format_recall(recall))));
         lines.extend([
+            ("calibrated path", format!("{:.2}%", 100.0 * self.calibrated_answer_fraction)),
             ("append latency", self.append_latency.to_string()),
             ("delete latency", self.delete_latency.to_string()),
             ("index lag", self.index_lag.to_string()),

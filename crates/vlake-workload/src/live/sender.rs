@@ -17,7 +17,7 @@ use rand_distr::Exp1;
 use tokio::sync::Semaphore;
 use tokio::task::{JoinSet, LocalSet, spawn_blocking};
 use tokio::time::{Instant, sleep_until, timeout_at};
-use vlake_client::{SearchRequest, SearchStats, Vector};
+use vlake_client::{SearchRequest, SearchStats, TakenPath, Vector};
 
 use super::answers::{Answer, AnswerChecker};
 use super::connection::Connection;
@@ -40,6 +40,7 @@ pub struct SearchLog {
     pub stats: SearchStats,
     /// The answers that waited for a store read.
     pub cold_answer_count: u64,
+    pub calibrated_answer_count: u64,
     pub samples: Vec<Sample>,
     pub checker: AnswerChecker,
 }
@@ -52,6 +53,7 @@ impl SearchLog {
             nodes: run.target.addresses.iter().map(|address| NodeReport::new(address)).collect(),
             stats: SearchStats::default(),
             cold_answer_count: 0,
+            calibrated_answer_count: 0,
             samples: Vec::new(),
             checker: AnswerChecker::default(),
         }
@@ -68,6 +70,7 @@ impl SearchLog {
         self.windows.iter_mut().zip(&other.windows).for_each(|(sum, window)| sum.merge(window));
         self.add_stats(&other.stats);
         self.cold_answer_count += other.cold_answer_count;
+        self.calibrated_answer_count += other.calibrated_answer_count;
         self.nodes.iter_mut().zip(other.nodes).for_each(|(sum, node)| sum.merge(node));
         self.samples.extend(other.samples);
         self.checker.merge(other.checker);
@@ -184,6 +187,8 @@ impl Sender {
                 window.record_answer(scheduled_time.elapsed());
                 log.add_stats(&answer.stats);
                 log.cold_answer_count += u64::from(answer.stats.storage_read_count > 0);
+                log.calibrated_answer_count +=
+                    u64::from(answer.stats.search_path == TakenPath::Calibrated);
                 if is_sampled {
                     log.samples.push(Sample { class, vector: request.vector.values, answer });
                 }

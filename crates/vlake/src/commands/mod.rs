@@ -3,6 +3,7 @@
 mod add_files;
 mod backup;
 mod bulk;
+mod calibrate;
 mod delete;
 mod get;
 mod ingest;
@@ -74,6 +75,8 @@ pub enum ClientCommand {
     Backup(Invocation<backup::Backup>),
     /// Measure a table's recall against brute force on one snapshot
     Recall(Invocation<recall::Recall>),
+    /// Measure sample queries, so that searches like them take the calibrated path
+    Calibrate(Invocation<calibrate::Calibrate>),
     /// Add S3-like latency to one node's store calls, or remove it
     SetLatency(Invocation<maintenance::SetLatency>),
 }
@@ -102,6 +105,7 @@ impl ClientCommand {
             Self::Activate(invocation) => invocation.run().await,
             Self::Backup(invocation) => invocation.run().await,
             Self::Recall(invocation) => invocation.run().await,
+            Self::Calibrate(invocation) => invocation.run().await,
             Self::SetLatency(invocation) => invocation.run().await,
         }
     }

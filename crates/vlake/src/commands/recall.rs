@@ -76,6 +76,8 @@ impl Command for Recall {
             snapshot,
             exact: true,
             rescore: false,
+            search_path: Default::default(),
+            recall_target: None,
             columns: Vec::new(),
         };
         let expected = search_all(client, &self.table, &queries, &request).await?;

@@ -7,7 +7,8 @@ use anyhow::Result;
 use clap::Args;
 use serde_json::value::RawValue;
 use vlake_client::{
-    BatchSearchRequest, BatchSearchResponse, Client, ColumnValues, SearchRequest, SearchResult,
+    BatchSearchRequest, BatchSearchResponse, Client, ColumnValues, SearchPath, SearchRequest,
+    SearchResult,
 };
 
 use super::Command;
@@ -45,12 +46,30 @@ pub struct Search {
     /// Columns to return. If all are attributes, no data file is read
     #[arg(long, value_delimiter = ',')]
     columns: Vec<String>,
+    /// "conservative" keeps the search off the calibrated path
+    #[arg(long, default_value = "auto", value_parser = crate::parse_variant::<SearchPath>)]
+    search_path: SearchPath,
+    /// The mean recall of a search on the calibrated path, 0.8 to 0.99. By default 0.95
+    #[arg(long)]
+    recall_target: Option<f64>,
 }
 
 impl Command for Search {
     async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let Self { table, vector, queries, id, filter, k, snapshot, exact, rescore, columns } =
-            self;
+        let Self {
+            table,
+            vector,
+            queries,
+            id,
+            filter,
+            k,
+            snapshot,
+            exact,
+            rescore,
+            columns,
+            search_path,
+            recall_target,
+        } = self;
         let header = ["ID", "DISTANCE", "FILE", "ROW"].map(String::from);
         let header: Vec<String> = header.into_iter().chain(columns.iter().cloned()).collect();
         let Some(path) = queries else {
@@ -61,8 +80,18 @@ impl Command for Search {
                 }
                 None => None,
             };
-            let request =
-                SearchRequest { vector, id, k, filter, snapshot, exact, rescore, columns };
+            let request = SearchRequest {
+                vector,
+                id,
+                k,
+                filter,
+                snapshot,
+                exact,
+                rescore,
+                columns,
+                search_path,
+                recall_target,
+            };
             return output.print(&client.search(&table, &request).await?, |response| {
                 let rows =
                     response.results.iter().map(|result| format_result(result, &request.columns));
@@ -79,6 +108,8 @@ impl Command for Search {
             exact,
             rescore,
             columns,
+            search_path,
+            recall_target,
         };
         output.print(&search_all(client, &table, &vectors, &request).await?, |response| {
             let rows = response.results.iter().enumerate().flat_map(|(index, results)| {
@@ -110,9 +141,7 @@ pub async fn search_all(
             continue;
         };
         total.results.extend(response.results);
-        total.stats.probed_cluster_count += response.stats.probed_cluster_count;
-        total.stats.scanned_row_count += response.stats.scanned_row_count;
-        total.stats.storage_read_count += response.stats.storage_read_count;
+        total.stats = std::mem::take(&mut total.stats).combine(response.stats);
     }
     Ok(total.expect("there is at least one vector"))
 }

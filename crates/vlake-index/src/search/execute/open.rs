@@ -68,7 +68,7 @@ impl Query<'_> {
     /// Adds the cells of the segments among `parts` that exceed the round's minimum priority, and that
     /// no earlier round has scanned.
     pub fn open(&mut self, round: &Round, parts: &[Part<'_>], selection: &mut Selection) {
-        self.set_scale(round.query_scale);
+        self.configure_scan(round.query_scale, round.allows_for_rarity);
         let mut segments = Vec::with_capacity(parts.len());
         for &Part { probe_index, ref rows } in parts {
             if let Rows::Segment { scan, .. } = rows {

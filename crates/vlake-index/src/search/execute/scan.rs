@@ -32,7 +32,7 @@ impl Query<'_> {
         parts: &[Part<'_>],
         is_hidden: &dyn Fn(RowIdRef<'_>, FileId, u32) -> bool,
     ) -> Result<RoundResult, MissingSections> {
-        self.set_scale(round.query_scale);
+        self.configure_scan(round.query_scale, round.allows_for_rarity);
         borrow_buffers(|Buffers { hits, .. }| {
             hits.clear();
             // Until there is a threshold, every row is a hit, so the jobs are postponed and sorted.

@@ -97,16 +97,12 @@ impl Checks {
 
     /// From 0 to 1: the uncertainty that is due to rows that can be results in any cluster, whatever its score. Those
     /// are rows near the table's center, rows on a rare dimension, and under dot outlying rows that no list names.
-    fn measure_unranked_uncertainty(
-        &self,
-        &Evidence { query, threshold, .. }: &Evidence<'_>,
-    ) -> f32 {
-        /// The first rises over this range of the k-th row's squared distance, relative to that of the center.
+    fn measure_unranked_uncertainty(&self, evidence: &Evidence<'_>) -> f32 {
+        /// The first rises over this range of [`Evidence::compute_center_ratio`].
         const CENTER_RATIO_START: f32 = 0.9;
         const CENTER_RATIO_END: f32 = 1.1;
 
-        let center_ratio =
-            query.half_squared_norm.map_or(0.0, |center_gap| -threshold / center_gap);
+        let (query, center_ratio) = (evidence.query, evidence.compute_center_ratio());
         let has_unlisted_rows =
             self.has_full_outlier_list || query.model.limitations.omits_long_rows;
         compute_ramp(center_ratio, CENTER_RATIO_START, CENTER_RATIO_END)

@@ -189,6 +189,7 @@ impl Search<'_> {
             candidate_count: self.attempt.rule.k,
             sample_count: self.attempt.findings.sample_count,
             deviation_count: 0.0,
+            allows_for_rarity: false,
             best_keys: Vec::new(),
             returns_attributes: false,
             keeps_equal_codes: false,

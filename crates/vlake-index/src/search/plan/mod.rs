@@ -5,10 +5,12 @@
 //!
 //! The `rank_rule` turns the `signals` of the rows found so far into a target for each level of the index. Two sets of
 //! checks raise those targets: the `common_checks`, whose cost does not grow with the table, and the `conservative`
-//! ones, which may read the whole index.
+//! ones, which may read the whole index. A query that `classify` admits takes the `calibrated` path, without the latter.
 
 mod bound_check;
+mod calibrated;
 mod cell_ranks;
+mod classify;
 mod common_checks;
 mod conservative;
 mod filtered;
@@ -28,6 +30,7 @@ use vlake_core::OutlyingClusters;
 use vlake_vector::sort_by_integer;
 
 use self::bound_check::{check_bound, compute_hidden_deviation_count};
+use self::calibrated::PendingAdmission;
 use self::common_checks::MEAN_DEVIATION_COUNT;
 use self::conservative::Opening;
 use self::filtered::FilterState;
@@ -46,7 +49,7 @@ use super::round::{CellMask, Probe, Round, RoundResult, WorkCounts};
 use super::round_filter::RowOptions;
 use super::route::{Listing, MatchRouter, Routes, TreeRouter};
 use crate::model::DistanceScale;
-use crate::{ClusterId, IndexOptions};
+use crate::{ClusterId, IndexOptions, Membership, SearchFeatures};
 
 /// The seed round suffices if no target exceeds its work by more than this share.
 const NEGLIGIBLE_GROWTH: f32 = 0.12;
@@ -71,11 +74,21 @@ enum Phase {
     Wide,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SearchPath {
+    Conservative,
+    Calibrated(Membership),
+    /// See [`Search::into_trial`].
+    Trial,
+}
+
 /// The coordinator's state of one search:
 /// `while let Some(round) = search.plan_round(&mut query) { search.add_result(result of the round) }`.
 pub struct Search<'a> {
     /// The number of results.
     k: usize,
+    path: SearchPath,
+    pending_admission: Option<PendingAdmission>,
     options: RowOptions,
     index_options: IndexOptions,
     outlying_clusters: OutlyingClusters,
@@ -100,6 +113,8 @@ struct Attempt<'a> {
     rule: RankRule<'a>,
     findings: Findings,
     opening: Opening,
+    /// As of the last application of the rank rule.
+    features: SearchFeatures,
     /// See [`common_checks::add_dense_clusters`].
     dense_clusters: Vec<ClusterId>,
     /// Whether a round had a k-th key, without which it requires no cell for its mean or its extreme rows.
@@ -137,6 +152,7 @@ impl<'a> Attempt<'a> {
             routes,
             findings: Findings::new(k),
             opening: Opening::default(),
+            features: SearchFeatures::default(),
             dense_clusters: Vec::new(),
             has_threshold_round: false,
             requested_cell_count: 0.0,
@@ -171,6 +187,8 @@ impl<'a> Search<'a> {
         );
         Self {
             k,
+            path: SearchPath::Conservative,
+            pending_admission: None,
             options: RowOptions::default(),
             index_options: query.model.options.clone(),
             outlying_clusters: OutlyingClusters::default(),
@@ -194,17 +212,23 @@ impl<'a> Search<'a> {
 
     /// Returns `None` when the search is complete.
     pub fn plan_round(&mut self, query: &mut Query<'_>) -> Option<Round> {
-        query.set_scale(self.attempt.query_scale);
+        self.plan_path_round(query).or_else(|| self.plan_escalation(query))
+    }
+
+    /// Returns `None` when the search's current path asks for nothing more.
+    fn plan_path_round(&mut self, query: &mut Query<'_>) -> Option<Round> {
+        let is_conservative = self.path == SearchPath::Conservative;
+        query.configure_scan(self.attempt.query_scale, is_conservative);
         if let Some(round) = self.plan_listing_round(query) {
             return Some(round);
         }
         let Attempt { phase, query_scale, ref findings, ref rule, .. } = self.attempt;
+        let usual_growth =
+            if is_conservative { rule.parameters.min_growth } else { calibrated::MIN_GROWTH };
         let min_growth = match phase {
             Phase::Start | Phase::Listing => return Some(self.plan_first_round(query)),
             Phase::Seed => NEGLIGIBLE_GROWTH,
-            Phase::Wide => {
-                rule.compute_min_growth(rule.parameters.min_growth, self.count_hidden_rows())
-            }
+            Phase::Wide => rule.compute_min_growth(usual_growth, self.count_hidden_rows()),
         };
         let nearest_distance =
             findings.candidates.first().map(|row| query.distance_scale.get_distance(row.score));
@@ -282,22 +306,22 @@ impl<'a> Search<'a> {
     /// The width of the next round's bound, in standard deviations.
     fn compute_deviation_count(&self, query: &Query<'_>) -> f32 {
         let Attempt { phase, ref rule, ref routes, .. } = self.attempt;
-        let mut count = rule.compute_deviation_count(query)
-            + self
-                .get_conservative_checks()
-                .compute_outside_deviation_count(query, routes.get_clusters());
+        let mut count = rule.compute_deviation_count(query);
+        if let Some(checks) = self.get_conservative_checks() {
+            count += checks.compute_outside_deviation_count(query, routes.get_clusters());
+        }
         if phase == Phase::Start {
             count += rule.parameters.seed_deviation_count;
         }
         count.max(self.compute_hidden_deviation_count()).max(self.min_deviation_count)
     }
 
-    fn get_conservative_checks(&self) -> conservative::Checks {
-        conservative::Checks {
+    fn get_conservative_checks(&self) -> Option<conservative::Checks> {
+        (self.path == SearchPath::Conservative).then(|| conservative::Checks {
             residual: self.residual.unwrap_or(QueryResidual::ZERO),
             has_full_outlier_list: self.outlying_clusters.is_full(),
             keeps_equal_codes: self.options.keeps_equal_codes,
-        }
+        })
     }
 
     /// The round opens the clusters of all earlier rounds again, and `new_nodes`.
@@ -347,6 +371,7 @@ impl<'a> Search<'a> {
             candidate_count: k,
             sample_count: findings.sample_count,
             deviation_count,
+            allows_for_rarity: self.path == SearchPath::Conservative,
             best_keys: findings.candidates.iter().take(k).map(|row| row.key).collect(),
             filter,
             returns_attributes: self.options.returns_attributes,

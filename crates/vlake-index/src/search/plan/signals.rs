@@ -46,6 +46,8 @@ const SINGLED_OUT_END: f32 = 0.9;
 /// What the best rows show. The default is that of a search without rows.
 #[derive(Clone, Copy)]
 pub(super) struct RowSignals {
+    /// The squared distance of the best rows, in squared radii of their cells.
+    pub distance_ratio: f32,
     /// From 0 to 1.
     pub out_of_distribution_score: f32,
     /// At least 1.
@@ -63,6 +65,7 @@ pub(super) struct RowSignals {
 impl Default for RowSignals {
     fn default() -> Self {
         Self {
+            distance_ratio: 0.0,
             out_of_distribution_score: 0.0,
             flatness: 1.0,
             drift: 0.0,
@@ -115,11 +118,13 @@ impl RowSignals {
         };
         let outlier_share = compute_share(|sample| sample.is_outlier);
         let overlay_share = compute_share(|sample| sample.cell.is_none());
-        let rarity = compute_ramp(outlier_share, OUTLIER_START, OUTLIER_END).max(query.rarity);
+        let rarity =
+            compute_ramp(outlier_share, OUTLIER_START, OUTLIER_END).max(query.errors.rarity);
         let IndexOptions { cluster_row_count, cell_row_count, .. } = query.model.options;
         let trained_cell_count = (cluster_row_count as f32 / cell_row_count as f32).max(1.0);
         let concentration = measure_concentration(best_samples);
         Self {
+            distance_ratio: distances.get_ratio(),
             out_of_distribution_score: compute_ramp(distances.get_ratio(), start, end)
                 .min(1.0 - discount),
             flatness: compute_flatness(parameters, rule.k, best_samples, excess_sum),

@@ -5,9 +5,11 @@ use super::common_checks::add_dense_clusters;
 use super::findings::Findings;
 use super::forecast::Forecast;
 use super::rank_rule::RankRule;
+use super::residual::QueryResidual;
 use super::route_targets::TreeTargets;
 use super::signals::RowSignals;
 use super::{Attempt, Phase, Search};
+use crate::SearchFeatures;
 use crate::search::query::Query;
 use crate::search::ranking::{Node, Ranking};
 use crate::search::round::{Round, Sample};
@@ -61,6 +63,11 @@ impl<'a> Evidence<'a> {
         Self { query, rule, findings, samples, cell_rows, threshold, ranking, cells_per_cluster }
     }
 
+    /// The squared distance of the k-th row, relative to that of the table's center. It is 0 under dot.
+    pub fn compute_center_ratio(&self) -> f32 {
+        self.query.half_squared_norm.map_or(0.0, |center_gap| -self.threshold / center_gap)
+    }
+
     /// Predicts the priorities under `ranking` of the cells of the clusters at `nodes`.
     pub fn create_forecast(
         &self,
@@ -86,6 +93,7 @@ impl Search<'_> {
             dense_clusters,
             has_threshold_round,
             requested_cell_count,
+            features,
             ..
         } = &mut self.attempt;
         let has_dense_cluster = add_dense_clusters(query.model, routes, findings, dense_clusters);
@@ -94,7 +102,9 @@ impl Search<'_> {
         let Evidence { samples, threshold, ranking, .. } = evidence;
         rule.rows = evidence.rule.rows;
 
-        *opening = checks.plan_opening(&evidence, routes.get_clusters(), *opening);
+        if let Some(checks) = checks {
+            *opening = checks.plan_opening(&evidence, routes.get_clusters(), *opening);
+        }
         let targets = TreeTargets { model: query.model, rule, opening: *opening };
         let mut outlying_clusters = self.outlying_clusters.clone();
         outlying_clusters.extend(self.nearest_cluster.map(|cluster| (cluster, f32::INFINITY)));
@@ -112,9 +122,15 @@ impl Search<'_> {
         let forecast = evidence.create_forecast(clusters, ranking, &new_nodes);
         let ranks = CellRanks::new(ranking, &findings.sampled_cells, forecast);
         let mean_rank = ranks.estimate_mean_rank(&evidence.cell_rows, 0.0);
+        *features = SearchFeatures::measure(
+            &evidence,
+            self.residual.unwrap_or(QueryResidual::ZERO),
+            mean_rank,
+        );
         let required_count =
-            (ranks.count_required_cells(query, clusters, &findings.moments, samples))
-                .max(checks.count_required_cells(&evidence, clusters, &all_nodes));
+            (ranks.count_required_cells(query, clusters, &findings.moments, samples)).max(
+                checks.map_or(0.0, |it| it.count_required_cells(&evidence, clusters, &all_nodes)),
+            );
         let target_count = rule
             .compute_target(&rule.parameters.cell, mean_rank)
             .max(REQUIRED_CELL_FACTOR * required_count);

@@ -86,6 +86,7 @@ pub fn create_router(services: Arc<Services>) -> Router {
         .routes(routes!(delete))
         .routes(routes!(search))
         .routes(routes!(search_batch))
+        .routes(routes!(calibrate_table))
         .routes(routes!(get_rows))
         .routes(routes!(request_rebuild))
         .routes(routes!(collect_garbage))
@@ -353,7 +354,10 @@ async fn search(
     ResponseIdFormat(id_format): ResponseIdFormat,
     JsonBody(request): JsonBody<SearchRequest>,
 ) -> ApiResult<Response> {
-    Ok(encode_search_response(services.node.search(&table, request).await?, id_format))
+    let started_at = tokio::time::Instant::now();
+    let mut answer = services.node.search(&table, request).await?;
+    answer.stats.elapsed_ms = started_at.elapsed().as_micros() as f64 / 1e3;
+    Ok(encode_search_response(answer, id_format))
 }
 
 /// Finds the nearest rows to each of several vectors, on one snapshot.
@@ -368,9 +372,25 @@ async fn search_batch(
     ResponseIdFormat(id_format): ResponseIdFormat,
     JsonBody(request): JsonBody<BatchSearchRequest>,
 ) -> ApiResult<Response> {
+    let started_at = tokio::time::Instant::now();
     let mut answer = services.node.search_batch(&table, request).await?;
+    answer.stats.elapsed_ms = started_at.elapsed().as_micros() as f64 / 1e3;
     id_format.format_ids(answer.results.iter_mut().flatten().map(|result| &mut result.id));
     Ok(encode_response(answer, |answer| &answer.results))
+}
+
+/// Measures sample queries, so that searches like them take the calibrated path.
+#[utoipa::path(
+    post, path = "/v1/tables/{table}/calibrate", params(TablePath),
+    request_body = CalibrateRequest,
+    responses((status = 200, description = "OK", body = CalibrateResponse), Errors),
+)]
+async fn calibrate_table(
+    services: Context,
+    TableName(table): TableName,
+    JsonBody(request): JsonBody<CalibrateRequest>,
+) -> ApiResult<Json<CalibrateResponse>> {
+    Ok(Json(services.node.calibrate_table(&table, request).await?))
 }
 
 /// Requests a new index generation.

@@ -1,0 +1,89 @@
+//! The recall of a stratum's queries on the calibrated path, as a function of the effort.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{PROMISED_RECALL, TARGET_RECALL};
+
+/// The efforts at which a curve is measured.
+pub const CURVE_EFFORTS: [f32; 8] = [0.35, 0.5, 0.7, 1.0, 1.4, 2.0, 4.0, 8.0];
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RecallCurve {
+    /// The distinct queries that were measured.
+    pub query_count: usize,
+    /// For each of [`CURVE_EFFORTS`], their mean recall less its standard error.
+    recalls: Vec<f64>,
+    /// A search gets at least this effort.
+    min_effort: f32,
+}
+
+impl RecallCurve {
+    /// Each of `query_recalls` has one query's recall at all [`CURVE_EFFORTS`]. There is at least one.
+    pub fn new(query_recalls: &[[f64; CURVE_EFFORTS.len()]], min_effort: f32) -> Self {
+        let count = query_recalls.len() as f64;
+        let measure_effort = |index: usize| {
+            let recalls = query_recalls.iter().map(|recalls| recalls[index]);
+            let mean = recalls.clone().sum::<f64>() / count;
+            mean - recalls.map(|recall| (recall - mean).powi(2)).sum::<f64>().sqrt() / count
+        };
+        let recalls = (0..CURVE_EFFORTS.len()).map(measure_effort).collect();
+        Self { query_count: query_recalls.len(), recalls, min_effort }
+    }
+
+    pub fn is_measured(&self) -> bool {
+        !self.recalls.is_empty()
+    }
+
+    pub(super) fn is_consistent(&self) -> bool {
+        [0, CURVE_EFFORTS.len()].contains(&self.recalls.len())
+    }
+
+    /// Lowers each recall to that of `other`.
+    pub fn limit_to(&mut self, other: &Self) {
+        self.recalls
+            .iter_mut()
+            .zip(&other.recalls)
+            .for_each(|(recall, other)| *recall = recall.min(*other));
+    }
+
+    /// The least effort that keeps `recall_target`, with the recall that it gives. Returns `None` if no measured one
+    /// does. A target gets the same share of slack as the promise.
+    pub fn find_effort(&self, recall_target: f64) -> Option<(f32, f64)> {
+        let max_miss_rate = (1.0 - recall_target) * (1.0 - TARGET_RECALL) / (1.0 - PROMISED_RECALL);
+        let get_miss_rate = |index: usize| 1.0 - self.recalls[index];
+        let index = (0..self.recalls.len()).find(|&index| get_miss_rate(index) <= max_miss_rate)?;
+        let Some(previous) = index.checked_sub(1) else {
+            return Some((CURVE_EFFORTS[0].max(self.min_effort), self.recalls[0]));
+        };
+        // The miss rate is convex in the effort, so a straight line overstates it.
+        let weight = (get_miss_rate(previous) - max_miss_rate)
+            / (get_miss_rate(previous) - get_miss_rate(index));
+        let effort = CURVE_EFFORTS[previous]
+            + weight as f32 * (CURVE_EFFORTS[index] - CURVE_EFFORTS[previous]);
+        Some((effort.max(self.min_effort), 1.0 - max_miss_rate))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RECALLS: [f64; 8] = [0.9, 0.93, 0.95, 0.98, 0.99, 0.99, 0.99, 0.99];
+
+    #[test]
+    fn effort_rises_with_the_target_and_ends_with_the_curve() {
+        let curve = RecallCurve::new(&[RECALLS; 200], 0.0);
+        let find_effort =
+            |target| curve.find_effort(target).map(|(effort, _)| (effort * 100.0).round());
+        assert_eq!([0.8, 0.95, 0.99].map(find_effort), [Some(35.0), Some(85.0), None]);
+        assert_eq!(RecallCurve::new(&[RECALLS; 200], 3.0).find_effort(0.95).unwrap().0, 3.0);
+        assert_eq!(RecallCurve::default().find_effort(0.8), None);
+    }
+
+    #[test]
+    fn uncertain_mean_does_not_meet_the_target() {
+        let mut recalls = [[1.0; 8]; 30];
+        recalls[0] = [0.0; 8];
+        assert_eq!(RecallCurve::new(&recalls, 0.0).find_effort(0.95), None);
+    }
+}

@@ -1,0 +1,196 @@
+//! Classes of queries whose recall has been measured. See journal/search-paths.md.
+//!
+//! A *class* describes the vectors and the [`SearchFeatures`] of one kind of live traffic. It gives each query an
+//! *outlier score*, and its *strata* divide the range of that score. A stratum has a measured [`RecallCurve`], from
+//! which a search takes its effort. Nothing here depends on a model, so a new generation only needs new curves.
+
+mod curve;
+mod fit;
+mod whitening;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vlake_core::envelope::Format;
+use vlake_core::{Error, Metric, Result};
+use vlake_vector::{compute_dot_f64, compute_squared_distance};
+
+pub use self::curve::{CURVE_EFFORTS, RecallCurve};
+pub use self::fit::{Observation, STRATUM_QUERY_COUNT};
+use self::whitening::Whitening;
+use crate::Model;
+
+const FORMAT: Format = Format { name: "query classes", magic: *b"VLQC", version: 1 };
+
+/// The largest `k` of each kind of search. Each has room for the row that a search by id leaves out.
+const MAX_RESULT_COUNTS: [usize; 5] = [11, 33, 101, 333, 1001];
+/// Two queries are near-identical up to this squared distance, relative to that of a row from the table's center.
+const NEAR_IDENTICAL_SHARE: f64 = 0.06;
+
+pub(crate) const FEATURE_COUNT: usize = 8;
+
+/// What a complete search has measured. Each value is higher for a query that needs more work.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SearchFeatures(pub(crate) [f32; FEATURE_COUNT]);
+
+/// Searches of different kinds never share a class.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SearchKind {
+    pub max_k: usize,
+    pub has_filter: bool,
+}
+
+impl SearchKind {
+    pub fn new(k: usize, has_filter: bool) -> Self {
+        let max_k = MAX_RESULT_COUNTS.into_iter().find(|&max_k| k <= max_k).unwrap_or(k);
+        Self { max_k, has_filter }
+    }
+}
+
+/// The measurement that admits a query to the calibrated path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Membership {
+    pub class: usize,
+    /// `None` if the query is near-identical to one of the class's `measured_queries`.
+    pub stratum: Option<usize>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Stratum {
+    /// The stratum has the outlier scores up to this that no earlier one has.
+    max_score: f32,
+    /// Empty until it is measured, and after a failed audit.
+    pub curve: RecallCurve,
+}
+
+/// A popular query that no stratum admits, and whose recall was measured by itself.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct MeasuredQuery {
+    /// See [`normalize_query`].
+    pub vector: Vec<f32>,
+    pub effort: f32,
+}
+
+/// Converts a value to how far it lies above its median, in units of the distance from there to a high quantile.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Scale {
+    median: f32,
+    unit: f32,
+}
+
+impl Scale {
+    /// A NaN gives 0.
+    fn compute_excess(self, value: f32) -> f32 {
+        ((value - self.median) / self.unit).max(0.0)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TrafficClass {
+    pub kind: SearchKind,
+    mean: Vec<f32>,
+    /// The mean squared distance of the members from `mean`.
+    variance: f32,
+    whitening: Whitening,
+    distance_scale: Scale,
+    feature_scales: [Scale; FEATURE_COUNT],
+    /// For the norm of the features' excesses.
+    excess_scale: Scale,
+    pub strata: Vec<Stratum>,
+    pub measured_queries: Vec<MeasuredQuery>,
+}
+
+impl TrafficClass {
+    /// The part of the outlier score that is known before a search: the scaled Mahalanobis distance of the normalized
+    /// `vector`. It is infinite if that overflows.
+    pub(crate) fn score_vector(&self, vector: &[f32]) -> f32 {
+        let distance = self.whitening.compute_distance(vector, &self.mean);
+        if distance.is_finite() {
+            self.distance_scale.compute_excess(distance)
+        } else {
+            f32::INFINITY
+        }
+    }
+
+    /// The other part. The outlier score is the larger one.
+    pub(crate) fn score_features(&self, features: &SearchFeatures) -> f32 {
+        self.excess_scale.compute_excess(self.measure_excess_norm(features))
+    }
+
+    fn measure_excess_norm(&self, features: &SearchFeatures) -> f32 {
+        let pairs = self.feature_scales.iter().zip(features.0);
+        pairs.map(|(scale, value)| scale.compute_excess(value).powi(2)).sum::<f32>().sqrt()
+    }
+
+    /// Returns `None` for a `score` beyond the last stratum.
+    pub fn find_stratum(&self, score: f32) -> Option<usize> {
+        self.strata.iter().position(|stratum| score <= stratum.max_score)
+    }
+}
+
+/// The classes of one generation.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct TrafficClasses {
+    pub classes: Vec<TrafficClass>,
+    /// The squared distance up to which two normalized queries are near-identical.
+    pub max_copy_distance: f32,
+}
+
+impl TrafficClasses {
+    /// Has no class yet.
+    pub fn new(model: &Model) -> Self {
+        let max_copy_distance =
+            (NEAR_IDENTICAL_SHARE * model.transform.compute_query_space_variance()) as f32;
+        Self { classes: Vec::new(), max_copy_distance }
+    }
+
+    pub fn encode(&self) -> Bytes {
+        FORMAT.encode(self)
+    }
+
+    pub fn decode(bytes: &[u8], dimension: usize) -> Result<Self> {
+        let is_consistent = |class: &TrafficClass| {
+            class.mean.len() == dimension
+                && class.whitening.has_dimension(dimension)
+                && class.strata.iter().all(|stratum| stratum.curve.is_consistent())
+                && class
+                    .measured_queries
+                    .iter()
+                    .all(|it| it.vector.len() == dimension && it.effort > 0.0)
+        };
+        let classes =
+            Some(FORMAT.decode::<Self>(bytes)?).filter(|it| it.classes.iter().all(is_consistent));
+        classes.ok_or_else(|| {
+            Error::corrupt(format!("query classes do not fit dimension {dimension}"))
+        })
+    }
+
+    /// The class of `kind` whose mean is nearest to the normalized `vector`.
+    pub(crate) fn find_nearest_class(&self, kind: SearchKind, vector: &[f32]) -> Option<usize> {
+        let classes = self.classes.iter().enumerate().filter(|(_, class)| class.kind == kind);
+        let distances =
+            classes.map(|(index, class)| (index, compute_squared_distance(vector, &class.mean)));
+        distances.min_by(|left, right| left.1.total_cmp(&right.1)).map(|(index, _)| index)
+    }
+
+    /// Whether two normalized queries are near-identical.
+    pub fn are_copies(&self, left: &[f32], right: &[f32]) -> bool {
+        // Most pairs exceed the limit in their first dimensions.
+        const CHUNK_LENGTH: usize = 128;
+        let mut sum = 0.0;
+        left.chunks(CHUNK_LENGTH).zip(right.chunks(CHUNK_LENGTH)).all(|(left, right)| {
+            sum += compute_squared_distance(left, right);
+            sum <= self.max_copy_distance
+        })
+    }
+}
+
+/// Gives `vector` a norm of 1, unless its norm changes its results.
+pub fn normalize_query(metric: Metric, vector: &[f32]) -> Vec<f32> {
+    let norm = match metric {
+        Metric::L2 => 1.0,
+        Metric::Cosine | Metric::Dot => {
+            compute_dot_f64(vector, vector).sqrt().max(f64::MIN_POSITIVE)
+        }
+    };
+    vector.iter().map(|&value| (f64::from(value) / norm) as f32).collect()
+}

@@ -1,0 +1,78 @@
+//! Decides which path a query takes. A new kind of query with low recall is a reason to change this decision, or the
+//! features that it reads, and never to add work to the calibrated path.
+
+use super::residual::QueryResidual;
+use super::wide_round::Evidence;
+use crate::classes::{Membership, SearchFeatures, TrafficClasses};
+use crate::search::calibration::PROMISED_K;
+
+/// Keeps the logarithm of a ratio finite.
+const MAX_RATIO: f32 = 1e6;
+const DISTANCE_RATIO_INDEX: usize = 0;
+
+/// The reason and the effort with which a query takes the calibrated path.
+#[derive(Clone, Copy)]
+pub(super) struct Admission {
+    pub membership: Membership,
+    pub effort: f32,
+}
+
+/// Returns `None` for the conservative path. The normalized `vector` has the outlier `score` in its nearest `class`.
+pub(super) fn classify_query(
+    classes: &TrafficClasses,
+    class: usize,
+    score: f32,
+    vector: &[f32],
+    recall_target: f64,
+) -> Option<Admission> {
+    let nearest = &classes.classes[class];
+    let admit_by_stratum = |index: usize| {
+        let (effort, _) = nearest.strata[index].curve.find_effort(recall_target)?;
+        Some(Admission { membership: Membership { class, stratum: Some(index) }, effort })
+    };
+    let admit_as_copy = || {
+        let mut queries =
+            nearest.measured_queries.iter().filter(|_| recall_target <= crate::PROMISED_RECALL);
+        let effort = queries.find(|query| classes.are_copies(&query.vector, vector))?.effort;
+        Some(Admission { membership: Membership { class, stratum: None }, effort })
+    };
+    nearest.find_stratum(score).and_then(admit_by_stratum).or_else(admit_as_copy)
+}
+
+impl SearchFeatures {
+    /// `mean_cell_rank` is that of the cells of the best rows.
+    pub(super) fn measure(
+        evidence: &Evidence<'_>,
+        residual: QueryResidual,
+        mean_cell_rank: f32,
+    ) -> Self {
+        let Evidence { query, rule, cell_rows, .. } = evidence;
+        let results = &cell_rows[..cell_rows.len().min(PROMISED_K)];
+        let mean_radius =
+            results.iter().map(|(_, cell)| cell.radius).sum::<f32>() / results.len() as f32;
+        let max_excess = results
+            .iter()
+            .map(|&(key, cell)| cell.compute_excess(key, rule.is_dot))
+            .fold(0.0, f32::max);
+        let compute_log = |ratio: f32| ratio.clamp(MAX_RATIO.recip(), MAX_RATIO).ln();
+        let values = [
+            rule.rows.distance_ratio,
+            compute_log(residual.tangent_ratio),
+            evidence.compute_center_ratio(),
+            max_excess / mean_radius,
+            query.rarity,
+            compute_log(mean_cell_rank),
+            rule.matches.sparsity,
+            rule.matches.skew,
+        ];
+        Self(
+            values
+                .map(|value| if value.is_nan() { 0.0 } else { value.clamp(-MAX_RATIO, MAX_RATIO) }),
+        )
+    }
+
+    /// See [`super::signals::RowSignals::distance_ratio`].
+    pub(crate) fn get_distance_ratio(&self) -> f32 {
+        self.0[DISTANCE_RATIO_INDEX]
+    }
+}

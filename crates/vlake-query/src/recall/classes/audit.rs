@@ -1,0 +1,312 @@
+//! Watches the queries that take the calibrated path, and disables a stratum whose recall or traffic has changed.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use vlake_catalog::ClassSummary;
+use vlake_core::{Metric, Priority, Result};
+use vlake_index::{Membership, TARGET_RECALL, normalize_query};
+
+use super::TableLearning;
+use super::learner::Learner;
+use super::measurer::Sample;
+use super::pool::Pool;
+use crate::admission::Context;
+use crate::cache::TableState;
+use crate::recall::RecallMonitor;
+use crate::search::traffic::{LiveQuery, MAX_ADMITTED_QUERY_COUNT, TrafficReport};
+
+/// A stratum fails if the mean of its last audits, in any of these numbers, lies too far below the target.
+const WINDOW_SIZES: [usize; 3] = [16, 64, 256];
+/// That is this many standard errors. Windows are tested after each audit, and a false alarm is costly.
+const MAX_ERROR_COUNT: f64 = 4.0;
+/// The standard deviation of one query's recall in an outer stratum.
+const RECALL_DEVIATION: f64 = 0.1;
+/// A stratum is suspicious while the mean of this many last audits is below this. It then gets all audits, at this
+/// multiple of their budget.
+const SUSPICIOUS_AUDIT_COUNT: usize = 6;
+const SUSPICIOUS_RECALL: f64 = 0.91;
+const SUSPICIOUS_SHARE_FACTOR: f64 = 8.0;
+
+/// A stratum has a burst if its share of the class's distinct queries exceeds this times its usual share, plus this.
+const BURST_FACTOR: f64 = 3.0;
+const MIN_BURST_SHARE: f64 = 0.05;
+/// The weight of one report in the usual share.
+const SHARE_SMOOTHING_WEIGHT: f64 = 0.02;
+
+#[derive(Default)]
+struct StratumHistory {
+    /// Newest first.
+    recalls: VecDeque<f64>,
+    audit_count: usize,
+}
+
+impl StratumHistory {
+    fn is_suspicious(&self) -> bool {
+        let miss_sum: f64 =
+            self.recalls.iter().take(SUSPICIOUS_AUDIT_COUNT).map(|recall| 1.0 - recall).sum();
+        miss_sum > SUSPICIOUS_AUDIT_COUNT as f64 * (1.0 - SUSPICIOUS_RECALL)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct AuditHistory {
+    strata: BTreeMap<Membership, StratumHistory>,
+    /// The usual share of each stratum, with the number of reports from which it comes.
+    shares: BTreeMap<Membership, (f64, usize)>,
+    /// The number of audits so far.
+    audit_count: usize,
+}
+
+impl AuditHistory {
+    pub fn clear_stratum(&mut self, membership: Membership) {
+        self.strata.remove(&membership);
+    }
+
+    /// Call it when the strata of `class` change, which changes their shares.
+    pub fn forget_shares(&mut self, class: usize) {
+        self.shares.retain(|membership, _| membership.class != class);
+    }
+
+    /// Takes the strata in turn, but stays with a suspicious one.
+    fn select_stratum(
+        &mut self,
+        memberships: impl Iterator<Item = Membership>,
+    ) -> Option<Membership> {
+        let get_order = |membership: &Membership| {
+            let history = self.strata.get(membership);
+            let is_suspicious = history.is_some_and(StratumHistory::is_suspicious);
+            (!is_suspicious, history.map_or(0, |it| it.audit_count))
+        };
+        let membership = memberships.min_by_key(get_order)?;
+        self.audit_count += 1;
+        self.strata.entry(membership).or_default().audit_count = self.audit_count;
+        Some(membership)
+    }
+
+    /// Whether any stratum that has `queries` to audit is suspicious.
+    fn is_any_suspicious(&self, queries: &BTreeMap<Membership, Vec<LiveQuery>>) -> bool {
+        self.strata
+            .iter()
+            .any(|(key, history)| history.is_suspicious() && queries.contains_key(key))
+    }
+
+    /// Returns whether the stratum has failed.
+    fn record_recall(&mut self, membership: Membership, recall: f64) -> bool {
+        let recalls = &mut self.strata.entry(membership).or_default().recalls;
+        recalls.push_front(recall);
+        recalls.truncate(WINDOW_SIZES[WINDOW_SIZES.len() - 1]);
+        WINDOW_SIZES.into_iter().filter(|&size| size <= recalls.len()).any(|size| {
+            let mean = recalls.iter().take(size).sum::<f64>() / size as f64;
+            mean < TARGET_RECALL - MAX_ERROR_COUNT * RECALL_DEVIATION / (size as f64).sqrt()
+        })
+    }
+
+    /// The mean of the recent audits of `class`, in which each stratum has an equal part.
+    fn compute_class_recall(&self, class: usize) -> f64 {
+        let recalls =
+            self.strata.iter().filter(|(it, _)| it.class == class).flat_map(|(_, it)| &it.recalls);
+        recalls.clone().sum::<f64>() / recalls.count() as f64
+    }
+
+    /// Returns whether `share` is a burst.
+    fn record_share(&mut self, membership: Membership, share: f64) -> bool {
+        /// The usual share needs this many reports.
+        const MIN_REPORT_COUNT: usize = 3;
+        let (usual_share, report_count) = self.shares.entry(membership).or_default();
+        let is_burst = *report_count >= MIN_REPORT_COUNT
+            && share > BURST_FACTOR * *usual_share + MIN_BURST_SHARE;
+        *report_count += 1;
+        *usual_share +=
+            (share - *usual_share) * SHARE_SMOOTHING_WEIGHT.max(1.0 / *report_count as f64);
+        is_burst
+    }
+}
+
+impl Learner {
+    /// Returns the strata that suddenly hold far more than their share of the distinct queries. That needs no ground truth.
+    pub fn find_bursts(&mut self, metric: Metric, report: &TrafficReport) -> Vec<Membership> {
+        // For each stratum, the distinct queries among its samples, and an estimate of all of them.
+        let count_distinct = |(count, queries): &(u64, Vec<LiveQuery>)| {
+            let samples = queries.iter().cloned().map(Sample::new).collect();
+            let distinct_count =
+                Pool::default().count_repetitions(&self.measured.classes, metric, samples).len();
+            (distinct_count, *count as f64 * distinct_count as f64 / queries.len().max(1) as f64)
+        };
+        let counts = BTreeMap::from_iter(
+            report.admitted_queries.iter().map(|(key, value)| (*key, count_distinct(value))),
+        );
+        let mut bursts = Vec::new();
+        for &membership in self.measured.samples.keys().filter(|it| it.stratum.is_some()) {
+            let class_count: f64 = counts
+                .iter()
+                .filter(|(it, _)| it.class == membership.class)
+                .map(|(_, it)| it.1)
+                .sum();
+            let (distinct_count, count) = counts.get(&membership).copied().unwrap_or_default();
+            let has_many_queries = distinct_count >= MAX_ADMITTED_QUERY_COUNT * 3 / 4;
+            if class_count > 0.0
+                && self.audits.record_share(membership, count / class_count)
+                && has_many_queries
+            {
+                bursts.push(membership);
+            }
+        }
+        bursts
+    }
+
+    /// Returns the first of `queries` that is not near-identical to a sample of its stratum, so that a popular query
+    /// counts once. Copies of the popular queries themselves are all audited.
+    fn select_new_query(
+        &self,
+        metric: Metric,
+        membership: Membership,
+        queries: Vec<LiveQuery>,
+    ) -> Option<LiveQuery> {
+        let samples = self
+            .measured
+            .samples
+            .get(&membership)
+            .into_iter()
+            .flatten()
+            .filter(|_| membership.stratum.is_some());
+        let vectors =
+            Vec::from_iter(samples.map(|sample| normalize_query(metric, &sample.truth.vector)));
+        queries.into_iter().find(|query| {
+            let vector = normalize_query(metric, &query.vector);
+            !vectors.iter().any(|other| self.measured.classes.are_copies(other, &vector))
+        })
+    }
+}
+
+impl RecallMonitor {
+    /// Runs within the monitor's budget, until no reported query is left.
+    pub(super) async fn run_audits(
+        self: Arc<Self>,
+        table: Arc<TableState>,
+        learning: Arc<TableLearning>,
+    ) {
+        loop {
+            let context = Context::new(&self.searcher.resources, Priority::Background);
+            if let Err(error) = self.run_audit(&context, &table, &learning).await {
+                tracing::warn!(table = table.handle.get_name(), %error, "audit of query classes failed");
+                learning.inbox.lock().audit_queries.clear();
+            }
+            let is_suspicious = learning
+                .learner
+                .lock()
+                .await
+                .audits
+                .is_any_suspicious(&learning.inbox.lock().audit_queries);
+            self.wait_for_budget(
+                context,
+                if is_suspicious { SUSPICIOUS_SHARE_FACTOR } else { 1.0 },
+            )
+            .await;
+            let mut inbox = learning.inbox.lock();
+            inbox.is_auditing = !inbox.audit_queries.is_empty();
+            if !inbox.is_auditing {
+                return;
+            }
+        }
+    }
+
+    async fn run_audit(
+        &self,
+        context: &Context<'_>,
+        table: &Arc<TableState>,
+        learning: &Arc<TableLearning>,
+    ) -> Result<()> {
+        let (mut learner, Some(measurer)) = self.lock_learner(table, learning).await? else {
+            learning.inbox.lock().audit_queries.clear();
+            return Ok(());
+        };
+        let selected = {
+            let audit_queries = &mut learning.inbox.lock().audit_queries;
+            learner
+                .audits
+                .select_stratum(audit_queries.keys().copied())
+                .and_then(|key| audit_queries.remove_entry(&key))
+        };
+        let metric = measurer.view.snapshot.get_settings().metric;
+        let Some((reported, queries)) = selected else { return Ok(()) };
+        let Some(query) = learner.select_new_query(metric, reported, queries.clone()) else {
+            return Ok(());
+        };
+        if queries.len() > 1 {
+            let others = queries.into_iter().filter(|it| it.vector != query.vector).collect();
+            learning.inbox.lock().audit_queries.entry(reported).or_insert(others);
+        }
+        drop(learner);
+        let Some((membership, sample, recall)) = measurer.audit_query(context, query).await? else {
+            return Ok(());
+        };
+        let purge = measurer.view.snapshot.get_purge().map(|it| it.snapshot);
+        drop(measurer);
+
+        let (mut learner, Some(measurer)) = self.lock_learner(table, learning).await? else {
+            return Ok(());
+        };
+        let is_current = measurer.view.snapshot.get_purge().map(|it| it.snapshot) == purge;
+        // The next generation is then measured on recent queries, and on recent rows.
+        if let Some(samples) = learner
+            .measured
+            .samples
+            .get_mut(&membership)
+            .filter(|_| is_current && membership.stratum.is_some())
+        {
+            samples.remove(0);
+            samples.push(sample);
+        }
+        let has_failed = learner.audits.record_recall(membership, recall);
+        let labels = [
+            ("table", table.handle.get_name().to_owned()),
+            ("class", ClassSummary::format_name(membership.class)),
+        ];
+        metrics::gauge!("vlake_query_audited_recall", &labels)
+            .set(learner.audits.compute_class_recall(membership.class));
+        if has_failed {
+            learner.disable_strata(&measurer, &[membership], "audit").await?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STRATUM: Membership = Membership { class: 0, stratum: Some(1) };
+
+    #[test]
+    fn lower_recall_fails_after_fewer_audits() {
+        let count_audits = |recall| {
+            let mut history = AuditHistory::default();
+            (1..1000).find(|_| history.record_recall(STRATUM, recall))
+        };
+        assert_eq!([0.8, 0.9, 0.93, 0.96].map(count_audits), [Some(16), Some(64), Some(256), None]);
+    }
+
+    #[test]
+    fn strata_are_audited_in_turn_until_one_is_suspicious() {
+        let (mut history, other) =
+            (AuditHistory::default(), Membership { class: 0, stratum: Some(0) });
+        let select = |history: &mut AuditHistory| {
+            history.select_stratum([other, STRATUM].into_iter()).unwrap()
+        };
+        assert_eq!([(); 4].map(|()| select(&mut history)), [other, STRATUM, other, STRATUM]);
+        history.record_recall(STRATUM, 0.4);
+        assert_eq!([(); 2].map(|()| select(&mut history)), [STRATUM; 2]);
+    }
+
+    #[test]
+    fn only_a_jump_of_the_share_is_a_burst() {
+        let mut history = AuditHistory::default();
+        assert!(
+            [0.01, 0.02, 0.0, 0.03, 0.06]
+                .iter()
+                .all(|&share| !history.record_share(STRATUM, share))
+        );
+        assert!(history.record_share(STRATUM, 0.3));
+    }
+}

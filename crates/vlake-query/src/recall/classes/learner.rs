@@ -1,0 +1,369 @@
+//! One table's classes on its calibrating node, and the steps that extend them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use vlake_catalog::{LearnedClasses, ObjectRef, Operation, Purge, Snapshot};
+use vlake_core::{Result, SnapshotId};
+use vlake_index::{
+    CURVE_EFFORTS, MeasuredQuery, Membership, PROMISED_K, RecallCurve, STRATUM_QUERY_COUNT,
+    TARGET_RECALL, TrafficClasses, compute_min_effort, normalize_query,
+};
+use vlake_table::TestQuery;
+
+use super::audit::AuditHistory;
+use super::measurer::{Measurer, QueryRecalls, Sample};
+use super::pool::{Pool, PoolEntry};
+use super::stored::{MeasuredClasses, read_classes, write_classes};
+use crate::search::traffic::LiveQuery;
+
+/// The pool has between these many queries, and otherwise takes one part in this many of the engine's memory.
+const POOL_SIZES: (usize, usize) = (2560, 8192);
+const POOL_MEMORY_DIVISOR: usize = 64;
+/// The neighbors of all samples take at most one part in this many of it.
+const SAMPLE_MEMORY_DIVISOR: usize = 16;
+const BYTES_PER_RESULT: usize = 2 * size_of::<vlake_core::Neighbor>();
+/// A rejected query is measured by itself from this many searches on: until its class has two strata, and after that.
+const POPULAR_SEARCH_COUNTS: [usize; 2] = [8, 2];
+const MAX_POPULAR_QUERIES_PER_STEP: usize = 64;
+/// Of one class. The oldest make room for new ones.
+const MAX_POPULAR_QUERY_COUNT: usize = 512;
+/// Copies of a popular query get this times the effort that found all its neighbors, and at least 1.
+const COPY_EFFORT_FACTOR: f32 = 2.0;
+/// With fewer samples left, a stratum is not carried to a new generation.
+const MIN_CARRIED_QUERY_COUNT: usize = 200;
+/// How long a learner waits for the publication of a generation on which it has measured its classes.
+const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct Learner {
+    pub measured: MeasuredClasses,
+    /// The model of the generation from which `measured` was loaded, and its classes. `None` if it must be loaded.
+    origin: Option<(ObjectRef, Option<LearnedClasses>)>,
+    /// That of the snapshots on which the queries were collected.
+    purge: Option<SnapshotId>,
+    pool: Pool,
+    pub audits: AuditHistory,
+    /// The build to which the classes were carried, and when.
+    carried_build: Option<(SnapshotId, Instant)>,
+}
+
+impl Learner {
+    pub fn count_pending_queries(&self) -> usize {
+        self.pool.entries.len()
+    }
+
+    pub fn awaits_publication(&self, head: &Snapshot) -> bool {
+        let is_awaited = |(build_id, carried_at): (SnapshotId, Instant)| {
+            head.get_build().is_some_and(|build| build.id == build_id)
+                && carried_at.elapsed() < PUBLICATION_TIMEOUT
+        };
+        self.carried_build.is_some_and(is_awaited)
+    }
+
+    pub async fn load_committed_classes(&mut self, measurer: &Measurer) -> Result<()> {
+        let purge = measurer.view.snapshot.get_purge().map(|Purge { snapshot, .. }| snapshot);
+        if purge != self.purge {
+            *self = Self { purge, ..Self::default() };
+        }
+        let generation = &measurer.index.generation;
+        let origin = Some((generation.model.clone(), generation.calibration.classes.clone()));
+        if origin != self.origin {
+            (self.measured, self.origin) = (read_classes(measurer).await?, origin);
+            self.update_pool(measurer, |pool, classes| pool.classify_entries(classes, 0)).await;
+        }
+        Ok(())
+    }
+
+    /// Runs `update` on the compute pool.
+    async fn update_pool<T: Send + 'static>(
+        &mut self,
+        measurer: &Measurer,
+        update: impl FnOnce(&mut Pool, &mut TrafficClasses) -> T + Send + 'static,
+    ) -> T {
+        // If the caller is cancelled meanwhile, the next one loads the classes again.
+        let (origin, mut pool, mut classes) = (
+            self.origin.take(),
+            std::mem::take(&mut self.pool),
+            std::mem::take(&mut self.measured.classes),
+        );
+        let output;
+        (output, self.pool, self.measured.classes) = measurer
+            .create_context()
+            .compute(move || (update(&mut pool, &mut classes), pool, classes))
+            .await;
+        self.origin = origin;
+        output
+    }
+
+    pub async fn add_queries(
+        &mut self,
+        measurer: &Measurer,
+        queries: Vec<LiveQuery>,
+    ) -> Result<()> {
+        if queries.is_empty() {
+            return Ok(());
+        }
+        let (settings, samples) =
+            (measurer.view.snapshot.get_settings(), queries.into_iter().map(Sample::new).collect());
+        let metric = settings.metric;
+        let distinct = self
+            .update_pool(measurer, move |pool, classes| {
+                pool.count_repetitions(classes, metric, samples)
+            })
+            .await;
+        let observed = measurer.observe_samples(distinct).await?;
+        let create_entry = |(sample, observation): (Sample, _)| PoolEntry {
+            sample,
+            observation,
+            membership: None,
+            is_measured_alone: false,
+        };
+        let memory_bytes = measurer.searcher.resources.options.memory_bytes / POOL_MEMORY_DIVISOR;
+        let max_count = (memory_bytes / (2 * settings.dimension * size_of::<f32>()))
+            .clamp(POOL_SIZES.0, POOL_SIZES.1);
+        let add_entries = move |pool: &mut Pool, classes: &mut TrafficClasses| {
+            let start = pool.entries.len();
+            pool.entries.extend(observed.into_iter().map(create_entry));
+            pool.classify_entries(classes, start);
+            pool.entries.drain(..pool.entries.len().saturating_sub(max_count));
+        };
+        self.update_pool(measurer, add_entries).await;
+        Ok(())
+    }
+
+    /// Measures and commits one stratum, or else some popular queries. Returns whether there was anything to do.
+    pub async fn run_step(&mut self, measurer: &Measurer) -> Result<bool> {
+        loop {
+            if let Some((membership, indexes)) = self.find_full_stratum(measurer) {
+                let measured = self.measure_entries(measurer, &indexes).await?;
+                if measured.len() == indexes.len() {
+                    self.measured.set_stratum(membership, measured);
+                    self.audits.forget_shares(membership.class);
+                    self.commit_classes(measurer).await?;
+                    self.update_pool(measurer, |pool, classes| pool.classify_entries(classes, 0))
+                        .await;
+                }
+                return Ok(true);
+            }
+            if !self.update_pool(measurer, |pool, classes| pool.extend_classes(classes)).await {
+                return self.measure_popular_queries(measurer).await;
+            }
+        }
+    }
+
+    /// Returns the unmeasured stratum with the most searches that has enough entries, and the indexes of its samples.
+    fn find_full_stratum(&self, measurer: &Measurer) -> Option<(Membership, Vec<usize>)> {
+        let (entries, mut strata) = (&self.pool.entries, BTreeMap::<_, Vec<usize>>::new());
+        for (index, entry) in entries.iter().enumerate() {
+            if let Some(membership) = entry.membership.filter(|it| it.stratum.is_some()) {
+                strata.entry(membership).or_default().push(index);
+            }
+        }
+        let max_result_count = measurer.searcher.resources.options.memory_bytes
+            / SAMPLE_MEMORY_DIVISOR
+            / BYTES_PER_RESULT;
+        let result_count: usize =
+            self.measured.samples.values().flatten().map(|sample| sample.k).sum();
+        strata.retain(|_, indexes| {
+            let added_count: usize = indexes
+                .iter()
+                .take(STRATUM_QUERY_COUNT)
+                .map(|&index| entries[index].sample.k)
+                .sum();
+            indexes.len() >= STRATUM_QUERY_COUNT && result_count + added_count <= max_result_count
+        });
+        let count_searches = |indexes: &[usize]| {
+            indexes.iter().map(|&index| entries[index].sample.search_count).sum::<usize>()
+        };
+        let (membership, mut indexes) =
+            strata.into_iter().max_by_key(|(_, indexes)| count_searches(indexes))?;
+        indexes.truncate(STRATUM_QUERY_COUNT);
+        Some((membership, indexes))
+    }
+
+    /// The entries keep their true neighbors, in case the commit fails. If the index cannot search some of them, this
+    /// removes them all from the pool, and returns fewer samples.
+    async fn measure_entries(
+        &mut self,
+        measurer: &Measurer,
+        indexes: &[usize],
+    ) -> Result<Vec<(Sample, QueryRecalls)>> {
+        let entries = &mut self.pool.entries;
+        let measured = measurer
+            .measure_samples(indexes.iter().map(|&index| entries[index].sample.clone()).collect())
+            .await?;
+        if measured.len() == indexes.len() {
+            indexes
+                .iter()
+                .zip(&measured)
+                .for_each(|(&index, (sample, _))| entries[index].sample = sample.clone());
+        } else {
+            indexes.iter().rev().for_each(|&index| drop(entries.remove(index)));
+        }
+        Ok(measured)
+    }
+
+    async fn measure_popular_queries(&mut self, measurer: &Measurer) -> Result<bool> {
+        let is_popular = |entry: &PoolEntry| {
+            let Some(Membership { class, stratum: None }) = entry.membership else { return false };
+            let has_two_strata = self.measured.classes.classes[class].strata.len() > 1;
+            // Near-identical vectors with different filters have different results.
+            entry.sample.search_count >= POPULAR_SEARCH_COUNTS[usize::from(has_two_strata)]
+                && entry.sample.filter.is_none()
+                && !entry.is_measured_alone
+        };
+        let indexes =
+            (0..self.pool.entries.len()).filter(|&index| is_popular(&self.pool.entries[index]));
+        let indexes = Vec::from_iter(indexes.take(MAX_POPULAR_QUERIES_PER_STEP));
+        if indexes.is_empty() {
+            return Ok(false);
+        }
+        let measured = self.measure_entries(measurer, &indexes).await?;
+        if measured.len() == indexes.len() {
+            for (&index, (sample, recalls)) in indexes.iter().zip(measured) {
+                let class =
+                    self.pool.entries[index].membership.expect("a popular query has a class").class;
+                self.measured.add_popular_query(measurer, class, sample, &recalls);
+            }
+            self.commit_classes(measurer).await?;
+            indexes.iter().for_each(|&index| self.pool.entries[index].is_measured_alone = true);
+        }
+        Ok(true)
+    }
+
+    /// Their queries take the conservative path, until enough of them have been measured again.
+    pub async fn disable_strata(
+        &mut self,
+        measurer: &Measurer,
+        memberships: &[Membership],
+        reason: &'static str,
+    ) -> Result<()> {
+        tracing::warn!(
+            table = measurer.table.handle.get_name(),
+            ?memberships,
+            reason,
+            "strata return to the conservative path"
+        );
+        metrics::counter!("vlake_query_disabled_strata_total", "reason" => reason)
+            .increment(memberships.len() as u64);
+        for &membership in memberships {
+            self.measured.clear_stratum(membership);
+            self.audits.clear_stratum(membership);
+            self.audits.forget_shares(membership.class);
+        }
+        self.pool.entries.iter_mut().for_each(|entry| {
+            entry.is_measured_alone &= memberships.iter().all(|it| it.stratum.is_some())
+        });
+        self.commit_classes(measurer).await
+    }
+
+    async fn commit_classes(&mut self, measurer: &Measurer) -> Result<()> {
+        let (model, replaced) =
+            self.origin.take().expect("the classes were loaded under the same lock");
+        let (handle, generation) = (&measurer.table.handle, measurer.index.generation.number);
+        let head = handle.get_fresh_head().await?;
+        let classes =
+            write_classes(measurer, &self.measured, |kind| head.create_staged_path(kind)).await?;
+        let replaced_path = replaced.map(|it| it.classes.path);
+        handle
+            .commit(
+                &head,
+                Operation::SetClasses { generation, replaced_path, classes: classes.clone() },
+            )
+            .await?;
+        tracing::info!(table = handle.get_name(), classes = ?classes.summaries, "query classes committed");
+        self.origin = Some((model, Some(classes)));
+        Ok(())
+    }
+
+    /// Measures all samples on the generation of `build_id`, and stores its classes.
+    pub async fn carry_to_build(
+        &mut self,
+        pending: &Measurer,
+        build_id: SnapshotId,
+    ) -> Result<Option<LearnedClasses>> {
+        if self.measured.classes.classes.is_empty() {
+            return Ok(None);
+        }
+        let mut carried =
+            MeasuredClasses { classes: self.measured.classes.clone(), samples: BTreeMap::new() };
+        for class in &mut carried.classes.classes {
+            class.measured_queries.clear();
+            class.strata.iter_mut().for_each(|stratum| stratum.curve = RecallCurve::default());
+        }
+        for (&membership, samples) in &self.measured.samples {
+            let measured = pending.measure_samples(samples.clone()).await?;
+            match membership.stratum {
+                Some(stratum) if measured.len() >= MIN_CARRIED_QUERY_COUNT => {
+                    carried.set_stratum(membership, measured);
+                    // The samples of an outer stratum were hard for an earlier model, and some are easy for this one.
+                    if stratum > 0 {
+                        let previous =
+                            &self.measured.classes.classes[membership.class].strata[stratum].curve;
+                        carried.classes.classes[membership.class].strata[stratum]
+                            .curve
+                            .limit_to(previous);
+                    }
+                }
+                Some(_) => {}
+                None => measured.into_iter().for_each(|(sample, recalls)| {
+                    carried.add_popular_query(pending, membership.class, sample, &recalls)
+                }),
+            }
+        }
+        let snapshot = &pending.view.snapshot;
+        let classes =
+            write_classes(pending, &carried, |kind| snapshot.create_build_path(build_id, kind))
+                .await?;
+        self.carried_build = Some((build_id, Instant::now()));
+        Ok(Some(classes))
+    }
+}
+
+impl MeasuredClasses {
+    fn set_stratum(&mut self, membership: Membership, measured: Vec<(Sample, QueryRecalls)>) {
+        let (samples, recalls): (Vec<_>, Vec<_>) = measured.into_iter().unzip();
+        let truths = Vec::from_iter(samples.iter().map(|sample| sample.truth.clone()));
+        let min_effort = compute_min_effort(TestQuery::measure_overlap(&truths, PROMISED_K));
+        let stratum = membership.stratum.expect("only a stratum has a curve");
+        self.classes.classes[membership.class].strata[stratum].curve =
+            RecallCurve::new(&recalls, min_effort);
+        self.samples.insert(membership, samples);
+    }
+
+    fn clear_stratum(&mut self, membership: Membership) {
+        self.samples.remove(&membership);
+        let Some(class) = self.classes.classes.get_mut(membership.class) else { return };
+        match membership.stratum {
+            Some(index) => class
+                .strata
+                .get_mut(index)
+                .into_iter()
+                .for_each(|it| it.curve = RecallCurve::default()),
+            None => class.measured_queries.clear(),
+        }
+    }
+
+    /// Does nothing unless the query meets the target from some effort on.
+    fn add_popular_query(
+        &mut self,
+        measurer: &Measurer,
+        class: usize,
+        sample: Sample,
+        recalls: &QueryRecalls,
+    ) {
+        let passing_count =
+            recalls.iter().rev().take_while(|&&recall| recall >= TARGET_RECALL).count();
+        let Some(effort) = CURVE_EFFORTS.get(CURVE_EFFORTS.len() - passing_count) else { return };
+        let vector =
+            normalize_query(measurer.view.snapshot.get_settings().metric, &sample.truth.vector);
+        let queries = &mut self.classes.classes[class].measured_queries;
+        let samples = self.samples.entry(Membership { class, stratum: None }).or_default();
+        queries.push(MeasuredQuery { vector, effort: (COPY_EFFORT_FACTOR * effort).max(1.0) });
+        samples.push(sample);
+        queries.drain(..queries.len().saturating_sub(MAX_POPULAR_QUERY_COUNT));
+        samples.drain(..samples.len().saturating_sub(MAX_POPULAR_QUERY_COUNT));
+    }
+}

@@ -1,0 +1,91 @@
+//! The two objects of a generation's classes. Searches read only the first.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use vlake_catalog::{ClassSummary, LearnedClasses, ObjectKind, ObjectRef};
+use vlake_core::envelope::Format;
+use vlake_core::{Error, Result};
+use vlake_index::{Membership, PROMISED_RECALL, TrafficClass, TrafficClasses};
+use vlake_storage::is_damaged_or_unreadable;
+
+use super::measurer::{Measurer, Sample};
+
+const SAMPLES_FORMAT: Format = Format { name: "class samples", magic: *b"VLCS", version: 1 };
+
+#[derive(Clone, Default)]
+pub(super) struct MeasuredClasses {
+    pub classes: TrafficClasses,
+    /// The queries on which each stratum was measured, or newer ones from its audits. Oldest first.
+    pub samples: BTreeMap<Membership, Vec<Sample>>,
+}
+
+/// What is lost or damaged is left out, and is then learned again.
+pub(super) async fn read_classes(measurer: &Measurer) -> Result<MeasuredClasses> {
+    let (context, index) = (measurer.create_context(), &measurer.index);
+    let classes = index.load_classes(&context).await?.filter(|it| !it.classes.is_empty());
+    let Some((classes, stored)) = classes.zip(index.generation.calibration.classes.as_ref()) else {
+        let classes = TrafficClasses::new(&*index.load_model(&context).await?);
+        return Ok(MeasuredClasses { classes, samples: BTreeMap::new() });
+    };
+    let read_samples = async {
+        let bytes = index.loader.get_store().get(&stored.samples.path).await?;
+        context
+            .compute(move || SAMPLES_FORMAT.decode::<BTreeMap<Membership, Vec<Sample>>>(&bytes))
+            .await
+    };
+    let ignore_damage = |error: Error| {
+        if is_damaged_or_unreadable(&error) { Ok(BTreeMap::new()) } else { Err(error) }
+    };
+    let mut samples = read_samples.await.or_else(ignore_damage)?;
+    samples.retain(|Membership { class, stratum }, _| {
+        classes
+            .classes
+            .get(*class)
+            .is_some_and(|class| stratum.is_none_or(|index| index < class.strata.len()))
+    });
+    Ok(MeasuredClasses { classes: TrafficClasses::clone(&classes), samples })
+}
+
+pub(super) async fn write_classes(
+    measurer: &Measurer,
+    measured: &MeasuredClasses,
+    create_path: impl Fn(ObjectKind) -> Arc<str>,
+) -> Result<LearnedClasses> {
+    let summaries =
+        measured.classes.classes.iter().enumerate().filter_map(summarize_class).collect();
+    let measured = measured.clone();
+    let encode = move || (measured.classes.encode(), SAMPLES_FORMAT.encode(&measured.samples));
+    let (classes, samples) = measurer.create_context().compute(encode).await;
+    let write_object = |path: Arc<str>, bytes: Bytes| async move {
+        let size_bytes = bytes.len() as u64;
+        measurer
+            .index
+            .loader
+            .get_store()
+            .put(&path, bytes)
+            .await
+            .map(|_| ObjectRef { path, size_bytes })
+    };
+    let (classes, samples) = futures::try_join!(
+        write_object(create_path(ObjectKind::Classes), classes),
+        write_object(create_path(ObjectKind::ClassSamples), samples)
+    )?;
+    Ok(LearnedClasses { classes, samples, summaries })
+}
+
+/// Returns `None` for a class without an enabled stratum.
+fn summarize_class((index, class): (usize, &TrafficClass)) -> Option<ClassSummary> {
+    let curves = class.strata.iter().map(|stratum| &stratum.curve);
+    let enabled = Vec::from_iter(
+        curves.filter_map(|curve| Some((curve.query_count, curve.find_effort(PROMISED_RECALL)?))),
+    );
+    Some(ClassSummary {
+        index,
+        search_effort: enabled.first()?.1.0,
+        stratum_count: enabled.len(),
+        query_count: enabled.iter().map(|(count, _)| count).sum(),
+        recall: enabled.iter().map(|(_, (_, recall))| *recall).fold(1.0, f64::min),
+    })
+}
