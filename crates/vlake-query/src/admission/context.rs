@@ -30,6 +30,9 @@ pub(crate) struct Context<'a> {
     timer: CallTimer,
     /// Whether a queue may refuse the query. False for work that has started elsewhere.
     may_shed: bool,
+    is_client_search: bool,
+    /// Whether its wait for admission showed that the node has no idle cores.
+    has_waited: AtomicBool,
     is_long_scan: AtomicBool,
     read_turn: ReadTurn,
     read_count: AtomicU64,
@@ -48,6 +51,8 @@ impl<'a> Context<'a> {
             stages: StageTimer::new(started_at),
             timer: CallTimer::new(Deadline::NONE),
             may_shed: false,
+            is_client_search: false,
+            has_waited: AtomicBool::new(false),
             is_long_scan,
             read_turn: ReadTurn::default(),
             read_count,
@@ -58,7 +63,7 @@ impl<'a> Context<'a> {
     /// For a client's search, or a part of one.
     pub fn for_search(resources: &'a Arc<Resources>, deadline: Deadline, may_shed: bool) -> Self {
         let context = Self::new(resources, Priority::Foreground);
-        Self { timer: CallTimer::new(deadline), may_shed, ..context }
+        Self { timer: CallTimer::new(deadline), may_shed, is_client_search: true, ..context }
     }
 
     pub fn get_deadline(&self) -> Deadline {
@@ -78,7 +83,9 @@ impl<'a> Context<'a> {
 
     /// Waits behind the work that has started on this node.
     pub async fn wait_for_admission(&self) -> Result<()> {
-        self.resources.admission.wait_for_admission(self.may_shed).await
+        let has_waited = self.resources.admission.wait_for_admission(self.may_shed).await?;
+        self.has_waited.store(has_waited, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Declares that the query will wait for a transfer of `size_bytes`, which may extend its deadline.
@@ -111,6 +118,23 @@ impl<'a> Context<'a> {
     pub async fn admit_wide_search(&self, cluster_count: usize) -> Result<impl Sized> {
         let searches = &self.resources.wide_searches;
         self.run_as_work(searches.admit_search(self.priority, self.may_shed, cluster_count)).await
+    }
+
+    /// For a client's search that has taken the calibrated path.
+    pub fn record_calibrated_search(&self) {
+        if self.is_client_search {
+            self.resources
+                .costly_searches
+                .record_calibrated_search(self.has_waited.load(Ordering::Relaxed));
+        }
+    }
+
+    /// See [`super::costly_searches`]. The node's own measurements have their own limits.
+    pub async fn admit_costly_search(&self) -> Result<Option<impl Sized>> {
+        match self.is_client_search {
+            true => self.resources.costly_searches.admit_search(self.may_shed).await.map(Some),
+            false => Ok(None),
+        }
     }
 
     /// Declares that the query will open clusters with `value_count` vector components.

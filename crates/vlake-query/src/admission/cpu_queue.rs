@@ -78,13 +78,14 @@ impl CpuQueue {
         self.queue.is_empty()
     }
 
-    pub async fn wait_for_admission(&self, may_shed: bool) -> Result<()> {
+    /// Returns whether the wait was so long that the CPU is saturated.
+    pub async fn wait_for_admission(&self, may_shed: bool) -> Result<bool> {
         let is_sample = || {
             let count = self.bypass_count.fetch_add(1, Ordering::Relaxed) + 1;
             count.is_multiple_of(self.sample_interval)
         };
         if self.queue.is_empty() && !self.pool_jobs.is_full() && !is_sample() {
-            return Ok(());
+            return Ok(false);
         }
         let has_capacity = async {
             self.pool_jobs.wait_for_room().await;
@@ -94,10 +95,12 @@ impl CpuQueue {
             }
         };
         // A short queue also forms on a node that has idle time.
-        if self.queue.wait_for_turn(may_shed, has_capacity).await? > self.target_delay / 4 {
+        let is_saturated =
+            self.queue.wait_for_turn(may_shed, has_capacity).await? > self.target_delay / 4;
+        if is_saturated {
             self.compute.report_saturation();
         }
-        Ok(())
+        Ok(is_saturated)
     }
 
     /// Runs a job of a search on the compute pool. Jobs of a long scan are counted by its

@@ -78,8 +78,8 @@ impl Admission {
         })
     }
 
-    /// Waits until a search may start. Only one that `may_shed` fails.
-    pub async fn wait_for_admission(&self, may_shed: bool) -> Result<()> {
+    /// Waits until a search may start, and returns whether the CPU is saturated. Only one that `may_shed` fails.
+    pub async fn wait_for_admission(&self, may_shed: bool) -> Result<bool> {
         if !self.peer_queue.is_empty() || self.peer_limit.is_full() {
             let has_capacity = async {
                 self.peer_limit.wait_for_capacity().await;

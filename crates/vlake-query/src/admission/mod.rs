@@ -1,6 +1,7 @@
 //! The lowest layer: decides which work a node accepts, and shares its CPU and read buffers.
 
 mod context;
+mod costly_searches;
 mod cpu_queue;
 mod gate;
 mod peer_limit;
@@ -15,6 +16,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use vlake_core::{Deadline, Environment, Error, Resource};
 
 pub(crate) use self::context::Context;
+use self::costly_searches::CostlySearches;
 use self::gate::Admission;
 pub(crate) use self::peer_limit::RoundPermit;
 use self::read_budget::ReadBudget;
@@ -28,6 +30,7 @@ pub(crate) struct Resources {
     pub options: QueryOptions,
     pub admission: Admission,
     pub read_budget: ReadBudget,
+    costly_searches: CostlySearches,
     wide_searches: WideSearches,
     shutdown: CancellationToken,
 }
@@ -38,6 +41,7 @@ impl Resources {
         let resources = Arc::new(Self {
             admission: Admission::new(&environment, &options),
             read_budget: ReadBudget::new(options.split_memory().read_buffer_bytes),
+            costly_searches: CostlySearches::new(environment.get_compute().get_thread_count()),
             wide_searches: WideSearches::new(
                 options.split_memory().read_buffer_bytes,
                 environment.get_compute().get_thread_count(),

@@ -23,6 +23,9 @@ const SCANNED_ROW_NANOS: f64 = 3.0;
 const REFINED_ROW_NANOS: f64 = 50.0;
 const REFINED_DIMENSION_NANOS: f64 = 0.15;
 
+/// A conservative search of this many clusters takes milliseconds, and needs a part of the CPU share of such searches.
+const MIN_COSTLY_CLUSTER_COUNT: usize = 1024;
+
 pub(crate) enum PathChoice {
     Conservative,
     /// The calibrated path if `classes` admit the query.
@@ -87,7 +90,7 @@ pub(crate) async fn search_index(
         PathChoice::Trial => search.into_trial(),
     };
     context.stages.start_stage(Stage::Local);
-    let mut wide_permit = None;
+    let (mut wide_permit, mut costly_permit) = (None, None);
     for stage in iter::once(Stage::SeedRound).chain(iter::repeat(Stage::LaterRounds)) {
         let next_round;
         if context.priority == Priority::Foreground && wide_permit.is_none() {
@@ -99,6 +102,11 @@ pub(crate) async fn search_index(
             (next_round, search) = context.compute(plan).await;
         }
         let Some(round) = next_round else { break };
+        let is_costly = search.get_membership().is_none()
+            && search.get_probed_cluster_count() >= MIN_COSTLY_CLUSTER_COUNT;
+        if is_costly && costly_permit.is_none() {
+            costly_permit = Some(Box::pin(context.admit_costly_search()).await?);
+        }
         if search.get_probed_cluster_count() >= context.resources.options.min_wide_cluster_count {
             let cluster_count = executor.model.get_cluster_count();
             let cluster_row_count = index.snapshot.get_row_count() / cluster_count as u64;
@@ -123,6 +131,9 @@ pub(crate) async fn search_index(
     let probed_cluster_count = search.get_probed_cluster_count() as u64;
     let (work, membership, features) =
         (search.get_work(), search.get_membership(), search.get_features());
+    if membership.is_some() {
+        context.record_calibrated_search();
+    }
     let cpu_nanos = CLUSTER_NANOS * probed_cluster_count as f64
         + SCANNED_ROW_NANOS * work.scanned_row_count as f64
         + (REFINED_ROW_NANOS + REFINED_DIMENSION_NANOS * vector.len() as f64)

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use vlake_catalog::{Purge, Snapshot};
+use vlake_core::SnapshotId;
 use vlake_index::Membership;
 
 use super::criteria::SearchSpec;
@@ -43,6 +44,8 @@ pub(crate) struct LiveQuery {
 pub(crate) struct TrafficReport {
     /// Whether conservative searches take so much of the node that learning must not wait for idle cores.
     pub is_urgent: bool,
+    /// The oldest snapshot that the searches have read.
+    pub first_snapshot: Option<SnapshotId>,
     pub rejected_queries: Vec<LiveQuery>,
     /// The number of searches, and the first of them.
     pub admitted_queries: BTreeMap<Membership, (u64, Vec<LiveQuery>)>,
@@ -104,6 +107,8 @@ impl Traffic {
             (traffic.purge, traffic.report) = (snapshot.get_purge(), TrafficReport::default());
         }
         traffic.search_count += 1;
+        let first_snapshot = traffic.report.first_snapshot.get_or_insert(snapshot.get_id());
+        *first_snapshot = snapshot.get_id().min(*first_snapshot);
         traffic.has_classes =
             snapshot.get_generation().is_some_and(|it| it.calibration.classes.is_some());
         let (queries, max_count) = match answer.membership {

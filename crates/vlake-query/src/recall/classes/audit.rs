@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use vlake_catalog::ClassSummary;
-use vlake_core::{Metric, Priority, Result};
+use vlake_core::{Metric, Priority, Result, SnapshotId};
 use vlake_index::{Membership, TARGET_RECALL, normalize_query};
 
 use super::TableLearning;
@@ -54,6 +54,8 @@ pub(super) struct AuditHistory {
     strata: BTreeMap<Membership, StratumHistory>,
     /// The usual share of each stratum, with the number of reports from which it comes.
     shares: BTreeMap<Membership, (f64, usize)>,
+    /// The snapshot of the latest change of any strata. Earlier searches do not show their shares.
+    pub changed_snapshot: SnapshotId,
     /// The number of audits so far.
     audit_count: usize,
 }
@@ -126,6 +128,9 @@ impl AuditHistory {
 impl Learner {
     /// Returns the strata that suddenly hold far more than their share of the distinct queries. That needs no ground truth.
     pub fn find_bursts(&mut self, metric: Metric, report: &TrafficReport) -> Vec<Membership> {
+        if report.first_snapshot < Some(self.audits.changed_snapshot) {
+            return Vec::new();
+        }
         // For each stratum, the distinct queries among its samples, and an estimate of all of them.
         let count_distinct = |(count, queries): &(u64, Vec<LiveQuery>)| {
             let samples = queries.iter().cloned().map(Sample::new).collect();

@@ -141,7 +141,12 @@ impl Learner {
                 if measured.len() == indexes.len() {
                     self.measured.set_stratum(membership, measured);
                     self.audits.forget_shares(membership.class);
-                    self.commit_classes(measurer).await?;
+                    tracing::info!(
+                        table = measurer.table.handle.get_name(),
+                        ?membership,
+                        "stratum measured"
+                    );
+                    self.audits.changed_snapshot = self.commit_classes(measurer).await?;
                     self.update_pool(measurer, |pool, classes| pool.classify_entries(classes, 0))
                         .await;
                 }
@@ -256,10 +261,11 @@ impl Learner {
         self.pool.entries.iter_mut().for_each(|entry| {
             entry.is_measured_alone &= memberships.iter().all(|it| it.stratum.is_some())
         });
-        self.commit_classes(measurer).await
+        self.audits.changed_snapshot = self.commit_classes(measurer).await?;
+        Ok(())
     }
 
-    async fn commit_classes(&mut self, measurer: &Measurer) -> Result<()> {
+    async fn commit_classes(&mut self, measurer: &Measurer) -> Result<SnapshotId> {
         let (model, replaced) =
             self.origin.take().expect("the classes were loaded under the same lock");
         let (handle, generation) = (&measurer.table.handle, measurer.index.generation.number);
@@ -267,15 +273,16 @@ impl Learner {
         let classes =
             write_classes(measurer, &self.measured, |kind| head.create_staged_path(kind)).await?;
         let replaced_path = replaced.map(|it| it.classes.path);
-        handle
+        let snapshot = handle
             .commit(
                 &head,
                 Operation::SetClasses { generation, replaced_path, classes: classes.clone() },
             )
-            .await?;
-        tracing::info!(table = handle.get_name(), classes = ?classes.summaries, "query classes committed");
+            .await?
+            .snapshot;
+        tracing::debug!(table = handle.get_name(), classes = ?classes.summaries, "query classes committed");
         self.origin = Some((model, Some(classes)));
-        Ok(())
+        Ok(snapshot)
     }
 
     /// Measures all samples on the generation of `build_id`, and stores its classes.
