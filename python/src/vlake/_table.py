@@ -481,7 +481,7 @@ class Table:
     ) -> CalibrationResult:
         """Measure a matrix of sample queries, so that searches like them take the calibrated path.
 
-        Give a few thousand distinct queries of each kind, with the `k` and `filter` of the searches.
+        Give a few thousand distinct queries of each kind, with their `k` and `filter`.
         """
         encoded = list(map(_encode_vector, np.atleast_2d(_convert_queries(vectors))))
         for start in range(0, max(len(encoded), 1), _MAX_BATCH_VECTOR_COUNT):

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use vlake_catalog::{Generation, QueryClass};
 use vlake_core::{Neighbor, Result};
-use vlake_index::{MIN_EFFORT, PROMISED_K, RowOptions, StopParameters};
+use vlake_index::{MIN_EFFORT, PROMISED_K, RowOptions, SearchKind, StopParameters};
 
 use super::Searcher;
 use super::criteria::SearchSpec;
@@ -60,7 +60,8 @@ pub(super) async fn search_covered_files(
     if let Some(recall_target) = spec.recall_target
         && let Some(classes) = index.load_classes(context).await?
     {
-        path = PathChoice::Auto { classes, recall_target };
+        let kind = SearchKind::new(spec.k, options.filter.is_some());
+        path = PathChoice::Auto { classes, kind, recall_target };
     }
     loop {
         // No class has measured a search that must start again.

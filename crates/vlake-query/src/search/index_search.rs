@@ -7,7 +7,7 @@ use std::time::Duration;
 use vlake_core::{Error, Neighbor, Priority, Result};
 use vlake_index::{
     Estimate, MAX_AMBIGUOUS_ROW_COUNT, Membership, Query, RowOptions, Search, SearchFeatures,
-    StopParameters, TrafficClasses,
+    SearchKind, StopParameters, TrafficClasses,
 };
 
 use super::executor::Executor;
@@ -31,6 +31,7 @@ pub(crate) enum PathChoice {
     /// The calibrated path if `classes` admit the query.
     Auto {
         classes: Arc<TrafficClasses>,
+        kind: SearchKind,
         recall_target: f64,
     },
     /// See [`Search::into_trial`].
@@ -84,8 +85,8 @@ pub(crate) async fn search_index(
         .with_row_options(options);
     let mut search = match path {
         PathChoice::Conservative => search,
-        PathChoice::Auto { classes, recall_target } => {
-            search.with_classes(&query, &classes, recall_target)
+        PathChoice::Auto { classes, kind, recall_target } => {
+            search.with_classes(&query, &classes, kind, recall_target)
         }
         PathChoice::Trial => search.into_trial(),
     };

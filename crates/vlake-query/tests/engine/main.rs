@@ -11,6 +11,7 @@ mod overlays;
 mod recall;
 mod results;
 mod scans;
+mod search_paths;
 mod snapshots;
 mod swaps;
 mod tables;

@@ -25,14 +25,14 @@ pub(super) struct PendingAdmission {
 }
 
 impl Search<'_> {
-    /// Takes the calibrated path if `classes` admit the query. Call it last, before the first round.
+    /// Takes the calibrated path if the `classes` of `kind` admit the query. Call it last, before the first round.
     pub fn with_classes(
         mut self,
         query: &Query<'_>,
         classes: &Arc<TrafficClasses>,
+        kind: SearchKind,
         recall_target: f64,
     ) -> Self {
-        let kind = SearchKind::new(self.k, self.options.filter.is_some());
         let vector = normalize_query(query.model.transform.metric, &query.vector);
         let is_eligible = query.model.allows_calibrated_path(&self.outlying_clusters)
             && !self.options.keeps_equal_codes;

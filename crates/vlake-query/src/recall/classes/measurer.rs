@@ -137,7 +137,7 @@ impl Measurer {
         };
         let (effort, path) = (
             select_effort(&self.index.generation),
-            PathChoice::Auto { classes, recall_target: PROMISED_RECALL },
+            PathChoice::Auto { classes, kind: sample.get_kind(), recall_target: PROMISED_RECALL },
         );
         let answer = self.search_sample(context, &sample, sample.k, effort, path).await?;
         let Some(membership) = answer.membership else { return Ok(None) };

@@ -1,0 +1,79 @@
+//! A sharded table learns from the searches of all its coordinators, and they all use what it has learned.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use vlake_api::TakenPath;
+use vlake_catalog::Operation;
+use vlake_cluster::Role;
+use vlake_core::ErrorKind;
+use vlake_node::NodeOptions;
+use vlake_workload::{Generator, Stream};
+
+use crate::harness::{DIMENSION, TABLE, TestCluster, TestNode, measure_index_bytes};
+
+async fn count_calibrated_searches(cluster: &TestCluster, node: &TestNode) -> usize {
+    let mut count = 0;
+    for query in &cluster.queries {
+        count += usize::from(node.search(query).await.stats.search_path == TakenPath::Calibrated);
+    }
+    count
+}
+
+#[tokio::test(start_paused = true)]
+async fn classes_are_learned_through_any_node_and_survive_a_rebuild_and_their_learner() {
+    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+    let index_bytes = measure_index_bytes(&cluster.get_head().await) as usize;
+    let configure = |options: &mut NodeOptions| {
+        options.query.max_index_bytes = index_bytes;
+        (options.query.monitor_cpu_share, options.query.learning_cpu_share) = (0.01, 1e-6);
+    };
+    let mut nodes = Vec::new();
+    for index in 0..3 {
+        nodes.push(cluster.start_node(&format!("query-{index}"), Role::Query, configure).await);
+    }
+    // It holds no shard, and so is never the table's calibrating node.
+    let coordinator = cluster.start_node("coordinator", Role::Ingest, configure).await;
+    let generator = Generator::new(7, DIMENSION);
+    cluster.queries =
+        generator.generate_rows(Stream::Query, 0..200).outer_iter().map(|it| it.to_vec()).collect();
+    for query in generator.generate_rows(Stream::Query, 200..2700).outer_iter() {
+        coordinator.search(&query.to_vec()).await;
+        sleep(Duration::from_millis(10)).await;
+    }
+    // The last report is learned meanwhile.
+    sleep(Duration::from_secs(5)).await;
+    let status = coordinator.node.get_table_status(TABLE).await.unwrap().recall.unwrap();
+    assert!(
+        status.classes.iter().filter_map(|class| class.search_share).sum::<f64>() > 0.8,
+        "{status:?}"
+    );
+    let expected = cluster.search_all(&cluster.writer).await;
+    assert!(cluster.compute_recall(&expected) >= 0.95);
+    assert!(count_calibrated_searches(&cluster, &cluster.writer).await >= 180);
+
+    // A commit that has not seen the current classes must not replace them.
+    let head = cluster.get_head().await;
+    let generation = head.get_generation().unwrap();
+    let mut classes = generation.calibration.classes.clone().unwrap();
+    classes.classes.path = head.create_staged_path(vlake_catalog::ObjectKind::Classes);
+    classes.samples.path = head.create_staged_path(vlake_catalog::ObjectKind::ClassSamples);
+    let operation =
+        Operation::SetClasses { generation: generation.number, replaced_path: None, classes };
+    let error = cluster.writer.open_table().await.commit(&head, operation).await.unwrap_err();
+    assert!(
+        error.kind() == ErrorKind::Conflict && error.to_string().contains("replaced_path"),
+        "{error}"
+    );
+
+    for node in nodes {
+        node.node.stop().await;
+    }
+    let node = cluster.start_node("query-3", Role::Query, |_| {}).await;
+    sleep(Duration::from_secs(10)).await;
+    cluster.rebuild_index().await;
+    assert!(count_calibrated_searches(&cluster, &node).await >= 180);
+    let expected = cluster.search_all(&node).await;
+    assert!(cluster.compute_recall(&expected) >= 0.95);
+    assert_eq!(cluster.search_all(&cluster.writer).await, expected);
+}
