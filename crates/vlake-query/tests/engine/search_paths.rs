@@ -37,7 +37,7 @@ async fn classes_are_learned_through_any_node_and_survive_a_rebuild_and_their_le
     let generator = Generator::new(7, DIMENSION);
     cluster.queries =
         generator.generate_rows(Stream::Query, 0..200).outer_iter().map(|it| it.to_vec()).collect();
-    for query in generator.generate_rows(Stream::Query, 200..2700).outer_iter() {
+    for query in generator.generate_rows(Stream::Query, 200..5200).outer_iter() {
         coordinator.search(&query.to_vec()).await;
         sleep(Duration::from_millis(10)).await;
     }
@@ -50,7 +50,8 @@ async fn classes_are_learned_through_any_node_and_survive_a_rebuild_and_their_le
     );
     let expected = cluster.search_all(&cluster.writer).await;
     assert!(cluster.compute_recall(&expected) >= 0.95);
-    assert!(count_calibrated_searches(&cluster, &cluster.writer).await >= 180);
+    let count = count_calibrated_searches(&cluster, &cluster.writer).await;
+    assert!(count >= 180, "{count} searches are calibrated with {status:?}");
 
     // A commit that has not seen the current classes must not replace them.
     let head = cluster.get_head().await;

@@ -28,7 +28,7 @@ use super::extract::{
 use super::load_routes::{self, LoadPartHeaders};
 use super::response::{ApiError, ApiResult};
 use super::row_stream::stream_rows;
-use super::search::{encode_response, encode_search_response};
+use super::search::{answer_search, encode_response, measure_elapsed_ms};
 use crate::server::telemetry;
 
 pub type Context = State<Arc<Services>>;
@@ -354,10 +354,7 @@ async fn search(
     ResponseIdFormat(id_format): ResponseIdFormat,
     JsonBody(request): JsonBody<SearchRequest>,
 ) -> ApiResult<Response> {
-    let started_at = tokio::time::Instant::now();
-    let mut answer = services.node.search(&table, request).await?;
-    answer.stats.elapsed_ms = started_at.elapsed().as_micros() as f64 / 1e3;
-    Ok(encode_search_response(answer, id_format))
+    Ok(answer_search(&services.node, &table, request, id_format).await?)
 }
 
 /// Finds the nearest rows to each of several vectors, on one snapshot.
@@ -374,7 +371,7 @@ async fn search_batch(
 ) -> ApiResult<Response> {
     let started_at = tokio::time::Instant::now();
     let mut answer = services.node.search_batch(&table, request).await?;
-    answer.stats.elapsed_ms = started_at.elapsed().as_micros() as f64 / 1e3;
+    answer.stats.elapsed_ms = measure_elapsed_ms(started_at);
     id_format.format_ids(answer.results.iter_mut().flatten().map(|result| &mut result.id));
     Ok(encode_response(answer, |answer| &answer.results))
 }

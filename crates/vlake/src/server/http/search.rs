@@ -9,7 +9,8 @@ use axum::http::{HeaderValue, Method};
 use axum::response::Response;
 use bytes::Bytes;
 use serde::Serialize;
-use vlake_api::{IdFormat, SearchRequest, SearchResponse, SearchResult};
+use tokio::time::Instant;
+use vlake_api::{IdFormat, SearchRequest, SearchResult};
 use vlake_core::{Result, RowId};
 use vlake_node::Node;
 
@@ -35,12 +36,24 @@ pub async fn search(
     content: &[u8],
     id_format: IdFormat,
 ) -> Result<Response> {
-    Ok(encode_search_response(node.search(table, parse_request(content)?).await?, id_format))
+    answer_search(node, table, parse_request(content)?, id_format).await
 }
 
-pub fn encode_search_response(mut answer: SearchResponse, id_format: IdFormat) -> Response {
+pub async fn answer_search(
+    node: &Node,
+    table: &str,
+    request: SearchRequest,
+    id_format: IdFormat,
+) -> Result<Response> {
+    let started_at = Instant::now();
+    let mut answer = node.search(table, request).await?;
+    answer.stats.elapsed_ms = measure_elapsed_ms(started_at);
     id_format.format_ids(answer.results.iter_mut().map(|result| &mut result.id));
-    encode_response(answer, |answer| std::slice::from_ref(&answer.results))
+    Ok(encode_response(answer, |answer| std::slice::from_ref(&answer.results)))
+}
+
+pub fn measure_elapsed_ms(started_at: Instant) -> f64 {
+    started_at.elapsed().as_micros() as f64 / 1e3
 }
 
 pub fn encode_response<T: Serialize + Send + 'static>(
