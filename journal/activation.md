@@ -25,7 +25,7 @@ were left to the first write, and 60 concurrent first writes then spread over mo
 Both objects are written by put-if-absent, before the first entry, so a crash leaves at most an activation without a log.
 
 **What stays.** A copy of a whole store brings both objects. So does a plain copy of a directory that returns to its own store. The token sorts last, and opening a table
-checks the markers, but a node that runs during such a copy can still commit to it. The manual asks to stop the nodes, or to delete `_active/TABLE`.
+checks the markers and, if the token's timestamp or version tag has changed, the names of later objects. Without such evidence, a node that runs during the copy can still commit to it. The manual asks to stop the nodes, or to delete `_active/TABLE`.
 
 The check first required the recorded size of registered files too. A file that its owner had rewritten in place then blocked the upgrade, and with it the
 commit that registers the new content. Now such a file need only exist.

@@ -12,11 +12,15 @@ The automatic upgrade does the same to a table of an earlier release that is bei
 
 **What is fixed.** A table that was activated in another store has a new token, so it is read-only when it returns. A tool that copies in the order of the paths writes the token last.
 
-**Why it is open.** Only the store's timestamp or version tag of the token could tell a copy. `cp -a` keeps the first and S3 keeps the second, and a change of either would make
-a live table read-only. The listing of c75ed3f [failed first writes on a slow store](bug-slow-listings-fail-first-write.md), and [missed three orders of copying](bug-table-copy-into-running-store-is-damaged.md).
+The record now holds the store's timestamp and version tag of the token. `cp -a` keeps the first and S3 keeps the second, but no tool keeps both. If either differs, a node lists the
+table once, and refuses writes while an object names a later entry. That restores the protection of c75ed3f, without its 60 s and without its
+[listing before every node's first write](bug-slow-listings-fail-first-write.md). Opening a table takes one more request, in parallel with the read of the record.
+
+**Why it is open.** If no object that has arrived names a missing entry, the partial copy has the bytes of a complete one. Taking a changed stamp for a copy that needs
+`vlake activate` would end that, but `chown -R` or a change of the storage class would then make a live table read-only.
 
 **Workaround.** Start no node on a copy of a whole store until it is complete. Delete `_active/TABLE` before a plain copy returns. Start a store's first
 new node before or after the copy of an old table.
 
-**Tests.** `copy_that_brings_its_activation_before_the_end_of_its_log_takes_no_commit` and
-`copy_that_lacks_only_its_last_entry_when_the_first_node_starts_is_not_upgraded`, both expected failures.
+**Tests.** `copy_that_brings_its_activation_before_the_end_of_its_log_takes_no_commit` passes.
+`copy_that_lacks_only_its_last_entry_when_the_first_node_starts_is_not_upgraded` is an expected failure.

@@ -11,6 +11,9 @@
 //! first creation of a table writes both objects before its log entry. They belong to the log, so they
 //! outlast a drop, and a node reads them only until it has found them. The activation of a copy replaces its
 //! token, so that the copy is not active if it returns to the store from which it came.
+//!
+//! A copy of a whole store has both objects. The record holds the store's *stamp* of the token, which no
+//! copy keeps, and a table with another stamp is active only once no object names a missing log entry.
 
 mod check;
 pub(crate) mod upgrade;
@@ -18,7 +21,7 @@ pub(crate) mod upgrade;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, FutureExt, Shared};
+use futures::future::{self, BoxFuture, FutureExt, Shared};
 use parking_lot::Mutex;
 use vlake_core::envelope::Format;
 use vlake_core::{Error, ErrorKind, Result, SnapshotId};
@@ -29,6 +32,7 @@ use crate::Table;
 
 pub(crate) const ACTIVATION_DIRECTORY: &str = "_active";
 const TOKEN_FORMAT: Format = Format { name: "write token", magic: *b"VLWT", version: 1 };
+const STAMP_FORMAT: Format = Format { name: "activation record", magic: *b"VLAR", version: 1 };
 
 /// The result of an activation or of an upgrade, for each caller that waits for it.
 type Attempt = Shared<BoxFuture<'static, Result<()>>>;
@@ -153,17 +157,35 @@ impl Table {
         let Some(token) = log.get_or_confirm_absence(&self.format_token_path()).await? else {
             return Ok(false);
         };
-        let is_active =
-            log.get_or_confirm_absence(&self.format_record_path(&token)).await?.is_some();
-        self.inner.activation.is_active.fetch_or(is_active, Ordering::Relaxed);
-        Ok(is_active)
+        let record_path = self.format_record_path(&token);
+        let read_record = log.get_or_confirm_absence(&record_path);
+        let (Some(record), stamp) = future::try_join(read_record, self.read_stamp()).await? else {
+            return Ok(false);
+        };
+        if record != stamp {
+            self.refresh_head().await?;
+            match Box::pin(self.check_later_objects()).await {
+                Err(error) if error.kind() == ErrorKind::Corrupt => return Ok(false),
+                result => result?,
+            }
+            // It only spares other nodes the check, and the store may be read-only.
+            log.objects.store.put(&record_path, stamp).await.ok();
+        }
+        self.inner.activation.set_active();
+        Ok(true)
+    }
+
+    /// A copy in a directory has another version tag, and one on S3 another timestamp.
+    async fn read_stamp(&self) -> Result<Bytes> {
+        let token = self.inner.log.objects.store.head(&self.format_token_path()).await?;
+        Ok(STAMP_FORMAT.encode(&token.map(|it| (it.modified_at, it.version_tag))))
     }
 
     /// Concurrent callers agree on one token.
     pub(crate) async fn write_activation(&self) -> Result<()> {
         let store = &*self.inner.log.objects.store;
         let token = put_or_read(store, &self.format_token_path(), self.generate_token()).await?;
-        put_or_read(store, &self.format_record_path(&token), Bytes::new()).await?;
+        put_or_read(store, &self.format_record_path(&token), self.read_stamp().await?).await?;
         self.inner.activation.set_active();
         Ok(())
     }
@@ -176,8 +198,10 @@ impl Table {
             return self.write_activation().await;
         }
         let (store, token) = (&*log.objects.store, self.generate_token());
-        put_or_read(store, &self.format_record_path(&token), Bytes::new()).await?;
+        let record_path = self.format_record_path(&token);
+        put_or_read(store, &record_path, Bytes::new()).await?;
         store.put(&token_path, token).await?;
+        store.put(&record_path, self.read_stamp().await?).await?;
         self.inner.activation.set_active();
         Ok(())
     }

@@ -177,15 +177,18 @@ async fn copy_that_returns_from_the_store_in_which_it_was_activated_takes_no_com
     check_paused_copy(&moved, &original, LONG_PAUSE).await;
 }
 
-/// An open bug: see journal/bug-partial-copy-with-its-activation-takes-commits.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the node commits to a partial copy")]
 async fn copy_that_brings_its_activation_before_the_end_of_its_log_takes_no_commit() {
     let (original, _) = create_original().await;
     let copy = start_copy(&original, &["/data/", "/objects/", "/write-token"], 4).await;
     let records = original.store.list_all("_active").await.unwrap();
     copy_objects(&original, &copy, records.into_iter().map(|it| it.path)).await;
-    assert_commits_refused(&copy.start_node().await, Duration::ZERO).await;
+    let node = copy.start_node().await;
+    assert_commits_refused(&node, LONG_PAUSE).await;
+
+    // The complete copy of a whole store needs no activation.
+    copy_objects(&original, &copy, original.list_paths("").await).await;
+    assert_eq!(commit_delete(&copy.start_node().await).await, None);
 }
 
 #[tokio::test(start_paused = true)]
