@@ -199,7 +199,7 @@ fn path_can_be_registered_again_with_other_content() {
     change_files(&server, &["a"], &[]).expect_error(400, "invalid_argument", "already registered");
     change_files(&server, &["a"], &["a"]).expect_status(200);
     assert_ids(&server, 100..300);
-    expect_failure(server.run_command(&backup), 1, &["lake/a.parquet", "registered again"]);
+    expect_failure(server.run_command(&backup), 1, &["lake/a.parquet", "another file"]);
     fs::remove_file(server.get_directory().join("backup/lake/a.parquet")).unwrap();
     server.run_json_command(&backup);
     let read_export = |store| fs::read(server.get_directory().join(store).join("lake/a.parquet"));
