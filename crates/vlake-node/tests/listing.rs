@@ -126,6 +126,25 @@ async fn touched_file_is_not_compared_again_after_a_restart() {
     node.list_store_files(request, true).await.expect("the unchanged file is read again");
 }
 
+/// Registers `paths` in a new table, and then changes their tags. Returns the content of each file.
+async fn register_and_touch_files(node: &Node, store: &dyn Store, paths: &[String]) -> Bytes {
+    let request = serde_json::from_value(json!({"name": "media", "dimension": 2})).unwrap();
+    node.create_table(request, None).await.unwrap();
+    let rows = json!({"rows": [{"id": 1, "vector": [1, 2]}]}).to_string();
+    node.append("media", RowFormat::Json, rows.into(), None).await.unwrap();
+    let content = store.get(&store.list_all("media/data").await.unwrap()[0].path).await.unwrap();
+    let put_files = async || {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        for path in paths {
+            store.put(path, content.clone()).await.unwrap();
+        }
+    };
+    put_files().await;
+    node.add_files("media", paths.to_vec(), None).await.unwrap();
+    put_files().await;
+    content
+}
+
 #[tokio::test(start_paused = true)]
 async fn page_ends_at_the_compared_size_and_verified_files_do_not_count_again() {
     let (environment, store) = (Environment::for_test(1), Arc::new(MemoryStore::new()));
@@ -135,21 +154,8 @@ async fn page_ends_at_the_compared_size_and_verified_files_do_not_count_again() 
     // The tags of the first pages move into the runs of the key index.
     options.catalog.checkpoint_interval = 1;
     let node = Node::start(environment, store.clone(), transport, options).await.unwrap();
-    let request = serde_json::from_value(json!({"name": "media", "dimension": 2})).unwrap();
-    node.create_table(request, None).await.unwrap();
-    let rows = json!({"rows": [{"id": 1, "vector": [1, 2]}]}).to_string();
-    node.append("media", RowFormat::Json, rows.into(), None).await.unwrap();
-    let content = store.get(&store.list_all("media/data").await.unwrap()[0].path).await.unwrap();
     let paths = ["a", "b", "c"].map(|name| format!("export/{name}.parquet"));
-    let put_files = async || {
-        tokio::time::sleep(Duration::from_secs(2)).await;
-        for path in &paths {
-            store.put(path, content.clone()).await.unwrap();
-        }
-    };
-    put_files().await;
-    node.add_files("media", paths.to_vec(), None).await.unwrap();
-    put_files().await;
+    let content = register_and_touch_files(&node, &*store, &paths).await;
     let mut damaged = content.to_vec();
     damaged[4] ^= 1;
     store.put(&paths[2], damaged.into()).await.unwrap();
@@ -176,21 +182,8 @@ async fn start_node_with_touched_files(
     read_time: Duration,
 ) -> (Node, ListStoreFilesRequest) {
     let (node, store) = start_node(std::iter::empty()).await;
-    let request = serde_json::from_value(json!({"name": "media", "dimension": 2})).unwrap();
-    node.create_table(request, None).await.unwrap();
-    let rows = json!({"rows": [{"id": 1, "vector": [1, 2]}]}).to_string();
-    node.append("media", RowFormat::Json, rows.into(), None).await.unwrap();
-    let content = store.get(&store.list_all("media/data").await.unwrap()[0].path).await.unwrap();
     let paths = Vec::from_iter((0..file_count).map(|index| format!("export/{index:03}.parquet")));
-    let put_files = async || {
-        tokio::time::sleep(Duration::from_secs(2)).await;
-        for path in &paths {
-            store.put(path, content.clone()).await.unwrap();
-        }
-    };
-    put_files().await;
-    node.add_files("media", paths.clone(), None).await.unwrap();
-    put_files().await;
+    register_and_touch_files(&node, &store, &paths).await;
     store.set_fault_hook(move |request| {
         let is_file_read = request.kind == RequestKind::Get && request.path.ends_with(".parquet");
         is_file_read.then(|| Fault::PauseBefore(Box::pin(tokio::time::sleep(read_time))))
