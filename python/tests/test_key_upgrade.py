@@ -30,6 +30,8 @@ def check_row_count(url: str) -> None:
 
 def test_keyed_ingest_of_the_first_release_is_not_committed_again(directory: Path) -> None:
     with run_node(directory / "ingest/store") as (_, url):
+        # A copy of a store of that release cannot be told from a backup.
+        run_command(url, "activate", TABLE).check_returncode()
         result = ingest_file(url, directory / "ingest")
         check_row_count(url)
     assert (result.returncode, "an earlier release" in result.stderr) == (1, True)
