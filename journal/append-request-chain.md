@@ -14,7 +14,7 @@ The bound with safe uploads is three round trips for the file, two for the entry
 | Start it beside the previous put, or with the write's permit, and abort it after five round trips | 1.5 | Chosen, only where a start takes over 20 ms. The time in which an outage can lower an entry's parity grows from two round trips to at most seven. |
 | A plain put of the data file | 2 | Rejected: a hedged put can destroy the file. |
 
-With both, the median of 15 appends a second on five nodes fell from 0.79 to 0.43 s, in development builds on an overloaded machine. The two were not timed apart; the savings above are counts.
+With both, the median of 15 appends a second on five nodes fell from 0.79 s to between 0.40 and 0.43 s in five runs, in development builds on an overloaded machine. The two were not timed apart; the savings above are counts.
 
 **What failed.** The first version also used a cached head from before the table's first generation, for which the gate has twice the limits. Four nodes then exceeded the scan budget
 in the simulator, so such a head is not used while a first build runs. A file with skipped rows records its head, and always probes.

@@ -58,3 +58,9 @@ its former pause of four puts in every 600 ms. At one commit a second, nothing i
 
 - A write that becomes pending needs a second commit for its release if no index node is reachable. With 64 writers and the simulator's small scan budget, such writes missed their deadline at the start of a partition.
 - Two nodes without a link, 150 ms from a store whose puts take three round trips: [one can still miss its deadline](bug-cut-off-node-starves-behind-busy-committer.md).
+
+## Checks
+
+`posted_delete_takes_effect_before_an_append_that_began_after_its_call` loses rows if a call may be posted without the proof that it began before the last entry.
+None of 2,100 fresh seeds of the simulator failed, 600 of them with a small scan budget. `vlake-bench commits` with 64 writers and S3 latency reached 99.2 of 100 commits a second,
+with a median of 211 ms and a p99 of 381 ms, in one run of a development build.

@@ -41,3 +41,16 @@ The tester's script, with five nodes, 15 appends a second and the slow link. The
 
 A sender whose own puts take a second still waits three of them for a failed committer, because it cannot tell that from a saturated store.
 `sender_commits_in_time_without_its_committer_if_a_put_takes_a_second` is expected to fail.
+
+## The history check on MinIO
+
+It ran five times with these changes, in development builds on six cores of a machine with a load average of 60 to 90. MinIO and the four nodes were short of CPU: a log put took 130 ms on average.
+
+| Run | Late 503s during a stall | Result |
+| --- | --- | --- |
+| 1, before the faster detection of a partition | Excused | Two 503s on one node, with no stall. All nodes' requests were late at random, and another node's outgoing calls were cut. |
+| 2 and 3 | Excused | Passed |
+| 4 and 5 | Not excused | Passed |
+
+The first run had no trace, so its cause is not established. In run 4 an upsert took 2.85 s without any injected fault, while the proxy measured 37 writing requests of over 0.45 s each.
+A longer stall of MinIO would therefore fail the check.
