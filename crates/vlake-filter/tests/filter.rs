@@ -4,11 +4,11 @@
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use vlake_core::ErrorKind;
+use vlake_core::{ErrorKind, RowIdRef};
 use vlake_filter::AttributeType::*;
 use vlake_filter::{
-    Attribute, AttributeBatch, BatchBuilder, Column, ColumnBuilder, Filter, List, NANOS_PER_DAY,
-    Predicate, Value, decode_float, encode_float, parse_timestamp,
+    Attribute, AttributeBatch, BatchBuilder, Column, ColumnBuilder, ExcludedIds, Filter, List,
+    NANOS_PER_DAY, Predicate, Value, decode_float, encode_float, parse_timestamp,
 };
 
 const STRINGS: [&str; 7] = ["", "a", "a\0", "ab", "o'neil", "z", "é"];
@@ -285,4 +285,77 @@ fn encoded_floats_keep_their_order_and_value() {
     assert_eq!(values.map(encode_float).map(decode_float), values);
     assert!(values.map(encode_float).is_sorted());
     assert!(encode_float(-f64::NAN) > encode_float(f64::INFINITY));
+}
+
+/// A comment in a list leaves it to the SQL parser.
+#[test]
+fn plain_lists_have_the_predicates_and_the_errors_of_other_lists() {
+    let integers = "0 -0 1 2 003 -1 16777217 18446744073709551615 -18446744073709551615 \
+                    18446744073709551616 1.5 1e2 1L NULL";
+    let strings = "'' '\0' 'a' 'a\0' 'a''' 'a''''' 'a&' 'a(' 'a\\' 'é\né' 'in(1)' '--' '/*' \
+                   'abcdefghijk' 'abcdefghij' 'abcdefghi''' 1";
+    let dates = "'2020-01-01' '2020-01-02' '2020-01-02T03:00' '2020-02-30'";
+    let pools = [integers, strings, dates].map(|pool| Vec::from_iter(pool.split(' ')));
+    let names = [&["id", "year", "score", "1"][..], &["user", "'a'", "absent"], &["date", "time"]];
+    let (mut rng, mut valid_count) = (StdRng::seed_from_u64(4), 0);
+    for _ in 0..20_000 {
+        let mut text = std::string::String::new();
+        for _ in 0..rng.random_range(1..3) {
+            let kind = rng.random_range(0..3);
+            let name = names[if rng.random_bool(0.1) { 0 } else { kind }].choose(&mut rng).unwrap();
+            let separator = *[",", ", ", " ,\r\n\t"].choose(&mut rng).unwrap();
+            let elements = (0..rng.random_range(1..5)).map(|_| pools[kind].choose(&mut rng));
+            let list = Vec::from_iter(elements.flatten().copied()).join(separator);
+            let prefixes =
+                ["", "", "NOT ", "\n", "/* id IN (1) */", "-- id IN (1)\n", "-- id IN (\n"];
+            let prefix = prefixes.choose(&mut rng).unwrap();
+            let operator = ["IN ", "not in", "NOT IN\n"].choose(&mut rng).unwrap();
+            let connective = ["AND", "OR"].choose(&mut rng).unwrap();
+            text += &format!("{prefix}{name} {operator}(@{list}) {connective} ");
+        }
+        let endings = ["TRUE", "year > 1", "user = 'id IN (1)'", "missing", "?", "'", ""];
+        text += endings.choose(&mut rng).unwrap();
+        let [actual, expected] = ["    ", "/**/"]
+            .map(|padding| bind(&text.replace('@', padding)).map_err(|error| error.to_string()));
+        valid_count += usize::from(expected.is_ok());
+        assert_eq!(actual, expected, "{text:?}");
+    }
+    assert!(valid_count > 3_000, "{valid_count}");
+}
+
+#[test]
+fn only_single_ids_that_the_whole_filter_excludes_are_taken_from_it() {
+    let cases = [
+        ("id NOT IN (1, 2, 5)", Some(None)),
+        ("id != 1 AND year = 3 AND NOT id IN (2, 5)", Some(Some("year = 3"))),
+        ("id NOT IN (1, 2, 5) OR year = 3", None),
+        ("id NOT IN (1, 2, 5) AND id > 0", None),
+        ("id NOT IN (1, 2, 5) AND id < 9", None),
+        ("id NOT BETWEEN 0 AND 1000000", None),
+        ("year NOT IN (1, 2, 5)", None),
+        ("id IN (1, 2, 5)", None),
+    ];
+    for (text, expected_remainder) in cases {
+        let mut filter = Some(bind(text).unwrap().into());
+        let excluded_ids = ExcludedIds::take_from(&mut filter);
+        assert_eq!(excluded_ids.is_some(), expected_remainder.is_some(), "{text}");
+        let remainder = filter.map(|it| Predicate::combine(true, vec![Predicate::clone(&it)]));
+        assert_eq!(remainder, expected_remainder.unwrap_or(Some(text)).map(|it| bind(it).unwrap()));
+        if let Some(ids) = excluded_ids {
+            assert!((0..9).filter(|&id| ids.contains(RowIdRef::Int64(id))).eq([1, 2, 5]));
+        }
+    }
+    let string_id = [Attribute { id: 0, name: "id".into(), value_type: Some(String) }];
+    for (text, is_taken) in [
+        ("id NOT IN ('a', 'b')", true),
+        ("id NOT IN ('', 'a')", true),
+        ("id NOT BETWEEN 'a' AND 'b'", false),
+        ("id > 'a'", false),
+    ] {
+        let mut filter = Some(Filter::parse(text).unwrap().bind(&string_id).unwrap().into());
+        let is_excluded =
+            |ids: ExcludedIds| ["a", "c"].map(|id| ids.contains(RowIdRef::String(id)));
+        let actual = ExcludedIds::take_from(&mut filter).map(is_excluded);
+        assert_eq!(actual, is_taken.then_some([true, false]), "{text}");
+    }
 }

@@ -18,7 +18,7 @@ mod run;
 mod search;
 
 pub use attribute::{
-    AttributeGroup, IndexedColumn, MAX_GROUP_ROW_COUNT, OverlayAttributes, ValueRows,
+    AttributeGroup, IndexedColumn, ListCache, MAX_GROUP_ROW_COUNT, OverlayAttributes, ValueRows,
 };
 pub use classes::{
     CURVE_EFFORTS, MeasuredQuery, Membership, Observation, RecallCurve, STRATUM_QUERY_COUNT,

@@ -3,6 +3,7 @@
 //! It has no negation: binding moves `NOT` into the tests, none of which but `IsNull` matches a null.
 //! A row therefore matches exactly when SQL's three-valued logic makes the filter true.
 
+mod exclusion;
 mod mask;
 mod range_set;
 
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AttributeBatch, AttributeId, AttributeType, Column, NANOS_PER_DAY, Value, encode_float,
 };
+pub use exclusion::ExcludedIds;
 pub use mask::RowMask;
 pub use range_set::RangeSet;
 
@@ -44,6 +46,15 @@ pub enum Test {
 }
 
 impl Test {
+    /// The number of starts and ends of its ranges.
+    pub fn count_boundaries(&self) -> usize {
+        match self {
+            Self::Numbers(set) => set.get_boundaries().len(),
+            Self::Strings(set) => set.get_boundaries().len(),
+            _ => 0,
+        }
+    }
+
     pub fn matches(&self, value: Value<'_>) -> bool {
         match (self, value) {
             (_, Value::Null) => *self == Self::IsNull,

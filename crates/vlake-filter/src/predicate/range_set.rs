@@ -1,6 +1,7 @@
 //! Sets of ordered values.
 
 use std::borrow::Borrow;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +13,11 @@ pub struct RangeSet<T>(Vec<T>);
 impl<T> RangeSet<T> {
     pub fn count_ranges(&self) -> usize {
         self.0.len().div_ceil(2)
+    }
+
+    /// The starts and the ends of the ranges, in turns.
+    pub fn get_boundaries(&self) -> &[T] {
+        &self.0
     }
 
     /// Each range includes its start and excludes its end. The successor of a string `s` is `s + "\0"`.
@@ -36,8 +42,28 @@ impl<T: Ord> RangeSet<T> {
         }
     }
 
+    /// The union of `ranges`, which are disjoint and not empty. With a `minimum`, it is the set of the other
+    /// values from that one on.
+    pub(crate) fn from_ascending_ranges(
+        minimum: Option<T>,
+        ranges: impl ExactSizeIterator<Item = Range<T>>,
+    ) -> Self {
+        let mut boundaries = Vec::with_capacity(2 * ranges.len() + 1);
+        boundaries.extend(minimum);
+        for Range { start, end } in ranges {
+            if boundaries.pop_if(|last| *last == start).is_none() {
+                boundaries.push(start);
+            }
+            boundaries.push(end);
+        }
+        Self(boundaries)
+    }
+
     /// The values that at least `min_count` of `sets` contain. `min_count` is positive.
-    pub(crate) fn combine(sets: Vec<Self>, min_count: usize) -> Self {
+    pub(crate) fn combine(mut sets: Vec<Self>, min_count: usize) -> Self {
+        if sets.len() == 1 && min_count == 1 {
+            return sets.remove(0);
+        }
         let changes =
             sets.into_iter().flat_map(|set| set.0.into_iter().zip([1, -1].iter().cycle()));
         let mut changes: Vec<_> = changes.collect();

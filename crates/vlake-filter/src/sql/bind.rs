@@ -53,6 +53,16 @@ pub(super) fn bind_expression(
                 elements.map(|(it, _)| bind(it)).collect::<Result<_>>()?,
             ))
         }
+        Expression::InList(operand, list) => {
+            if let Some(attribute) = resolve(operand)?
+                && let Some(value_type) = attribute.value_type
+                && let Some(test) = list.create_test(value_type, !expected)
+            {
+                return Ok(create_condition(attribute, test));
+            }
+            let group = Expression::compare_with_elements(operand.clone(), list.list_operands());
+            bind_expression(&group, expected, attributes, has_timestamp)
+        }
         Expression::IsNull(operand) => Ok(match resolve(operand)? {
             Some(attribute) => {
                 create_condition(attribute, if expected { Test::IsNull } else { Test::IsNotNull })

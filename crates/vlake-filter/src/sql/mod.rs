@@ -1,7 +1,9 @@
 //! The filter language. `tokens` limits the input and the grammar, `parse` turns the syntax tree of
 //! `sqlparser` into an [`Expression`], and `bind` resolves its names and converts its literals.
+//! `list` reads plain `IN` lists in place of `sqlparser`.
 
 mod bind;
+mod list;
 mod parse;
 mod tokens;
 
@@ -11,10 +13,12 @@ use std::sync::Arc;
 use sqlparser::tokenizer::Location;
 use vlake_core::{Error, Result};
 
+use self::list::LiteralList;
 use crate::predicate::Orderings;
 use crate::{Attribute, Predicate};
 
 pub const MAX_FILTER_SIZE_BYTES: usize = 256 << 10;
+const EQUAL: Orderings = Orderings([false, true, false]);
 
 /// A parsed filter, which does not depend on a snapshot.
 #[derive(Clone, Debug)]
@@ -23,7 +27,8 @@ pub struct Filter(Expression);
 impl Filter {
     /// Fails with `InvalidArgument`, which names the position.
     pub fn parse(text: &str) -> Result<Self> {
-        parse::parse_expression(tokens::tokenize(text)?).map(Self)
+        let (tokens, lists) = tokens::tokenize(text)?;
+        parse::parse_expression(tokens, &lists).map(Self)
     }
 
     /// `attributes` includes the id column. Of two with one name, the first counts. Fails with
@@ -51,7 +56,9 @@ impl Filter {
                 Expression::Compare(left, _, right) | Expression::Contains(left, right) => {
                     operands.extend([left, right]);
                 }
-                Expression::IsNull(operand) => operands.push(operand),
+                Expression::IsNull(operand) | Expression::InList(operand, _) => {
+                    operands.push(operand)
+                }
             }
             for operand in operands {
                 let attribute = bind::resolve_name(operand, attributes)?;
@@ -77,9 +84,20 @@ enum Expression {
     Compare(Operand, Orderings, Operand),
     /// The comparisons of an `IN` or a `BETWEEN`, and its operands, which have one common type.
     Group(Box<Expression>, Vec<Operand>),
+    InList(Operand, Arc<LiteralList>),
     IsNull(Operand),
     /// The list, and the element.
     Contains(Operand, Operand),
+}
+
+impl Expression {
+    /// `operand IN (elements)`.
+    fn compare_with_elements(operand: Operand, mut elements: Vec<Operand>) -> Self {
+        let compare = |element: &Operand| Self::Compare(operand.clone(), EQUAL, element.clone());
+        let comparisons = Self::Or(elements.iter().map(compare).collect());
+        elements.push(operand);
+        Self::Group(Box::new(comparisons), elements)
+    }
 }
 
 #[derive(Clone, Debug)]

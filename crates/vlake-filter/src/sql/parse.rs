@@ -1,5 +1,7 @@
 //! Turns tokens into an [`Expression`].
 
+use std::sync::Arc;
+
 use sqlparser::ast::{
     BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments,
     InTarget, TimezoneInfo, UnaryOperator, Value, ValueWithSpan,
@@ -10,7 +12,7 @@ use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 use vlake_core::{Error, Result};
 
 use super::tokens::SYNTAX_HELP;
-use super::{Expression, Operand, Term, create_error, format_excerpt};
+use super::{EQUAL, Expression, LiteralList, Operand, Term, create_error, format_excerpt};
 use crate::NANOS_PER_DAY;
 use crate::attribute::parse_local_time;
 use crate::predicate::Orderings;
@@ -18,9 +20,12 @@ use crate::predicate::Orderings;
 /// Each parenthesis, `NOT` and right operand is a level.
 const MAX_NESTING_DEPTH: usize = 128;
 const CONTAINS_NAMES: [&str; 3] = ["array_contains", "array_has", "list_contains"];
-const EQUAL: Orderings = Orderings([false, true, false]);
 
-pub(super) fn parse_expression(tokens: Vec<TokenWithSpan>) -> Result<Expression> {
+/// Each placeholder among `tokens` has the location of one of `lists`.
+pub(super) fn parse_expression(
+    tokens: Vec<TokenWithSpan>,
+    lists: &[Arc<LiteralList>],
+) -> Result<Expression> {
     let end = tokens.last().expect("the last token is EOF").span.start;
     let mut parser = Parser::new(&GenericDialect)
         .with_recursion_limit(MAX_NESTING_DEPTH)
@@ -29,7 +34,7 @@ pub(super) fn parse_expression(tokens: Vec<TokenWithSpan>) -> Result<Expression>
         TokenWithSpan { token: Token::EOF, .. } => Ok(tree),
         token => parser.expected("an operator or the end", token),
     });
-    convert_expression(&tree.map_err(|error| convert_parser_error(error, end))?)
+    convert_expression(&tree.map_err(|error| convert_parser_error(error, end))?, lists)
 }
 
 fn convert_parser_error(error: ParserError, end: Location) -> Error {
@@ -48,7 +53,7 @@ fn convert_parser_error(error: ParserError, end: Location) -> Error {
     create_error(location, format!("syntax error: {}; {SYNTAX_HELP}", format_excerpt(text)))
 }
 
-fn convert_expression(tree: &Expr) -> Result<Expression> {
+fn convert_expression(tree: &Expr, lists: &[Arc<LiteralList>]) -> Result<Expression> {
     use Expression::{And, Compare, Group, IsNull, Or};
     let negate = |expression, is_negated: bool| match is_negated {
         true => Expression::Not(Box::new(expression)),
@@ -59,13 +64,15 @@ fn convert_expression(tree: &Expr) -> Result<Expression> {
         Compare(operand, EQUAL, literal)
     };
     Ok(match tree {
-        Expr::Nested(inner) => convert_expression(inner)?,
-        Expr::UnaryOp { op: UnaryOperator::Not, expr } => negate(convert_expression(expr)?, true),
+        Expr::Nested(inner) => convert_expression(inner, lists)?,
+        Expr::UnaryOp { op: UnaryOperator::Not, expr } => {
+            negate(convert_expression(expr, lists)?, true)
+        }
         Expr::BinaryOp { op: BinaryOperator::And, .. } => {
-            And(convert_chain(tree, BinaryOperator::And)?)
+            And(convert_chain(tree, BinaryOperator::And, lists)?)
         }
         Expr::BinaryOp { op: BinaryOperator::Or, .. } => {
-            Or(convert_chain(tree, BinaryOperator::Or)?)
+            Or(convert_chain(tree, BinaryOperator::Or, lists)?)
         }
         Expr::BinaryOp { left, op, right } => {
             let orderings = convert_operator(op).ok_or_else(|| create_unsupported_error(tree))?;
@@ -82,11 +89,14 @@ fn convert_expression(tree: &Expr) -> Result<Expression> {
         }
         Expr::In { expr, target: InTarget::List(elements), negated, .. } => {
             let operand = convert_operand(expr)?;
-            let mut operands = elements.iter().map(convert_operand).collect::<Result<Vec<_>>>()?;
-            let compare = |element: &Operand| Compare(operand.clone(), EQUAL, element.clone());
-            let comparisons = Or(operands.iter().map(compare).collect());
-            operands.push(operand);
-            negate(Group(Box::new(comparisons), operands), *negated)
+            if let [Expr::Value(ValueWithSpan { value: Value::Placeholder(_), span })] =
+                &elements[..]
+                && let Ok(index) = lists.binary_search_by_key(&span.start, |list| list.location)
+            {
+                return Ok(negate(Expression::InList(operand, lists[index].clone()), *negated));
+            }
+            let elements = elements.iter().map(convert_operand).collect::<Result<_>>()?;
+            negate(Expression::compare_with_elements(operand, elements), *negated)
         }
         Expr::IsNull(inner) | Expr::IsNotNull(inner) => {
             negate(IsNull(convert_operand(inner)?), matches!(tree, Expr::IsNotNull(_)))
@@ -107,7 +117,11 @@ fn convert_expression(tree: &Expr) -> Result<Expression> {
 }
 
 /// A chain of one operator leans left, and is too deep for recursion.
-fn convert_chain(mut tree: &Expr, operator: BinaryOperator) -> Result<Vec<Expression>> {
+fn convert_chain(
+    mut tree: &Expr,
+    operator: BinaryOperator,
+    lists: &[Arc<LiteralList>],
+) -> Result<Vec<Expression>> {
     let mut operands = Vec::new();
     while let Expr::BinaryOp { left, op, right } = tree
         && *op == operator
@@ -116,7 +130,7 @@ fn convert_chain(mut tree: &Expr, operator: BinaryOperator) -> Result<Vec<Expres
         tree = left;
     }
     operands.push(tree);
-    operands.into_iter().rev().map(convert_expression).collect()
+    operands.into_iter().rev().map(|operand| convert_expression(operand, lists)).collect()
 }
 
 fn convert_operator(operator: &BinaryOperator) -> Option<Orderings> {

@@ -1,10 +1,13 @@
 //! Splits a filter into tokens, and keeps the parser within the filter's part of SQL.
 
+use std::sync::Arc;
+
 use sqlparser::dialect::DuckDbDialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer, Whitespace};
 use vlake_core::Result;
 
+use super::list::{LiteralList, advance_location, shift_location};
 use super::{MAX_FILTER_SIZE_BYTES, create_error, format_excerpt};
 
 const MAX_LIST_ELEMENT_COUNT: usize = 10_000;
@@ -27,17 +30,15 @@ const TYPE_KEYWORDS: &[Keyword] = {
     &[AS, CAST, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, WITH, WITHOUT, ZONE]
 };
 
-/// The last token is `EOF`, with the position after the text.
-pub(super) fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
+/// The last token is `EOF`, with the position after the text. A placeholder stands for the elements of each
+/// of the returned lists.
+pub(super) fn tokenize(text: &str) -> Result<(Vec<TokenWithSpan>, Vec<Arc<LiteralList>>)> {
     if text.len() > MAX_FILTER_SIZE_BYTES {
         let message =
             format!("it has {} bytes, and the limit is {MAX_FILTER_SIZE_BYTES}", text.len());
         return Err(create_error(Location::empty(), message));
     }
-    let mut tokens =
-        (Tokenizer::new(&DuckDbDialect, text).tokenize_with_location()).map_err(|error| {
-            create_error(error.location, format!("{}; {SYNTAX_HELP}", error.message))
-        })?;
+    let (mut tokens, lists) = tokenize_around_lists(text)?;
     let end = tokens.last().map_or(Location::new(1, 1), |token| token.span.end);
     // The library ends a comment only at a line feed, and SQL also at a carriage return.
     let hides_text = |token: &&TokenWithSpan| {
@@ -50,7 +51,7 @@ pub(super) fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     }
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     let (mut comma_count, mut operator_count) = (0, 0);
-    let mut follows_comma = false;
+    let (mut follows_comma, mut remaining_lists) = (false, lists.iter().peekable());
     for TokenWithSpan { token, span } in &mut tokens {
         use Token::*;
         // The sign or the type of a list element does not deepen the tree.
@@ -58,6 +59,11 @@ pub(super) fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         match token {
             Number(_, false) | SingleQuotedString(_) => {}
             Comma => comma_count += 1,
+            Placeholder(_)
+                if remaining_lists.peek().is_some_and(|it| it.location == span.start) =>
+            {
+                comma_count += remaining_lists.next().map_or(0, |list| list.element_count - 1);
+            }
             Word(word) => {
                 if !KEYWORDS.contains(&word.keyword) && !TYPE_KEYWORDS.contains(&word.keyword) {
                     word.keyword = Keyword::NoKeyword;
@@ -80,5 +86,59 @@ pub(super) fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         }
     }
     tokens.push(TokenWithSpan::at(Token::EOF, end, end));
+    Ok((tokens, lists))
+}
+
+fn tokenize_around_lists(mut text: &str) -> Result<(Vec<TokenWithSpan>, Vec<Arc<LiteralList>>)> {
+    let (mut tokens, mut lists, mut origin) = (Vec::new(), Vec::new(), Location::new(1, 1));
+    // The library confirms that a list is outside all strings and comments. If not, it reads the remainder.
+    while let Some((range, list)) = LiteralList::find_first(text, origin)
+        && let Ok(preceding_tokens) = tokenize_part(&text[..range.start], origin)
+        && ends_with_list_start(&preceding_tokens)
+    {
+        origin = advance_location(list.location, &text[range.clone()]);
+        text = &text[range.end..];
+        tokens.extend(preceding_tokens);
+        tokens.push(TokenWithSpan::at(Token::Placeholder("...".into()), list.location, origin));
+        lists.push(Arc::new(list));
+    }
+    tokens.extend(tokenize_part(text, origin)?);
+    Ok((tokens, lists))
+}
+
+fn ends_with_list_start(tokens: &[TokenWithSpan]) -> bool {
+    let mut tokens = tokens.iter().rev().map(|it| &it.token);
+    tokens.next() == Some(&Token::LParen)
+        && matches!(
+            tokens.find(|token| !matches!(token, Token::Whitespace(_))),
+            Some(Token::Word(word)) if word.keyword == Keyword::IN
+        )
+}
+
+/// `text` is the part of a filter that starts at `origin`.
+fn tokenize_part(text: &str, origin: Location) -> Result<Vec<TokenWithSpan>> {
+    let mut tokens =
+        (Tokenizer::new(&DuckDbDialect, text).tokenize_with_location()).map_err(|error| {
+            let location = shift_location(error.location, origin);
+            create_error(location, format!("{}; {SYNTAX_HELP}", error.message))
+        })?;
+    for TokenWithSpan { span, .. } in &mut tokens {
+        [span.start, span.end] = [span.start, span.end].map(|it| shift_location(it, origin));
+    }
     Ok(tokens)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn plain_lists_are_one_token_each() {
+        let integers = Vec::from_iter((-2500..2500).map(|number| number.to_string())).join(", ");
+        let strings = Vec::from_iter((0..5000).map(|number| format!("'o''{number})'"))).join(",\n");
+        let text = format!("id IN ({integers}) AND user not in({strings})");
+        let (tokens, lists) = tokenize(&text).unwrap();
+        assert_eq!(tokens.len(), 13);
+        assert_eq!(Vec::from_iter(lists.iter().map(|list| list.element_count)), [5000, 5000]);
+    }
 }

@@ -8,12 +8,14 @@
 //! column whose values each have one row omits `starts`. A column of lists has postings for each element.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 use vlake_core::envelope::Format;
 use vlake_core::{Error, Result};
 use vlake_filter::Value;
 
+use super::bloom::BloomFilter;
 use super::dictionary::{Dictionary, decode_offset, split_bytes};
 
 pub(super) const FORMAT: Format = Format { name: "attribute column", magic: *b"VLAC", version: 1 };
@@ -24,6 +26,8 @@ pub struct IndexedColumn {
     starts: Bytes,
     rows: Bytes,
     pub(super) codes: Codes,
+    /// The first long list builds it, but it always counts in the size.
+    bloom_filter: OnceLock<BloomFilter>,
     size_bytes: usize,
 }
 
@@ -57,7 +61,9 @@ impl IndexedColumn {
         let start_count = if value_count == posting_count { 0 } else { value_count + 1 };
         let starts = split_bytes(&mut payload, start_count * size_of::<u32>())?;
         let rows = split_bytes(&mut payload, posting_count * size_of::<u16>())?;
-        let mut column = Self { dictionary, starts, rows, codes: Codes::None, size_bytes };
+        let bloom_filter = OnceLock::new();
+        let mut column =
+            Self { dictionary, starts, rows, codes: Codes::None, bloom_filter, size_bytes };
         let is_consistent = (has_lists || posting_count == row_count && value_count <= row_count)
             && column.rows.as_chunks().0.iter().map(decode_row).max() < Some(row_count)
             && column.starts.as_chunks().0.iter().is_sorted_by_key(decode_offset)
@@ -89,11 +95,18 @@ impl IndexedColumn {
 
     pub fn get_size_bytes(&self) -> usize {
         self.size_bytes
+            + BloomFilter::compute_size_bytes(self.dictionary.count_values())
             + match &self.codes {
                 Codes::None => 0,
                 Codes::Narrow(codes) => size_of_val(&codes[..]),
                 Codes::Wide(codes) => size_of_val(&codes[..]),
             }
+    }
+
+    pub(super) fn get_bloom_filter(&self) -> &BloomFilter {
+        let codes = 0..self.dictionary.count_values();
+        let values = codes.map(|code| self.dictionary.get_value(code));
+        self.bloom_filter.get_or_init(|| BloomFilter::new(values))
     }
 
     /// The postings of consecutive codes.

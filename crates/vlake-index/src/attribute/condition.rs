@@ -1,10 +1,12 @@
 //! A predicate, translated to the codes of one group.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use vlake_filter::{Predicate, Test, Value};
+use vlake_filter::{Predicate, RangeSet, Test, Value};
 
 use super::code_set::CodeSet;
+use super::list::ValueList;
 use super::{AttributeGroup, IndexedColumn};
 
 /// A bitmap has one word for this many rows.
@@ -31,9 +33,9 @@ enum Node<'a> {
 }
 
 impl<'a> Condition<'a> {
-    pub fn new(predicate: &'a Predicate, group: &'a AttributeGroup) -> Self {
+    pub fn new(predicate: &'a Predicate, group: &'a AttributeGroup, lists: &[ValueList]) -> Self {
         let row_count = group.row_count;
-        let translate = |operand| Self::new(operand, group);
+        let translate = |operand| Self::new(operand, group, lists);
         match predicate {
             Predicate::And(operands) => {
                 Self::combine(true, operands.iter().map(translate), row_count)
@@ -42,7 +44,7 @@ impl<'a> Condition<'a> {
                 Self::combine(false, operands.iter().map(translate), row_count)
             }
             Predicate::Condition { attribute_id, test } => match group.find_column(*attribute_id) {
-                Some(column) => Self::translate_test(test, column, row_count),
+                Some(column) => Self::translate_test(test, column, row_count, lists),
                 None => Self::create_constant(test.matches(Value::Null), row_count),
             },
             Predicate::Comparison(_) => {
@@ -81,11 +83,22 @@ impl<'a> Condition<'a> {
         }
     }
 
-    fn translate_test(test: &Test, column: &'a IndexedColumn, row_count: usize) -> Self {
+    fn translate_test(
+        test: &Test,
+        column: &'a Arc<IndexedColumn>,
+        row_count: usize,
+        lists: &[ValueList],
+    ) -> Self {
         let dictionary = &column.dictionary;
         let select_codes = |ranges: Vec<Range<usize>>| match CodeSet::new(column, ranges) {
             CodeSet { posting_count: 0, .. } => Self::create_constant(false, row_count),
             codes if codes.is_complete(row_count) => Self::create_constant(true, row_count),
+            codes if codes.prefers_complement(row_count) => {
+                let (max_match_count, codes) = (codes.posting_count, codes.create_complement());
+                let others =
+                    Self { max_match_count: codes.posting_count, node: Node::Codes(codes) };
+                Self { max_match_count, node: Node::Not(Box::new(others)) }
+            }
             codes => Self { max_match_count: codes.posting_count, node: Node::Codes(codes) },
         };
         let select_nulls = || select_codes(vec![dictionary.get_null_codes()]);
@@ -93,14 +106,23 @@ impl<'a> Condition<'a> {
             let successor = format!("{element}\0");
             select_codes(dictionary.find_strings([(element, Some(&*successor))].into_iter()))
         };
+        let search_dictionary = |indexes: Option<&[u32]>| match test {
+            Test::Numbers(set) => dictionary.find_numbers(select_ranges(set, indexes)),
+            Test::Strings(set) => {
+                let ranges = select_ranges(set, indexes);
+                dictionary
+                    .find_strings(ranges.map(|(start, end)| (&**start, end.map(|end| &**end))))
+            }
+            _ => unreachable!("only numbers and strings have ranges"),
+        };
         match test {
             Test::IsNull => select_nulls(),
             Test::IsNotNull => select_nulls().negate(row_count),
-            Test::Numbers(set) => select_codes(dictionary.find_numbers(set.iterate_ranges())),
-            Test::Strings(set) => {
-                let ranges =
-                    set.iterate_ranges().map(|(start, end)| (&**start, end.map(|end| &**end)));
-                select_codes(dictionary.find_strings(ranges))
+            Test::Numbers(_) | Test::Strings(_) => {
+                select_codes(match lists.iter().find(|list| list.is_for_test(test)) {
+                    Some(list) => list.find_codes(column, |it| search_dictionary(Some(it))),
+                    None => search_dictionary(None),
+                })
             }
             Test::Contains(element) => select_element(element),
             Test::Lacks(element) => {
@@ -145,6 +167,20 @@ impl<'a> Condition<'a> {
             }
         }
     }
+}
+
+/// The ranges that the boundaries of `set` at `indexes` form, or all ranges.
+fn select_ranges<'a, T>(
+    set: &'a RangeSet<T>,
+    indexes: Option<&'a [u32]>,
+) -> impl ExactSizeIterator<Item = (&'a T, Option<&'a T>)> {
+    let boundaries = set.get_boundaries();
+    let count = indexes.map_or(boundaries.len(), <[u32]>::len);
+    let get_boundary =
+        move |index: usize| &boundaries[indexes.map_or(index, |it| it[index] as usize)];
+    (0..count).step_by(2).map(move |index| {
+        (get_boundary(index), (index + 1 < count).then(|| get_boundary(index + 1)))
+    })
 }
 
 /// Returns the bits of `row_mask` whose rows, in the word `word_index` of `group`, match `predicate`.

@@ -5,6 +5,7 @@
 //! | header | each number minus the least | end of each string: u32 | text of the strings |
 //! ```
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
@@ -28,6 +29,9 @@ const PADDING_SIZE_BYTES: usize = size_of::<u128>();
 
 /// A number within this many codes of the previous one, as in a long list, is not worth an interpolation.
 const MIN_INTERPOLATED_CODE_COUNT: usize = 16;
+
+/// From this many ranges on, their searches advance together, so that their cache misses overlap.
+const MIN_INTERLEAVED_RANGE_COUNT: usize = 16;
 
 pub(super) struct Dictionary {
     header: Header,
@@ -112,9 +116,12 @@ impl Dictionary {
     /// The codes of the numbers in `ranges`, which ascend. A range excludes its end.
     pub fn find_numbers<'a>(
         &self,
-        ranges: impl Iterator<Item = (&'a i128, Option<&'a i128>)>,
+        ranges: impl ExactSizeIterator<Item = (&'a i128, Option<&'a i128>)>,
     ) -> Vec<Range<usize>> {
         let codes = self.get_number_codes();
+        if ranges.len() >= MIN_INTERLEAVED_RANGE_COUNT {
+            return find_interleaved(codes, ranges, |code, number| self.get_number(code) < *number);
+        }
         let Some(last_code) = codes.clone().last() else { return Vec::new() };
         let subtract = |left: i128, right: i128| {
             left.saturating_sub(right).clamp(i64::MIN.into(), i64::MAX.into()) as i64 as f64
@@ -141,8 +148,12 @@ impl Dictionary {
     /// As [`Self::find_numbers`].
     pub fn find_strings<'a>(
         &self,
-        ranges: impl Iterator<Item = (&'a str, Option<&'a str>)>,
+        ranges: impl ExactSizeIterator<Item = (&'a str, Option<&'a str>)>,
     ) -> Vec<Range<usize>> {
+        if ranges.len() >= MIN_INTERLEAVED_RANGE_COUNT {
+            let is_before = |code, string: &str| self.get_string(code) < string.as_bytes();
+            return find_interleaved(self.get_string_codes(), ranges, is_before);
+        }
         let mut is_first = true;
         find_code_ranges(self.get_string_codes(), ranges, |string, codes| {
             let is_before = |code| self.get_string(code) < string.as_bytes();
@@ -183,6 +194,35 @@ fn find_code_ranges<Key>(
         codes.start
     };
     let ranges = key_ranges.map(|(start, end)| advance(Some(start))..advance(end));
+    ranges.filter(|range| !range.is_empty()).collect()
+}
+
+/// As [`find_code_ranges`], with one step of a branch-free binary search for each start in turn. In a list, an
+/// end is next to its start or to the following one.
+fn find_interleaved<Key: Copy>(
+    codes: Range<usize>,
+    key_ranges: impl Iterator<Item = (Key, Option<Key>)>,
+    is_before: impl Fn(usize, Key) -> bool,
+) -> Vec<Range<usize>> {
+    let mut searches = Vec::from_iter(key_ranges.map(|(start, end)| (codes.start, start, end)));
+    // Each search has this many possible results, from its code on.
+    let mut result_count = codes.len() + 1;
+    while result_count > 1 {
+        let step = result_count / 2;
+        for (code, start, _) in &mut searches {
+            *code = select_unpredictable(is_before(*code + step - 1, *start), *code + step, *code);
+        }
+        result_count -= step;
+    }
+    let next_starts = searches.iter().skip(1).map(|search| search.0).chain([codes.end]);
+    let ranges = searches.iter().zip(next_starts).map(|(&(start, _, end), next_start)| {
+        let Some(end) = end else { return start..codes.end };
+        let is_before = |code| is_before(code, end);
+        let near_end = (start..next_start).take(2).find(|&code| !is_before(code));
+        let search =
+            || find_partition_near(next_start.wrapping_sub(1), start..next_start, is_before);
+        start..near_end.unwrap_or_else(search)
+    });
     ranges.filter(|range| !range.is_empty()).collect()
 }
 

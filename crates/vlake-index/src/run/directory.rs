@@ -9,6 +9,7 @@ use vlake_core::{Error, Result};
 use vlake_filter::AttributeId;
 
 use super::AttributeTable;
+use crate::attribute::BloomFilter;
 use crate::legacy::directory_v1;
 use crate::{ClusterId, MAX_GROUP_ROW_COUNT, Segment};
 
@@ -42,9 +43,14 @@ pub struct ColumnInfo {
 }
 
 impl ColumnInfo {
-    /// At most, of the opened column: that has the code of each row too.
+    /// At most, of the opened column: that has the code of each row and a Bloom filter too.
     pub fn get_memory_bytes(&self) -> u64 {
-        self.range.end - self.range.start + u64::from(self.row_count) * size_of::<u16>() as u64
+        let (size_bytes, row_count) =
+            (self.range.end - self.range.start, u64::from(self.row_count));
+        let code_bytes = row_count * size_of::<u16>() as u64;
+        // The postings are as large as the codes, and each distinct value takes a byte or more.
+        let value_count = size_bytes.saturating_sub(code_bytes).min(row_count);
+        size_bytes + code_bytes + BloomFilter::compute_size_bytes(value_count as usize) as u64
     }
 }
 

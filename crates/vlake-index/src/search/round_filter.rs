@@ -95,7 +95,8 @@ impl RoundFilter {
                 Predicate::And(operands) | Predicate::Or(operands) => {
                     operands.iter().map(estimate_work).sum()
                 }
-                Predicate::Condition { .. } => 4,
+                // Each value of a list is tested in each group, of which a round may read one cluster.
+                Predicate::Condition { test, .. } => 4 + test.count_boundaries() as u64 / 256,
                 // It has no postings, and decodes two values.
                 Predicate::Comparison(_) => 400,
             }

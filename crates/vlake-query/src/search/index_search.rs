@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use vlake_core::{Error, Neighbor, Priority, Result};
+use vlake_filter::ExcludedIds;
 use vlake_index::{
     Estimate, MAX_AMBIGUOUS_ROW_COUNT, Membership, Query, RowOptions, Search, SearchFeatures,
     SearchKind, StopParameters, TrafficClasses,
@@ -75,10 +76,12 @@ pub(crate) async fn search_index(
     table: &Arc<TableState>,
     index: &Arc<IndexView>,
     vector: &[f32],
-    IndexPlan { k, effort, parameters, options, path }: IndexPlan,
+    IndexPlan { k, effort, parameters, mut options, path }: IndexPlan,
 ) -> Result<Answer> {
     let report_error = |error: &Error| table.report_index_error(context.resources, index, error);
-    let executor = Executor::load(context, index, vector).await.inspect_err(report_error)?;
+    let excluded_ids = ExcludedIds::take_from(&mut options.filter);
+    let executor = Executor::load(context, index, vector, excluded_ids);
+    let executor = executor.await.inspect_err(report_error)?;
     let mut query = Query::new(&executor.model, vector);
     let search = Search::with_parameters(&query, k, effort, parameters)
         .with_outlying_clusters(index.generation.outlying_clusters.clone())

@@ -286,3 +286,49 @@ async fn monitor_measures_filtered_searches_against_their_matches_as_a_class() {
         }
     }
 }
+
+fn format_exclusion(ids: impl Iterator<Item = i64>) -> String {
+    format!("id NOT IN ({})", Vec::from_iter(ids.map(|id| id.to_string())).join(", "))
+}
+
+#[tokio::test(start_paused = true)]
+async fn excluded_ids_far_from_the_query_add_no_scanned_rows() {
+    let (mut cluster, _indexer) = create_table().await;
+    let node = cluster.start_node("query", Role::Query, |_| {}).await;
+    let filter = format_exclusion((0..10_000).map(|index| ROW_COUNT as i64 + 7 * index));
+    for vector in &cluster.queries {
+        let request =
+            SearchRequest { filter: Some(filter.clone()), ..SearchRequest::new(&vector[..], K) };
+        let actual = node.node.search(TABLE, request).await.unwrap();
+        let expected = node.search(vector).await;
+        assert_eq!(actual.results, expected.results);
+        assert_eq!(actual.stats.scanned_row_count, expected.stats.scanned_row_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn owners_omit_the_excluded_ids_of_base_runs_and_deltas() {
+    let (mut cluster, _indexer) = create_table().await;
+    append_rows(&mut cluster, 400).await;
+    cluster.wait_until_covered().await;
+    let nodes = cluster.start_query_nodes(3, 300 << 10).await;
+    let (mut found_count, mut expected_count) = (0, 0);
+    for (index, vector) in cluster.queries.iter().enumerate() {
+        let search = async |request| {
+            list_ids(&nodes[index % nodes.len()].node.search(TABLE, request).await.unwrap().results)
+        };
+        let nearest_ids = search(SearchRequest::new(&vector[..], 500)).await;
+        let condition = ["", " AND remainder < 30"][index % 2];
+        let filter = format_exclusion(nearest_ids.iter().copied()) + condition;
+        let actual = search(create_request(vector, &filter)).await;
+        let expected =
+            search(SearchRequest { exact: true, ..create_request(vector, &filter) }).await;
+        assert_eq!(actual.len(), K);
+        assert!(
+            actual.iter().all(|id| !nearest_ids.contains(id) && (index % 2 == 0 || id % 100 < 30))
+        );
+        found_count += actual.iter().filter(|id| expected.contains(id)).count();
+        expected_count += expected.len();
+    }
+    assert!(found_count * 100 >= expected_count * 95, "{found_count} of {expected_count}");
+}

@@ -5,6 +5,7 @@
 //! top k or move a threshold.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use vlake_vector::{vectorize, visit_bits};
 
@@ -13,7 +14,7 @@ use crate::search::round::{Round, RoundResult};
 use crate::search::round_filter::{
     ListedRow, MAX_LISTED_ROW_COUNT, MatchCount, MatchReport, OVERLAY_ORDINAL, RoundFilter,
 };
-use crate::{AttributeGroup, ClusterId, OverlayAttributes, SegmentInfo};
+use crate::{AttributeGroup, ClusterId, ListCache, OverlayAttributes, SegmentInfo};
 
 /// Pass it the groups and the overlays that [`Round::matches_clusters`] selects, in any order, and then
 /// pass it to [`Round::apply_matches`].
@@ -26,6 +27,7 @@ pub struct Matches {
     /// The first of `parts` for each probe, then their number.
     probe_starts: Vec<u32>,
     pub(crate) match_count: u64,
+    lists: Arc<ListCache>,
 }
 
 /// Consecutive rows of a segment or overlay.
@@ -65,6 +67,12 @@ impl RoundFilter {
 }
 
 impl Matches {
+    /// All rounds of a search, and all their parts, should get the same `lists`.
+    pub fn new(lists: Arc<ListCache>) -> Self {
+        let (words, parts, probe_starts) = Default::default();
+        Self { words, parts, probe_starts, match_count: 0, lists }
+    }
+
     /// `group` has the rows of `segments`.
     pub fn add_group(&mut self, round: &Round, segments: &[SegmentInfo], group: &AttributeGroup) {
         let (mut is_probed, mut row_end) = (round.create_probe_test(false), 0);
@@ -122,7 +130,8 @@ impl Matches {
         count_covered_rows: impl Fn(Span) -> u32,
     ) {
         let filter = round.filter.as_ref().expect("only a round with a filter has matches");
-        let condition = Condition::new(&filter.predicate, group);
+        let lists = self.lists.get_lists(&filter.predicate);
+        let condition = Condition::new(&filter.predicate, group, lists);
         if condition.max_match_count == 0 {
             return;
         }

@@ -77,6 +77,10 @@ impl Executor {
         Ok(result)
     }
 
+    fn create_matches(&self) -> Matches {
+        Matches::new(self.lists.clone())
+    }
+
     /// The shards on which `round` evaluates its filter.
     fn list_matched_shards(&self, round: &Round) -> Vec<ShardId> {
         let is_matched =
@@ -117,7 +121,7 @@ impl Executor {
         shard_ids: &[ShardId],
     ) -> (Matches, Vec<ShardId>) {
         let (resolved, attribute_ids) = (self.index.resolved.load(), list_attribute_ids(round));
-        let (mut matches, mut groups) = (Matches::default(), Vec::new());
+        let (mut matches, mut groups) = (self.create_matches(), Vec::new());
         let mut match_shard = |shard_id: ShardId| {
             let shard =
                 self.resolve_shard(&resolved, self.model.get_shard_clusters(shard_id).start);
@@ -209,8 +213,8 @@ impl Executor {
             group.add_column(info.attribute_id, column);
         }
         let shard = shard.clone();
-        let job = move |_: &Self, round: &Round| {
-            let mut matches = Matches::default();
+        let job = move |executor: &Self, round: &Round| {
+            let mut matches = executor.create_matches();
             matches.add_group(round, shard.get_group_segments(group_index), &group);
             matches
         };
@@ -233,7 +237,7 @@ impl Executor {
                 .await?;
         }
         let job = move |executor: &Self, round: &Round| {
-            let mut matches = Matches::default();
+            let mut matches = executor.create_matches();
             executor.match_overlays(round, &overlays, &mut matches);
             matches
         };

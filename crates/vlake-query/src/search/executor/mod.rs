@@ -10,7 +10,8 @@ mod resident;
 use std::sync::Arc;
 
 use vlake_core::{FileId, ReadMode, Result, RowIdRef};
-use vlake_index::{Model, Query, Round, RoundResult};
+use vlake_filter::ExcludedIds;
+use vlake_index::{ListCache, Model, Query, Round, RoundResult};
 
 use crate::admission::Context;
 use crate::cache::IndexView;
@@ -21,6 +22,9 @@ pub(super) struct Executor {
     pub index: Arc<IndexView>,
     pub model: Arc<Model>,
     pub vector: Arc<[f32]>,
+    /// Their rows count as deleted ones.
+    pub excluded_ids: Option<ExcludedIds>,
+    lists: Arc<ListCache>,
 }
 
 impl Executor {
@@ -28,9 +32,16 @@ impl Executor {
         context: &Context<'_>,
         index: &Arc<IndexView>,
         vector: &[f32],
+        excluded_ids: Option<ExcludedIds>,
     ) -> Result<Self> {
         let model = index.load_model(context).await?;
-        Ok(Self { index: index.clone(), model, vector: vector.into() })
+        Ok(Self {
+            index: index.clone(),
+            model,
+            vector: vector.into(),
+            excluded_ids,
+            lists: Arc::default(),
+        })
     }
 
     /// Returns `None` unless the round is short enough for the calling task, and all in memory.
@@ -88,5 +99,6 @@ impl Executor {
 
     fn is_hidden(&self, id: RowIdRef<'_>, file_id: FileId, row: u32) -> bool {
         self.index.snapshot.is_hidden(id, file_id, row)
+            || self.excluded_ids.as_ref().is_some_and(|ids| ids.contains(id))
     }
 }
