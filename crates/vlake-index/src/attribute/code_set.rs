@@ -35,21 +35,6 @@ impl<'a> CodeSet<'a> {
         self.posting_count == row_count && !matches!(self.column.codes, Codes::None)
     }
 
-    /// Whether marking the other rows costs less, as it does for `NOT IN`.
-    pub fn prefers_complement(&self, row_count: usize) -> bool {
-        COMPARISON_COST * self.ranges.len() > LOOKUP_COST
-            && 2 * self.posting_count > row_count
-            && !matches!(self.column.codes, Codes::None)
-    }
-
-    /// The set of all other codes, with that of null.
-    pub fn create_complement(&self) -> Self {
-        let starts = [0].into_iter().chain(self.ranges.iter().map(|range| range.end));
-        let ends = self.ranges.iter().map(|range| range.start);
-        let ends = ends.chain([self.column.dictionary.count_values()]);
-        Self::new(self.column, starts.zip(ends).map(|(start, end)| start..end).collect())
-    }
-
     /// See [`super::Condition::mark_rows`].
     pub fn mark_rows(&self, spans: &Spans, words: &mut [u64]) {
         let word_count: usize = spans.iter().map(Range::len).sum();

@@ -93,12 +93,6 @@ impl<'a> Condition<'a> {
         let select_codes = |ranges: Vec<Range<usize>>| match CodeSet::new(column, ranges) {
             CodeSet { posting_count: 0, .. } => Self::create_constant(false, row_count),
             codes if codes.is_complete(row_count) => Self::create_constant(true, row_count),
-            codes if codes.prefers_complement(row_count) => {
-                let (max_match_count, codes) = (codes.posting_count, codes.create_complement());
-                let others =
-                    Self { max_match_count: codes.posting_count, node: Node::Codes(codes) };
-                Self { max_match_count, node: Node::Not(Box::new(others)) }
-            }
             codes => Self { max_match_count: codes.posting_count, node: Node::Codes(codes) },
         };
         let select_nulls = || select_codes(vec![dictionary.get_null_codes()]);

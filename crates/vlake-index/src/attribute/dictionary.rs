@@ -30,7 +30,7 @@ const PADDING_SIZE_BYTES: usize = size_of::<u128>();
 /// A number within this many codes of the previous one, as in a long list, is not worth an interpolation.
 const MIN_INTERPOLATED_CODE_COUNT: usize = 16;
 
-/// From this many ranges on, their searches advance together, so that their cache misses overlap.
+/// From this many ranges of strings on, their searches advance together, so that their cache misses overlap.
 const MIN_INTERLEAVED_RANGE_COUNT: usize = 16;
 
 pub(super) struct Dictionary {
@@ -116,12 +116,9 @@ impl Dictionary {
     /// The codes of the numbers in `ranges`, which ascend. A range excludes its end.
     pub fn find_numbers<'a>(
         &self,
-        ranges: impl ExactSizeIterator<Item = (&'a i128, Option<&'a i128>)>,
+        ranges: impl Iterator<Item = (&'a i128, Option<&'a i128>)>,
     ) -> Vec<Range<usize>> {
         let codes = self.get_number_codes();
-        if ranges.len() >= MIN_INTERLEAVED_RANGE_COUNT {
-            return find_interleaved(codes, ranges, |code, number| self.get_number(code) < *number);
-        }
         let Some(last_code) = codes.clone().last() else { return Vec::new() };
         let subtract = |left: i128, right: i128| {
             left.saturating_sub(right).clamp(i64::MIN.into(), i64::MAX.into()) as i64 as f64
