@@ -17,6 +17,8 @@ The monitor keeps filters of any length, and counts their size against its memor
 
 **Failed attempts.** At the full weight of a deleted row, page 100 scanned 790,000 of a million rows, for the same recall of 1. Without the condition on the surrounding clusters, a filter that excludes half of the topics scanned six times the rows.
 
+**Since then,** a search [counts the excluded ids that it meets](list-filters.md), and the first estimate applies only to other lists.
+
 **Cost.** 1,000 excluded ids make a search scan about five times the cells, also if they are not near the query.
 The cost of a page grows more slowly than its filter: pages 10, 50 and 100 scanned 100,000, 220,000 and 400,000 rows, in 9, 18 and 18 ms of CPU time for each search. The lookup of the excluded ids
 took about a sixth of that. The tester's 25,600 searches therefore take about two minutes on four cores. If they take longer, the node closes the script's idle connection, as it does after 120 s,
