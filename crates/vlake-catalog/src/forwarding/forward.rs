@@ -3,9 +3,8 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{Fuse, FusedFuture};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
+use futures::future::{Fuse, FusedFuture, select_all};
 use tokio::time::{Instant, sleep_until};
 use vlake_cluster::{Address, Cluster, Delivery, Service};
 use vlake_core::{Deadline, Error, Result, SnapshotId};
@@ -87,6 +86,14 @@ pub(crate) fn register_service(cluster: &Cluster, catalog: &Catalog) {
     });
 }
 
+/// Polls `futures` in their order. `FuturesUnordered` polls in the order of the wake-ups, which a `watch`
+/// channel draws at random, so a seed would not reproduce a simulation.
+async fn remove_first_completed<F: Future + Unpin>(futures: &mut Vec<F>) -> F::Output {
+    let (output, index, _) = select_all(futures.iter_mut()).await;
+    futures.remove(index);
+    output
+}
+
 impl Table {
     /// Returns the first outcome from any committer. The others may still commit `submission` too,
     /// in the entries that its waiter confirms.
@@ -102,7 +109,7 @@ impl Table {
             (self.send_submission(peers, &peer, submission, deadline).await, peer)
         };
         let (mut views, mut claims) = (peers.cluster.watch_view(), peers.claim.subscribe());
-        let (mut router, mut calls, mut event) = (Router::default(), FuturesUnordered::new(), None);
+        let (mut router, mut calls, mut event) = (Router::default(), Vec::new(), None);
         let mut local_commit = pin!(Fuse::terminated());
         let mut hedge_timer = pin!(schedule.wait_until_hedge_is_due(&peers.cluster).fuse());
         loop {
@@ -117,7 +124,7 @@ impl Table {
                 let remaining_time = deadline.get_remaining_time().min(Deadline::CALL_TIMEOUT);
                 tracing::debug!(table, change, ?remaining_time, ?action, "routing a commit");
                 match action {
-                    Action::Forward(peer) => calls.push(forward(peer)),
+                    Action::Forward(peer) => calls.push(Box::pin(forward(peer))),
                     Action::CommitLocally { is_hedge } => {
                         metrics::counter!("vlake_catalog_forward_failures_total")
                             .increment(is_hedge.into());
@@ -134,7 +141,7 @@ impl Table {
             event = tokio::select! {
                 biased;
                 _ = claims.changed() => None,
-                Some((result, peer)) = calls.next() => match result {
+                (result, peer) = remove_first_completed(&mut calls), if !calls.is_empty() => match result {
                     Ok(outcome) => return Ok(outcome),
                     Err(error) => {
                         tracing::debug!(%peer, %error, "forwarded commit failed");
