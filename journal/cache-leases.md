@@ -35,9 +35,9 @@ This replaces the call `query.evict_purged_rows`, the records of the standalone 
 
 - **The completion is state, with "done" as its default.** The state records only that a purge still waits. A purge that an earlier release has collected is
   therefore done after the upgrade, without a conversion.
-- **A member that starts ends the leases of earlier members with its address.** Otherwise each crash and restart would delay purges by an hour. Standalone
-  nodes do not, because those of different machines share addresses such as 127.0.0.1:7700. For the same reason a lease has a random id, which the status shows
-  when an address is ambiguous.
+- **An address proves nothing.** At first a member that started ended the leases of earlier members with its address, so that a restart delayed no purge. But the earlier member may run on
+  a machine that is cut off, and a purge was then `done` while it cached the rows. The lock file below covers a restart on the same machine. After a reboot, or in a new container, a purge waits for the
+  lease or for `release-node`. A lease has a random id, which the status shows when an address is ambiguous.
 - **The first lease lasts 20 s,** and the node extends it as soon as it has started. A process that is ended during its start has no chance to delete it.
 - **A node without a lease may cache while it reads the log.** The first idea was to keep its caches empty until it has a lease again. Then a store that is full for an hour would make every
   search cold, and the index would be loaded and dropped in a loop. Such a node now probes each log every second, evicts after a purge like any other, and clears a
@@ -52,8 +52,8 @@ This replaces the call `query.evict_purged_rows`, the records of the standalone 
 ## What failed
 
 - **The wall clock as a second deadline.** The monotonic clock stops while a machine is suspended, so the first version also compared the wall clock. In the simulator,
-  the test of wrong clocks then cleared the caches and restarted the index work of healthy nodes, and one bad time server would do that to a whole cluster. Only the monotonic
-  clock counts now. A suspended machine that wakes without the store keeps its caches for the rest of its lease, which the assumption about the clock's rate excludes.
+  the test of wrong clocks then cleared the caches and restarted the index work of healthy nodes, and one bad time server would do that to a whole cluster. The lease now adds
+  the difference between Linux's `CLOCK_BOOTTIME` and `CLOCK_MONOTONIC`, which is the time in suspension and which no time server changes. The test has a host that reports such a time; no real machine was suspended.
 - **The restart of the index work panicked,** because the indexer registered its service a second time. A standalone node that resumes that work after a cluster has
   stopped takes the same path, so it had this bug before.
 - **The tests searched the disk cache for a whole id.** A checksum between two blocks divides about one id in 20, and the search then found nothing before the purge. They search for each half.

@@ -23,7 +23,7 @@ const FORMAT: Format = Format { name: "cache lease", magic: *b"VLCL", version: 1
 const DELETION_AGE_FACTOR: u32 = 10;
 const READ_CONCURRENCY: usize = 16;
 
-/// One process. Standalone nodes on different machines can have the same address.
+/// One process. Nodes on different machines can have the same address.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LeaseHolder {
     /// The address of its API.
@@ -34,7 +34,6 @@ pub struct LeaseHolder {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lease {
-    pub is_standalone: bool,
     pub duration: Duration,
     /// By table uuid, the snapshot of the latest purge whose rows the node has evicted. A purge is left
     /// out once it is done.
@@ -84,11 +83,9 @@ pub async fn list_live_leases(store: &dyn Store) -> Result<Vec<LiveLease>> {
         let Some(content) = store.get_or_confirm_absence(&holder.get_path()).await? else {
             return Result::Ok(None);
         };
-        let lease = FORMAT.decode_tagged(&content).unwrap_or(Lease {
-            is_standalone: true,
-            duration: MAX_LEASE_DURATION,
-            purges: BTreeMap::new(),
-        });
+        let lease = FORMAT
+            .decode_tagged(&content)
+            .unwrap_or(Lease { duration: MAX_LEASE_DURATION, purges: BTreeMap::new() });
         if age > lease.duration.saturating_mul(DELETION_AGE_FACTOR) {
             holder.delete_lease(store).await?;
         }

@@ -267,7 +267,7 @@ async fn future_timestamp_of_another_object_ends_no_lease() {
     let directory = tempfile::tempdir().unwrap();
     let store = open_store(directory.path().to_str().unwrap(), &S3Options::default()).unwrap();
     store.put("_cluster/secret", "".into()).await.unwrap();
-    let lease = Lease { is_standalone: false, duration: 600 * SECOND, purges: Default::default() };
+    let lease = Lease { duration: 600 * SECOND, purges: Default::default() };
     LeaseHolder::new("node:1", 1).write_lease(&*store, &lease).await.unwrap();
     let secret = std::fs::File::open(directory.path().join("_cluster/secret")).unwrap();
     secret.set_modified(secret.metadata().unwrap().modified().unwrap() + 3600 * SECOND).unwrap();

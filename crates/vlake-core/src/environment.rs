@@ -20,6 +20,11 @@ pub trait Host: Send + Sync + 'static {
 
     /// The wall clock. It may be wrong by any amount, so safety must not depend on it.
     fn get_unix_time(&self) -> Duration;
+
+    /// The total time for which the machine was suspended, which `tokio::time` does not count.
+    fn get_suspended_duration(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 struct SystemHost;
@@ -77,6 +82,11 @@ impl Environment {
 
     pub fn get_unix_time(&self) -> Duration {
         self.host.get_unix_time()
+    }
+
+    /// See [`Host::get_suspended_duration`].
+    pub fn get_suspended_duration(&self) -> Duration {
+        self.host.get_suspended_duration()
     }
 
     pub fn generate_u64(&self) -> u64 {

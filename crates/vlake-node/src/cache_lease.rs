@@ -1,7 +1,8 @@
 //! Renews this node's cache lease, and tells when the node can no longer rely on it.
 //!
 //! The store's clock decides when a lease has expired for a purge. The node measures the lease with its
-//! own clock from before the put, and takes it for lost after three quarters of its duration.
+//! own clock from before the put, and takes it for lost after three quarters of its duration. The time
+//! for which its machine is suspended counts.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -28,12 +29,13 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct CacheLease {
+    environment: Environment,
     store: Arc<dyn Store>,
     holder: LeaseHolder,
     locks: Option<LeaseLocks>,
     lease: Mutex<Lease>,
     is_changed: Notify,
-    /// `None` while the node has no lease.
+    /// On the clock of [`Self::read_clock`]. `None` while the node has no lease.
     deadline: Mutex<Option<Instant>>,
     /// The receivers are notified each time that the lease is lost.
     losses: watch::Sender<()>,
@@ -48,16 +50,16 @@ impl CacheLease {
         environment: &Environment,
         store: Arc<dyn Store>,
         address: &str,
-        is_standalone: bool,
         duration: Duration,
         lock_directory: Option<PathBuf>,
     ) -> Self {
         let holder = LeaseHolder::new(address, environment.generate_u64());
         Self {
+            environment: environment.clone(),
             locks: lock_directory.map(|directory| LeaseLocks::new(directory, &holder)),
             holder,
             store,
-            lease: Mutex::new(Lease { is_standalone, duration, purges: BTreeMap::new() }),
+            lease: Mutex::new(Lease { duration, purges: BTreeMap::new() }),
             is_changed: Notify::new(),
             deadline: Mutex::default(),
             losses: watch::Sender::default(),
@@ -166,24 +168,12 @@ impl CacheLease {
                 self.check_expiry();
             }
         };
-        let release_predecessors = async {
-            while self.release_predecessors().await.is_err() {
+        let delete_ended_leases = async {
+            while self.list_running_leases().await.is_err() {
                 sleep(REQUEST_TIMEOUT).await;
             }
         };
-        future::join3(renew, check_expiry, release_predecessors).await;
-    }
-
-    /// An address identifies a member, so an earlier member with this node's address has ended.
-    async fn release_predecessors(&self) -> Result<()> {
-        let is_member = !self.lease.lock().is_standalone;
-        for LiveLease { holder, lease, .. } in self.list_running_leases().await? {
-            let is_predecessor = holder.address == self.holder.address && holder != self.holder;
-            if is_predecessor && is_member && !lease.is_standalone {
-                self.delete_lease(&holder).await?;
-            }
-        }
-        Ok(())
+        future::join3(renew, check_expiry, delete_ended_leases).await;
     }
 
     /// Deletes and leaves out the leases of the processes that have ended on this machine.
@@ -214,7 +204,7 @@ impl CacheLease {
         }
         let mut lease = self.lease.lock().clone();
         lease.duration = lease.duration.min(max_duration);
-        let deadline = Instant::now() + lease.duration * 3 / 4;
+        let deadline = self.read_clock() + lease.duration * 3 / 4;
         let result = timeout(REQUEST_TIMEOUT, self.holder.write_lease(&*self.store, &lease)).await;
         if !matches!(result, Ok(Ok(()))) {
             tracing::debug!(?result, "cannot renew the cache lease");
@@ -227,8 +217,12 @@ impl CacheLease {
         true
     }
 
+    fn read_clock(&self) -> Instant {
+        Instant::now() + self.environment.get_suspended_duration()
+    }
+
     fn check_expiry(&self) {
-        if self.deadline.lock().take_if(|deadline| *deadline <= Instant::now()).is_some() {
+        if self.deadline.lock().take_if(|deadline| *deadline <= self.read_clock()).is_some() {
             tracing::warn!("the cache lease was not renewed in time: clearing the caches");
             metrics::counter!("vlake_cache_lease_losses_total").increment(1);
             self.report_loss();

@@ -150,7 +150,6 @@ impl Node {
             &environment,
             store.clone(),
             &address,
-            options.is_standalone,
             options.cache_lease_duration,
             options.lock_directory,
         ));

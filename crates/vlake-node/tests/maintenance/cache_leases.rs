@@ -1,13 +1,16 @@
 //! A purge is done only when no running node caches its rows, and then stays done.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 use vlake_api::{PurgePhase, PurgeRequest, PurgeStatus, SearchRequest};
 use vlake_cluster::Role;
-use vlake_core::{ErrorKind, RowId};
+use vlake_core::{Compute, Environment, ErrorKind, Host, RowId};
 use vlake_node::NodeOptions;
 use vlake_storage::{CacheKey, DiskCache, Fault};
 
@@ -149,13 +152,52 @@ async fn purge_does_not_wait_for_a_node_that_has_shut_down() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn restarted_member_ends_the_lease_of_its_address() {
+async fn purge_waits_for_a_disconnected_member_whose_address_another_member_has_taken() {
     let node = start_indexed_node().await;
     let reader = start_reader(&node, 3, false).await;
     sleep(Duration::from_secs(1)).await;
     reader.store.0.set_outage(true);
     let _successor = start_reader(&node, 4, false).await;
-    assert_eq!(purge_row(&node).await.phase, PurgePhase::Done);
+    let status = purge_row(&node).await;
+    assert!(is_caching(&reader));
+    assert_eq!((status.phase, status.waiting_nodes.len()), (PurgePhase::Caches, 1));
+    node.node.release_node(&status.waiting_nodes[0]).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(get_purge_status(&node).await.phase, PurgePhase::Done);
+}
+
+#[derive(Default)]
+struct SuspendableHost(Mutex<Duration>);
+
+impl Host for SuspendableHost {
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        Environment::for_test(0).spawn(task);
+    }
+
+    fn get_unix_time(&self) -> Duration {
+        Environment::for_test(0).get_unix_time()
+    }
+
+    fn get_suspended_duration(&self) -> Duration {
+        *self.0.lock()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_clears_its_caches_after_a_suspension_that_outlasts_its_lease() {
+    let (node, host) = (start_indexed_node().await, Arc::new(SuspendableHost::default()));
+    let options = create_options(READER, &[Role::Query]);
+    let options = NodeOptions { cache_lease_duration: LEASE_DURATION, ..options };
+    let environment = Environment::new(host.clone(), 3, Compute::inline());
+    let reader = node.store.create_handle().start_node_in_environment(options, environment).await;
+    assert_nearest_row(&reader, 7).await;
+    sleep(Duration::from_secs(1)).await;
+    reader.store.0.set_outage(true);
+    for (suspended_duration, is_expected) in [(LEASE_DURATION / 2, true), (LEASE_DURATION, false)] {
+        *host.0.lock() = suspended_duration;
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(is_caching(&reader), is_expected);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -91,7 +91,14 @@ impl TestStore {
     }
 
     pub async fn start_node_with_options(&self, options: NodeOptions, seed: u64) -> TestNode {
-        let environment = Environment::for_test(seed);
+        self.start_node_in_environment(options, Environment::for_test(seed)).await
+    }
+
+    pub async fn start_node_in_environment(
+        &self,
+        options: NodeOptions,
+        environment: Environment,
+    ) -> TestNode {
         let transport = LocalNetwork::new().create_transport(&environment, &options.address);
         let node = Node::start(environment, self.0.clone(), transport, options).await.unwrap();
         TestNode { node, store: self.clone() }

@@ -29,6 +29,13 @@ impl Host for SkewableHost {
         let offset_seconds = self.clock_offset_seconds.load(Ordering::Relaxed);
         Duration::new(time.as_secs().saturating_add_signed(offset_seconds), time.subsec_nanos())
     }
+
+    #[cfg(target_os = "linux")]
+    fn get_suspended_duration(&self) -> Duration {
+        use rustix::time::{ClockId, clock_gettime};
+        let read_clock = |id| Duration::try_from(clock_gettime(id)).unwrap_or_default();
+        read_clock(ClockId::Boottime).saturating_sub(read_clock(ClockId::Monotonic))
+    }
 }
 
 pub struct Injector {
