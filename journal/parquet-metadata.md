@@ -24,13 +24,14 @@ with other keys, which only earlier releases have stored. A flag in the catalog 
   of the file has. So a purge also copies each file that has an Arrow dictionary and comes from another writer. The Rust writer stores only the values that
   occur, so such a file is copied once. Encoding these files again at the append would make every append of them pay for a purge that may never come.
 - **Files without an Arrow schema.** An independent tester (a model) found the value in a file that PyArrow had written with `store_schema=False`. Such a file is now copied
-  if it has any dictionary page, unless its writer is known to store only the values that occur: parquet-rs, parquet-mr and DuckDB. The tester tried a DuckDB enum, but not parquet-mr.
+  if it has any dictionary page, unless its writer is known to store only the values that occur: parquet-rs and parquet-mr, of which the second was not tried. DuckDB was on that list after a test of version 2.0.1,
+  but version 1.1.3 writes all values of an enum.
 - **128-bit integers.** The Arrow library cannot parse a schema that has one, and the splitter left such a schema as it was, with its enum values. Without the schema the
   integers would be read as bytes. The filter now sets their bit width to 64 in the serialized schema, and restores it afterwards.
 - **The pandas key.** PyArrow needs `columns` beside `index_columns` to restore an index. That list has names and types only, so it stays.
+- **The metadata of a column chunk.** The Parquet library skips that field, so a purge looks for it with vlake's own Thrift reader, and copies a file that has it.
 
-The parameters of an extension type stay, also in the log, and could hold anything that their author puts there. The metadata of a single column chunk stays
-in an appended file until a purge copies it.
+[The parameters of an extension type stay](bug-purge-keeps-extension-parameters.md).
 
 ## Extension types
 

@@ -3,7 +3,9 @@
 import base64
 import io
 import json
+import shutil
 from datetime import UTC, date, datetime
+from pathlib import Path
 from urllib.request import Request, urlopen
 
 import pandas as pd
@@ -108,19 +110,57 @@ def test_purge_erases_an_enum_value_from_a_file_without_deleted_rows(node, write
     assert table.purge().rewritten_file_count == 0
 
 
-def test_purge_erases_a_dictionary_value_from_a_file_without_an_arrow_schema(node):
+@pytest.mark.parametrize("writer", ["parquet-cpp-arrow", "DuckDB version v1"])
+def test_purge_erases_a_dictionary_value_from_a_file_without_an_arrow_schema(node, writer):
     store, url, connection = node
-    table = connection.create_table("no-schema", 2)
+    table = connection.create_table(f"no-schema-{writer.split()[0].lower()}", 2)
     for ids, indexes in [([0, 1], [1, 0]), ([2, 3], [0, 0])]:
         labels = pa.DictionaryArray.from_arrays(indexes, ["public", SECRET])
         rows = pa.table(ROWS | {"id": ids, "label": labels})
-        append_content(url, table, encode_parquet(rows, store_schema=False, compression="none"))
+        content = encode_parquet(rows, store_schema=False, compression="none")
+        # DuckDB 1.1 writes such a dictionary page for an enum.
+        append_content(url, table, content.replace(b"parquet-cpp-arrow", writer.encode()))
     table.delete([0])
     table.purge()
     for path in list_paths(store, url, table):
         labels = pq.read_table(path, read_dictionary=["label"])["label"].chunk(0)
         assert labels.dictionary.to_pylist() == ["public"]
     assert table.purge().rewritten_file_count == 0
+
+
+def add_chunk_metadata(content, value):
+    """Give the first column chunk of a file without dictionaries one key with `value`."""
+    footer_offset = len(content) - 8 - int.from_bytes(content[-8:-4], "little")
+    # In Thrift's compact protocol: field 9, `data_page_offset`, which follows field 7 and is 4.
+    prefix, suffix = content[footer_offset:-8].split(b"\x26\x08", 1)
+    entries = b"\x19\x1c\x18\x01k\x18" + bytes([len(value)]) + value.encode() + b"\x00"
+    footer = prefix + entries + b"\x16\x08" + suffix
+    return content[:footer_offset] + footer + len(footer).to_bytes(4, "little") + b"PAR1"
+
+
+def test_purge_erases_the_metadata_of_a_column_chunk_from_a_file_without_deleted_rows(node):
+    store, url, connection = node
+    table = connection.create_table("chunk-metadata", 2)
+    content = add_chunk_metadata(encode_parquet(pa.table(ROWS), use_dictionary=False), SECRET)
+    assert pq.read_metadata(io.BytesIO(content)).row_group(0).column(0).metadata
+    append_content(url, table, content)
+    table.purge()
+    [path] = list_paths(store, url, table)
+    assert not has_secret_in_footer(path)
+    assert table.get([0, 1])["id"].to_pylist() == [0, 1]
+    assert table.purge().rewritten_file_count == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are part of the column's type")
+def test_purge_erases_a_value_from_the_parameters_of_an_extension_type(node):
+    store, url, connection = node
+    table = connection.create_table("parameters", 2)
+    metadata = {"ARROW:extension:name": "example.labels", "ARROW:extension:metadata": SECRET * 3}
+    field = pa.field("label", pa.string(), metadata=metadata)
+    append_content(url, table, encode_parquet(pa.table(ROWS).append_column(field, [[SECRET, ""]])))
+    table.delete([0])
+    table.purge()
+    assert not any(map(has_secret_in_footer, list_paths(store, url, table)))
 
 
 PERIODS = pa.array(pd.period_range("2024-05", periods=2, freq="M"))
@@ -165,6 +205,32 @@ def test_periods_are_never_returned_as_ordinals_if_the_files_disagree(node, othe
         assert table.get([*gap, 2], columns=["value"])["value"].type == others.type
         with pytest.raises(vlake.InvalidArgumentError, match="pandas periods"):
             table.get([0, *gap, 2], columns=["value"])
+
+
+@pytest.fixture(params=["upgraded", "disagreeing"])
+def period_attribute_table(request, node, tmp_path):
+    """A table whose catalog has no extension type for the attribute `month`."""
+    if request.param == "upgraded":
+        fixture = Path(__file__).parent / "fixtures/period-attribute"
+        with run_node(shutil.copytree(fixture, tmp_path / "store")) as (_, url):
+            yield vlake.connect(url).open_table("media")
+    else:
+        table = node[2].create_table(
+            f"periods-{len(node[2].list_tables())}", 2, attributes=["month"]
+        )
+        table.append(ROWS | {"month": PERIODS})
+        table.append(ROWS | {"id": [2, 3], "month": PERIODS.storage})
+        yield table
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the index has only the ordinals")
+def test_periods_of_an_attribute_are_never_returned_as_ordinals(period_attribute_table):
+    assert period_attribute_table.get([0], columns=["month"])["month"].type == PERIODS.type
+
+
+def test_periods_are_returned_once_their_column_is_no_attribute(period_attribute_table):
+    period_attribute_table.set_attributes([])
+    assert period_attribute_table.get([0], columns=["month"])["month"].type == PERIODS.type
 
 
 def test_unknown_extension_type_is_returned_as_its_storage(node):

@@ -19,7 +19,9 @@ pub(crate) use codec::Codec;
 pub(crate) use encodings::{Dictionary, PhysicalFormat};
 use hybrid::visit_runs;
 pub(crate) use levels::MaxLevels;
-pub(crate) use thrift::{ByteReader, encode_string_pairs, locate_list_field, visit_integers};
+pub(crate) use thrift::{
+    ByteReader, encode_string_pairs, has_field, locate_list_field, visit_integers,
+};
 pub(crate) use values::{ColumnType, ValueType, decode_int32_deltas};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -70,7 +70,18 @@ pub(crate) fn visit_integers(
     reader: &mut ByteReader<'_>,
     visit: &mut impl FnMut(&[i16], i64),
 ) -> Result<()> {
-    visit_value(reader, TYPE_STRUCT, &mut Vec::new(), 0, visit)
+    visit_value(reader, TYPE_STRUCT, &mut Vec::new(), 0, &mut |path, value| {
+        value.into_iter().for_each(|value| visit(path, value));
+    })
+}
+
+/// Whether the struct at the start of `content` has a value at or below the field ids in `field_path`.
+pub(crate) fn has_field(content: &[u8], field_path: &[i16]) -> Result<bool> {
+    let mut is_found = false;
+    visit_value(&mut ByteReader(content), TYPE_STRUCT, &mut Vec::new(), 0, &mut |path, _| {
+        is_found |= path.starts_with(field_path);
+    })?;
+    Ok(is_found)
 }
 
 /// The bytes of a list in the struct at the start of `content`. `None` unless the field occurs once.
@@ -106,24 +117,26 @@ pub(crate) fn encode_string_pairs(pairs: impl ExactSizeIterator<Item = [String; 
     output
 }
 
+/// `visit` gets `None` for a binary value.
 fn visit_value(
     reader: &mut ByteReader<'_>,
     value_type: u8,
     path: &mut Vec<i16>,
     depth: u32,
-    visit: &mut impl FnMut(&[i16], i64),
+    visit: &mut impl FnMut(&[i16], Option<i64>),
 ) -> Result<()> {
     if depth > MAX_NESTING_DEPTH {
         return Err(Error::corrupt("Thrift value is nested too deeply"));
     }
     match value_type {
-        TYPE_TRUE | TYPE_FALSE => visit(path, (value_type == TYPE_TRUE).into()),
-        TYPE_BYTE => visit(path, reader.read_u8()?.into()),
-        TYPE_I16 | TYPE_I32 | TYPE_I64 => visit(path, reader.read_zigzag()?),
+        TYPE_TRUE | TYPE_FALSE => visit(path, Some((value_type == TYPE_TRUE).into())),
+        TYPE_BYTE => visit(path, Some(reader.read_u8()?.into())),
+        TYPE_I16 | TYPE_I32 | TYPE_I64 => visit(path, Some(reader.read_zigzag()?)),
         TYPE_DOUBLE => drop(reader.read_bytes(8)?),
         TYPE_BINARY => {
             let size_bytes = reader.read_varint()?;
             reader.read_bytes(size_bytes as usize)?;
+            visit(path, None);
         }
         TYPE_LIST => {
             let header = reader.read_u8()?;

@@ -21,8 +21,9 @@ const FIELD_KEYS: [&str; 3] =
 /// pandas needs the names and types in `columns` to restore an index.
 const PANDAS_KEYS: [&str; 5] =
     ["index_columns", "column_indexes", "columns", "creator", "pandas_version"];
-/// These writers put only the values that occur into a dictionary page.
-const EXACT_DICTIONARY_WRITERS: [&str; 3] = ["parquet-rs", "parquet-mr", "DuckDB"];
+/// These writers put only the values that occur into a dictionary page. DuckDB 1.1 puts all values of an
+/// enum there.
+const EXACT_DICTIONARY_WRITERS: [&str; 2] = ["parquet-rs", "parquet-mr"];
 
 /// Whether the file has metadata outside the allowlist.
 pub(crate) fn has_foreign_metadata(metadata: &FileMetaData) -> bool {

@@ -23,6 +23,7 @@ use super::{ParquetSplitter, WriteGate, Writer};
 use crate::errors::{add_file_context, catch_decoder_panic};
 use crate::inspect::{FOOTER_EXPANSION_FACTOR, decode_footer};
 use crate::layout::FileLayout;
+use crate::page::has_field;
 use crate::read::{OpenFile, Source};
 use crate::schema::{has_foreign_dictionary, has_foreign_metadata};
 use crate::{InputRules, RowPositions};
@@ -37,6 +38,8 @@ const MEMORY_DIVISOR: usize = 2;
 /// The decompressed pages of a file leave this fraction of the memory for writes to other requests.
 const SPARE_MEMORY_DIVISOR: usize = 4;
 const CONCURRENT_FILE_COUNT: usize = 8;
+/// The Thrift field ids of `row_groups.columns.meta_data.key_value_metadata`, which the library skips.
+const CHUNK_METADATA_PATH: [i16; 4] = [4, 1, 3, 8];
 
 /// A file, with all of its rows that a snapshot has deleted.
 pub struct PurgedFile {
@@ -56,8 +59,11 @@ impl Writer {
             self.memory_budget.reserve(file.measure_request(&range) + memory_bytes).await;
         let footer = file.fetch_range(range).await?;
         let inspect_footer = move || {
-            let metadata = decode_footer(&footer.verify()?)?;
-            Ok(has_foreign_metadata(metadata.file_metadata()) || has_foreign_dictionary(&metadata))
+            let footer = footer.verify()?;
+            let metadata = decode_footer(&footer)?;
+            Ok(has_foreign_metadata(metadata.file_metadata())
+                || has_foreign_dictionary(&metadata)
+                || has_field(&footer, &CHUNK_METADATA_PATH)?)
         };
         let compute = self.environment.get_compute();
         let result =
