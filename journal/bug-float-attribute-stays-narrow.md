@@ -9,4 +9,7 @@ and `ratio > 0.1` missed that value.
 
 **Fix.** An inferred float attribute takes the width of the source's schema in both directions. The index stores both types alike, so it needs no rebuild. A declared type stays.
 
-**Tests.** `test_inferred_float_attribute_takes_the_wider_type_of_a_restored_source` and `test_float_attribute_follows_the_promotion_of_its_column`.
+**Second fix.** A reviewer (a model) found the same symptom if the column was promoted before the type was inferred, and no file had 64 bits yet. A sync now records `float64` as the natural type of every such column.
+
+**Tests.** `test_attribute_of_a_column_that_was_promoted_before_its_inference_has_64_bits`,
+`test_inferred_float_attribute_takes_the_wider_type_of_a_restored_source` and `test_float_attribute_follows_the_promotion_of_its_column`.

@@ -211,6 +211,26 @@ def test_float_attribute_follows_the_promotion_of_its_column(lake, catalog, is_d
     assert search_rows(table, filter="ratio > 0.1") == ([] if is_declared else [{"id": 1}])
 
 
+@pytest.mark.parametrize("is_added_later", [False, True])
+def test_attribute_of_a_column_that_was_promoted_before_its_inference_has_64_bits(
+    lake, catalog, is_added_later
+):
+    name, attributes = f"inferred{int(is_added_later)}", [] if is_added_later else ["ratio"]
+    table = lake.connection.create_table(name, DIMENSION, metric="l2", attributes=attributes)
+    rows = create_rows([1]).append_column("ratio", pa.array([0.1], pa.float32()))
+    source = create_source(catalog, name, rows)
+    with source.update_schema() as update:
+        update.update_column("ratio", DoubleType())
+    table.sync(iceberg=source)
+    table.set_attributes(["ratio"])
+    for row_id in [2, 3]:
+        assert table.get_status().attribute_types == {"ratio": "float64"}
+        assert search_rows(table, filter="ratio > 0.1") == [{"id": 1}]
+        assert_equal_rows(table, source.scan().to_arrow())
+        source.append(create_rows([row_id], ratio=lambda _: 0.1))
+        table.sync(iceberg=source)
+
+
 def test_dropped_source_that_no_sync_has_seen_is_refused(lake, catalog):
     table = lake.create_table("unseen")
     dropped_source = create_source(catalog, "unseen", create_rows([1]))

@@ -17,7 +17,7 @@ pub(super) fn select_replaced_columns(
     added_columns: &ColumnSet,
     is_complete: bool,
 ) -> Vec<Column> {
-    let (Some(_), Some(version)) = (&change.expected, &change.new) else { return Vec::new() };
+    let Some(version) = &change.new else { return Vec::new() };
     let values = added_files.iter().flat_map(|file| file.partition_values.iter().flatten());
     let partition_names: BTreeSet<&str> = values.map(|(name, _)| &**name).collect();
     let has_other_type = |column: &Column| {
@@ -27,6 +27,7 @@ pub(super) fn select_replaced_columns(
     };
     let is_replaced = |column: &&Column| {
         is_complete
+            && change.expected.is_some()
             && (partition_names.contains(&*column.name) || has_other_type(column))
             && head
                 .find_attribute(&column.name)
@@ -46,21 +47,43 @@ pub(super) fn select_replaced_columns(
         let natural_types = TypeSet::from_iter([other_type]);
         let description = json!(other_type.to_string());
         let is_retyped = head.is_attribute_type_inferred(attribute)
-            && source_types.get(&*attribute.name) == Some(&DeclaredType::Leaf(description.clone()));
+            && source_types.get(&*attribute.name) == Some(&DeclaredType::Leaf(description));
         columns.retain(|column| {
             column.name != attribute.name || !(is_retyped || column.natural_types == natural_types)
         });
         if is_retyped {
-            columns.push(Column {
-                natural_types,
-                convertible_types: TypeSet::from_iter([
-                    AttributeType::Float32,
-                    AttributeType::Float64,
-                ]),
-                arrow_type: ArrowType::Described(description.to_string().into()),
-                ..Column::new(attribute.name.clone())
-            });
+            columns.push(create_float_column(&attribute.name, other_type, other_type));
+        }
+    }
+    // An attribute that is inferred later must get 64 bits too, while no file of a promoted column has them.
+    let float32_only = TypeSet::from_iter([AttributeType::Float32]);
+    for (name, source_type) in &source_types {
+        let summaries = match columns.iter().find(|column| *column.name == **name) {
+            Some(replaced) => [Some(replaced), None],
+            None => [head.get_columns(), added_columns].map(|set| set.get_column(name)),
+        };
+        let natural_types = summaries.into_iter().flatten().map(|column| column.natural_types);
+        if *source_type == DeclaredType::Leaf(json!("float64"))
+            && natural_types.fold(TypeSet::NONE, TypeSet::unite) == float32_only
+            && head.find_attribute(name).is_none_or(|attribute| attribute.value_type.is_none())
+        {
+            columns.retain(|column| *column.name != **name);
+            columns.push(create_float_column(name, AttributeType::Float64, AttributeType::Float32));
         }
     }
     columns
+}
+
+/// An attribute infers `natural_type` from it, and a search describes its values as `described_type`.
+fn create_float_column(
+    name: &str,
+    natural_type: AttributeType,
+    described_type: AttributeType,
+) -> Column {
+    Column {
+        natural_types: TypeSet::from_iter([natural_type]),
+        convertible_types: TypeSet::from_iter([AttributeType::Float32, AttributeType::Float64]),
+        arrow_type: ArrowType::Described(json!(described_type.to_string()).to_string().into()),
+        ..Column::new(name.into())
+    }
 }
