@@ -18,8 +18,9 @@ them for each file, which a sync replaces whenever it changes, also after a rest
 and counting all skipped rows would have listed such files for good. The first sync of an earlier release's table with skipped rows lists all files, to fill the bitmaps.
 An independent tester (a model) found that a purge before that sync, or of a table that was detached, still omitted the file. All skipped rows of such a table's files now count.
 
-**Open.** Format version 2 did not record a detachment, so the files of a table that 081f52b has detached look like those of `add-files`, and are still omitted.
-`test_purge_counts_all_skipped_rows_of_a_detached_table[2]` in `python/tests/test_history_upgrade.py` is an expected failure.
+**Third fix.** The state of format version 2 did not record a detachment, so the files of a table that 081f52b had detached looked like those of `add-files`. The log has the entry, and the
+upgrade of a table with skipped rows now searches for it. A log with 10,000 or more such entries counts as detached. Counting every table of that version would have listed files of `add-files` for good.
+`test_purge_counts_all_skipped_rows_of_a_detached_table` in `python/tests/test_history_upgrade.py` checks it.
 
 **Tests.** `test_purge_lists_a_file_with_a_skipped_copy_of_a_deleted_row`, `test_purge_counts_only_the_skipped_rows_that_are_deleted` and
 `test_purge_counts_the_skipped_rows_of_an_earlier_release` in `python/tests/test_row_matching.py`.

@@ -1,4 +1,4 @@
-# Open: after an upgrade from format version 2, a stale catalog replica undoes a rollback of an Iceberg table of format version 1
+# After an upgrade from format version 2, a stale catalog replica undid a rollback of an Iceberg table of format version 1
 
 **Found by** an independent tester (a model).
 
@@ -8,7 +8,12 @@ that file's rows until the next current answer, which descends from it.
 **Cause.** 081f52b recorded the snapshot and the sequence number, which is always 0 in such a table. The stale file has the synced snapshot and a later one, as the
 file of a new append does.
 
-**Options.** Refusing every other snapshot would stop the follower of each such table that has had a commit during the upgrade. Iceberg's format version 2 and the
-tables that c75ed3f has synced are not affected.
+**Rejected.** Refusing every other snapshot would stop the follower of each such table that has had a commit during the upgrade.
 
-**Test.** `test_stale_file_does_not_undo_a_rollback_without_sequence_numbers[2]` in `python/tests/test_history_upgrade.py` is an expected failure.
+**Fix.** The rollback has left a file. The first sync searches the metadata directory for a descendant of the named file whose current snapshot is the synced one, and refuses the named file if there is one.
+If the source has deleted that file, it has deleted the stale one before it. The first attempt took the newest file with that snapshot, and failed on a copied directory, whose modification times have no order.
+
+**A second bug.** In Iceberg's format version 2, a rollback that the source made during the upgrade keeps the sequence number and changes the snapshot, so it was refused.
+It descends from a file with the synced snapshot, and is accepted now.
+
+**Tests.** `test_stale_file_does_not_undo_a_rollback_without_sequence_numbers` and `test_first_sync_follows_a_rollback` in `python/tests/test_history_upgrade.py`.

@@ -4,7 +4,6 @@
 """
 
 import shutil
-from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -23,11 +22,6 @@ def lake(request, tmp_path, monkeypatch):
     (tmp_path / "warehouse").mkdir()
     with run_lake(store, tmp_path / "warehouse") as lake:
         yield lake
-
-
-def fail_for_format_2(reason):
-    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-    return pytest.mark.parametrize("lake", [pytest.param(2, marks=mark), 3], indirect=True)
 
 
 def list_metadata_files(name):
@@ -64,12 +58,21 @@ def test_first_replacement_abandons_all_later_commits(lake, name):
     assert_equal_rows(table, create_rows([0]))
 
 
-@fail_for_format_2("081f52b recorded only the snapshot")
 def test_stale_file_does_not_undo_a_rollback_without_sequence_numbers(lake):
     table = lake.connection.open_table("rolled_back_v1")
-    with suppress(vlake.StaleMetadataError):
-        table.sync(iceberg=list_metadata_files("rolled_back_v1")[-2])
+    stale_location = list_metadata_files("rolled_back_v1")[-2]
+    assert_refused(table, vlake.StaleMetadataError, iceberg=stale_location)
     assert_equal_rows(table, create_rows([0, 1]))
+
+
+@pytest.mark.parametrize("name", TABLES)
+def test_first_sync_follows_a_rollback(lake, tmp_path, name):
+    table = lake.connection.open_table(name)
+    with open_catalog(tmp_path, "in") as catalog:
+        source = catalog.register_table(f"media.{name}", list_metadata_files(name)[-1])
+        source.manage_snapshots().rollback_to_snapshot(source.snapshots()[0].snapshot_id).commit()
+        table.sync(iceberg=source)
+    assert_equal_rows(table, create_rows([0]))
 
 
 def test_purge_counts_all_skipped_rows_until_the_first_sync(lake):
@@ -79,7 +82,6 @@ def test_purge_counts_all_skipped_rows_until_the_first_sync(lake):
     assert list(table.purge().registered_files.values()) == [1]
 
 
-@fail_for_format_2("081f52b did not record a detachment")
 def test_purge_counts_all_skipped_rows_of_a_detached_table(lake):
     table = lake.connection.open_table("detached")
     assert list(table.purge().registered_files.values()) == [1, 1]

@@ -299,16 +299,40 @@ def test_replacement_by_a_later_version_abandons_nothing(catalog, table):
     assert_equal_rows(table, create_rows(range(7)))
 
 
+@pytest.mark.parametrize("properties", [{}, SHORT_LOG, SHORT_LOG | {"format-version": 1}])
+@pytest.mark.parametrize("restored_version", ["synced", "later", "with_new_property"])
+def test_stale_response_does_not_restore_commits_that_no_sync_has_seen(
+    catalog, table, properties, restored_version
+):
+    source = create_source(catalog, "items", create_rows([0]), properties=dict(properties))
+    table.sync(iceberg=source)
+    append_rows(source, [1] if restored_version == "later" else [])
+    restored_location, abandoned_responses = source.metadata_location, []
+    for row_id in range(2, 5):
+        append_rows(source, [row_id])
+        abandoned_responses.append(record_response(source))
+    source = restore_source(catalog, restored_location)
+    if restored_version == "with_new_property":
+        source.transaction().set_properties(owner="search").commit_transaction()
+    table.sync(iceberg=source, replace_source=True)
+    for row_ids in [[10], [11, 12, 13], []]:
+        for response in abandoned_responses:
+            assert_refused(table, vlake.StaleMetadataError, iceberg=response)
+        assert_equal_rows(table, source.scan().to_arrow())
+        append_rows(source, row_ids)
+        table.sync(iceberg=source)
+
+
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the file descends from the synced one"
+    strict=True, raises=AssertionError, reason="nothing has told the table of the restore"
 )
-def test_stale_response_does_not_restore_commits_that_no_sync_has_seen(catalog, table):
+def test_stale_response_does_not_restore_unseen_commits_without_a_replacement(catalog, table):
     source = create_source(catalog, "items", create_rows([0]))
     synced_location = source.metadata_location
     table.sync(iceberg=source)
     append_rows(source, [1])
     abandoned_response = record_response(source)
-    table.sync(iceberg=restore_source(catalog, synced_location), replace_source=True)
+    table.sync(iceberg=restore_source(catalog, synced_location))
     with suppress(vlake.StaleMetadataError):
         table.sync(iceberg=abandoned_response)
     assert_equal_rows(table, create_rows([0]))

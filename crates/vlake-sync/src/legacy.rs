@@ -1,17 +1,13 @@
 //! Versions that a release before format version 4 has synced. Their fingerprints imply a binding.
 
-use std::collections::BTreeSet;
-
 use serde_json::Value;
 use vlake_catalog::{Snapshot, SourceBinding, SourceVersion};
 use vlake_core::Result;
-use vlake_storage::ObjectMetadata;
 
 use crate::binding::SyncBase;
 use crate::iceberg::lineage::{
-    Commit, MAX_READ_COUNT, compute_commit_id, identify_source, read_commit,
+    Commit, compute_commit_id, identify_source, is_descendant, list_sibling_files, read_commit,
 };
-use crate::iceberg::metadata::strip_metadata_suffix;
 use crate::listing::split_fingerprint;
 use crate::reader::LakeReader;
 
@@ -45,22 +41,36 @@ pub(crate) fn complete_base(
     let snapshot_id = version.version.parse().ok();
     let is_synced = |location: &str, commit: &Commit| match binding.commit_id {
         Some(commit_id) => commit_id == compute_commit_id(location, commit.last_updated_ms),
-        None if binding.sequence_number != Some(commit.last_sequence_number) => false,
-        // No sequence number orders the files of Iceberg's format version 1, but the later ones have
-        // the synced snapshot.
-        None if commit.last_sequence_number == 0 => snapshot_id
-            .is_none_or(|id| commit.snapshots.iter().flatten().any(|it| it.snapshot_id == id)),
-        None => commit.current_snapshot_id == snapshot_id,
+        None => {
+            binding.sequence_number == Some(commit.last_sequence_number)
+                && commit.current_snapshot_id.filter(|id| *id != -1) == snapshot_id
+        }
     };
-    let synced_file = match base.new_epoch {
-        _ if is_synced(location, commit) => Some((location.to_owned(), commit.last_updated_ms)),
-        // A replacement finds the commits that it abandons from that file.
-        Some(_) => reader.try_optional_read(|| find_metadata_file(reader, location, is_synced))?,
-        None => None,
-    };
+    let is_unordered =
+        binding.commit_id.is_none() && binding.sequence_number == Some(commit.last_sequence_number);
+    let named_file = || Some((location.to_owned(), commit.clone()));
+    let mut synced_file = if is_synced(location, commit) { named_file() } else { None };
+    // A later file with the synced snapshot is a rollback, which `commit` would undo.
+    if synced_file.is_none() && is_unordered {
+        let commit_id = compute_commit_id(location, commit.last_updated_ms);
+        synced_file = find_metadata_file(reader, location, |location, other| {
+            Ok(is_synced(location, other) && is_descendant(reader, other, commit_id)?)
+        })?;
+    }
+    // The synced file may be deleted, and no sequence number orders the files of Iceberg's format
+    // version 1. But the later ones have the synced snapshot.
+    let has_snapshot = |id| commit.snapshots.iter().flatten().any(|it| it.snapshot_id == id);
+    if is_unordered && commit.last_sequence_number == 0 && snapshot_id.is_none_or(has_snapshot) {
+        synced_file = synced_file.or_else(named_file);
+    }
+    // The ancestry decides from that file, and a replacement finds the commits that it abandons.
+    if synced_file.is_none() && (is_unordered || base.new_epoch.is_some()) {
+        synced_file =
+            find_metadata_file(reader, location, |location, other| Ok(is_synced(location, other)))?;
+    }
     let mut binding = binding.clone();
-    if let Some((location, updated_at_ms)) = synced_file {
-        binding.commit_id = Some(compute_commit_id(&location, updated_at_ms));
+    if let Some((location, synced)) = synced_file {
+        binding.commit_id = Some(compute_commit_id(&location, synced.last_updated_ms));
         binding.metadata_path = Some(location);
     }
     let mut base = base.clone();
@@ -68,29 +78,17 @@ pub(crate) fn complete_base(
     Ok(base)
 }
 
-/// The location and the `last-updated-ms` of the newest file beside `sibling_location` that `is_selected`.
+/// The location and the commit of the newest file beside `sibling_location` that `is_selected`.
 fn find_metadata_file(
     reader: &LakeReader,
     sibling_location: &str,
-    is_selected: impl Fn(&str, &Commit) -> bool,
-) -> Result<Option<(String, i64)>> {
-    let (directory, _) = sibling_location.rsplit_once('/').unwrap_or_default();
-    let mut names = BTreeSet::new();
-    for object in reader.list_names(directory, "0")? {
-        let ObjectMetadata { path, modified_at, .. } = object?;
-        if strip_metadata_suffix(&path).is_some() {
-            names.insert((modified_at, path));
-        }
-        if names.len() > MAX_READ_COUNT {
-            names.pop_first();
-        }
-    }
-    for (_, name) in names.into_iter().rev() {
-        let location = format!("{directory}/{name}");
+    is_selected: impl Fn(&str, &Commit) -> Result<bool>,
+) -> Result<Option<(String, Commit)>> {
+    for location in list_sibling_files(reader, sibling_location)? {
         if let Some(commit) = read_commit(reader, &location)?
-            && is_selected(&location, &commit)
+            && is_selected(&location, &commit)?
         {
-            return Ok(Some((location, commit.last_updated_ms)));
+            return Ok(Some((location, commit)));
         }
     }
     Ok(None)

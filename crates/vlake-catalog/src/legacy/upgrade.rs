@@ -21,12 +21,15 @@ use crate::log::objects::Objects;
 use crate::log::paths::requires_path_hash;
 use crate::log::{Body, Log};
 use crate::state::apply::require;
-use crate::state::command::Change;
+use crate::state::command::{Change, Payload, StoredCommand};
 use crate::state::{ObjectUse, State};
-use crate::{DeletionVectors, ObjectRef, Snapshot, Table};
+use crate::{DeletionVectors, ObjectRef, Operation, Snapshot, Table};
 
 /// File chunks are large, so few are rewritten at a time.
 const REWRITE_CONCURRENCY: usize = 8;
+/// The longest log that is searched for a detachment.
+const MAX_SEARCHED_ENTRY_COUNT: u64 = 10_000;
+const ENTRY_READ_CONCURRENCY: usize = 64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Upgrade {
@@ -40,6 +43,9 @@ struct StateChanges {
     file_chunks: Vec<FileChunk>,
     deletion_vectors: Vec<ObjectRef>,
     inferred_attribute_ids: Vec<AttributeId>,
+    /// See [`may_have_unrecorded_detachment`].
+    #[serde(default)]
+    may_be_detached: bool,
 }
 
 /// What an upgrade does with an object that it cannot rewrite.
@@ -73,7 +79,10 @@ impl State {
     }
 
     fn upgrade(&mut self, changes: &StateChanges) {
-        self.removals.unrecorded_file_id_end = self.get_unrecorded_file_id_end();
+        self.removals.unrecorded_file_id_end = match changes.may_be_detached {
+            true => self.next_file_id,
+            false => self.get_unrecorded_file_id_end(),
+        };
         self.is_upgraded = true;
         self.file_chunks = Arc::new(changes.file_chunks.clone());
         self.deletion_vectors = changes.deletion_vectors.iter().cloned().collect();
@@ -108,6 +117,7 @@ impl Upgrade {
             file_chunks: chunks.buffered(REWRITE_CONCURRENCY).boxed().try_collect().await?,
             deletion_vectors: vectors.buffered(REWRITE_CONCURRENCY).boxed().try_collect().await?,
             inferred_attribute_ids: find_inferred_attributes(log, state).await?,
+            may_be_detached: may_have_unrecorded_detachment(log, state).await?,
         };
         let mut upgraded = state.clone();
         upgraded.upgrade(&changes);
@@ -211,6 +221,39 @@ async fn find_inferred_attributes(log: &Log, state: &State) -> Result<Vec<Attrib
         })
     });
     Ok(inferred.map(|attribute| attribute.id).collect())
+}
+
+/// Version 2 recorded a detachment only in its log entry. It matters only if a file has skipped rows. A log
+/// that is too long to search, or that is damaged, may have one.
+async fn may_have_unrecorded_detachment(log: &Log, state: &State) -> Result<bool> {
+    if state.files_with_skipped_rows.is_empty() || state.get_unrecorded_file_id_end() > 0 {
+        return Ok(false);
+    }
+    let reads = stream::iter(state.identity.created_snapshot..=state.id).map(|id| log.read(id));
+    let mut entries = reads.buffered(ENTRY_READ_CONCURRENCY).boxed();
+    for _ in 0..MAX_SEARCHED_ENTRY_COUNT {
+        let commands = match entries.try_next().await {
+            Ok(Some(entry)) if entry.rules_version < 3 => match entry.body {
+                Body::Commands { commands, .. } => commands,
+                _ => continue,
+            },
+            Ok(_) => return Ok(false),
+            Err(error) if error.is_damage() => break,
+            Err(error) => return Err(error),
+        };
+        // A detachment is too small for a side object.
+        let is_sync = |stored: &StoredCommand| {
+            matches!(&stored.payload, Payload::Inline(change) if matches!(
+                &**change,
+                Change::Operation(Operation::ReplaceFiles { replacement, .. })
+                    if replacement.source.is_some()
+            ))
+        };
+        if commands.iter().any(is_sync) {
+            return Ok(true);
+        }
+    }
+    Ok(true)
 }
 
 impl Snapshot {

@@ -5,19 +5,21 @@
 //! sequence number belongs to one snapshot of a branch, so that snapshot's id tells two branches apart.
 
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 
 use serde::Deserialize;
 use vlake_catalog::SourceBinding;
 use vlake_core::{Error, ErrorKind, Result};
+use vlake_storage::ObjectMetadata;
 
-use super::metadata::{get_file_name, read_text};
+use super::metadata::{get_file_name, read_text, strip_metadata_suffix};
 use crate::binding::SyncBase;
 use crate::legacy;
 use crate::listing::compute_hash;
 use crate::reader::LakeReader;
 
 /// The most metadata files that one search for an ancestor reads.
-pub(crate) const MAX_READ_COUNT: usize = 256;
+const MAX_READ_COUNT: usize = 256;
 /// Those nearest to the fork are kept, because each later commit of the branch descends from them.
 const MAX_ABANDONED_COMMIT_COUNT: usize = 1024;
 /// Stands for the UUID that a table of format version 1 may lack.
@@ -27,6 +29,7 @@ pub(super) const NIL_UUID: &str = "00000000-0000-0000-0000-000000000000";
 #[derive(Clone, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub(crate) struct Commit {
+    table_uuid: Option<String>,
     pub last_updated_ms: i64,
     /// Always 0 in format version 1.
     #[serde(default)]
@@ -107,9 +110,20 @@ pub(super) fn bind_commit(
     let ancestor_ids = find_ancestors(reader, base, current, commit_id, commit)?;
     let is_successor = !is_forked && current.check_successor(&new, &ancestor_ids).is_ok();
     new.abandoned_commit_ids = current.abandoned_commit_ids.clone();
-    if base.new_epoch.is_some() && !is_successor {
+    let mut later_ids = match base.new_epoch {
+        Some(_) => list_later_commits(reader, location, commit)?,
+        None => Vec::new(),
+    };
+    if base.new_epoch.is_some() && !(is_successor && later_ids.is_empty()) {
         let kept_ids = [&[commit_id][..], &ancestor_ids].concat();
-        new.abandoned_commit_ids = list_abandoned_commits(reader, current, &kept_ids)?;
+        later_ids.extend(match is_successor {
+            true => current.abandoned_commit_ids.clone(),
+            false => list_abandoned_commits(reader, current, &kept_ids)?,
+        });
+        let mut seen_ids = BTreeSet::new();
+        later_ids.retain(|id| seen_ids.insert(*id));
+        later_ids.truncate(MAX_ABANDONED_COMMIT_COUNT);
+        new.abandoned_commit_ids = later_ids;
         new.last_snapshot_id.take_if(|_| !new.abandoned_commit_ids.is_empty());
     } else if is_forked {
         let message = "the source's version is on another branch than the synced one";
@@ -163,7 +177,58 @@ fn list_abandoned_commits(
         commit_ids.extend(list_ancestors(reader, &commit, MAX_READ_COUNT, is_kept)?);
     }
     let commit_ids = commit_ids.iter().rev().chain(&current.abandoned_commit_ids).copied();
-    Ok(commit_ids.filter(|id| !is_kept(*id)).take(MAX_ABANDONED_COMMIT_COUNT).collect())
+    Ok(commit_ids.filter(|id| !is_kept(*id)).collect())
+}
+
+/// The commits beside `location` that would pass for successors of `commit`, the oldest first. A replacement
+/// states that the source is at `commit`, so it abandons them, even if no sync has seen them.
+fn list_later_commits(reader: &LakeReader, location: &str, commit: &Commit) -> Result<Vec<u64>> {
+    let commit_id = compute_commit_id(location, commit.last_updated_ms);
+    let mut commit_ids = Vec::new();
+    for other_location in list_sibling_files(reader, location)? {
+        let name = get_file_name(&other_location);
+        if !commit.has_ancestor(name)
+            && let Some(other) = read_commit(reader, &other_location)?
+            && other.table_uuid == commit.table_uuid
+            && (other.last_sequence_number > commit.last_sequence_number
+                || other.iterate_log().any(|entry| {
+                    compute_commit_id(&entry.metadata_file, entry.timestamp_ms) == commit_id
+                }))
+        {
+            commit_ids.insert(0, compute_commit_id(name, other.last_updated_ms));
+        }
+    }
+    Ok(commit_ids)
+}
+
+/// The locations of the newest metadata files in the directory of `location`, the newest first. It is empty if
+/// the node may not list that directory.
+pub(crate) fn list_sibling_files(reader: &LakeReader, location: &str) -> Result<Vec<String>> {
+    let (directory, _) = location.rsplit_once('/').unwrap_or_default();
+    let names = reader.try_optional_read(|| {
+        let mut names = BTreeSet::new();
+        for object in reader.list_names(directory, "0")? {
+            let ObjectMetadata { path, modified_at, .. } = object?;
+            if strip_metadata_suffix(&path).is_some() {
+                names.insert((modified_at, path));
+            }
+            if names.len() > MAX_READ_COUNT {
+                names.pop_first();
+            }
+        }
+        Ok(Some(names))
+    })?;
+    Ok(names.into_iter().flatten().rev().map(|(_, name)| format!("{directory}/{name}")).collect())
+}
+
+/// Whether the files that still exist show `ancestor_id` among the ancestors of `commit`.
+pub(crate) fn is_descendant(
+    reader: &LakeReader,
+    commit: &Commit,
+    ancestor_id: u64,
+) -> Result<bool> {
+    let ancestor_ids = list_ancestors(reader, commit, MAX_READ_COUNT, |id| id == ancestor_id)?;
+    Ok(ancestor_ids.last() == Some(&ancestor_id))
 }
 
 /// The commit ids from the parent of `commit` backwards, up to the first that `is_last`.

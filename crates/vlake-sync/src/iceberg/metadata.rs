@@ -164,7 +164,7 @@ pub(super) fn get_file_name(location: &str) -> &str {
     location.rsplit('/').next().unwrap_or_default()
 }
 
-pub(crate) fn strip_metadata_suffix(name: &str) -> Option<&str> {
+pub(super) fn strip_metadata_suffix(name: &str) -> Option<&str> {
     METADATA_SUFFIXES.iter().find_map(|suffix| name.strip_suffix(suffix))
 }
 

@@ -8,7 +8,7 @@ mod deletes;
 mod escaped_names;
 pub(crate) mod lineage;
 mod manifests;
-pub(crate) mod metadata;
+mod metadata;
 mod schema;
 mod table_metadata;
 mod types;
