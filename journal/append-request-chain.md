@@ -27,7 +27,7 @@ that take longer on S3. These are an independent tester's figures (a model), on 
 | Option | Verdict |
 | --- | --- |
 | Check in the background, or once a minute | Rejected. The first search after an idle period could then answer from before a gap, and a commit could fill it. |
-| One listing of the parent directory in place of two | Chosen. A listing after the head's key also shows the later directories. |
+| One listing of the parent directory in place of two | Chosen. A listing after the head's key also shows the later directories. On a server without byte order it read up to a million entries, so such a server still gets both listings. |
 | Overlapping probes share the listing | Chosen, for 100 ms. Unlimited sharing let a stalled listing fail the probes that should hedge it, which two tests showed. |
 | The committer starts the listing when it grants a permit | Chosen. It then runs beside the upload. |
 | No wait for the neighbors after three slow checks | Chosen. On such a store the wait never had their result. The parent is still checked beside the put, and the successor by the probes and the listing. |

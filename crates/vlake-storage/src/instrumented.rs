@@ -284,6 +284,10 @@ impl Store for InstrumentedStore {
         self.shared.inner.check_atomicity().await
     }
 
+    fn has_listing_offsets(&self) -> bool {
+        self.shared.inner.has_listing_offsets()
+    }
+
     fn prepare_put_if_absent(&self, path: &str) {
         self.shared.inner.prepare_put_if_absent(path);
     }

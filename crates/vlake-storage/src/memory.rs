@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use vlake_core::Result;
 
 use crate::store::{create_not_found_error, create_range_error, format_directory, validate_prefix};
@@ -28,6 +28,7 @@ pub struct MemoryStore {
     objects: Arc<Mutex<BTreeMap<String, Object>>>,
     created_at: Instant,
     put_count: Arc<AtomicU64>,
+    skipped_object_duration: Arc<Mutex<Option<Duration>>>,
 }
 
 struct Object {
@@ -57,7 +58,12 @@ impl Default for MemoryStore {
 
 impl MemoryStore {
     pub fn new() -> Self {
-        Self { objects: Arc::default(), created_at: Instant::now(), put_count: Arc::default() }
+        Self {
+            objects: Arc::default(),
+            created_at: Instant::now(),
+            put_count: Arc::default(),
+            skipped_object_duration: Arc::default(),
+        }
     }
 
     /// The store's clock, since the Unix epoch.
@@ -69,6 +75,11 @@ impl MemoryStore {
     /// [`Self::lose_unsynced_objects`] removes it unless [`Store::sync`] comes first.
     pub fn put_if_absent_unsynced(&self, path: &str, content: Bytes) -> PutOutcome {
         self.insert_if_absent(path, content, false)
+    }
+
+    /// Simulates a server without byte order: a listing takes `duration` for each object before its offset.
+    pub fn disable_listing_offsets(&self, duration: Duration) {
+        *self.skipped_object_duration.lock() = Some(duration);
     }
 
     /// Simulates a power failure. Returns the paths of the lost objects.
@@ -158,12 +169,24 @@ impl Store for MemoryStore {
         }
         let (directory, objects) = (format_directory(prefix), self.objects.lock());
         let start = Bound::Excluded(after.unwrap_or_default().max(&directory));
-        let objects: Vec<_> = objects
-            .range::<str, _>((start, Bound::Unbounded))
-            .take_while(|(path, _)| path.starts_with(&directory))
-            .map(|(path, object)| Ok(object.get_metadata(path)))
-            .collect();
-        stream::iter(objects).boxed()
+        let list_from = |start| {
+            let objects = objects.range::<str, _>((start, Bound::Unbounded));
+            objects.take_while(|(path, _)| path.starts_with(&directory))
+        };
+        let listed: Vec<_> =
+            list_from(start).map(|(path, object)| Ok(object.get_metadata(path))).collect();
+        let Some(duration) = *self.skipped_object_duration.lock() else {
+            return stream::iter(listed).boxed();
+        };
+        let skipped_count = list_from(Bound::Excluded(&directory)).count() - listed.len();
+        sleep(duration * skipped_count as u32)
+            .map(|()| stream::iter(listed))
+            .flatten_stream()
+            .boxed()
+    }
+
+    fn has_listing_offsets(&self) -> bool {
+        self.skipped_object_duration.lock().is_none()
     }
 
     fn with_class(self: Arc<Self>, _class: StoreClass) -> Arc<dyn Store> {

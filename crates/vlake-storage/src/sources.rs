@@ -157,6 +157,10 @@ impl Store for SourcedStore {
         self.store.check_atomicity().await
     }
 
+    fn has_listing_offsets(&self) -> bool {
+        self.store.has_listing_offsets()
+    }
+
     fn prepare_put_if_absent(&self, path: &str) {
         self.store.prepare_put_if_absent(path);
     }

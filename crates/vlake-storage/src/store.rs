@@ -116,6 +116,12 @@ pub trait Store: Send + Sync + 'static {
     /// ascending byte order. Skips directory markers and names that fail [`validate_path`].
     fn list_after(&self, prefix: &str, after: Option<&str>) -> Listing;
 
+    /// Whether [`Self::list_after`] is known to start at `after`. Otherwise it may read all objects below
+    /// its prefix before it yields the first one.
+    fn has_listing_offsets(&self) -> bool {
+        true
+    }
+
     /// Lists the names of the directories directly below `prefix`, in no particular order. A
     /// listed directory may hold no object.
     async fn list_directories(&self, prefix: &str) -> Result<Vec<String>>;

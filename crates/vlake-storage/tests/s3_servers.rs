@@ -239,11 +239,12 @@ async fn list_paths(store: &dyn Store, after: Option<&str>) -> vlake_core::Resul
 
 #[tokio::test]
 async fn resumed_listing_is_complete_and_sorted_whatever_the_order_of_the_server() {
-    for get_sort_key in [BYTE_ORDER, SEGMENT_ORDER] {
+    for (get_sort_key, has_offsets) in [(BYTE_ORDER, true), (SEGMENT_ORDER, false)] {
         let (server, store, paths) = start_listing_server(get_sort_key).await;
         server.lock().fails_continuation = true;
         assert!(list_paths(&*store, None).await.unwrap() == paths);
         assert!(!server.lock().fails_continuation);
+        assert_eq!(store.has_listing_offsets(), has_offsets);
         for index in [3, 50, 51, 1100] {
             let listed_paths = list_paths(&*store, Some(&paths[index])).await.unwrap();
             assert!(listed_paths == paths[index + 1..], "after {:?}", paths[index]);

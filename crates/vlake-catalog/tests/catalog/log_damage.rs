@@ -6,7 +6,7 @@ use futures::FutureExt;
 use tokio::time::{Instant, sleep};
 use vlake_catalog::{Catalog, CatalogOptions, Operation};
 use vlake_cluster::Role;
-use vlake_core::ErrorKind;
+use vlake_core::{Deadline, ErrorKind};
 use vlake_storage::{Fault, LatencyProfile, RequestKind, Store};
 
 use crate::harness::*;
@@ -191,6 +191,25 @@ async fn node_that_is_behind_two_lost_entries_does_not_answer() {
 
 #[tokio::test(start_paused = true)]
 async fn node_that_is_behind_a_long_gap_on_a_slow_store_neither_answers_nor_fills_it() {
+    check_long_gaps(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_gap_is_detected_on_a_store_whose_listings_have_no_offset() {
+    check_long_gaps(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn gap_check_does_not_read_the_whole_log_on_a_store_whose_listings_have_no_offset() {
+    let (fixture, node) = create_log(4200).await;
+    fixture.store.disable_listing_offsets(Duration::from_millis(1));
+    sleep(Duration::from_secs(6)).await;
+    Deadline::start_call().run_operation("probe", node.table.get_fresh_head()).await.unwrap();
+    sleep(Duration::from_secs(6)).await;
+    assert_eq!(Deadline::start_call().wait_for(commit_delete(&node)).await, Some(None));
+}
+
+async fn check_long_gaps(has_listing_offsets: bool) {
     // The last entry has a longer name than the head, or is in a later directory.
     for (head_id, lost_ids) in [
         (5, 6..10),
@@ -201,6 +220,9 @@ async fn node_that_is_behind_a_long_gap_on_a_slow_store_neither_answers_nor_fill
         (999, 1000..1004),
     ] {
         let (fixture, behind) = create_log(head_id).await;
+        if !has_listing_offsets {
+            fixture.store.disable_listing_offsets(Duration::ZERO);
+        }
         behind.store.set_latency(Some(LatencyProfile::S3));
         let (first_lost_id, last_id) =
             (lost_ids.start.max(behind.get_head().await.get_id() + 1), lost_ids.end);

@@ -227,6 +227,10 @@ impl Store for LimitedStore {
         self.run_on_path("", shape, |store, _| async move { store.check_atomicity().await }).await
     }
 
+    fn has_listing_offsets(&self) -> bool {
+        self.inner.has_listing_offsets()
+    }
+
     fn prepare_put_if_absent(&self, path: &str) {
         self.inner.prepare_put_if_absent(path);
     }

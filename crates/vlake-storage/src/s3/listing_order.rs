@@ -23,11 +23,15 @@ pub enum ListingOrder {
 }
 
 impl S3Store {
-    pub(super) async fn start_listing(self, prefix: String, after: String) -> Result<Listing> {
-        let order = match *self.listing_order.lock() {
+    pub(super) fn get_listing_order(&self) -> ListingOrder {
+        match *self.listing_order.lock() {
             ListingOrder::Unknown if self.has_blocking_reads() => ListingOrder::Bytes,
             order => order,
-        };
+        }
+    }
+
+    pub(super) async fn start_listing(self, prefix: String, after: String) -> Result<Listing> {
+        let order = self.get_listing_order();
         if order == ListingOrder::Bytes {
             return Ok(self.list_in_server_order(&prefix, after));
         }

@@ -298,6 +298,10 @@ impl Store for S3Store {
         if self.detect_key_locks().await? { Ok(()) } else { self.run_races().await }
     }
 
+    fn has_listing_offsets(&self) -> bool {
+        self.get_listing_order() == ListingOrder::Bytes
+    }
+
     fn prepare_put_if_absent(&self, path: &str) {
         self.prepare_upload(path);
     }

@@ -102,14 +102,21 @@ impl HeadCache {
     async fn list_last_entry_after(&self, id: SnapshotId) -> Result<SnapshotId> {
         let (store, path) = (&self.log.objects.store, self.log.get_path(id + 1));
         let (directory, _) = path.rsplit_once('/').expect("an entry is in a directory");
-        let (parent, _) = directory.rsplit_once('/').expect("that is in a directory too");
-        let objects = store.list_after(parent, (id >= FIRST_ORDERED_ID).then_some(&path));
+        let (parent, name) = directory.rsplit_once('/').expect("that is in a directory too");
+        // Without an offset, a listing of `parent` would read up to a million entries.
+        let has_offsets = store.has_listing_offsets();
+        let prefix = if has_offsets { parent } else { directory };
+        let objects = store.list_after(prefix, (id >= FIRST_ORDERED_ID).then_some(&path));
+        let list_names = async {
+            if has_offsets { Ok(Vec::new()) } else { store.list_directories(parent).await }
+        };
         let parse_id = |object: ObjectMetadata| {
             future::ok(parse_snapshot(&object.path, |id| self.log.get_path(id)))
         };
         let ids = objects.try_filter_map(parse_id).take(MAX_LISTED_COUNT).try_collect();
-        let ids: Vec<SnapshotId> = self.log.run_request(parent, ids).await?;
-        match ids.len() == MAX_LISTED_COUNT {
+        let (ids, names): (Vec<SnapshotId>, _) =
+            self.log.run_request(parent, future::try_join(ids, list_names)).await?;
+        match ids.len() == MAX_LISTED_COUNT || names.iter().any(|other| **other > *name) {
             true => self.log.find_last_entry(id).await,
             false => Ok(ids.into_iter().max().unwrap_or(0)),
         }
