@@ -19,6 +19,7 @@ use crate::commit::plan::{Plan, PlanInput, create_commands_entry, plan_batch};
 use crate::commit::waiters::{CONFIRM_TIMEOUT, WaiterId, Waiters};
 use crate::commit::write_window::{MAX_QUEUE_DELAY, WriteWindow};
 use crate::helping::contention::{Contender, Intent, Observations};
+use crate::helping::inbox::PostedBatch;
 use crate::helping::round::compute_gather_timeout;
 use crate::log::checkpoint::Checkpoint;
 use crate::log::head::Head;
@@ -258,7 +259,13 @@ impl Table {
             {
                 is_fresh = false;
                 let head_state = snapshot.get_state();
-                let turn = self.compete_for_entry(contender, head_state, batch, plan.outcomes);
+                let turn = self.compete_for_entry(
+                    contender,
+                    head_state,
+                    batch,
+                    plan.outcomes,
+                    &abandoned_writes,
+                );
                 let Some(collected) = turn.await else { continue };
                 committer.refill_batch(batch);
                 plan = self
@@ -297,7 +304,7 @@ impl Table {
     }
 
     /// Answers the submissions whose `outcomes` hold without a further entry, posts the others and waits for
-    /// this node's turn. Returns the submissions that other writers have posted, or `None` if the entry
+    /// this node's turn. Returns the batches that other writers have posted, or `None` if the entry
     /// after `head` exists.
     async fn compete_for_entry(
         &self,
@@ -305,7 +312,8 @@ impl Table {
         head: &State,
         batch: &mut Vec<QueuedSubmission>,
         outcomes: Vec<Outcome>,
-    ) -> Option<Vec<Submission>> {
+        abandoned_writes: &BTreeSet<FileId>,
+    ) -> Option<Vec<PostedBatch>> {
         let committer = &self.inner.committer;
         let concurrent_count = committer.count_queued_before(batch, head.id);
         // A refusal holds if its head was fresh, and no command of the planned entry precedes it.
@@ -329,13 +337,15 @@ impl Table {
             }
         }
         let get_remaining_time = || committer.find_remaining_time(batch);
+        let posted =
+            PostedBatch { submissions: posted, abandoned_writes: abandoned_writes.clone() };
         let intent = Intent::Commands(&posted);
         let posts = self.wait_for_turn(contender, head, intent, get_remaining_time).await?;
         let read_timeout = compute_gather_timeout(committer.observations.get_mean_put_duration());
         let read_timeout = read_timeout.min(get_remaining_time()) / 2;
-        let collected = self.inner.log.collect_submissions(head, posts, sleep(read_timeout)).await;
+        let collected = self.inner.log.collect_batches(head, posts, sleep(read_timeout)).await;
         metrics::counter!("vlake_catalog_collected_commands_total")
-            .increment(collected.len() as u64);
+            .increment(collected.iter().map(|it| it.submissions.len() as u64).sum());
         Some(collected).filter(|_| self.inner.head.get_id() == head.id)
     }
 
@@ -344,7 +354,7 @@ impl Table {
     async fn plan_confirmed_batch(
         &self,
         head: &Head,
-        collected: &[Submission],
+        collected: &[PostedBatch],
         batch: &mut Vec<QueuedSubmission>,
         abandoned_writes: &mut BTreeSet<FileId>,
     ) -> Plan {
@@ -357,7 +367,8 @@ impl Table {
                 concurrent_count: self.inner.committer.count_queued_before(batch, head.id),
                 abandoned_writes: abandoned_writes.clone(),
             };
-            let commands = collected.iter().chain(&input.submissions).map(|it| &it.command);
+            let posted = collected.iter().flat_map(|it| &it.submissions);
+            let commands = posted.chain(&input.submissions).map(|it| &it.command);
             let is_large =
                 head.snapshot.as_ref().is_some_and(|it| is_large_batch(it.get_state(), commands));
             let log = self.inner.log.clone();

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use vlake_core::{Error, FileId, Result};
 
 use crate::commit::committer::{Outcome, Submission};
+use crate::helping::inbox::PostedBatch;
 use crate::log::head::{Head, create_table_not_found_error};
 use crate::log::{Body, Entry, Log};
 use crate::state::State;
@@ -15,7 +16,7 @@ use crate::state::command::StoredCommand;
 pub(crate) struct PlanInput {
     pub head: Head,
     /// From the posts of other writers. They come first, and get no outcome.
-    pub collected: Vec<Submission>,
+    pub collected: Vec<PostedBatch>,
     pub submissions: Vec<Submission>,
     /// This many of the first `submissions` were queued before the head's entry was created.
     pub concurrent_count: usize,
@@ -39,8 +40,10 @@ pub(crate) fn plan_batch(log: &Log, input: &PlanInput) -> Plan {
         return Plan { outcomes, entry: None };
     };
     let (mut state, mut commands) = (State { id: head.id + 1, ..head_state.clone() }, Vec::new());
-    for submission in collected {
-        admit_submission(&mut state, &mut commands, submission, abandoned_writes).ok();
+    for batch in collected {
+        for submission in &batch.submissions {
+            admit_submission(&mut state, &mut commands, submission, &batch.abandoned_writes).ok();
+        }
     }
     // The call of a collected write may have ended. If that write is pending, one that began later must wait
     // for the next entry, whose committer checks for abandoned writes.

@@ -11,8 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 use vlake_core::SnapshotId;
 
 use crate::Table;
-use crate::commit::committer::Submission;
-use crate::helping::inbox::{PostKind, PostName};
+use crate::helping::inbox::{PostKind, PostName, PostedBatch};
 use crate::helping::round::{Decision, Round, compute_gather_timeout};
 use crate::log::Log;
 use crate::state::State;
@@ -131,7 +130,7 @@ impl Contender {
 /// What a writer wants in the next entry.
 pub(crate) enum Intent<'a> {
     /// These submissions, which may be posted, and perhaps others.
-    Commands(&'a [Submission]),
+    Commands(&'a PostedBatch),
     Exclusive,
 }
 
@@ -205,13 +204,13 @@ impl Table {
         if contender.post.as_ref().is_some_and(|(head_id, _)| *head_id == head.id) {
             return;
         }
-        let (kind, submissions) = match intent {
-            Intent::Commands([]) => (PostKind::Waiting, &[][..]),
-            Intent::Commands(submissions) => (PostKind::Commands, *submissions),
-            Intent::Exclusive => (PostKind::Exclusive, &[][..]),
+        let (kind, batch) = match intent {
+            Intent::Commands(batch) if batch.submissions.is_empty() => (PostKind::Waiting, None),
+            Intent::Commands(batch) => (PostKind::Commands, Some(*batch)),
+            Intent::Exclusive => (PostKind::Exclusive, None),
         };
         let name = self.inner.log.create_post_name(head, kind);
-        let (content, table) = (Log::encode_post(head, submissions), self.clone());
+        let (content, table) = (Log::encode_post(head, batch), self.clone());
         tracing::debug!(path = &*name.path, "posting");
         let (sender, release) = oneshot::channel();
         let previous_post = contender.post.replace((head.id, sender));

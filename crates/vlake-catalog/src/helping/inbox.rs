@@ -8,14 +8,18 @@
 //! 2. Each of its calls began before entry N was created, as a probe that missed that entry has shown. So the
 //!    calls of all posts for N+1 were running at the moment of that creation, and any order of them is valid.
 //!
+//! A collector may skip any command of a post, also the release of an abandoned write that a later command
+//! relies on. So the post names those writes, and the collector repeats its writer's check.
+//!
 //! The collector's own commands come after the posted ones. The commands' keys make each apply at most once.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, future, stream};
 use serde::{Deserialize, Serialize};
 use vlake_core::envelope::Format;
-use vlake_core::{Result, SnapshotId};
+use vlake_core::{FileId, Result, SnapshotId};
 
 use crate::commit::committer::Submission;
 use crate::log::Log;
@@ -66,15 +70,25 @@ pub(crate) struct PostName {
 struct Post {
     /// The nonce of the head, which differs in a copy of the table that has diverged.
     parent_nonce: u64,
+    abandoned_writes: BTreeSet<FileId>,
     commands: Vec<PostedCommand>,
 }
 
-/// The snapshots are those of the [`Submission`].
+/// The other fields are those of the [`Submission`].
 #[derive(Serialize, Deserialize)]
 struct PostedCommand {
     first_snapshot: SnapshotId,
     checked_snapshot: SnapshotId,
+    is_client_write: bool,
     command: StoredCommand,
+}
+
+/// The content of a post.
+#[derive(Clone)]
+pub(crate) struct PostedBatch {
+    pub submissions: Vec<Submission>,
+    /// The first files of the pending writes that the client writes among `submissions` must follow.
+    pub abandoned_writes: BTreeSet<FileId>,
 }
 
 impl Log {
@@ -85,16 +99,19 @@ impl Log {
         PostName { path, head_id: head.id, writer, kind }
     }
 
-    /// The caller has checked both rules of this module for `submissions`, and has found no abandoned
-    /// write in `head` that they must wait for.
-    pub fn encode_post(head: &State, submissions: &[Submission]) -> bytes::Bytes {
+    /// The caller has checked both rules of this module for the submissions of `batch`.
+    pub fn encode_post(head: &State, batch: Option<&PostedBatch>) -> bytes::Bytes {
         let create_command = |submission: &Submission| PostedCommand {
             first_snapshot: submission.first_snapshot,
             checked_snapshot: submission.checked_snapshot,
+            is_client_write: submission.is_client_write,
             command: (&submission.command).into(),
         };
-        let commands = submissions.iter().map(create_command).collect();
-        POST_FORMAT.encode_tagged(&Post { parent_nonce: head.entry_nonce, commands })
+        POST_FORMAT.encode_tagged(&Post {
+            parent_nonce: head.entry_nonce,
+            abandoned_writes: batch.map(|it| it.abandoned_writes.clone()).unwrap_or_default(),
+            commands: batch.iter().flat_map(|it| &it.submissions).map(create_command).collect(),
+        })
     }
 
     pub async fn list_posts(&self, head: &State) -> Result<Vec<PostName>> {
@@ -109,14 +126,14 @@ impl Log {
         Ok(objects.iter().filter_map(|object| parse_name(&object.path)).collect())
     }
 
-    /// The submissions that `names` hold for the entry after `head`. It skips what it has not read when
+    /// The batches that `names` hold for the entry after `head`. It skips what it has not read when
     /// `stop` completes, and what is damaged, because each writer posts again until it has an outcome.
-    pub async fn collect_submissions(
+    pub async fn collect_batches(
         &self,
         head: &State,
         mut names: Vec<PostName>,
         stop: impl Future<Output = ()>,
-    ) -> Vec<Submission> {
+    ) -> Vec<PostedBatch> {
         names.retain(|name| name.kind == PostKind::Commands && name.head_id == head.id);
         // Each post gets the same share of a full entry.
         let max_count = MAX_COLLECTED_COUNT / names.len().clamp(1, MAX_COLLECTED_COUNT);
@@ -125,15 +142,10 @@ impl Log {
             .collect();
         let posts = stream::iter(reads).buffer_unordered(READ_CONCURRENCY).take_until(stop);
         let posts: Vec<_> = posts.collect().await;
-        posts.into_iter().flatten().flatten().collect()
+        posts.into_iter().flatten().collect()
     }
 
-    async fn read_post(
-        &self,
-        head: &State,
-        path: &str,
-        max_count: usize,
-    ) -> Option<Vec<Submission>> {
+    async fn read_post(&self, head: &State, path: &str, max_count: usize) -> Option<PostedBatch> {
         let content = self.objects.store.get_if_present(path).await.ok()??;
         let post: Post = POST_FORMAT.decode_tagged(&content).ok()?;
         if post.parent_nonce != head.entry_nonce {
@@ -145,11 +157,12 @@ impl Log {
                 waiter: Default::default(),
                 first_snapshot: posted.first_snapshot,
                 checked_snapshot: posted.checked_snapshot,
-                is_client_write: false,
+                is_client_write: posted.is_client_write,
                 command: self.load_command(posted.command).await?,
             })
         };
         let loads = post.commands.into_iter().take(max_count).map(load_submission);
-        Some(future::join_all(loads).await.into_iter().flatten().collect())
+        let submissions = future::join_all(loads).await.into_iter().flatten().collect();
+        Some(PostedBatch { submissions, abandoned_writes: post.abandoned_writes })
     }
 }

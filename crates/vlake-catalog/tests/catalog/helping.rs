@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{join, join_all, pending};
+use futures::future::{join, join_all, join3, pending};
 use rand::RngExt;
 use tokio::time::{Instant, sleep, timeout};
-use vlake_catalog::CatalogOptions;
+use vlake_catalog::{BacklogLimits, CatalogOptions, Operation};
 use vlake_cluster::Role;
-use vlake_core::Deadline;
+use vlake_core::{Deadline, RowIdRef};
 use vlake_storage::{Fault, LatencyProfile, RequestKind};
 
 use crate::harness::*;
@@ -97,7 +97,7 @@ async fn drop_commits_in_time_beside_many_writers_that_are_cut_off() {
     let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
     let nodes = start_cut_off_nodes(&fixture, 16).await;
     let run_client = async |node: &Node| {
-        while node.commit(vlake_catalog::Operation::RequestRebuild).await.is_ok() {}
+        while node.commit(Operation::RequestRebuild).await.is_ok() {}
     };
     let drop_table = async {
         sleep(Duration::from_secs(2)).await;
@@ -105,4 +105,47 @@ async fn drop_commits_in_time_beside_many_writers_that_are_cut_off() {
         Deadline::start_call().run_operation("drop", call).await.unwrap();
     };
     join(join_all(nodes[1..].iter().map(run_client)), drop_table).await;
+}
+
+/// The post has the release of an abandoned upsert and then a delete, and the collector skips the release.
+#[tokio::test(start_paused = true)]
+async fn posted_delete_does_not_overtake_the_posted_release_of_an_abandoned_upsert() {
+    let options = CatalogOptions { max_inline_size_bytes: 64, ..CatalogOptions::default() };
+    let fixture = Fixture::with_options(0, options, RETENTION).await;
+    let nodes = start_cut_off_nodes(&fixture, 3).await;
+    let [writer, poster, collector] = &nodes[..] else { unreachable!() };
+    let file = writer.get_index().stage_file(&writer.get_head().await, &[1, 2]).await.unwrap();
+    let limits = BacklogLimits {
+        max_uncovered_row_count: 0,
+        max_delta_row_count: 0,
+        is_acknowledged: false,
+    };
+    let upsert = Operation::Upsert { ids: create_ids([1, 2]), files: vec![file] };
+    writer.commit(upsert.with_limits(limits)).await.unwrap();
+    let (head, _) = join(poster.get_head(), collector.get_head()).await;
+    assert_eq!(head.get_pending_writes().get_row_count(), 2);
+
+    poster.store.set_fault_hook(|request| {
+        is_log_put(&request).then(|| Fault::PauseBefore(pending().boxed()))
+    });
+    let release = poster.table.release_write(&head, 0, Deadline::NONE);
+    let delete = async {
+        sleep(Duration::from_millis(500)).await;
+        let commit = poster.commit(Operation::Delete { ids: create_ids([2]) });
+        poster.table.begin_write_call().run_commit(commit).await.unwrap();
+    };
+    let collect = async {
+        sleep(Duration::from_secs(1)).await;
+        writer.commit(Operation::RequestRebuild).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        collector.get_head().await;
+        collector.store.set_fault_hook(|it| it.path.ends_with(".change").then_some(Fault::Fail));
+        collector.commit(Operation::RequestRebuild).await.unwrap();
+        poster.store.set_fault_hook(|_| None);
+    };
+    join3(release, delete, collect).await.0.unwrap();
+    // The release gives the file the next id.
+    let head = writer.get_head().await;
+    assert!(!head.is_hidden(RowIdRef::Int64(1), 1, 0));
+    assert!(head.is_hidden(RowIdRef::Int64(2), 1, 1), "the upsert has followed the later delete");
 }
