@@ -4,6 +4,7 @@ mod admission;
 mod backup;
 mod backup_damage;
 mod cache_leases;
+mod cached_head;
 mod empty_table;
 mod loads;
 mod log_damage;

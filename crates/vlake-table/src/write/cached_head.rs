@@ -1,14 +1,14 @@
 //! Runs a small write on the cached head, so that it does not wait for a probe of the log.
 //!
 //! The commit checks the write against the latest state, as it does for any write that was slow. So only a
-//! refusal and the receipt of a repeated key can depend on an outdated head, and they wait for the probe.
+//! refusal and the receipt of a key, which may be a repeat, can depend on an outdated head. They wait for the probe.
 //! See journal/append-request-chain.md.
 
 use std::pin::pin;
 
 use futures::future;
 use vlake_catalog::{Receipt, Snapshot, Table};
-use vlake_core::{CallTimer, ErrorKind, Result};
+use vlake_core::{CallTimer, Error, ErrorKind, Result};
 
 use super::{Write, WriteGate, WriteOptions, Writer};
 
@@ -38,7 +38,7 @@ impl Writer {
         else {
             return run_steps(None, write, options).await;
         };
-        let cached_id = cached_head.get_id();
+        let (cached_id, cached_uuid) = (cached_head.get_id(), cached_head.get_uuid());
         // The probe starts now, so that a table which is created during the write does not get it.
         let mut probe = pin!(future::maybe_done(table.get_fresh_head()));
         let result = tokio::select! {
@@ -47,7 +47,7 @@ impl Writer {
             result = run_steps(Some(cached_head), write.clone(), options.clone()) => result,
         };
         let is_final = match &result {
-            Ok(receipt) => receipt.snapshot > cached_id,
+            Ok(_) => options.idempotency_key.is_none(),
             Err(error) if error.kind() == ErrorKind::Overloaded => {
                 options.idempotency_key.is_none()
             }
@@ -58,7 +58,24 @@ impl Writer {
             return result;
         }
         probe.as_mut().await;
-        let head = probe.take_output().expect("the probe was awaited")?;
+        let head = probe.take_output().expect("the probe was awaited");
+        if result.as_ref().is_ok_and(|receipt| receipt.snapshot > cached_id) {
+            // The commit is this call's, or an earlier call's to a table that was dropped before this one.
+            // Neither success nor a refusal is right for both.
+            return match head {
+                Ok(head) if head.get_uuid() == cached_uuid => result,
+                Err(error) if error.is_damage() => Err(error),
+                Err(error) if error.kind() != ErrorKind::TableNotFound => {
+                    Err(Error::unavailable("cannot read the head after a commit")
+                        .with_source(error))
+                }
+                _ => Err(Error::unavailable(format!(
+                    "table {:?} was dropped before or during the write",
+                    table.get_name()
+                ))),
+            };
+        }
+        let head = head?;
         if head.get_id() == cached_id {
             result
         } else {
