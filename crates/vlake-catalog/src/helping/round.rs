@@ -14,6 +14,9 @@ const MIN_GATHER_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_GATHER_TIMEOUT: Duration = Duration::from_millis(900);
 /// The collector has at least this time to read the posts and to put the entry.
 const MIN_COLLECT_TIMEOUT: Duration = Duration::from_millis(500);
+/// A commit can take three rounds and a put, so a writer puts once the remaining time of a call is below
+/// this many times its wait in the current round.
+const RESERVED_ROUND_COUNT: u32 = 3;
 
 /// The competition for the entry after `head_id`, as one writer sees it.
 pub(crate) struct Round<'a> {
@@ -47,7 +50,10 @@ impl Round<'_> {
     pub fn decide_action(&self) -> Decision {
         let gather_timeout = compute_gather_timeout(self.put_duration);
         let takeover_timeout = gather_timeout + gather_timeout.max(MIN_COLLECT_TIMEOUT);
-        let is_urgent = self.remaining_time <= (2 * self.put_duration).max(MIN_GATHER_TIMEOUT);
+        let is_urgent = self.remaining_time
+            <= (2 * self.put_duration)
+                .max(MIN_GATHER_TIMEOUT)
+                .max(self.elapsed * RESERVED_ROUND_COUNT);
         let is_due = is_urgent
             || self.elapsed >= takeover_timeout
             || self.is_collector(self.elapsed >= gather_timeout);

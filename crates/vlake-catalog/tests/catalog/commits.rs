@@ -2,16 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join, join_all, join3, pending};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use vlake_catalog::{CatalogOptions, Operation};
+use vlake_catalog::{CatalogOptions, Operation, Receipt};
 use vlake_cluster::{Partition, Role};
-use vlake_core::{Deadline, ErrorKind};
+use vlake_core::{Deadline, ErrorKind, Result};
 use vlake_storage::{Fault, LatencyProfile, RequestKind, Store};
 
 use crate::harness::*;
@@ -325,20 +325,33 @@ async fn sender_commits_once_if_all_messages_of_the_committer_are_lost() {
 
 #[tokio::test(start_paused = true)]
 async fn sender_finds_the_commit_of_a_committer_that_died_after_its_put() {
-    let fixture = Fixture::new().await;
-    let committer = fixture.start_member(&[Role::Ingest]).await;
-    let sender = fixture.start_member(&[Role::Index]).await;
-    let cluster = committer.cluster.clone().unwrap();
-    committer.store.set_fault_hook(move |request| {
-        if is_log_put(&request) {
-            cluster.set_partition(Partition { blocks_outgoing: true, blocks_incoming: false });
-        }
-        None
-    });
-    assert_eq!(sender.append(&[7]).await.snapshot, 2);
-    assert_eq!(committer.table.get_cached_head().unwrap().get_id(), 2);
-    assert!(committer.store.get_totals(RequestKind::PutIfAbsent).request_count > 0);
-    assert_eq!(sender.read_ids().await, [7]);
+    // Otherwise a probe finds the entry before the sender puts its own.
+    for is_entry_read_after_put in [true, false] {
+        let fixture = Fixture::new().await;
+        let committer = fixture.start_member(&[Role::Ingest]).await;
+        let sender = fixture.start_member(&[Role::Index]).await;
+        let cluster = committer.cluster.clone().unwrap();
+        committer.store.set_fault_hook(move |request| {
+            if is_log_put(&request) {
+                cluster.set_partition(Partition { blocks_outgoing: true, blocks_incoming: false });
+            }
+            None
+        });
+        let append = sender.stage_append(&[7]).await;
+        let is_readable = AtomicBool::new(!is_entry_read_after_put);
+        sender.store.set_fault_hook(move |request| {
+            is_readable.fetch_or(is_log_put(&request), Ordering::Relaxed);
+            let is_entry = request.path.ends_with("/log/0/000/2");
+            (is_entry && !is_readable.load(Ordering::Relaxed)).then_some(Fault::Fail)
+        });
+        assert_eq!(sender.commit(append).await.unwrap().snapshot, 2);
+        assert_eq!(committer.table.get_cached_head().unwrap().get_id(), 2);
+        let count_puts =
+            |node: &Node| node.store.get_totals(RequestKind::PutIfAbsent).request_count;
+        assert!(count_puts(&committer) > 0);
+        assert!(count_puts(&sender) > 0 || !is_entry_read_after_put);
+        assert_eq!(sender.read_ids().await, [7]);
+    }
 }
 
 /// The forwarded copy arrives while its key is in the state, in the key index, and forgotten.
@@ -771,11 +784,15 @@ async fn commit_with_little_time_left_ends_the_pause_for_competitors() {
 }
 
 async fn assert_commit_in_time(node: &Node, used_time: Duration) {
+    commit_before_deadline(node, used_time).await.unwrap();
+}
+
+async fn commit_before_deadline(node: &Node, used_time: Duration) -> Result<Receipt> {
     let deadline = Deadline::expire_after(Deadline::CALL_TIMEOUT - used_time);
     let head = node.table.get_cached_head().unwrap();
     let operation = Operation::Delete { ids: create_ids([1]) };
     let commit = node.table.commit_with_deadline(&head, operation, None, deadline);
-    deadline.run_operation("commit", commit).await.unwrap();
+    deadline.run_operation("commit", commit).await
 }
 
 #[tokio::test(start_paused = true)]
@@ -805,6 +822,7 @@ async fn check_senders_without_committer(upload_start: UploadStart) {
         };
         let early_commit = assert_commit_in_time(&senders[0], 4 * round_trip);
         join(early_commit, join_all(senders.iter().map(commit_later))).await;
+        join_all(senders.iter().map(commit_later)).await;
 
         // Once the claim has expired, all hedge at once. Their direct puts lose, and they forward to the winner.
         sleep(Duration::from_secs(30)).await;
@@ -962,4 +980,32 @@ async fn slow_committer_hands_its_role_over_and_gets_it_back_when_it_is_fast_aga
     sleep(Duration::from_secs(30)).await;
     senders[0].delete(&[1]).await;
     assert_eq!(put_count.load(Ordering::Relaxed), 1);
+}
+
+/// Each round waits for the posts of the slow nodes, and often for their put.
+#[tokio::test(start_paused = true)]
+async fn cut_off_nodes_commit_in_time_beside_cut_off_nodes_with_a_slow_link_to_the_store() {
+    let round_trip = Duration::from_millis(60);
+    for (slow_round_trip_ms, interval_ms) in [(200, 100), (130, 200)] {
+        let fixture = Fixture::with_options(3, CatalogOptions::default(), RETENTION).await;
+        let nodes = join_all((0..6).map(|_| fixture.start_member(&Role::ALL))).await;
+        sleep(Duration::from_secs(6)).await;
+        let (healthy_nodes, slow_nodes) = nodes.split_at(3);
+        healthy_nodes.iter().for_each(|node| set_round_trip(node, round_trip));
+        for node in slow_nodes {
+            set_request_delays(
+                node,
+                Duration::from_millis(slow_round_trip_ms),
+                UploadStart::WithPut,
+            );
+        }
+        fixture.network.set_link_hook(|_, _| None);
+        let commit_later = async |index: u64| {
+            sleep(Duration::from_millis(index * interval_ms + index * 7919 % interval_ms)).await;
+            let node_index = (index + index / 11) as usize % nodes.len();
+            let result = commit_before_deadline(&nodes[node_index], 3 * round_trip).await;
+            assert!(result.is_ok() || node_index >= healthy_nodes.len(), "{index}: {result:?}");
+        };
+        join_all((0..90_000 / interval_ms).map(commit_later)).await;
+    }
 }
