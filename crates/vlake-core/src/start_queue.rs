@@ -97,6 +97,12 @@ impl StartQueue {
         self.count_waiters() == 0
     }
 
+    /// Records a request that has started without a wait. Otherwise separate stalls would count as
+    /// one standing delay.
+    pub fn record_bypass(&self) {
+        self.state.lock().detector.record_delay(Duration::ZERO);
+    }
+
     fn count_waiters(&self) -> usize {
         self.waiter_count.load(Ordering::Relaxed)
     }
@@ -230,6 +236,20 @@ mod tests {
         assert!(burst_delays.iter().chain(&steady_delays).all(Option::is_some));
         let delays = offer_requests(&queue, 3000, Duration::ZERO).await;
         assert_eq!(delays.into_iter().flatten().max(), Some(MAX_DELAY - MILLISECOND));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stalls_between_which_requests_bypass_the_queue_shed_nothing() {
+        let queue = create_queue();
+        for _ in 0..5 {
+            let wait_for_stall = queue.wait_for_turn(false, sleep(3 * TARGET));
+            let wait_behind = join_all((0..16).map(|_| queue.wait_for_turn(true, async {})));
+            let (_, results) = tokio::join!(biased; wait_for_stall, wait_behind);
+            assert!(results.iter().all(Result::is_ok));
+            assert!(!queue.state.lock().detector.is_overloaded());
+            sleep(TARGET).await;
+            queue.record_bypass();
+        }
     }
 
     #[tokio::test(start_paused = true)]

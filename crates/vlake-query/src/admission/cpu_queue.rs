@@ -85,6 +85,7 @@ impl CpuQueue {
             count.is_multiple_of(self.sample_interval)
         };
         if self.queue.is_empty() && !self.pool_jobs.is_full() && !is_sample() {
+            self.queue.record_bypass();
             return Ok(false);
         }
         let has_capacity = async {
