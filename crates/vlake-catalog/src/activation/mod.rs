@@ -81,7 +81,7 @@ impl Table {
         self.refresh_head().await?;
         let mode = if force { ActivationMode::Forced } else { ActivationMode::Requested };
         // The cached activation may be that of a directory which a restore has replaced.
-        while self.needs_upgrade() || !self.read_activation().await? {
+        while self.needs_upgrade() || !self.has_intact_activation().await? {
             let table = self.clone();
             let (attempt, is_own) =
                 self.join_attempt(async move { table.run_activation(mode).await });
@@ -122,7 +122,7 @@ impl Table {
         if !force && self.needs_upgrade() {
             upgrade::check_earlier_nodes(&*self.inner.log.objects.store).await?;
         }
-        if !self.read_activation().await? {
+        if !self.has_intact_activation().await? {
             self.check_completeness(force).await?;
             if mode == ActivationMode::Automatic {
                 self.check_later_objects().await?;
@@ -152,11 +152,23 @@ impl Table {
         if self.is_active().await? { Ok(()) } else { Err(self.create_inactive_error()) }
     }
 
+    /// For an activation, which replaces a damaged token.
+    async fn has_intact_activation(&self) -> Result<bool> {
+        match self.read_activation().await {
+            Err(error) if error.kind() == ErrorKind::Corrupt => Ok(false),
+            result => result,
+        }
+    }
+
     async fn read_activation(&self) -> Result<bool> {
         let log = &self.inner.log;
         let Some(token) = log.get_or_confirm_absence(&self.format_token_path()).await? else {
             return Ok(false);
         };
+        TOKEN_FORMAT.open(&token).map_err(|error| {
+            let (path, name) = (self.format_token_path(), self.get_name());
+            Error::corrupt(format!("{path}: {error}. To replace it, run `vlake activate {name}`"))
+        })?;
         let record_path = self.format_record_path(&token);
         let read_record = log.get_or_confirm_absence(&record_path);
         let (Some(record), stamp) = future::try_join(read_record, self.read_stamp()).await? else {

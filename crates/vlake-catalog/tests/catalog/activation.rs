@@ -192,6 +192,16 @@ async fn copy_that_brings_its_activation_before_the_end_of_its_log_takes_no_comm
 }
 
 #[tokio::test(start_paused = true)]
+async fn damaged_token_is_reported_and_replaced_by_an_activation() {
+    let (fixture, _) = create_original().await;
+    fixture.store.put(&format!("{TABLE}/write-token"), "damaged".into()).await.unwrap();
+    let node = fixture.start_node().await;
+    assert_eq!(commit_delete(&node).await, Some(ErrorKind::Corrupt));
+    node.table.activate(false).await.unwrap();
+    assert_eq!(commit_delete(&fixture.start_node().await).await, None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn activation_on_a_node_that_ran_during_the_restore_is_stored() {
     let (fixture, node) = create_original().await;
     // A backup of the head differs from its table only in this object.
