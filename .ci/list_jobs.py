@@ -1,21 +1,25 @@
 #!/usr/bin/env python3
-"""Prints the name and the command of each test job, with the longest jobs first.
+"""Prints the name and the command of each test job of phase 1 or 2, with the longest jobs first.
 
 Together they run `cargo test --workspace`, the tests that need an S3 server, and the Python tests.
+Phase 1 has the history checks, whose calls have deadlines. Only tests that use no disk run beside
+them, because large writes of other processes stall a store's syncs for seconds.
 """
 
 import json
 import shlex
 import subprocess
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 
 CARGO_TEST = "cargo test --locked --workspace"
 PYTEST = ".tools/python/bin/pytest --quiet -p no:cacheprovider --durations 5"
 HISTORY_CHECK = "guarantees_hold_under_faults"
+IN_MEMORY_TARGETS = ["recall", "simulation", "catalog"]
 # The test targets that take minutes, each with the number of jobs that share its tests.
-SHARD_COUNTS = {"recall": 2, "history": 2, "end_to_end": 6, "indexer": 1, "index": 1}
-PYTHON_SHARD_COUNT = 2
+SHARD_COUNTS = {"indexer": 1, "index": 1, "end_to_end": 4}
+PYTHON_SHARD_COUNT = 3
 
 Job = tuple[str, str]
 
@@ -37,20 +41,36 @@ def list_other_targets() -> Iterator[Job]:
     packages = json.loads(read_output("cargo metadata --no-deps --format-version 1"))["packages"]
     targets = [target for package in packages for target in package["targets"] if target["test"]]
     for kind, name in sorted({(target["kind"][0], target["name"]) for target in targets}):
-        if kind not in ("lib", "bin") and name not in SHARD_COUNTS:
+        if kind not in ("lib", "bin") and name not in [
+            "history",
+            *IN_MEMORY_TARGETS,
+            *SHARD_COUNTS,
+        ]:
             yield name, f"{CARGO_TEST} --{kind} {name}"
     yield "unit", f"{CARGO_TEST} --lib --bins"
     yield "doc", f"{CARGO_TEST} --doc"
 
 
-def list_jobs() -> Iterator[Job]:
+def list_first_jobs() -> Iterator[Job]:
+    command = f"{CARGO_TEST} --test history --"
+    for server in ("minio", "ceph"):
+        yield (
+            f"history-{server}",
+            f".ci/with-{server} {command} --ignored {HISTORY_CHECK}_on_{server}",
+        )
+    yield "history-directory", f"{command} {HISTORY_CHECK}"
+    for target in IN_MEMORY_TARGETS:
+        yield target, f"{CARGO_TEST} --test {target}"
+
+
+def list_second_jobs() -> Iterator[Job]:
     files = sorted(map(str, Path("python/tests").glob("test_*.py")))
     for index in range(PYTHON_SHARD_COUNT):
         shard = shlex.join(files[index::PYTHON_SHARD_COUNT])
         yield f"python-{index + 1}", f"{PYTEST} --numprocesses 4 --dist worksteal {shard}"
+    yield "corruption", f"{CARGO_TEST} --test history -- --skip {HISTORY_CHECK}"
     for server in ("minio", "ceph"):
         command = f".ci/with-{server} {CARGO_TEST} --tests -- --ignored"
-        yield f"history-{server}", f"{command} {HISTORY_CHECK}_on_{server}"
         yield f"rust-{server}", f"{command} {server} --skip {HISTORY_CHECK}"
     for target, shard_count in SHARD_COUNTS.items():
         yield from list_shards(target, shard_count)
@@ -62,5 +82,5 @@ def list_jobs() -> Iterator[Job]:
     yield "lint-python", ".ci/lint-python"
 
 
-for job in list_jobs():
+for job in {"1": list_first_jobs, "2": list_second_jobs}[sys.argv[1]]():
     print(*job)

@@ -6,13 +6,13 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from conftest import CreateTable
+from conftest import BINARY, CreateTable
 
 import vlake
 
 
 def run_command(url: str, *arguments: str) -> dict:
-    output = subprocess.check_output(["vlake", *arguments, "--url", url, "--json"])
+    output = subprocess.check_output([BINARY, *arguments, "--url", url, "--json"])
     return json.loads(output)
 
 
