@@ -2,6 +2,7 @@
 
 mod composed;
 mod distribution;
+mod search_path_changes;
 mod search_paths;
 mod table;
 

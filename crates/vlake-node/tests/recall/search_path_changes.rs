@@ -1,0 +1,114 @@
+//! The calibrated path on a table whose rows or searches change after it has measured its traffic.
+
+use std::time::Duration;
+
+use vlake_api::{CalibrateRequest, SearchRequest};
+use vlake_core::{Metric, RowId};
+use vlake_workload::ndarray::{Axis, s};
+use vlake_workload::{Generator, GroundTruth, Stream, Vectors};
+
+use crate::table::TestTable;
+
+const DIMENSION: usize = 64;
+const ROW_COUNT: usize = 100_000;
+const SAMPLE_QUERY_COUNT: usize = 2000;
+
+async fn calibrate_table(table: &TestTable, queries: &Vectors, filter: Option<&str>) {
+    let vectors = queries.outer_iter().map(|query| query.to_vec().into()).collect();
+    let request = CalibrateRequest { vectors, k: 10, filter: filter.map(str::to_owned) };
+    assert!(!table.node.calibrate_table("t", request).await.unwrap().classes.is_empty());
+}
+
+/// Returns after an index run covers `rows`.
+async fn append_without_rebuild(table: &mut TestTable, rows: &Vectors) {
+    let generation = table.node.get_table_status("t").await.unwrap().generation;
+    table.append(rows).await;
+    let status = table.wait_until(|status| status.uncovered_row_count == 0).await;
+    assert!(status.generation == generation && status.rebuild.is_none(), "a rebuild has begun");
+}
+
+/// An open bug: see journal/bug-new-topic-lowers-calibrated-recall.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "new topic, Cosine: recall")]
+async fn queries_on_a_new_topic_keep_their_recall_when_its_rows_arrive() {
+    let generator = Generator::new(61, DIMENSION);
+    let rows = generator.generate_rows(Stream::Base, 0..ROW_COUNT);
+    let mean = rows.mean_axis(Axis(0)).unwrap();
+    // The reflection has other topics, and about the same mean and covariance.
+    let generate_reflected = |stream, range| 2.0 * &mean - generator.generate_rows(stream, range);
+    let mut table = TestTable::build_with_default_monitor(Metric::Cosine, rows).await;
+    calibrate_table(&table, &generator.generate_rows(Stream::Query, 0..SAMPLE_QUERY_COUNT), None)
+        .await;
+    calibrate_table(&table, &generate_reflected(Stream::Query, 0..SAMPLE_QUERY_COUNT), None).await;
+    let new_rows = generate_reflected(Stream::Base, 0..ROW_COUNT * 3 / 20);
+    append_without_rebuild(&mut table, &new_rows).await;
+    let queries = generate_reflected(Stream::Query, SAMPLE_QUERY_COUNT..SAMPLE_QUERY_COUNT + 1000);
+    table.check_recall("new topic", &queries, 10).await;
+}
+
+/// An open bug: see journal/bug-repeated-queries-are-not-audited.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "after the audits")]
+async fn audits_notice_new_rows_that_repeated_queries_miss() {
+    const ALIGNED_ROW_COUNT: usize = 10;
+    const REPEATED_QUERY_COUNT: usize = 100;
+    const LOAD_INTERVAL: Duration = Duration::from_secs(2);
+    let generator = Generator::new(51, DIMENSION);
+    let rows = generator.generate_rows(Stream::Base, 0..ROW_COUNT);
+    let mut table = TestTable::build_with_default_monitor(Metric::Cosine, rows).await;
+    let samples = generator.generate_rows(Stream::CrossModalQuery, 0..SAMPLE_QUERY_COUNT);
+    calibrate_table(&table, &samples, None).await;
+    let queries = generator.generate_rows(Stream::CrossModalQuery, 10_000..11_000);
+    let repeated = queries.slice(s![..REPEATED_QUERY_COUNT, ..]).to_owned();
+    let send_repetitions = async |table: &TestTable| {
+        for _ in 0..5 {
+            table.send_load(&repeated, LOAD_INTERVAL).await;
+        }
+    };
+    send_repetitions(&table).await;
+    table.check_recall("before the append", &repeated, 10).await;
+
+    // Each of `queries` gets results in unrelated clusters.
+    let indexes = (0..queries.nrows()).flat_map(|index| [index; ALIGNED_ROW_COUNT]);
+    let mut offsets = &queries - &samples.mean_axis(Axis(0)).unwrap();
+    offsets.outer_iter_mut().for_each(|mut offset| offset *= 0.8 / offset.dot(&offset).sqrt());
+    let offsets = offsets.select(Axis(0), &Vec::from_iter(indexes));
+    let new_rows = generator.generate_rows(Stream::Base, ROW_COUNT..ROW_COUNT + offsets.nrows());
+    append_without_rebuild(&mut table, &(new_rows + offsets)).await;
+    send_repetitions(&table).await;
+    table.check_recall("after the audits", &repeated, 10).await;
+}
+
+/// An open bug: see journal/bug-paging-loses-calibrated-recall.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "is below 0.95")]
+async fn pages_that_exclude_earlier_results_keep_their_recall() {
+    let generator = Generator::new(62, DIMENSION);
+    let rows = generator.generate_rows(Stream::Base, 0..ROW_COUNT);
+    let table = TestTable::build_with_default_monitor(Metric::Cosine, rows.clone()).await;
+    let samples = generator.generate_rows(Stream::CrossModalQuery, 0..SAMPLE_QUERY_COUNT);
+    calibrate_table(&table, &samples, Some("id < 90000")).await;
+    let queries = generator.generate_rows(Stream::CrossModalQuery, 10_000..10_500);
+    // No row has this id. It gives the first page a filter too.
+    let mut seen_ids = vec![vec![-1]; queries.nrows()];
+    for page_number in 1..=4 {
+        let truth = GroundTruth::compute(&rows, &queries, Metric::Cosine, 10, |index, id| {
+            !seen_ids[index].contains(&id)
+        });
+        let mut pages = Vec::new();
+        for (query, ids) in queries.outer_iter().zip(&mut seen_ids) {
+            let list = Vec::from_iter(ids.iter().map(i64::to_string)).join(", ");
+            let filter = Some(format!("id NOT IN ({list})"));
+            let request = SearchRequest { filter, ..SearchRequest::new(query.to_vec(), 10) };
+            let results = table.node.search("t", request).await.unwrap().results;
+            let page = Vec::from_iter(results.iter().map(|result| match result.id {
+                RowId::Int64(id) => id,
+                RowId::String(_) => unreachable!("the table has int64 ids"),
+            }));
+            ids.extend(&page);
+            pages.push(page);
+        }
+        let recall = truth.compute_mean_recall(pages);
+        assert!(recall >= 0.95, "recall {recall:.3} of page {page_number} is below 0.95");
+    }
+}
