@@ -11,4 +11,4 @@ missing file of the source is 400.
 
 **Cost.** One HEAD for each such file. The S3 client cannot address such keys, so they stay unsupported.
 
-**Tests.** `test_key_with_an_empty_segment_is_refused_by_its_name` in `python/tests/test_sync_iceberg.py`.
+**Tests.** `test_key_with_an_empty_segment_on_minio_is_refused_by_its_name` in `python/tests/test_sync_iceberg.py`.

@@ -884,7 +884,7 @@ def test_source_on_minio_is_followed(directory, monkeypatch, tmp_path):
 
 
 @pytest.mark.skipif(S3_ENDPOINT is None, reason="needs .ci/with-minio")
-def test_key_with_an_empty_segment_is_refused_by_its_name(monkeypatch, tmp_path):
+def test_key_with_an_empty_segment_on_minio_is_refused_by_its_name(monkeypatch, tmp_path):
     for variable, value in S3_VARIABLES.items():
         monkeypatch.setenv(variable, value)
     with (
