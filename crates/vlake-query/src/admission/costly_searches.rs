@@ -39,7 +39,7 @@ impl Drop for CostlyPermit<'_> {
     fn drop(&mut self) {
         let mut state = self.searches.state.lock();
         *if self.is_running { &mut state.running_count } else { &mut state.waiting_count } -= 1;
-        self.searches.search_ended.notify_one();
+        self.searches.wake_next_search(&state);
     }
 }
 
@@ -69,7 +69,7 @@ impl CostlySearches {
                         (state.waiting_count - 1, state.running_count + 1);
                     permit.is_running = true;
                     // The limit may have risen by more than one.
-                    self.search_ended.notify_one();
+                    self.wake_next_search(&state);
                     return Ok(permit);
                 }
                 is_queued |= state.waiting_count <= max_waiting_count;
@@ -82,6 +82,13 @@ impl CostlySearches {
                 return Err(Error::overloaded(Resource::Cpu, message));
             }
             self.search_ended.notified().await;
+        }
+    }
+
+    /// A search that is woken in vain would lose its position in the queue.
+    fn wake_next_search(&self, state: &State) {
+        if state.waiting_count > 0 && state.running_count < self.compute_limit(state) {
+            self.search_ended.notify_one();
         }
     }
 

@@ -171,7 +171,9 @@ impl Traffic {
                     SMOOTHING_WEIGHT * *count as f64 / elapsed.as_secs_f64();
             }
             let share = traffic.conservative_core_count / thread_count;
-            report.is_urgent = share >= self.resources.options.learning_cpu_share;
+            // A table with classes is known to be busy, and on a busy node background work hardly runs.
+            let divisor = if traffic.has_classes { 2.0 } else { 1.0 };
+            report.is_urgent = share >= self.resources.options.learning_cpu_share / divisor;
             traffic.is_learning =
                 report.is_urgent || traffic.has_classes && share >= MIN_FURTHER_LEARNING_SHARE;
             (traffic.has_slow_search, traffic.sample_bytes) = (false, 0);
