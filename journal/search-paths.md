@@ -1,6 +1,6 @@
 # Two search paths
 
-**Status: designed, not built.** The planner is prepared for it.
+**Status: built, with the gaps under [What remains](#what-remains).** [Search paths](../docs/search-paths.md) describes the result.
 
 ## Problem
 
@@ -67,6 +67,45 @@ A search takes the *calibrated* path, the rank rule with the common checks, only
 | Audits | The same number of live queries from each stratum, within the monitor's budget. A stratum that fails is disabled, and is then learned again like a new one. So is one whose share of the distinct queries jumps |
 | Generations | The calibration of a pending generation measures each curve again on the stored samples |
 | Purge | Its generation starts without classes, and every node drops its samples |
-| Filters | The share and the skew of the matches are features. A filter that excludes single values stays conservative |
+| Filters | The share and the skew of the matches are features. A filter of over 2,048 bytes stays conservative |
 | `dot` | Classes work on normalized queries. While the list of outlying clusters is full, searches stay conservative, until runs list their longest rows |
 | API | `search_path` and `recall_target` in a search; `search_path`, `query_class` and `elapsed_ms` in `stats`; `POST /calibrate` passes sample queries to the same learner |
+
+## Step 2: measurements
+
+The live job on 30M x 64 with 8 cores, in alternating runs on an idle machine. The command is in the manual. They predate the fixes of the next section.
+
+| Seed | Distinct queries a class | 081f52b, peak/s | Two paths, peak/s | Recall | Cross-modal recall | Searches a CPU second, 081f52b | Two paths |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4101 | 20,000 | 9,500 | 7,750 | 0.966 | 0.974 | 1,299 | 1,023 |
+| 4102 | 20,000 | 10,000 | 7,750 | 0.975 | 0.971 | 1,193 | 944 |
+| 4103 | 1,000,000 (081f52b: 20,000) | 9,500 | 8,250 | 0.974 | 0.965 | 1,232 | 1,062 |
+
+That is 0.82 of 081f52b, where c75ed3f had 266 a second in an earlier measurement. In the second run, the 15 s at the peak had 4% refused, around a publication.
+At 1,000 searches a second, the stored-like class had its first stratum after 5 to 7 s, the cross-modal one after 15 to 17 s, and both had two after 30 to 31 s. Of the first
+60,000 searches, 2,964 to 3,557 got no answer.
+
+From 60,000 to 600,000 rows, the scanned rows grow by 1.34 (stored-like) and 2.5 (cross-modal). On the conservative path they grow by 2.35 and 8.3. A test asserts 1.6 and 3.2.
+
+## What failed, and wrong guesses
+
+- **The Mahalanobis test is weak at 192 generated dimensions.** It admitted 81% of the stored-like queries with a random concept of weight 0.75. Their recall was 0.971 on 100,000 rows, and may be lower on more.
+- **The first burst test raised a false alarm.** Reports from before a stratum was enabled gave it a usual share of 0. Reports now name their oldest snapshot.
+- **Audits within 1% of one core did not notice a recall of 0.85 in 100 s.** A suspicious stratum now gets all audits, at eight times the budget.
+- **Learning at background priority took 31 s for one stratum on a busy machine.** It now competes with searches from half of the first threshold on.
+- **I took the audits for enough between rebuilds.** An independent tester (a model) appended 15% rows of a new topic, and got 0.936, which the audits' last threshold of 0.94 hardly catches.
+  And repeated queries were never audited again, and stayed at 0.834. Curves now expire with the index's growth, there is a window of 1,024 audits, and repeated queries are audited when no others arrive.
+- The same tester found that a search by id on a snapshot before a purge stored the erased vector as a sample, and that `verify` did not read the samples.
+
+## What remains
+
+1. The missing fifth of the speed. It is not profiled. Candidates: the 0.1 to 0.2% conservative searches of 40 ms, the common checks (1.4x in the prototype), measuring all samples for each
+   generation (35 s on a saturated node, which delays the publication), and the monitor, whose reference searches have 16 times the effort and measure only the conservative path.
+2. Not measured: 3M x 768, real embeddings, peaks held for 60 s, the cost of filters and of a large `k`, a sharded table's speed, and the others' p99 beside costly searches.
+3. The recall tests and scripts do not run in a second mode with all strata enabled. Only rare concepts at 192 dimensions have such a test.
+4. A burst that resembles a first stratum is found only by audits, in minutes, and not within 500 searches. The burst test has a unit test alone.
+5. Under `dot`, runs do not list their longest rows, so a table with a full list of outlying clusters stays linear. In the prototype, a list of 2,048 rows raised 0.854 to 0.997.
+6. Ground truth costs 224 conservative searches for each stratum, again after each 2% of growth. At billions of rows it needs one shared pass. A table that grows by 5% faster than it is measured stays conservative.
+7. A purge drops the classes. They could serve until new ones are learned. Classes are never retired, and an outer stratum's curve only falls from one measurement to the next.
+8. The CPU share counts searches on their coordinator, so it is too weak for a sharded table. Learning starts for a whole table, not for each stratum by its cost.
+9. The conservative path still has all its constants, including the three checks that no test needs. A search near 200,000 copies of a vector is still slow.

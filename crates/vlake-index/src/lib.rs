@@ -21,8 +21,9 @@ pub use attribute::{
     AttributeGroup, IndexedColumn, ListCache, MAX_GROUP_ROW_COUNT, OverlayAttributes, ValueRows,
 };
 pub use classes::{
-    CURVE_EFFORTS, MeasuredQuery, Membership, Observation, RecallCurve, STRATUM_QUERY_COUNT,
-    SearchFeatures, SearchKind, Stratum, TrafficClass, TrafficClasses, normalize_query,
+    CLASS_SAMPLES_FORMAT, CURVE_EFFORTS, MeasuredQuery, Membership, Observation, RecallCurve,
+    STRATUM_QUERY_COUNT, SearchFeatures, SearchKind, Stratum, TrafficClass, TrafficClasses,
+    normalize_query,
 };
 pub use model::{Branch, IndexOptions, MAX_PRECISION, Model, ShardMap, SourceRow, Transform};
 pub use run::{

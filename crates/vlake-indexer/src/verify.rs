@@ -89,6 +89,12 @@ pub async fn verify_runs(
             .await
             .and_then(|bytes| vlake_index::TrafficClasses::decode(&bytes, dimension));
         outcomes.push((path, classes.map(drop).map_err(|it| it.with_context(path))));
+        let path = &stored.samples.path;
+        let samples = store
+            .get(path)
+            .await
+            .and_then(|bytes| vlake_index::CLASS_SAMPLES_FORMAT.open(&bytes).map(drop));
+        outcomes.push((path, samples.map_err(|it| it.with_context(path))));
     }
     let mut problems = Vec::new();
     for (path, outcome) in outcomes {

@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 use vlake_core::{FileId, SnapshotId};
 
-use crate::ObjectRef;
+use crate::{Generation, ObjectRef};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Calibration {
@@ -28,6 +28,24 @@ pub struct LearnedClasses {
     pub samples: ObjectRef,
     /// Of the classes that have an enabled stratum.
     pub summaries: Vec<ClassSummary>,
+    /// The [`Generation::count_encoded_rows`] at which the oldest of their curves was measured.
+    #[serde(default)]
+    pub measured_row_count: u64,
+}
+
+impl Generation {
+    /// The rows of its build and all that were added since, whether or not they are still live.
+    pub fn count_encoded_rows(&self) -> u64 {
+        self.trained_row_count + self.added_row_count
+    }
+
+    /// Whether it has classes, and has more than `factor` times the rows on which they were measured.
+    pub fn has_outgrown_classes(&self, factor: f64) -> bool {
+        let classes = self.calibration.classes.as_ref();
+        classes.is_some_and(|it| {
+            self.count_encoded_rows() as f64 > factor * it.measured_row_count as f64
+        })
+    }
 }
 
 impl LearnedClasses {

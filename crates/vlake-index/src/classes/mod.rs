@@ -21,6 +21,10 @@ use crate::Model;
 
 const FORMAT: Format = Format { name: "query classes", magic: *b"VLQC", version: 1 };
 
+/// Of the object with the queries on which the classes were measured.
+pub const CLASS_SAMPLES_FORMAT: Format =
+    Format { name: "class samples", magic: *b"VLCS", version: 1 };
+
 /// The largest `k` of each kind of search. Each has room for the row that a search by id leaves out.
 const MAX_RESULT_COUNTS: [usize; 5] = [11, 33, 101, 333, 1001];
 /// Two queries are near-identical up to this squared distance, relative to that of a row from the table's center.

@@ -22,6 +22,7 @@ use super::data_files::{locate_neighbors, read_columns, rescore_neighbors};
 use super::get::read_query_row;
 use super::id_memory::{IdMemory, SHORT_ATTRIBUTES_SIZE_BYTES};
 use super::index_search::Answer;
+use super::sampler::precedes_purge;
 use super::speculation::search_fresh_head;
 use super::view_search::search_view;
 use crate::admission::Context;
@@ -340,7 +341,7 @@ async fn search_vectors(
     if is_exact {
         stats.scanned_row_count = snapshot.get_row_count() * outcomes.len() as u64;
     }
-    if !parameters.criteria.is_exact {
+    if !parameters.criteria.is_exact && !precedes_purge(table, snapshot) {
         searcher.sampler.sample_query(
             table,
             vectors,

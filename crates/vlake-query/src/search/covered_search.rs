@@ -22,6 +22,9 @@ const UNMEASURED_EFFORT: f32 = 2.0;
 /// For a generation that has missed the target at every calibrated effort. It scans a few million rows, and
 /// rescores every near tie.
 const MISSED_TARGET_EFFORT: f32 = 256.0;
+/// New rows can lower the recall of any stratum. An index with this times the rows on which its classes were measured
+/// has only conservative searches, until they are measured again.
+const MAX_UNMEASURED_GROWTH: f64 = 1.05;
 /// If imprecise rows displace more results than this, a search scans exactly.
 const MAX_EXTRA_ROW_COUNT: usize = 1000;
 /// A search whose threshold was too high starts again with this many times the results.
@@ -58,6 +61,7 @@ pub(super) async fn search_covered_files(
     let (mut extra_count, mut needs_rescoring) = (0, false);
     let mut path = PathChoice::Conservative;
     if let Some(recall_target) = spec.recall_target
+        && !index.generation.has_outgrown_classes(MAX_UNMEASURED_GROWTH)
         && let Some(classes) = index.load_classes(context).await?
     {
         let kind = SearchKind::new(spec.k, options.filter.is_some());

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use vlake_catalog::Snapshot;
 use vlake_filter::MAX_FILTER_SIZE_BYTES;
 use vlake_table::{Selection, TestQuery};
 
@@ -57,6 +58,12 @@ impl Sampler {
         self.is_waiting.store(true, Ordering::Release);
         receiver.await.ok()
     }
+}
+
+/// Whether a purge has advanced since `snapshot`. No search of it may be sampled: one by id can have the vector of a
+/// purged row.
+pub(super) fn precedes_purge(table: &TableState, snapshot: &Snapshot) -> bool {
+    !table.handle.get_cached_head().is_ok_and(|head| head.get_purge() == snapshot.get_purge())
 }
 
 /// Leaves `query` unchanged if the filter, whose text has `text_size_bytes`, would evict the other samples.

@@ -17,6 +17,7 @@ use vlake_index::Membership;
 
 use super::criteria::SearchSpec;
 use super::index_search::Answer;
+use super::sampler::precedes_purge;
 use crate::admission::Resources;
 use crate::cache::TableState;
 
@@ -95,7 +96,10 @@ impl Traffic {
     ) {
         let options = &self.resources.options;
         self.counters[usize::from(answer.membership.is_some())].increment(1);
-        if spec.recall_target.is_none() || options.monitor_cpu_share == 0.0 {
+        if spec.recall_target.is_none()
+            || options.monitor_cpu_share == 0.0
+            || precedes_purge(table, snapshot)
+        {
             return;
         }
         let mut tables = self.tables.lock();

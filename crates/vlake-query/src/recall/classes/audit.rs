@@ -17,7 +17,7 @@ use crate::recall::RecallMonitor;
 use crate::search::traffic::{LiveQuery, MAX_ADMITTED_QUERY_COUNT, TrafficReport};
 
 /// A stratum fails if the mean of its last audits, in any of these numbers, lies too far below the target.
-const WINDOW_SIZES: [usize; 3] = [16, 64, 256];
+const WINDOW_SIZES: [usize; 4] = [16, 64, 256, 1024];
 /// That is this many standard errors. Windows are tested after each audit, and a false alarm is costly.
 const MAX_ERROR_COUNT: f64 = 4.0;
 /// The standard deviation of one query's recall in an outer stratum.
@@ -160,27 +160,12 @@ impl Learner {
         bursts
     }
 
-    /// Returns the first of `queries` that is not near-identical to a sample of its stratum, so that a popular query
-    /// counts once. Copies of the popular queries themselves are all audited.
-    fn select_new_query(
-        &self,
-        metric: Metric,
-        membership: Membership,
-        queries: Vec<LiveQuery>,
-    ) -> Option<LiveQuery> {
-        let samples = self
-            .measured
-            .samples
-            .get(&membership)
-            .into_iter()
-            .flatten()
-            .filter(|_| membership.stratum.is_some());
-        let vectors =
-            Vec::from_iter(samples.map(|sample| normalize_query(metric, &sample.truth.vector)));
-        queries.into_iter().find(|query| {
-            let vector = normalize_query(metric, &query.vector);
-            !vectors.iter().any(|other| self.measured.classes.are_copies(other, &vector))
-        })
+    /// The index of the sample of the stratum that is near-identical to `vector`.
+    fn find_copy(&self, metric: Metric, membership: Membership, vector: &[f32]) -> Option<usize> {
+        let (vector, classes) = (normalize_query(metric, vector), &self.measured.classes);
+        let mut samples = self.measured.samples.get(&membership)?.iter();
+        samples
+            .position(|it| classes.are_copies(&normalize_query(metric, &it.truth.vector), &vector))
     }
 }
 
@@ -235,9 +220,10 @@ impl RecallMonitor {
         };
         let metric = measurer.view.snapshot.get_settings().metric;
         let Some((reported, queries)) = selected else { return Ok(()) };
-        let Some(query) = learner.select_new_query(metric, reported, queries.clone()) else {
-            return Ok(());
-        };
+        // Repeated queries are audited if there are no others, because new rows can lower their recall too.
+        let new_query =
+            queries.iter().find(|it| learner.find_copy(metric, reported, &it.vector).is_none());
+        let Some(query) = new_query.or(queries.first()).cloned() else { return Ok(()) };
         if queries.len() > 1 {
             let others = queries.into_iter().filter(|it| it.vector != query.vector).collect();
             learning.inbox.lock().audit_queries.entry(reported).or_insert(others);
@@ -253,6 +239,9 @@ impl RecallMonitor {
             return Ok(());
         };
         let is_current = measurer.view.snapshot.get_purge().map(|it| it.snapshot) == purge;
+        // A popular query replaces its earlier copy, so that it counts once in a curve.
+        let replaced_index =
+            learner.find_copy(metric, membership, &sample.truth.vector).unwrap_or(0);
         // The next generation is then measured on recent queries, and on recent rows.
         if let Some(samples) = learner
             .measured
@@ -260,7 +249,7 @@ impl RecallMonitor {
             .get_mut(&membership)
             .filter(|_| is_current && membership.stratum.is_some())
         {
-            samples.remove(0);
+            samples.remove(replaced_index);
             samples.push(sample);
         }
         let has_failed = learner.audits.record_recall(membership, recall);
@@ -287,9 +276,12 @@ mod tests {
     fn lower_recall_fails_after_fewer_audits() {
         let count_audits = |recall| {
             let mut history = AuditHistory::default();
-            (1..1000).find(|_| history.record_recall(STRATUM, recall))
+            (1..2000).find(|_| history.record_recall(STRATUM, recall))
         };
-        assert_eq!([0.8, 0.9, 0.93, 0.96].map(count_audits), [Some(16), Some(64), Some(256), None]);
+        assert_eq!(
+            [0.8, 0.9, 0.93, 0.95, 0.96].map(count_audits),
+            [Some(16), Some(64), Some(256), Some(1024), None]
+        );
     }
 
     #[test]

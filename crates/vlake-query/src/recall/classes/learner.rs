@@ -13,7 +13,7 @@ use vlake_index::{
 use vlake_table::TestQuery;
 
 use super::audit::AuditHistory;
-use super::measurer::{Measurer, QueryRecalls, Sample};
+use super::measurer::{MAX_ROW_GROWTH, Measurer, QueryRecalls, Sample};
 use super::pool::{Pool, PoolEntry};
 use super::stored::{MeasuredClasses, read_classes, write_classes};
 use crate::search::traffic::LiveQuery;
@@ -133,8 +133,17 @@ impl Learner {
         Ok(())
     }
 
-    /// Measures and commits one stratum, or else some popular queries. Returns whether there was anything to do.
+    /// Measures and commits all classes if rows were added, or else one stratum, or else some popular queries. Returns whether there was anything to do.
     pub async fn run_step(&mut self, measurer: &Measurer) -> Result<bool> {
+        let generation = &measurer.index.generation;
+        if self.measured.classes.classes.is_empty() {
+            self.measured.row_count = generation.count_encoded_rows();
+        } else if generation.has_outgrown_classes(MAX_ROW_GROWTH) {
+            self.measured = self.measure_classes_again(measurer).await?;
+            self.audits.changed_snapshot = self.commit_classes(measurer).await?;
+            self.update_pool(measurer, |pool, classes| pool.classify_entries(classes, 0)).await;
+            return Ok(true);
+        }
         loop {
             if let Some((membership, indexes)) = self.find_full_stratum(measurer) {
                 let measured = self.measure_entries(measurer, &indexes).await?;
@@ -285,6 +294,40 @@ impl Learner {
         Ok(snapshot)
     }
 
+    /// Returns the classes with the curves that their samples have on the index of `measurer`.
+    async fn measure_classes_again(&self, measurer: &Measurer) -> Result<MeasuredClasses> {
+        let mut current = MeasuredClasses {
+            classes: self.measured.classes.clone(),
+            row_count: measurer.index.generation.count_encoded_rows(),
+            samples: BTreeMap::new(),
+        };
+        for class in &mut current.classes.classes {
+            class.measured_queries.clear();
+            class.strata.iter_mut().for_each(|stratum| stratum.curve = RecallCurve::default());
+        }
+        for (&membership, samples) in &self.measured.samples {
+            let measured = measurer.measure_samples(samples.clone()).await?;
+            match membership.stratum {
+                Some(stratum) if measured.len() >= MIN_CARRIED_QUERY_COUNT => {
+                    current.set_stratum(membership, measured);
+                    // The samples of an outer stratum were hard for an earlier model, and some are easy for this one.
+                    if stratum > 0 {
+                        let previous =
+                            &self.measured.classes.classes[membership.class].strata[stratum].curve;
+                        current.classes.classes[membership.class].strata[stratum]
+                            .curve
+                            .limit_to(previous);
+                    }
+                }
+                Some(_) => {}
+                None => measured.into_iter().for_each(|(sample, recalls)| {
+                    current.add_popular_query(measurer, membership.class, sample, &recalls)
+                }),
+            }
+        }
+        Ok(current)
+    }
+
     /// Measures all samples on the generation of `build_id`, and stores its classes.
     pub async fn carry_to_build(
         &mut self,
@@ -294,32 +337,7 @@ impl Learner {
         if self.measured.classes.classes.is_empty() {
             return Ok(None);
         }
-        let mut carried =
-            MeasuredClasses { classes: self.measured.classes.clone(), samples: BTreeMap::new() };
-        for class in &mut carried.classes.classes {
-            class.measured_queries.clear();
-            class.strata.iter_mut().for_each(|stratum| stratum.curve = RecallCurve::default());
-        }
-        for (&membership, samples) in &self.measured.samples {
-            let measured = pending.measure_samples(samples.clone()).await?;
-            match membership.stratum {
-                Some(stratum) if measured.len() >= MIN_CARRIED_QUERY_COUNT => {
-                    carried.set_stratum(membership, measured);
-                    // The samples of an outer stratum were hard for an earlier model, and some are easy for this one.
-                    if stratum > 0 {
-                        let previous =
-                            &self.measured.classes.classes[membership.class].strata[stratum].curve;
-                        carried.classes.classes[membership.class].strata[stratum]
-                            .curve
-                            .limit_to(previous);
-                    }
-                }
-                Some(_) => {}
-                None => measured.into_iter().for_each(|(sample, recalls)| {
-                    carried.add_popular_query(pending, membership.class, sample, &recalls)
-                }),
-            }
-        }
+        let carried = self.measure_classes_again(pending).await?;
         let snapshot = &pending.view.snapshot;
         let classes =
             write_classes(pending, &carried, |kind| snapshot.create_build_path(build_id, kind))

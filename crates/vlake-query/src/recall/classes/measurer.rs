@@ -25,8 +25,8 @@ use crate::search::{
 const MIN_REFERENCE_EFFORT: f32 = 2.0;
 /// The effort of the search that measures a query's features.
 const OBSERVATION_EFFORT: f32 = 1.0;
-/// A query's neighbors are searched again when the table has this times the rows.
-const MAX_ROW_GROWTH: f64 = 1.1;
+/// The classes are measured again, with new reference searches, when the index has this times the rows.
+pub(super) const MAX_ROW_GROWTH: f64 = 1.02;
 
 pub(super) type QueryRecalls = [f64; CURVE_EFFORTS.len()];
 
@@ -213,10 +213,11 @@ impl Measurer {
             .retain_indexed_rows(std::slice::from_mut(&mut sample.truth))
             .await?;
         let (row_count, spare_count) =
-            (self.view.snapshot.get_row_count(), PROMISED_K.max(sample.k / 4));
+            (self.index.generation.count_encoded_rows(), PROMISED_K.max(sample.k / 4));
         // The spare rows have shown that no nearer one is missing, so some of them must be left.
         if sample.truth.has_neighbors(sample.k + spare_count / 2)
-            && row_count as f64 <= MAX_ROW_GROWTH * sample.reference_row_count as f64
+            && (1.0..=MAX_ROW_GROWTH)
+                .contains(&(row_count as f64 / sample.reference_row_count as f64))
         {
             return Ok(());
         }

@@ -5,18 +5,19 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use vlake_catalog::{ClassSummary, LearnedClasses, ObjectKind, ObjectRef};
-use vlake_core::envelope::Format;
 use vlake_core::{Error, Result};
-use vlake_index::{Membership, PROMISED_RECALL, TrafficClass, TrafficClasses};
+use vlake_index::{
+    CLASS_SAMPLES_FORMAT, Membership, PROMISED_RECALL, TrafficClass, TrafficClasses,
+};
 use vlake_storage::is_damaged_or_unreadable;
 
 use super::measurer::{Measurer, Sample};
 
-const SAMPLES_FORMAT: Format = Format { name: "class samples", magic: *b"VLCS", version: 1 };
-
 #[derive(Clone, Default)]
 pub(super) struct MeasuredClasses {
     pub classes: TrafficClasses,
+    /// See [`LearnedClasses::measured_row_count`]. It is 0 until a curve is measured.
+    pub row_count: u64,
     /// The queries on which each stratum was measured, or newer ones from its audits. Oldest first.
     pub samples: BTreeMap<Membership, Vec<Sample>>,
 }
@@ -27,12 +28,14 @@ pub(super) async fn read_classes(measurer: &Measurer) -> Result<MeasuredClasses>
     let classes = index.load_classes(&context).await?.filter(|it| !it.classes.is_empty());
     let Some((classes, stored)) = classes.zip(index.generation.calibration.classes.as_ref()) else {
         let classes = TrafficClasses::new(&*index.load_model(&context).await?);
-        return Ok(MeasuredClasses { classes, samples: BTreeMap::new() });
+        return Ok(MeasuredClasses { classes, ..MeasuredClasses::default() });
     };
     let read_samples = async {
         let bytes = index.loader.get_store().get(&stored.samples.path).await?;
         context
-            .compute(move || SAMPLES_FORMAT.decode::<BTreeMap<Membership, Vec<Sample>>>(&bytes))
+            .compute(move || {
+                CLASS_SAMPLES_FORMAT.decode::<BTreeMap<Membership, Vec<Sample>>>(&bytes)
+            })
             .await
     };
     let ignore_damage = |error: Error| {
@@ -45,7 +48,11 @@ pub(super) async fn read_classes(measurer: &Measurer) -> Result<MeasuredClasses>
             .get(*class)
             .is_some_and(|class| stratum.is_none_or(|index| index < class.strata.len()))
     });
-    Ok(MeasuredClasses { classes: TrafficClasses::clone(&classes), samples })
+    Ok(MeasuredClasses {
+        classes: TrafficClasses::clone(&classes),
+        row_count: stored.measured_row_count,
+        samples,
+    })
 }
 
 pub(super) async fn write_classes(
@@ -55,8 +62,9 @@ pub(super) async fn write_classes(
 ) -> Result<LearnedClasses> {
     let summaries =
         measured.classes.classes.iter().enumerate().filter_map(summarize_class).collect();
-    let measured = measured.clone();
-    let encode = move || (measured.classes.encode(), SAMPLES_FORMAT.encode(&measured.samples));
+    let (measured_row_count, measured) = (measured.row_count, measured.clone());
+    let encode =
+        move || (measured.classes.encode(), CLASS_SAMPLES_FORMAT.encode(&measured.samples));
     let (classes, samples) = measurer.create_context().compute(encode).await;
     let write_object = |path: Arc<str>, bytes: Bytes| async move {
         let size_bytes = bytes.len() as u64;
@@ -72,7 +80,7 @@ pub(super) async fn write_classes(
         write_object(create_path(ObjectKind::Classes), classes),
         write_object(create_path(ObjectKind::ClassSamples), samples)
     )?;
-    Ok(LearnedClasses { classes, samples, summaries })
+    Ok(LearnedClasses { classes, samples, summaries, measured_row_count })
 }
 
 /// Returns `None` for a class without an enabled stratum.
