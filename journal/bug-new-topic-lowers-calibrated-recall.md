@@ -1,4 +1,4 @@
-# Rows of a new topic lower the recall of the calibrated path (open)
+# Rows of a new topic lower the recall of the calibrated path (fixed)
 
 - **Found by** an independent tester of the search paths (a model).
 - **Symptom.** A table of 100,000 x 64 measures ordinary queries, and queries on a topic that it has no rows for. Then 15% more rows arrive, all on that topic, which starts no rebuild.
@@ -8,3 +8,5 @@
   The audits disable a stratum below 0.94 at best, so they accept a recall between that and the promised 0.95 for any length of time.
 - **No fix was tried.** The curves could be measured again when the table has grown, or the audits could raise the effort before they disable a stratum.
 - **Test.** `queries_on_a_new_topic_keep_their_recall_when_its_rows_arrive` in `vlake-node`, an expected failure.
+
+**Fix.** The classes are measured again after 2% of growth, and searches are conservative from 5% until that is done. The audits also have a window of 1,024. Its test is no longer an expected failure.

@@ -1,4 +1,4 @@
-# Paging with `id NOT IN` loses recall on the calibrated path (open)
+# Paging with `id NOT IN` loses recall on the calibrated path (fixed)
 
 - **Found by** an independent tester of the search paths (a model).
 - **Symptom.** A table of 200,000 x 64 has measured searches with a filter that 90% of its rows match. Then 400 cross-modal queries page by excluding the ids of their earlier results.
@@ -7,3 +7,5 @@
   [the same bug of the conservative path](bug-not-in-paging-loses-recall.md), and the stratum's effort was not measured on that.
 - **No fix was tried.** A search that excludes ids could stay conservative, or get classes of its own.
 - **Test.** `pages_that_exclude_earlier_results_keep_their_recall` in `vlake-node`, an expected failure.
+
+**Fix.** A filter that excludes several single values takes the conservative path. Its test is no longer an expected failure.

@@ -67,7 +67,7 @@ A search takes the *calibrated* path, the rank rule with the common checks, only
 | Audits | The same number of live queries from each stratum, within the monitor's budget. A stratum that fails is disabled, and is then learned again like a new one. So is one whose share of the distinct queries jumps |
 | Generations | The calibration of a pending generation measures each curve again on the stored samples |
 | Purge | Its generation starts without classes, and every node drops its samples |
-| Filters | The share and the skew of the matches are features. A filter of over 2,048 bytes stays conservative |
+| Filters | The share and the skew of the matches are features. A filter that excludes single values, or has over 2,048 bytes, stays conservative |
 | `dot` | Classes work on normalized queries. While the list of outlying clusters is full, searches stay conservative, until runs list their longest rows |
 | API | `search_path` and `recall_target` in a search; `search_path`, `query_class` and `elapsed_ms` in `stats`; `POST /calibrate` passes sample queries to the same learner |
 
@@ -95,6 +95,7 @@ From 60,000 to 600,000 rows, the scanned rows grow by 1.34 (stored-like) and 2.5
 - **Learning at background priority took 31 s for one stratum on a busy machine.** It now competes with searches from half of the first threshold on.
 - **I took the audits for enough between rebuilds.** An independent tester (a model) appended 15% rows of a new topic, and got 0.936, which the audits' last threshold of 0.94 hardly catches.
   And repeated queries were never audited again, and stayed at 0.834. Curves now expire with the index's growth, there is a window of 1,024 audits, and repeated queries are audited when no others arrive.
+- Paging with `id NOT IN` got 0.944 in a class that other filters had taught. Such filters are now conservative. Deleted neighbors have the same effect, so they double the effort. The cost of that on the live job, which deletes results, is not measured.
 - The same tester found that a search by id on a snapshot before a purge stored the erased vector as a sample, and that `verify` did not read the samples.
 
 ## What remains
@@ -108,4 +109,5 @@ From 60,000 to 600,000 rows, the scanned rows grow by 1.34 (stored-like) and 2.5
 6. Ground truth costs 224 conservative searches for each stratum, again after each 2% of growth. At billions of rows it needs one shared pass. A table that grows by 5% faster than it is measured stays conservative.
 7. A purge drops the classes. They could serve until new ones are learned. Classes are never retired, and an outer stratum's curve only falls from one measurement to the next.
 8. The CPU share counts searches on their coordinator, so it is too weak for a sharded table. Learning starts for a whole table, not for each stratum by its cost.
-9. The conservative path still has all its constants, including the three checks that no test needs. A search near 200,000 copies of a vector is still slow.
+9. Classes and their fit [reserve no memory](bug-query-classes-exceed-memory-limit.md).
+10. The conservative path still has all its constants, including the three checks that no test needs. A search near 200,000 copies of a vector is still slow.

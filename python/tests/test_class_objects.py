@@ -8,12 +8,6 @@ DIMENSION = 32
 ROW_COUNT = 20_000
 
 
-def mark_open_bug(name):
-    """Only `pytest.fail` is the expected failure, so a failed precondition is reported."""
-    reason = f"journal/bug-{name}.md"
-    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
-
-
 @pytest.fixture
 def vectors():
     """The rows of the table, followed by its sample queries."""
@@ -29,7 +23,6 @@ def table(create_table, vectors):
     return table
 
 
-@mark_open_bug("verify-skips-class-samples")
 def test_verify_names_damaged_class_samples(table, store, url):
     name = table.get_status().name
     for path in (store / name).rglob("*.class-samples"):
@@ -41,7 +34,6 @@ def test_verify_names_damaged_class_samples(table, store, url):
         pytest.fail(f"the damaged object is not among the problems {problems}")
 
 
-@mark_open_bug("pinned-search-stores-purged-vector")
 def test_search_by_id_on_an_earlier_snapshot_stores_no_purged_vector(table, vectors, store, url):
     status, purged_ids = table.get_status(), range(200)
     table.delete(purged_ids)

@@ -35,7 +35,8 @@ pub use search::{
     Calibration, Estimate, MAX_AMBIGUOUS_ROW_COUNT, MIN_EFFORT, Matches, MissingSections,
     PROMISED_K, PROMISED_RECALL, Part, Probe, Query, Refine, Round, RoundFilter, RoundResult,
     RowOptions, Rows, Search, Selection, StopParameters, TARGET_RECALL, Trial, WorkCounts,
-    compute_max_uncovered_distance, compute_min_effort, list_unresolved_rows,
+    compute_max_uncovered_distance, compute_min_effort, excludes_listed_values,
+    list_unresolved_rows,
 };
 
 pub type ClusterId = u32;

@@ -27,9 +27,7 @@ async fn append_without_rebuild(table: &mut TestTable, rows: &Vectors) {
     assert!(status.generation == generation && status.rebuild.is_none(), "a rebuild has begun");
 }
 
-/// An open bug: see journal/bug-new-topic-lowers-calibrated-recall.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "new topic, Cosine: recall")]
 async fn queries_on_a_new_topic_keep_their_recall_when_its_rows_arrive() {
     let generator = Generator::new(61, DIMENSION);
     let rows = generator.generate_rows(Stream::Base, 0..ROW_COUNT);
@@ -46,9 +44,7 @@ async fn queries_on_a_new_topic_keep_their_recall_when_its_rows_arrive() {
     table.check_recall("new topic", &queries, 10).await;
 }
 
-/// An open bug: see journal/bug-repeated-queries-are-not-audited.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "after the audits")]
 async fn audits_notice_new_rows_that_repeated_queries_miss() {
     const ALIGNED_ROW_COUNT: usize = 10;
     const REPEATED_QUERY_COUNT: usize = 100;
@@ -79,9 +75,7 @@ async fn audits_notice_new_rows_that_repeated_queries_miss() {
     table.check_recall("after the audits", &repeated, 10).await;
 }
 
-/// An open bug: see journal/bug-paging-loses-calibrated-recall.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "is below 0.95")]
 async fn pages_that_exclude_earlier_results_keep_their_recall() {
     let generator = Generator::new(62, DIMENSION);
     let rows = generator.generate_rows(Stream::Base, 0..ROW_COUNT);

@@ -295,30 +295,23 @@ async fn rare_concepts_keep_their_recall_beside_calibrated_traffic() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn audits_notice_new_rows_that_the_calibrated_path_misses() {
+async fn audits_notice_queries_whose_neighbors_the_calibrated_path_misses() {
     const ALIGNED_ROW_COUNT: usize = 10;
-    /// Their rows are too few to make the table measure its classes again.
-    const QUERY_COUNT: usize = 190;
+    const QUERY_COUNT: usize = 1000;
     let generator = Generator::new(51, DIMENSION);
-    let mut table = create_table(Metric::Cosine, &generator).await;
-    calibrate_streams(&table, &generator).await;
-    // Each of these queries gets results in unrelated clusters.
+    // Each of these queries has results in unrelated clusters.
     let queries = generator.generate_rows(Stream::CrossModalQuery, 10_000..10_000 + QUERY_COUNT);
     let offsets = normalize_rows(&queries - &queries.mean_axis(Axis(0)).unwrap());
-    let offsets = offsets.select(
-        Axis(0),
-        &Vec::from_iter((0..QUERY_COUNT * ALIGNED_ROW_COUNT).map(|index| index % QUERY_COUNT)),
-    );
-    table
-        .append(
-            &(generator.generate_rows(Stream::Base, ROW_COUNT..ROW_COUNT + offsets.nrows())
-                + offsets * 0.8),
-        )
-        .await;
-    table.wait_until(|status| status.uncovered_row_count == 0).await;
+    let mut rows = generator.generate_rows(Stream::Base, 0..ROW_COUNT);
+    for index in 0..QUERY_COUNT * ALIGNED_ROW_COUNT {
+        let row = index * (ROW_COUNT / QUERY_COUNT / ALIGNED_ROW_COUNT);
+        rows.row_mut(row).scaled_add(0.8, &offsets.row(index % QUERY_COUNT));
+    }
+    let table = TestTable::build_with_default_monitor(Metric::Cosine, rows).await;
+    calibrate_streams(&table, &generator).await;
     let measurement = table.measure_recall("before the audits", &queries, 10).await;
     assert!(!measurement.keeps_promise(), "{measurement}");
-    table.send_load(&queries, 2500 * LOAD_INTERVAL).await;
+    table.send_load(&queries, 1000 * LOAD_INTERVAL).await;
     table.check_recall("after the audits", &queries, 10).await;
 }
 

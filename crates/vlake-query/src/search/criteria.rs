@@ -9,7 +9,7 @@ use vlake_api::{MAX_RECALL_TARGET, MIN_RECALL_TARGET, SearchPath};
 use vlake_catalog::Snapshot;
 use vlake_core::{Error, Result};
 use vlake_filter::{Attribute, Filter, encode_row, read_row};
-use vlake_index::PROMISED_RECALL;
+use vlake_index::{PROMISED_RECALL, excludes_listed_values};
 use vlake_table::Selection;
 
 use crate::admission::Context;
@@ -85,10 +85,12 @@ impl Criteria {
     pub fn bind(&self, snapshot: &Snapshot) -> Result<SearchSpec> {
         let selection =
             bind_selection(snapshot, self.filter.as_ref(), self.returns_attributes(snapshot))?;
+        let is_paging = selection.get_filter().is_some_and(|it| excludes_listed_values(it));
+        let recall_target = self.recall_target.filter(|_| !is_paging);
         Ok(SearchSpec {
             k: self.k,
             selection,
-            recall_target: self.recall_target,
+            recall_target,
             filter_text: self.filter_text.clone(),
         })
     }

@@ -15,6 +15,10 @@ use crate::search::round::Round;
 /// A round after the second runs only if a target exceeds the work so far by this share.
 pub(super) const MIN_GROWTH: f32 = 1.4;
 
+/// Few of a stratum's samples lie among deleted rows, where the rows that earlier searches have missed stay behind. With
+/// `k` such rows, a search gets this times its effort, and at least that for which the rank rule was fitted.
+const HIDDEN_EFFORT_FACTOR: f32 = 2.0;
+
 /// An admitted search whose features have not been classified yet.
 pub(super) struct PendingAdmission {
     classes: Arc<TrafficClasses>,
@@ -89,7 +93,7 @@ impl Search<'_> {
         let score = pending.classes.classes[class]
             .score_features(&self.attempt.features)
             .max(pending.vector_score);
-        let Some(admission) =
+        let Some(mut admission) =
             classify_query(&pending.classes, class, score, &pending.vector, pending.recall_target)
         else {
             query.set_scale(1.0);
@@ -104,6 +108,9 @@ impl Search<'_> {
             *self = Self { discarded_work: self.get_work(), ..search };
             return self.plan_round(query);
         };
+        if self.count_hidden_rows() >= self.attempt.rule.k {
+            admission.effort = (HIDDEN_EFFORT_FACTOR * admission.effort).max(crate::MIN_EFFORT);
+        }
         let used_effort = self.attempt.rule.effort.0;
         self.apply_admission(Admission { effort: admission.effort.max(used_effort), ..admission });
         (admission.effort > used_effort).then(|| self.plan_wide_round(query, 0.0)).flatten()

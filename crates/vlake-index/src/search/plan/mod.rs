@@ -34,6 +34,7 @@ use self::calibrated::PendingAdmission;
 use self::common_checks::MEAN_DEVIATION_COUNT;
 use self::conservative::Opening;
 use self::filtered::FilterState;
+pub use self::filtered::excludes_listed_values;
 use self::findings::Findings;
 pub(super) use self::parameters::ByDistribution;
 pub use self::parameters::StopParameters;
