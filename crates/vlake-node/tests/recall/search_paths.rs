@@ -370,3 +370,16 @@ async fn calibrate_refuses_invalid_requests() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn grown_table_is_conservative_until_its_traffic_has_it_measured_again() {
+    let generator = Generator::new(55, DIMENSION);
+    let mut table = create_table(Metric::Cosine, &generator).await;
+    calibrate_streams(&table, &generator).await;
+    table.append(&generator.generate_rows(Stream::Base, ROW_COUNT..ROW_COUNT * 11 / 10)).await;
+    let generation = table.wait_until(|status| status.uncovered_row_count == 0).await.generation;
+    assert!(measure_streams(&table, &generator).await.iter().all(|it| it.calibrated_share == 0.0));
+    table.send_load(&generate_load(&generator), LOAD_INTERVAL).await;
+    check_streams_are_calibrated(&table, &generator).await;
+    assert_eq!(table.node.get_table_status("t").await.unwrap().generation, generation);
+}
