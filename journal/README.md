@@ -15,6 +15,14 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Removing files](file-removal.md)
 - [Following Delta and Iceberg tables](lake-sync.md)
 - [Purge](purge.md)
+- [Format version 4: tagged fields and one upgrade](format-4.md)
+- [Activation of tables, and the automatic upgrade](activation.md)
+- [The committer's role moves with the log](committer-hand-over.md)
+- [Writers that cannot reach each other share log entries](commit-helping.md)
+- [The store requests of an append](append-request-chain.md)
+- [Binding a table to its source](source-binding.md)
+- [Loads in the log](loads.md)
+- [Cache leases](cache-leases.md)
 
 ## Stores and data files
 
@@ -29,6 +37,9 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Write admission by the committer](write-admission-by-the-committer.md)
 - [Reading `columns`](column-reads.md)
 - [Files from a data lake](lake-directories.md)
+- [What a node checks of an S3-compatible server, and how it adapts](store-check.md)
+- [A file's identity is never guessed](file-identity.md)
+- [The metadata of stored Parquet files](parquet-metadata.md)
 
 ## The index and its search
 
@@ -55,6 +66,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Recall and cost of filtered searches](filtered-search.md)
 - [The types of attributes](attribute-types.md)
 - [The id index](id-index.md)
+- [Two search paths](search-paths.md)
 
 ## Building the index
 
@@ -89,6 +101,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Choosing between replicas, and the tail of a search that fans out](replica-choice.md)
 - [Overload of a cluster that fans out](fan-out-overload.md)
 - [One peer limit and one retry budget](peer-limit.md)
+- [A node on cores that other processes saturate](starved-nodes.md)
 
 ## Clients
 
@@ -108,4 +121,4 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 ## Bugs
 
 Each file `bug-NAME.md` says who found one bug, how it showed, its cause, its fix with the cost, and its test. The
-[README](../README.md#known-issues) lists the open ones.
+[manual](../docs/known-issues.md) lists the open ones.
