@@ -40,6 +40,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [What a node checks of an S3-compatible server, and how it adapts](store-check.md)
 - [A file's identity is never guessed](file-identity.md)
 - [The metadata of stored Parquet files](parquet-metadata.md)
+- [A filter on an attribute that no file has](absent-attributes.md)
 
 ## The index and its search
 
@@ -67,6 +68,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [The types of attributes](attribute-types.md)
 - [The id index](id-index.md)
 - [Two search paths](search-paths.md)
+- [Filters with long lists](list-filters.md)
 
 ## Building the index
 
@@ -111,6 +113,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 
 ## Tests and measurements
 
+- [CI in concurrent jobs](concurrent-ci.md)
 - [Tests that were weakened, and their state](weakened-tests.md)
 - [Deterministic simulation](simulation.md)
 - [The black-box history check](history-check.md)
