@@ -1,0 +1,30 @@
+# CI in concurrent jobs
+
+**Problem.** `.ci/run` took 33 minutes on 32 cores. It processed the dependencies three times, built the workspace again for the wheel, and ran
+50 test executables one after another, so each one's slowest test left the other cores idle.
+
+| Option | Verdict |
+| --- | --- |
+| nextest with test groups | Used only to time the tests. It bypasses the two process-local limits on concurrency, gives no test its own cores, and is not the README's command |
+| Fixed groups on fixed cores, as a review proposed | Not built: the shares would need tuning for each core count |
+| `cargo test --workspace` with one target selector for each job, from a queue, on equal shares of the cores | Chosen. The targets come from `cargo metadata`, so a new one cannot be missed |
+
+| Change | Gain by itself |
+| --- | --- |
+| The wheel's build has the tests' features, and is not stripped | 6 s in place of a second build of the workspace, which took 4 minutes on a busy machine. Two features differed |
+| Lints and installations overlap the build | They take 287 and 115 s, and add 26 s to a build of 255 s |
+| Own types in place of the `iceberg` crate | 390 crates in place of 468. The time was not measured by itself |
+| Concurrent jobs | About 410 s for jobs whose times add up to about 1,900 s |
+
+A fresh clone then took 698 s on 32 cores, with the tests on Ceph that are new.
+
+**What failed.** The first version gave every job four cores, and ran all in one queue. It ran once, on a machine whose disk and other cores were busy with compilers.
+
+- The history check on MinIO had four writes with 503. Each met a stall of MinIO of 0.9 to 1.6 s, of which the run had 169.
+- The one on Ceph had three searches with 503, and a median call of 100 ms: four nodes, Ceph and the checker shared four cores.
+
+Before, those checks had had the whole machine. Putting MinIO's drives in memory would have removed its stalls, but changes the test. So the history checks now
+run first, on eight cores each, beside tests that use no disk. Their seeds, workloads and limits are unchanged.
+
+**Not shown.** `.ci/run` has not run on two cores. It then runs its jobs one after another, but the checks on MinIO and Ceph will probably be short of CPU.
+The [check on a directory](starved-nodes.md) passes there.
