@@ -97,8 +97,8 @@ From 60,000 to 600,000 rows, the scanned rows grow by 1.34 (stored-like) and 2.5
   And repeated queries were never audited again, and stayed at 0.834. Curves now expire with the index's growth, there is a window of 1,024 audits, and repeated queries are audited when no others arrive.
 - Paging with `id NOT IN` got 0.944 in a class that other filters had taught. Such filters are now conservative. Deleted neighbors have the same effect, so they double the effort. The cost of that on the live job, which deletes results, is not measured.
 - The same tester found that a search by id on a snapshot before a purge stored the erased vector as a sample, and that `verify` did not read the samples.
-- **`stats` now has fields that are not numbers.** The reproduction of [the emptied table's low recall](bug-low-recall-after-rebuild-of-emptied-table.md) averages all of them, and so
-  stops with a type error. A copy that skips them gets 0.997, and `short_rows_under_a_model_that_was_trained_without_rows` tests the case.
+- **`stats` now has fields that are not numbers.** The reproductions of [the emptied table's low recall](bug-low-recall-after-rebuild-of-emptied-table.md) and of the missing rebuild
+  after all files were replaced average all of them, and so stop with a type error. Copies that skip those fields pass.
 
 ## What remains
 
