@@ -73,7 +73,7 @@ A search takes the *calibrated* path, the rank rule with the common checks, only
 
 ## Step 2: measurements
 
-The live job on 30M x 64 with 8 cores, in alternating runs on an idle machine. The command is in the manual. They predate the fixes of the next section.
+The live job on 30M x 64 with 8 cores, in alternating runs on an idle machine. They had warm-ups of 60 s (081f52b: 10 s), and predate the fixes of the next section.
 
 | Seed | Distinct queries a class | 081f52b, peak/s | Two paths, peak/s | Recall | Cross-modal recall | Searches a CPU second, 081f52b | Two paths |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -84,6 +84,9 @@ The live job on 30M x 64 with 8 cores, in alternating runs on an idle machine. T
 That is 0.82 of 081f52b, where c75ed3f had 266 a second in an earlier measurement. In the second run, the 15 s at the peak had 4% refused, around a publication.
 At 1,000 searches a second, the stored-like class had its first stratum after 5 to 7 s, the cross-modal one after 15 to 17 s, and both had two after 30 to 31 s. Of the first
 60,000 searches, 2,964 to 3,557 got no answer.
+
+After those fixes (cb806241, seed 5207), the peaks were 6,750, 6,750 and 7,500, against 12,000, 9,500 and 9,500 for 081f52b: 0.71 at the median. Seed and warm-up differ too, so that is
+not the cost of the fixes by themselves. One run had a search of 2.8 s.
 
 From 60,000 to 600,000 rows, the scanned rows grow by 1.34 (stored-like) and 2.5 (cross-modal). On the conservative path they grow by 2.35 and 8.3. A test asserts 1.6 and 3.2.
 
@@ -102,7 +105,7 @@ From 60,000 to 600,000 rows, the scanned rows grow by 1.34 (stored-like) and 2.5
 
 ## What remains
 
-1. The missing fifth of the speed. It is not profiled. Candidates: the 0.1 to 0.2% conservative searches of 40 ms, the common checks (1.4x in the prototype), measuring all samples for each
+1. The missing 29% of the speed. It is not profiled. Candidates: the 0.1 to 0.2% conservative searches of 40 ms, the common checks (1.4x in the prototype), measuring all samples for each
    generation (35 s on a saturated node, which delays the publication), and the monitor, whose reference searches have 16 times the effort and measure only the conservative path.
 2. Not measured: 3M x 768, real embeddings, peaks held for 60 s, the cost of filters and of a large `k`, a sharded table's speed, and the others' p99 beside costly searches.
 3. The recall tests and scripts do not run in a second mode with all strata enabled. Only rare concepts at 192 dimensions have such a test.
