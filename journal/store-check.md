@@ -66,3 +66,8 @@ So there are 32 objects. A node starts at the one that its random writer id sele
 ## Tests
 
 `crates/vlake-storage/tests/s3_servers.rs` has a server with each deviation.
+
+## A leftover object
+
+`minio_keeps_the_contract` once found the object of the first race after the check had deleted it. The first put on MinIO waits for the trials of the pools, so it was hedged, and the losing
+attempt's completion, which is never cancelled, arrived after the delete. The object's seeded name showed which check had written it. Conditional puts below `_checks/` are no longer hedged.

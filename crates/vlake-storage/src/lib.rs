@@ -42,6 +42,9 @@ async fn run_blocking<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'stati
     join_task(tokio::task::spawn_blocking(job)).await
 }
 
+/// The directory of the temporary objects with which a node tests its store.
+const CHECK_PREFIX: &str = "_checks/";
+
 async fn join_task<T>(task: tokio::task::JoinHandle<T>) -> T {
     match task.await {
         Ok(output) => output,

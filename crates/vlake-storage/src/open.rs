@@ -13,7 +13,7 @@ use vlake_core::{Environment, Error, Result};
 use crate::directory::DirectoryStore;
 use crate::limiter::TransientFailure;
 use crate::s3::{S3Store, record_failed_race};
-use crate::{PutOutcome, S3Options, Store};
+use crate::{CHECK_PREFIX, PutOutcome, S3Options, Store};
 
 const RACING_WRITER_COUNT: u8 = 4;
 /// A MinIO server that has restarted throttles all writes for about 15 s.
@@ -115,7 +115,7 @@ pub async fn check_put_if_absent(store: &dyn Store, environment: &Environment) -
 }
 
 async fn run_racing_puts(store: &dyn Store, environment: &Environment) -> Result<()> {
-    let path = format!("_checks/{:032x}", environment.generate_id());
+    let path = format!("{CHECK_PREFIX}{:032x}", environment.generate_id());
     let put = |writer: u8| store.put_if_absent(&path, Bytes::from(vec![writer]));
     let outcomes = try_join_all((0..RACING_WRITER_COUNT).map(put)).await?;
     let content = store.get(&path).await?;

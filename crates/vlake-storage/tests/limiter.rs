@@ -191,7 +191,7 @@ async fn throttled_part_does_not_repeat_the_other_parts_of_a_put() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_the_conditional_put_of_a_commit_is_not_hedged() {
+async fn conditional_put_of_a_commit_is_not_hedged() {
     let fixture = Fixture::new().await;
     for (class, expected) in
         [(StoreClass::Commit, PutOutcome::Created), (StoreClass::Background, PutOutcome::Rejected)]
@@ -201,6 +201,16 @@ async fn only_the_conditional_put_of_a_commit_is_not_hedged() {
         let (store, path) = (fixture.start_node().with_class(class), format!("{class:?}"));
         assert_eq!(store.put_if_absent(&path, Bytes::new()).await.unwrap(), expected);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn check_of_the_store_abandons_no_put_that_could_follow_its_delete() {
+    let (fixture, started_at) = (Fixture::new().await, Instant::now());
+    let fault = Mutex::new(Some(Fault::PauseBefore(sleep(2 * SECOND).boxed())));
+    fixture.set_hook(move |request| fault.lock().take_if(|_| !is_sample(request)));
+    let store = fixture.start_node().with_class(StoreClass::Write);
+    check_put_if_absent(&*store, &Environment::for_test(0)).await.unwrap();
+    assert!(started_at.elapsed() >= 2 * SECOND, "the check has not waited for its slow put");
 }
 
 #[tokio::test(start_paused = true)]

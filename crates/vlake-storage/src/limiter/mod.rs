@@ -198,9 +198,10 @@ impl Store for LimitedStore {
         .await
     }
 
-    /// The catalog hedges its own, because only it can tell whose entry a rejection has met.
+    /// The catalog hedges its own, because only it can tell whose entry a rejection has met. A check
+    /// deletes its object, which the losing attempt of a hedge could create again.
     async fn put_if_absent(&self, path: &str, content: Bytes) -> Result<PutOutcome> {
-        let is_hedged = self.class != StoreClass::Commit;
+        let is_hedged = self.class != StoreClass::Commit && !path.starts_with(crate::CHECK_PREFIX);
         let shape = RequestShape { is_hedged, ..describe_write(content.len()) };
         self.run_on_path(path, shape, move |store, path| {
             let content = content.clone();
