@@ -12,6 +12,7 @@ use vlake_index::{Model, RefineSection, ScanSection, SegmentInfo};
 use vlake_storage::{CacheKey, DiskCache, Store, StoreClass, StorePermit};
 
 use super::budgets::Budgets;
+use super::disk_writes::DiskWrites;
 use super::memory_cache::{Item, MemoryCache};
 use super::shared_loads::SharedLoads;
 use super::weak_map::ObjectKey;
@@ -125,6 +126,7 @@ pub(crate) struct Loader {
     pub(super) deltas: MemoryCache,
     pub(super) loads: Arc<SharedLoads>,
     pub(super) budgets: Budgets,
+    pub(super) disk_writes: DiskWrites,
 }
 
 impl Loader {
@@ -135,6 +137,7 @@ impl Loader {
             sections: MemoryCache::new(memory.min_section_cache_bytes),
             deltas: MemoryCache::new(memory.delta_cache_bytes),
             loads: SharedLoads::new(budgets.warm_up_buffers.clone()),
+            disk_writes: DiskWrites::new(budgets.warm_up_buffers.clone()),
             budgets,
             background_store: store.clone().with_class(StoreClass::Background),
             store,
@@ -246,7 +249,7 @@ impl Loader {
     pub(super) async fn read_section<S: Section>(
         &self,
         context: &Context<'_>,
-        model: &Model,
+        model: &Arc<Model>,
         key: &ObjectKey,
         info: &S::Info,
     ) -> Result<S> {
@@ -263,9 +266,7 @@ impl Loader {
             future::ready(S::open(model, info, bytes.clone()).map(|open| (open, bytes)))
         };
         let (section, bytes) = self.read(context, &key.path, range, open).await?;
-        if let Some(disk) = &self.disk {
-            disk.put(&disk_key, bytes).await;
-        }
+        self.write_to_disk(context, model, vec![(disk_key, bytes)]).await;
         Ok(section)
     }
 

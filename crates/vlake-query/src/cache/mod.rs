@@ -6,6 +6,7 @@
 
 mod budgets;
 mod disk_segment;
+mod disk_writes;
 mod eviction;
 pub(crate) mod hints;
 mod index_view;

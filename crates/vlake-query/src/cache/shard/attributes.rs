@@ -83,7 +83,7 @@ impl Shard {
         &self,
         context: &Context<'_>,
         loader: &Loader,
-        model: &Model,
+        model: &Arc<Model>,
         is_resident: bool,
     ) -> Result<Option<Arc<[AttributeGroup]>>> {
         let is_read = |column: &&ColumnInfo| {

@@ -74,15 +74,13 @@ impl IndexView {
         let mut reads = pin!(reads.try_buffered(CONCURRENT_DELTA_COUNT));
         while let Some(((blocks, _buffers), group)) = reads.try_next().await? {
             if !blocks.is_empty() {
-                let model = model.clone();
-                let append = move || (overlays.append_blocks(&model, &blocks), overlays);
+                let job_model = model.clone();
+                let append = move || (overlays.append_blocks(&job_model, &blocks), overlays);
                 let pages;
                 (pages, overlays) = context.compute(append).await;
                 let pages = pages?;
-                if let Some(disk) = overlays.entries.get_disk() {
-                    for (key, page) in pages {
-                        disk.put(&key, page).await;
-                    }
+                if overlays.entries.get_disk().is_some() {
+                    self.loader.write_to_disk(context, model, pages).await;
                 }
                 let excess_bytes = overlays.get_size_bytes().saturating_sub(max_size_bytes);
                 if excess_bytes > 0 && !self.loader.borrow_memory(excess_bytes) {
@@ -236,12 +234,13 @@ impl IndexView {
                 }
                 let (entries, mut bytes) =
                     fetch_blocks(&loader, context, &model, &object.path, &blocks, span).await?;
-                if let Some(disk) = &loader.disk {
-                    for BlockInfo { range, .. } in &blocks {
-                        let block = bytes.split_to(get_range_size(range) as usize);
-                        disk.put(&format_disk_key(&object, range), block).await;
-                    }
-                }
+                let values = blocks.iter().map(|BlockInfo { range, .. }| {
+                    (
+                        format_disk_key(&object, range),
+                        bytes.split_to(get_range_size(range) as usize),
+                    )
+                });
+                loader.write_to_disk(context, &model, values.collect()).await;
                 Ok(Arc::new(entries))
             }
             .boxed()

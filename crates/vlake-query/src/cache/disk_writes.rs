@@ -1,0 +1,120 @@
+//! Writes what a load has read to the disk cache, without letting a stalled disk stall a search.
+//!
+//! All values share one directory, so one thread that is descheduled or waits for the file system's
+//! journal while it holds that directory's lock stops every write of the node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::timeout;
+use vlake_core::{Environment, MemoryBudget, Priority};
+use vlake_index::Model;
+use vlake_storage::CacheKey;
+
+use super::Loader;
+use crate::admission::Context;
+
+/// A healthy disk is faster, so the next search finds the values.
+const MAX_WAIT: Duration = Duration::from_millis(10);
+/// Each foreground write takes a blocking thread, and a directory store needs those too.
+const MAX_CONCURRENT_WRITE_COUNT: usize = 4;
+
+pub(super) struct DiskWrites {
+    permits: Arc<Semaphore>,
+    /// For the values of writes that no search waits for any more.
+    late_write_budget: MemoryBudget,
+}
+
+impl DiskWrites {
+    pub fn new(late_write_budget: MemoryBudget) -> Self {
+        Self { permits: Arc::new(Semaphore::new(MAX_CONCURRENT_WRITE_COUNT)), late_write_budget }
+    }
+
+    /// Returns after at most [`MAX_WAIT`]. A late `write` is dropped if it has not started and its
+    /// `size_bytes` exceed the budget.
+    async fn run_write(
+        &self,
+        environment: &Environment,
+        size_bytes: usize,
+        write: impl Future<Output = ()> + Send + 'static,
+    ) {
+        let (permits, task_environment) = (self.permits.clone(), environment.clone());
+        let mut write = Box::pin(async move {
+            let permit = permits.acquire_owned().await;
+            // A started write cannot be cancelled, so it keeps its permit and what it has captured.
+            let (sender, receiver) = oneshot::channel::<()>();
+            task_environment.spawn(write.map(|()| drop((permit, sender))));
+            receiver.await.ok();
+        });
+        if timeout(MAX_WAIT, &mut write).await.is_err()
+            && let Some(buffers) = self.late_write_budget.try_reserve(size_bytes)
+        {
+            environment.spawn(write.map(|()| drop(buffers)));
+        }
+    }
+}
+
+impl Loader {
+    /// The write holds `model`, so that the eviction after a purge waits for it.
+    pub(super) async fn write_to_disk(
+        &self,
+        context: &Context<'_>,
+        model: &Arc<Model>,
+        values: Vec<(CacheKey, Bytes)>,
+    ) {
+        let Some(disk) = self.disk.clone().filter(|_| !values.is_empty()) else { return };
+        let (model, size_bytes) = (model.clone(), values.iter().map(|it| it.1.len()).sum());
+        let write = async move {
+            for (key, value) in values {
+                disk.put(&key, value).await;
+            }
+            drop(model);
+        };
+        match context.priority {
+            Priority::Background => write.await,
+            Priority::Foreground => {
+                self.disk_writes.run_write(&context.resources.environment, size_bytes, write).await;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use futures::future::join_all;
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_writes_delay_no_search_and_complete_within_the_budget() {
+        const STALL: Duration = Duration::from_secs(60);
+        const SIZE_BYTES: usize = 1 << 10;
+        let budgeted_count = MAX_CONCURRENT_WRITE_COUNT + 3;
+        let writes = DiskWrites::new(MemoryBudget::new(budgeted_count * SIZE_BYTES));
+        let (environment, completed_count) =
+            (Environment::for_test(0), Arc::<AtomicUsize>::default());
+        let write_value = |duration| {
+            let completed_count = completed_count.clone();
+            writes.run_write(&environment, SIZE_BYTES, async move {
+                sleep(duration).await;
+                completed_count.fetch_add(1, Ordering::Relaxed);
+            })
+        };
+        write_value(MAX_WAIT / 2).await;
+        assert_eq!(completed_count.swap(0, Ordering::Relaxed), 1);
+
+        let started_at = Instant::now();
+        join_all((0..20).map(|_| write_value(STALL))).await;
+        assert_eq!(started_at.elapsed(), MAX_WAIT);
+        sleep(STALL).await;
+        assert_eq!(completed_count.load(Ordering::Relaxed), MAX_CONCURRENT_WRITE_COUNT);
+        sleep(10 * STALL).await;
+        assert_eq!(completed_count.load(Ordering::Relaxed), budgeted_count);
+    }
+}
