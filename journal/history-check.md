@@ -123,7 +123,7 @@ waited. A test that stalls the read confirmed this. Calibration and the recall m
 
 A third model that had written no product code listed the promises again. The check lacked recall under skewed traffic
 with deletes of the results, the snapshot listing, samples, `verify` while GC runs, the index objects of a dropped table,
-and a load that keeps the nodes busy. [docs/testing.md](../docs/testing.md#results) has the results on the last commit.
+and a load that keeps the nodes busy. [Long fault runs](long-fault-runs.md) has the results on the last commit.
 
 | Finding | Evidence | Outcome |
 | --- | --- | --- |
@@ -202,7 +202,7 @@ so the fix has its own test, `shared_scan_gets_every_second_read_beside_many_bac
 ## Fifth review
 
 A fifth model that had written no product code listed the promises again, while others added the admission of writes and changed the
-queues of the fan-out and the memory of builds. [docs/testing.md](../docs/testing.md#results) has the results.
+queues of the fan-out and the memory of builds. [Long fault runs](long-fault-runs.md) has the results.
 
 | Promise | Added |
 | --- | --- |
