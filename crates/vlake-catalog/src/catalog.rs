@@ -201,8 +201,7 @@ impl Catalog {
     pub async fn open_table(&self, name: &str) -> Result<Table> {
         let table = self.open_log(name).await?;
         if table.get_cached_head().is_err() {
-            // The first write then finds the activation cached. It repeats a read that has failed.
-            Box::pin(future::join(table.get_fresh_head(), table.is_active())).await.0?;
+            Box::pin(future::join(table.get_fresh_head(), table.prefetch_activation())).await.0?;
         }
         Ok(table)
     }

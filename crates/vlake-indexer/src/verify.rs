@@ -105,7 +105,7 @@ pub async fn verify_runs(
         }
         problems.push((path.clone(), error));
     }
-    if !problems.is_empty() && table.is_writable().await? {
+    if !problems.is_empty() && table.accepts_repairs().await? {
         request_repair(table, &generation.model.path).await?;
     }
     Ok((problems, next_cursor))

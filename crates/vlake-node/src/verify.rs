@@ -182,7 +182,7 @@ impl Verification<'_> {
                 error if is_damaged_or_unreadable(&error) => {
                     let path = run.object.path.clone();
                     self.report_damage(path.clone(), &error);
-                    if !self.table.is_writable().await? {
+                    if !self.table.accepts_repairs().await? {
                         continue;
                     }
                     // An index node writes it again. This conflicts if the run has left the table.
@@ -312,7 +312,7 @@ impl Verification<'_> {
         if !error.is_damage() {
             return Err(error);
         }
-        if self.table.is_writable().await? {
+        if self.table.accepts_repairs().await? {
             let _reservations = reserve_memory().await;
             if let Err(error) = reader.restore_index(&file, index).await {
                 tracing::warn!(%error, "a damaged file index was not restored");

@@ -34,7 +34,7 @@ pub(crate) const ACTIVATION_DIRECTORY: &str = "_active";
 const TOKEN_FORMAT: Format = Format { name: "write token", magic: *b"VLWT", version: 1 };
 const STAMP_FORMAT: Format = Format { name: "activation record", magic: *b"VLAR", version: 1 };
 
-/// The result of an activation or of an upgrade, for each caller that waits for it.
+/// The result of an activation, an upgrade or the check of a copy, for each caller that waits for it.
 type Attempt = Shared<BoxFuture<'static, Result<()>>>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,11 +45,20 @@ enum ActivationMode {
     Forced,
 }
 
+enum RecordState {
+    Absent,
+    Valid,
+    /// The record has another stamp. The table is active if this check succeeds.
+    Copied(Attempt),
+}
+
 #[derive(Default)]
 pub(crate) struct Activation {
     is_active: AtomicBool,
     /// The attempt that is running.
     attempt: Mutex<Option<Attempt>>,
+    /// The check of a table with another stamp, while it is running.
+    copy_check: Mutex<Option<Attempt>>,
 }
 
 impl Activation {
@@ -63,6 +72,11 @@ impl Table {
     /// Whether the table accepts commits now. Background work skips a table that does not.
     pub async fn is_writable(&self) -> Result<bool> {
         Ok(!self.needs_upgrade() && self.is_active().await?)
+    }
+
+    /// As [`Self::is_writable`], but false if the write token is damaged, which `verify` reports once.
+    pub async fn accepts_repairs(&self) -> Result<bool> {
+        map_corrupt_to_false(self.is_writable().await)
     }
 
     /// Returns once the table accepts commits, which may take its upgrade. Fails with `TableInactive` if
@@ -83,8 +97,8 @@ impl Table {
         // The cached activation may be that of a directory which a restore has replaced.
         while self.needs_upgrade() || !self.has_intact_activation().await? {
             let table = self.clone();
-            let (attempt, is_own) =
-                self.join_attempt(async move { table.run_activation(mode).await });
+            let (attempt, is_own) = self
+                .join_attempt(|it| &it.attempt, async move { table.run_activation(mode).await });
             // The attempt of another caller may have had other preconditions.
             if let Err(error) = attempt.await
                 && is_own
@@ -95,19 +109,20 @@ impl Table {
         Ok(self.inner.head.get_id())
     }
 
-    /// Returns the running attempt, or starts `work` as one and then returns true too.
+    /// Returns the attempt that is running in the slot, or starts `work` as one and then returns true too.
     fn join_attempt(
         &self,
+        get_slot: fn(&Activation) -> &Mutex<Option<Attempt>>,
         work: impl Future<Output = Result<()>> + Send + 'static,
     ) -> (Attempt, bool) {
-        let mut running = self.inner.activation.attempt.lock();
+        let mut running = get_slot(&self.inner.activation).lock();
         if let Some(attempt) = &*running {
             return (attempt.clone(), false);
         }
         let (table, (sender, receiver)) = (self.clone(), tokio::sync::oneshot::channel());
         self.get_environment().spawn(async move {
             let result = work.await;
-            table.inner.activation.attempt.lock().take();
+            get_slot(&table.inner.activation).lock().take();
             sender.send(result).ok();
         });
         let result = receiver
@@ -154,16 +169,29 @@ impl Table {
 
     /// For an activation, which replaces a damaged token.
     async fn has_intact_activation(&self) -> Result<bool> {
-        match self.read_activation().await {
-            Err(error) if error.kind() == ErrorKind::Corrupt => Ok(false),
-            result => result,
+        map_corrupt_to_false(self.read_activation().await)
+    }
+
+    /// Caches the activation for the first write. It starts the check of a copy, and does not wait for it.
+    pub(crate) async fn prefetch_activation(&self) {
+        if !self.inner.activation.is_active.load(Ordering::Relaxed) {
+            // A write repeats a read that has failed.
+            Box::pin(self.read_record()).await.ok();
         }
     }
 
     async fn read_activation(&self) -> Result<bool> {
+        match self.read_record().await? {
+            RecordState::Absent => Ok(false),
+            RecordState::Valid => Ok(true),
+            RecordState::Copied(check) => map_corrupt_to_false(check.await.map(|()| true)),
+        }
+    }
+
+    async fn read_record(&self) -> Result<RecordState> {
         let log = &self.inner.log;
         let Some(token) = log.get_or_confirm_absence(&self.format_token_path()).await? else {
-            return Ok(false);
+            return Ok(RecordState::Absent);
         };
         TOKEN_FORMAT.open(&token).map_err(|error| {
             let (path, name) = (self.format_token_path(), self.get_name());
@@ -172,19 +200,23 @@ impl Table {
         let record_path = self.format_record_path(&token);
         let read_record = log.get_or_confirm_absence(&record_path);
         let (Some(record), stamp) = future::try_join(read_record, self.read_stamp()).await? else {
-            return Ok(false);
+            return Ok(RecordState::Absent);
         };
-        if record != stamp {
-            self.refresh_head().await?;
-            match Box::pin(self.check_later_objects()).await {
-                Err(error) if error.kind() == ErrorKind::Corrupt => return Ok(false),
-                result => result?,
-            }
-            // It only spares other nodes the check, and the store may be read-only.
-            log.objects.store.put(&record_path, stamp).await.ok();
+        if record == stamp {
+            self.inner.activation.set_active();
+            return Ok(RecordState::Valid);
         }
-        self.inner.activation.set_active();
-        Ok(true)
+        // Its listing can outlast the deadline of a call, so it continues without the callers.
+        let table = self.clone();
+        let check_copy = async move {
+            table.refresh_head().await?;
+            table.check_later_objects().await?;
+            // It only spares other nodes the check, and the store may be read-only.
+            table.inner.log.objects.store.put(&record_path, stamp).await.ok();
+            table.inner.activation.set_active();
+            Ok(())
+        };
+        Ok(RecordState::Copied(self.join_attempt(|it| &it.copy_check, check_copy).0))
     }
 
     /// A copy in a directory has another version tag, and one on S3 another timestamp.
@@ -242,6 +274,13 @@ impl Table {
              in this store. Once it is complete, run `vlake activate {name}`"
         );
         Error::new(ErrorKind::TableInactive, message)
+    }
+}
+
+fn map_corrupt_to_false(result: Result<bool>) -> Result<bool> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::Corrupt => Ok(false),
+        result => result,
     }
 }
 

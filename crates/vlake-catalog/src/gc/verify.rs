@@ -81,8 +81,12 @@ impl Table {
             Err(error) if error.is_damage() => problems.push(error.to_string()),
             result => drop(result?),
         }
-        if self.is_writable().await? {
-            problems.extend(restore_file_list(&self.inner.log, head.get_state()).await?);
+        match self.is_writable().await {
+            Ok(true) => {
+                problems.extend(restore_file_list(&self.inner.log, head.get_state()).await?)
+            }
+            Err(error) if error.kind() == ErrorKind::Corrupt => problems.push(error.to_string()),
+            result => drop(result?),
         }
         let (snapshot, damaged_paths) = (head.get_id(), BTreeSet::new());
         let mut report = VerifyReport { snapshot, object_count: 0, problems, damaged_paths };

@@ -1,11 +1,13 @@
 //! Tables that are copied into a store, and the objects that make a table active.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use vlake_catalog::{Catalog, Operation};
-use vlake_core::ErrorKind;
-use vlake_storage::{Fault, RequestKind, Store};
+use vlake_core::{Environment, ErrorKind};
+use vlake_storage::{Fault, InstrumentedStore, RequestKind, Store};
 
 use crate::harness::*;
 use crate::log_damage::{commit_delete, create_log, format_entry_path};
@@ -177,12 +179,51 @@ async fn copy_that_returns_from_the_store_in_which_it_was_activated_takes_no_com
     check_paused_copy(&moved, &original, LONG_PAUSE).await;
 }
 
+/// As [`start_copy`], for the copy of a whole store, which has the token and its record.
+async fn start_store_copy(original: &Fixture, last_id: u64) -> Fixture {
+    let copy = start_copy(original, &["/data/", "/objects/", "/write-token"], last_id).await;
+    let records = original.store.list_all("_active").await.unwrap();
+    copy_objects(original, &copy, records.into_iter().map(|it| it.path)).await;
+    copy
+}
+
+/// An open bug: see journal/bug-partial-copy-with-its-activation-takes-commits.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the node commits to a partial copy")]
+async fn copy_that_brings_its_activation_and_lacks_only_its_last_entry_takes_no_commit() {
+    let (original, writer) = create_original().await;
+    let last_id = writer.delete(&[2]).await.snapshot;
+    let copy = start_store_copy(&original, last_id - 1).await;
+    assert_commits_refused(&copy.start_node().await, Duration::ZERO).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn check_of_a_copied_store_is_shared_and_outlasts_its_callers() {
+    let (original, _) = create_original().await;
+    let copy = start_store_copy(&original, 10).await;
+    let store = Arc::new(InstrumentedStore::new(copy.store.clone(), Environment::for_test(1)));
+    let listing_count = Arc::new(AtomicUsize::new(0));
+    let counter = listing_count.clone();
+    store.set_fault_hook(move |request| {
+        (request.kind == RequestKind::List && request.path.contains("/objects/")).then(|| {
+            counter.fetch_add(1, Ordering::Relaxed);
+            Fault::PauseBefore(Box::pin(sleep(Duration::from_secs(10))))
+        })
+    });
+    let catalog = Catalog::new(Environment::for_test(2), store, None, copy.options.clone());
+    let call_timeout = Duration::from_secs(3);
+    let table = timeout(call_timeout, catalog.open_table(TABLE)).await.unwrap().unwrap();
+    for _ in 0..3 {
+        assert!(timeout(call_timeout, table.is_writable()).await.is_err());
+    }
+    assert!(timeout(call_timeout, table.is_writable()).await.unwrap().unwrap());
+    assert_eq!(listing_count.load(Ordering::Relaxed), 1);
+}
+
 #[tokio::test(start_paused = true)]
 async fn copy_that_brings_its_activation_before_the_end_of_its_log_takes_no_commit() {
     let (original, _) = create_original().await;
-    let copy = start_copy(&original, &["/data/", "/objects/", "/write-token"], 4).await;
-    let records = original.store.list_all("_active").await.unwrap();
-    copy_objects(&original, &copy, records.into_iter().map(|it| it.path)).await;
+    let copy = start_store_copy(&original, 4).await;
     let node = copy.start_node().await;
     assert_commits_refused(&node, LONG_PAUSE).await;
 
@@ -199,6 +240,17 @@ async fn damaged_token_is_reported_and_replaced_by_an_activation() {
     assert_eq!(commit_delete(&node).await, Some(ErrorKind::Corrupt));
     node.table.activate(false).await.unwrap();
     assert_eq!(commit_delete(&fixture.start_node().await).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_checks_the_other_objects_beside_a_damaged_token() {
+    let (fixture, _) = create_original().await;
+    fixture.store.put(&format!("{TABLE}/write-token"), "damaged".into()).await.unwrap();
+    let lost_path = fixture.list_paths("/data/").await.remove(0);
+    fixture.store.delete(&lost_path).await.unwrap();
+    let problems = fixture.start_node().await.table.verify().await.unwrap().problems;
+    assert_eq!(problems.len(), 2, "{problems:?}");
+    assert!(problems[0].contains("`vlake activate") && problems[1].contains(&lost_path));
 }
 
 #[tokio::test(start_paused = true)]
@@ -306,8 +358,8 @@ async fn creation_that_stops_after_any_write_leaves_no_inactive_table() {
         let node = fixture.start_node().await;
         let remaining_count = std::sync::atomic::AtomicI32::new(write_count);
         node.store.set_fault_hook(move |request| {
-            let is_stopped = request.content.is_some()
-                && remaining_count.fetch_sub(1, std::sync::atomic::Ordering::Relaxed) <= 0;
+            let is_stopped =
+                request.content.is_some() && remaining_count.fetch_sub(1, Ordering::Relaxed) <= 0;
             is_stopped.then_some(Fault::Fail)
         });
         let create_table = async |catalog: &Catalog| {
