@@ -26,7 +26,8 @@ An upsert does not guess whether another load has stopped: it is refused, and th
 | Offsets count input rows | Indexes of parts | Python chooses its parts by the node's size, and can now resume on a node of another size |
 | A load has a `finish` call | It ends with its last part | A client that dies in the final flush, or loses the last response, would find no load, and add all rows again |
 | A failed `finish` is a warning of `ingest` | An error | The load may have finished, and a retry without the key would add all rows again |
-| An expired load stays in the state until its capacity is needed | It leaves with its key | A rerun after a weekend would silently repeat rows. The local record had refused that. |
+| An expired load with rows stays in the state until an operator aborts it, and a full table refuses new loads | It leaves with its key; it leaves when its capacity is needed, as at first | A rerun would silently repeat rows. The local record had refused that. |
+| A list of 100,000 hashes counts as overlapping with any other | Compare it as a sample, as at first | A sample cannot prove that two inputs are disjoint |
 | An epoch is at least 1,000 times its snapshot | The snapshot itself; a counter from 0 | Several loads can begin in one entry, and a recreated table must not repeat an epoch |
 | The node stores up to 100,000 hashes of a load's paths, and as many of its batches | The smallest 512, as at first | That sample missed one shared batch of 5,000 nine times in ten (calculated). All loads of a table now take at most 9 MB. |
 | A path's hash includes the host name | The path alone | Workers that load other rows from `/tmp/out.parquet` would refuse each other |
@@ -80,7 +81,7 @@ Parts that a load balancer spreads over several nodes were not measured: each wa
 
 ## What stays
 
-- A rerun without its key, on another machine, repeats the rows of a command that was killed during `finish`. At c75ed3f, every rerun there needed the key.
+- A second run without a key, on another machine, [is refused for 24 hours](bug-ingest-killed-in-finish-repeats-rows.md).
 - Parallel commands with one input and no key add its rows once, where c75ed3f added them for each command.
 - Python refuses the key of a write in parts of c75ed3f. That key was bound to the first part only, so the input cannot be verified.
 - The request of an earlier client is a plain append, which may commit after its client's timeout.

@@ -481,15 +481,8 @@ def test_ingest_whose_response_is_lost_adds_each_row_once(
     assert (list_ids(table), table.list_loads()) == ([1], [])
 
 
-_LACKS_RECORD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the record is local")
-
-
-@pytest.mark.parametrize("state", ["state", pytest.param("other_machine", marks=_LACKS_RECORD)])
-def test_ingest_that_is_killed_in_its_last_call_adds_each_row_once(
-    create_table, url, tmp_path, monkeypatch, state
-):
-    table, has_finished, is_killed = create_table(1), threading.Event(), threading.Event()
-    write_row(path := tmp_path / "1.parquet", 1)
+def kill_ingest_in_last_call(url, table, path):
+    has_finished, is_killed = threading.Event(), threading.Event()
 
     def withhold_last_response(url, request):
         response = send_request(url, request)
@@ -506,10 +499,36 @@ def test_ingest_that_is_killed_in_its_last_call_adds_each_row_once(
         process.kill()
         process.wait()
         is_killed.set()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a finished load has only its digest")
+def test_ingest_that_is_killed_in_its_last_call_repeats_no_row_beside_a_new_file(
+    create_table, url, tmp_path, monkeypatch
+):
+    table = create_table(1)
+    write_row(tmp_path / "in/1.parquet", 1)
+    kill_ingest_in_last_call(url, table, tmp_path / "in")
+    write_row(tmp_path / "in/2.parquet", 2)
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other_machine"))
+    run_command(url, "ingest", table.name, tmp_path / "in")
+    assert list_ids(table).count(1) == 1
+
+
+@pytest.mark.parametrize("state", ["state", "other_machine"])
+def test_ingest_that_is_killed_in_its_last_call_adds_each_row_once(
+    create_table, url, tmp_path, monkeypatch, state
+):
+    table = create_table(1)
+    write_row(path := tmp_path / "1.parquet", 1)
+    kill_ingest_in_last_call(url, table, path)
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / state))
-    for expected_ids in [[1], [1, 1]]:
-        run_command(url, "ingest", table.name, path).check_returncode()
-        assert list_ids(table) == expected_ids
+    result = run_command(url, "ingest", table.name, path)
+    has_record = state == "state"
+    assert (result.returncode, list_ids(table)) == (0 if has_record else 1, [1])
+    assert has_record or "unused --idempotency-key" in result.stderr
+    flags = [] if has_record else ["--idempotency-key=second"]
+    run_command(url, "ingest", table.name, path, *flags).check_returncode()
+    assert list_ids(table) == [1, 1]
 
 
 def test_file_that_changes_after_its_validation_is_not_committed(create_table, url, tmp_path):

@@ -23,7 +23,7 @@ pub use get::{GetRequest, GetResponse, Row};
 pub use id::IdFormat;
 pub use load::{
     FinishLoadRequest, LOAD_EPOCH_HEADER, LOAD_OFFSET_HEADER, LoadList, LoadState, LoadStatus,
-    MAX_DIGEST_SIZE_BYTES, MAX_FINGERPRINT_COUNT, OpenLoadRequest,
+    MAX_DIGEST_SIZE_BYTES, MAX_FINGERPRINT_COUNT, MAX_FINISHED_LOAD_COUNT, OpenLoadRequest,
 };
 pub use operations::{
     BackupRequest, BackupResponse, ClusterStatus, Faults, LatencyProfile, NodeStatus, StoreLatency,

@@ -11,6 +11,8 @@ pub const LOAD_EPOCH_HEADER: &str = "vlake-load-epoch";
 pub const LOAD_OFFSET_HEADER: &str = "vlake-load-offset";
 pub const MAX_DIGEST_SIZE_BYTES: usize = 128;
 pub const MAX_FINGERPRINT_COUNT: usize = 100_000;
+/// Of the loads of one table that have finished with a `client_id` within 24 hours.
+pub const MAX_FINISHED_LOAD_COUNT: usize = 100_000;
 
 /// Begins a load, or resumes it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -30,6 +32,10 @@ pub struct OpenLoadRequest {
     /// and is refused if another load with one of its fingerprints has committed rows.
     #[serde(default)]
     pub match_input: bool,
+    /// For `match_input`: the load is refused if another `client_id` has finished a load with `digest`
+    /// within 24 hours, because only that client knows whether it has received the result.
+    #[serde(default)]
+    pub client_id: Option<u64>,
     /// Hashes of the input's parts, which identify it after a change.
     #[serde(default, deserialize_with = "deserialize_truncated::<MAX_FINGERPRINT_COUNT, _, _>")]
     pub fingerprints: Vec<u64>,
@@ -48,6 +54,9 @@ pub struct OpenLoadRequest {
 #[serde(deny_unknown_fields)]
 pub struct FinishLoadRequest {
     pub digest: String,
+    /// Identifies the storage in which the client keeps the load's key until it has the response.
+    #[serde(default)]
+    pub client_id: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

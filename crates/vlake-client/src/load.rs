@@ -81,9 +81,14 @@ impl Client {
     }
 
     /// Returns the number of rows that all parts have added.
-    pub async fn finish_load(&self, table: &str, key: &str, digest: &str) -> Result<WriteResponse> {
+    pub async fn finish_load(
+        &self,
+        table: &str,
+        key: &str,
+        request: &FinishLoadRequest,
+    ) -> Result<WriteResponse> {
         let builder = self.create_load_request(Method::POST, table, &[key, "finish"]);
-        self.connection.fetch_json(builder.json(&FinishLoadRequest { digest: digest.into() })).await
+        self.connection.fetch_json(builder.json(request)).await
     }
 
     pub async fn abort_load(&self, table: &str, key: &str) -> Result<()> {

@@ -6,7 +6,8 @@
 use futures::future::try_join_all;
 use vlake_api::{
     FinishLoadRequest, FlushParameters, LoadList, LoadState, LoadStatus, MAX_DIGEST_SIZE_BYTES,
-    MAX_FINGERPRINT_COUNT, MAX_IDEMPOTENCY_KEY_SIZE_BYTES, OpenLoadRequest, WriteResponse,
+    MAX_FINGERPRINT_COUNT, MAX_FINISHED_LOAD_COUNT, MAX_IDEMPOTENCY_KEY_SIZE_BYTES,
+    OpenLoadRequest, WriteResponse,
 };
 use vlake_catalog::{
     IdempotencyKey, Load, LoadChange, LoadInput, Operation, Receipt, Snapshot, Table,
@@ -19,6 +20,9 @@ use crate::{Node, run_call};
 /// Before format version 4, `ingest` committed its batches with the keys `KEY/0`, `KEY/1` and so on.
 /// It began with at most this many by default.
 const LEGACY_FIRST_BATCH_COUNT: usize = 4;
+
+const REPETITION_REMEDY: &str = "add --upsert --abort-load to load each id once, or an unused \
+    --idempotency-key to append all rows; `vlake loads --abort` aborts a load, and forgets an aborted one";
 
 /// What a request to open a load does on one head.
 enum Step {
@@ -73,7 +77,7 @@ impl Node {
         &self,
         table: &str,
         key: &str,
-        FinishLoadRequest { digest }: FinishLoadRequest,
+        FinishLoadRequest { digest, client_id }: FinishLoadRequest,
     ) -> Result<WriteResponse> {
         let finish_key = create_finish_key(key, &digest);
         let Receipt { snapshot, row_count, .. } = loop {
@@ -85,7 +89,7 @@ impl Node {
             if *load.input.digest != digest {
                 return Err(create_reuse_error(key));
             }
-            let change = LoadChange::Finish { epoch: load.epoch };
+            let change = LoadChange::Finish { epoch: load.epoch, client_id };
             if let Some(receipt) =
                 try_commit(&handle, &head, change, Some(finish_key.clone())).await?
             {
@@ -257,8 +261,51 @@ fn plan_new_load(
     if request.resume_only {
         return Err(create_not_found_error(key));
     }
+    if request.match_input && !request.upsert {
+        check_sampled_overlap(head, &input)?;
+        check_finished_loads(head, request)?;
+    }
     let expired_load = head.find_load(key).map(create_abort);
     Ok(expired_load.or_else(|| plan_abort(head, key, request)).map_or(Step::Begin, Step::Commit))
+}
+
+/// A list of fingerprints at its limit is a sample, so it cannot prove that two inputs are disjoint.
+fn check_sampled_overlap(head: &Snapshot, input: &LoadInput) -> Result<()> {
+    let is_sampled = |it: &LoadInput| {
+        it.fingerprints.len().max(it.path_fingerprints.len()) == MAX_FINGERPRINT_COUNT
+    };
+    let may_overlap =
+        |load: &Load| load.could_be_repeated() && (is_sampled(input) || is_sampled(&load.input));
+    let Some((key, _)) = head.iterate_loads().find(|(_, load)| may_overlap(load)) else {
+        return Ok(());
+    };
+    Err(create_conflict_error(format!(
+        "load {key:?} is unfinished and may have committed some of these rows, because one of the two \
+         inputs has {MAX_FINGERPRINT_COUNT} or more files or batches: {REPETITION_REMEDY}"
+    )))
+}
+
+/// Fails if `request` may be the rerun of a client that was killed after its load had finished.
+fn check_finished_loads(head: &Snapshot, request: &OpenLoadRequest) -> Result<()> {
+    let Some(client_id) = request.client_id else { return Ok(()) };
+    if let Some(load) = head.find_finished_load(&request.digest)
+        && load.client_id != client_id
+    {
+        return Err(create_conflict_error(format!(
+            "a load without a key has committed all rows of this input in snapshot {}, from another \
+             machine or state directory. If this is a rerun of that command, the table is complete. \
+             Otherwise add --upsert to load each id once, or an unused --idempotency-key to append \
+             all rows again",
+            load.snapshot
+        )));
+    }
+    if head.count_finished_loads() >= MAX_FINISHED_LOAD_COUNT {
+        return Err(create_conflict_error(format!(
+            "the table has finished {MAX_FINISHED_LOAD_COUNT} loads without a key within 24 hours: \
+             add an unused --idempotency-key"
+        )));
+    }
+    Ok(())
 }
 
 /// Fails if resuming `load` without its key could omit rows or repeat them.
@@ -283,9 +330,7 @@ fn check_resumption(
         return Ok(());
     };
     Err(create_conflict_error(format!(
-        "load {key:?} has committed some of these files or rows, and {cause} add --upsert \
-         --abort-load to load each id once, or an unused --idempotency-key to append all rows; \
-         `vlake loads --abort` aborts a load, and forgets an aborted one"
+        "load {key:?} has committed some of these files or rows, and {cause} {REPETITION_REMEDY}"
     )))
 }
 

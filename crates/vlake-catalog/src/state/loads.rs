@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vlake_core::{Error, ErrorKind, Result, SnapshotId};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::state::State;
 use crate::state::apply::require;
@@ -87,6 +88,20 @@ impl Load {
     pub fn is_complete(&self) -> bool {
         self.next_row == self.input.row_count
     }
+
+    /// Whether a rerun without its key would repeat rows, and can be recognized by the fingerprints.
+    pub fn could_be_repeated(&self) -> bool {
+        self.next_row > 0 && !self.input.is_upsert && self.input.count_fingerprints() > 0
+    }
+}
+
+/// A finished load whose client has generated its key. That client may have been killed before it
+/// received the result, so the record is kept for as long as idempotency keys are.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FinishedLoad {
+    digest_hash: u64,
+    pub client_id: u64,
+    pub snapshot: SnapshotId,
 }
 
 /// The position of a write in a load.
@@ -107,8 +122,12 @@ pub enum LoadChange {
     /// Begins an active load without rows again, with another input.
     Restart { epoch: u64, input: LoadInput, request_id: u64 },
     /// Removes a complete load, and the inactive ones whose input it includes. The receipt has the
-    /// number of rows that the load added.
-    Finish { epoch: u64 },
+    /// number of rows that the load added. With `client_id`, a load with rows leaves a [`FinishedLoad`].
+    Finish {
+        epoch: u64,
+        #[serde(default)]
+        client_id: Option<u64>,
+    },
     /// Removes a load. An append with rows and fingerprints stays as inactive until its second abort.
     /// With `requires_no_rows`, none of its parts may have committed.
     Abort { epoch: u64, requires_no_rows: bool },
@@ -121,6 +140,9 @@ pub(crate) struct Loads {
     #[serde(deserialize_with = "crate::log::objects::deserialize_vector")]
     open: imbl::Vector<(Arc<str>, Load)>,
     last_epoch: u64,
+    /// Oldest first. Each `Finish` removes the expired ones.
+    #[serde(default, deserialize_with = "crate::log::objects::deserialize_vector")]
+    finished: imbl::Vector<FinishedLoad>,
 }
 
 impl Loads {
@@ -139,15 +161,15 @@ impl Loads {
 }
 
 impl State {
-    /// An aborted or expired load accepts no part, and blocks no upsert. It stays in the state until a
-    /// new load needs its capacity, so that a rerun is refused and does not repeat its rows.
+    /// An aborted or expired load accepts no part, and blocks no upsert. It stays in the state, so that
+    /// a rerun is refused and does not repeat its rows.
     fn is_load_inactive(&self, load: &Load) -> bool {
         load.is_aborted || load.last_snapshot < self.watermarks.oldest_key_snapshot
     }
 
     /// The `row_count` in the receipt of `change`.
     pub fn count_finished_rows(&self, change: &LoadChange) -> u64 {
-        let LoadChange::Finish { epoch } = change else { return 0 };
+        let LoadChange::Finish { epoch, .. } = change else { return 0 };
         self.loads.find_index(*epoch).map_or(0, |index| self.loads.open[index].1.added_row_count)
     }
 
@@ -188,7 +210,7 @@ impl State {
                 let (input, request_id) = (input.clone(), *request_id);
                 self.change_load(&LoadChange::Begin { key, input, request_id })?;
             }
-            LoadChange::Finish { epoch } => {
+            LoadChange::Finish { epoch, client_id } => {
                 let (key, load) = self.loads.open.remove(self.loads.get_index(*epoch)?);
                 if !load.is_complete() {
                     let (next_row, row_count) = (load.next_row, load.input.row_count);
@@ -199,13 +221,21 @@ impl State {
                     !(self.is_load_inactive(other) && other.input.is_subset(&load.input))
                 };
                 self.loads.open = self.loads.open.iter().filter(is_kept).cloned().collect();
+                let (finished, oldest) =
+                    (&mut self.loads.finished, self.watermarks.oldest_key_snapshot);
+                while finished.front().is_some_and(|it| it.snapshot < oldest) {
+                    finished.pop_front();
+                }
+                if let Some(client_id) = client_id.filter(|_| load.added_row_count > 0) {
+                    let digest_hash = xxh3_64(load.input.digest.as_bytes());
+                    finished.push_back(FinishedLoad { digest_hash, client_id, snapshot });
+                }
             }
             LoadChange::Abort { epoch, requires_no_rows } => {
                 let index = self.loads.get_index(*epoch)?;
                 let (key, load) = self.loads.open.remove(index);
                 require!(!requires_no_rows || load.next_row == 0, "load {key:?} has rows");
-                let could_repeat_rows = load.next_row > 0 && !load.input.is_upsert;
-                if could_repeat_rows && !load.is_aborted && load.input.count_fingerprints() > 0 {
+                if load.could_be_repeated() && !load.is_aborted {
                     let epoch = self.loads.create_epoch(snapshot);
                     let load = Load { epoch, last_snapshot: snapshot, is_aborted: true, ..load };
                     self.loads.open.insert(index, (key, load));
@@ -242,11 +272,14 @@ impl State {
         {
             return Ok(());
         }
-        let index = self.loads.open.iter().position(|(_, load)| self.is_load_inactive(load));
+        // Only the operator can state that nobody will run a load with rows again.
+        let is_removable = |load: &Load| self.is_load_inactive(load) && !load.could_be_repeated();
+        let index = self.loads.open.iter().position(|(_, load)| is_removable(load));
         let index = index.ok_or_else(|| {
             let message = format!(
-                "the table has reached its limit of {MAX_OPEN_LOAD_COUNT} open loads, or of \
-                 {MAX_STORED_FINGERPRINT_COUNT} fingerprints in them: finish or abort one"
+                "the table has reached its limit of {MAX_OPEN_LOAD_COUNT} unfinished loads, or of \
+                 {MAX_STORED_FINGERPRINT_COUNT} fingerprints in them: finish or abort one. `vlake \
+                 loads TABLE --abort KEY` aborts a load, and forgets an aborted one"
             );
             Error::new(ErrorKind::LoadConflict, message)
         })?;
@@ -306,6 +339,22 @@ impl Snapshot {
 
     pub fn find_load(&self, key: &str) -> Option<&Load> {
         self.iterate_loads().find(|it| it.0 == key).map(|it| it.1)
+    }
+
+    /// The records that have not expired, newest first.
+    fn iterate_finished_loads(&self) -> impl Iterator<Item = &FinishedLoad> {
+        let State { loads, watermarks, .. } = self.get_state();
+        loads.finished.iter().rev().take_while(|it| it.snapshot >= watermarks.oldest_key_snapshot)
+    }
+
+    pub fn count_finished_loads(&self) -> usize {
+        self.iterate_finished_loads().count()
+    }
+
+    /// The last load of the input with `digest` that has finished with a `client_id`.
+    pub fn find_finished_load(&self, digest: &str) -> Option<&FinishedLoad> {
+        let digest_hash = xxh3_64(digest.as_bytes());
+        self.iterate_finished_loads().find(|it| it.digest_hash == digest_hash)
     }
 
     /// Whether `load` was aborted, or has been idle for as long as idempotency keys are kept.

@@ -49,7 +49,7 @@ async fn part_commits_only_with_the_current_epoch_at_the_next_row() {
     assert_eq!(append_part(&node, old_epoch, 0, &[0, 1]).await, None);
     assert_eq!(append_part(&node, old_epoch, 0, &[0, 1]).await, Some(LoadConflict));
     assert_eq!(
-        change_load(&node, LoadChange::Finish { epoch: old_epoch }).await,
+        change_load(&node, LoadChange::Finish { epoch: old_epoch, client_id: None }).await,
         Some(LoadConflict)
     );
 
@@ -63,7 +63,10 @@ async fn part_commits_only_with_the_current_epoch_at_the_next_row() {
     assert_eq!(append_part(&node, old_epoch, 2, &[2]).await, Some(LoadConflict));
     assert_eq!(append_part(&node, epoch, 2, &[2, 3]).await, Some(InvalidArgument));
     assert_eq!(append_part(&node, epoch, 2, &[2]).await, None);
-    let receipt = node.commit(Operation::ChangeLoad(LoadChange::Finish { epoch })).await.unwrap();
+    let receipt = node
+        .commit(Operation::ChangeLoad(LoadChange::Finish { epoch, client_id: None }))
+        .await
+        .unwrap();
     assert_eq!((receipt.row_count, node.read_ids().await), (3, vec![0, 1, 2]));
     assert_eq!(node.get_head().await.iterate_loads().count(), 0);
 }
@@ -125,4 +128,22 @@ async fn idle_loads_expire_with_their_keys_and_free_their_capacity() {
     );
     node.commit(create_begin("next", 1, true)).await.unwrap();
     assert_eq!(node.get_head().await.iterate_loads().count(), MAX_OPEN_LOAD_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn load_with_rows_is_forgotten_only_by_an_abort() {
+    let node = Fixture::new().await.start_node().await;
+    for index in 0..MAX_OPEN_LOAD_COUNT {
+        let epoch = begin_load(&node, &index.to_string(), 2).await;
+        assert_eq!(append_part(&node, epoch, 0, &[index as i64]).await, None);
+        let abort = LoadChange::Abort { epoch, requires_no_rows: false };
+        assert_eq!(change_load(&node, abort).await, None);
+    }
+    let error = node.commit(create_begin("next", 1, false)).await.unwrap_err();
+    assert!(error.kind() == LoadConflict && error.to_string().contains("--abort KEY"), "{error}");
+
+    let abort = LoadChange::Abort { epoch: get_epoch(&node, "7").await, requires_no_rows: false };
+    assert_eq!(change_load(&node, abort).await, None);
+    node.commit(create_begin("next", 1, false)).await.unwrap();
+    assert!(node.get_head().await.find_load("0").is_some());
 }

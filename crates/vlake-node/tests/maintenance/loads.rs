@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use tokio::time::{sleep, timeout};
 use vlake_api::{
-    FinishLoadRequest, LoadState, LoadStatus, OpenLoadRequest, RowFormat, SearchRequest,
-    WriteResponse,
+    FinishLoadRequest, LoadState, LoadStatus, MAX_FINGERPRINT_COUNT, OpenLoadRequest, RowFormat,
+    SearchRequest, WriteResponse,
 };
 use vlake_catalog::LoadPart;
 use vlake_cluster::{LocalNetwork, Role};
@@ -104,7 +104,7 @@ async fn competing_clients_on_a_faulty_store_commit_each_row_once() {
         join_all((0..2).map(run_client)).await;
         nodes[0].store.0.clear_fault_hook();
         sleep(Duration::from_secs(10)).await;
-        let request = FinishLoadRequest { digest: create_request().digest };
+        let request = FinishLoadRequest { digest: create_request().digest, client_id: None };
         let response = nodes[0].node.finish_load(TABLE, "job", request.clone()).await.unwrap();
         assert_eq!(nodes[1].node.finish_load(TABLE, "job", request).await.unwrap(), response);
         assert_eq!(response.row_count, ROW_COUNT);
@@ -144,7 +144,7 @@ async fn expired_load_is_forgotten_when_another_has_committed_its_input() {
     let request = OpenLoadRequest { match_input: false, ..create_request() };
     let load = node.node.open_load(TABLE, "unused", request, None).await.unwrap();
     try_join_all(list_offsets(&load).map(|row| append_part(&node, &load, row))).await.unwrap();
-    let request = FinishLoadRequest { digest: create_request().digest };
+    let request = FinishLoadRequest { digest: create_request().digest, client_id: None };
     node.node.finish_load(TABLE, "unused", request).await.unwrap();
     let load = node.node.open_load(TABLE, "generated", create_request(), None).await.unwrap();
     assert_eq!((load.state, load.next_row), (LoadState::Open, 0));
@@ -172,4 +172,46 @@ async fn upsert_begins_when_the_pending_writes_are_visible() {
     };
     let calls = future::join(node.append_rows(0..1000), begin_upsert);
     timeout(Duration::from_secs(600), calls).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn input_is_refused_if_sampled_fingerprints_cannot_exclude_an_overlap() {
+    let create_input = |digest: &str, first: usize, count: usize| OpenLoadRequest {
+        digest: digest.into(),
+        path_fingerprints: Vec::from_iter(first as u64..(first + count) as u64),
+        ..create_request()
+    };
+    let limit = MAX_FINGERPRINT_COUNT;
+    for (stopped_count, new_count) in [(limit, 1), (1, limit), (limit - 1, limit - 1)] {
+        let node = TestNode::start(&[Role::Ingest, Role::Query]).await;
+        let stopped = create_input("stopped", 0, stopped_count);
+        let load = node.node.open_load(TABLE, "stopped", stopped, None).await.unwrap();
+        append_part(&node, &load, 0).await.unwrap();
+        let request = create_input("new", limit, new_count);
+        let result = node.node.open_load(TABLE, "new", request.clone(), None).await;
+        let expected = (stopped_count.max(new_count) == limit).then_some(ErrorKind::LoadConflict);
+        assert_eq!(result.err().map(|error| error.kind()), expected);
+        let keyed_request = OpenLoadRequest { match_input: false, ..request };
+        node.node.open_load(TABLE, "keyed", keyed_request, None).await.unwrap();
+        node.node.stop().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn finished_input_is_refused_for_another_client_until_the_keys_expire() {
+    let node = TestNode::start(&[Role::Ingest, Role::Query]).await;
+    let run_load = async |key: &str, client_id: Option<u64>| {
+        let request = OpenLoadRequest { client_id, row_count: PART_ROW_COUNT, ..create_request() };
+        let load = node.node.open_load(TABLE, key, request, None).await?;
+        append_part(&node, &load, 0).await?;
+        let request = FinishLoadRequest { digest: create_request().digest, client_id };
+        node.node.finish_load(TABLE, key, request).await
+    };
+    run_load("first", Some(1)).await.unwrap();
+    run_load("second", Some(1)).await.unwrap();
+    assert_eq!(run_load("third", Some(2)).await.unwrap_err().kind(), ErrorKind::LoadConflict);
+    node.append_rows(100..101).await;
+    sleep(Duration::from_secs(25 * 3600)).await;
+    node.node.collect_garbage(TABLE).await.unwrap();
+    run_load("third", Some(2)).await.unwrap();
 }

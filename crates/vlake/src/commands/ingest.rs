@@ -15,8 +15,8 @@ use futures::{SinkExt, Stream, StreamExt, TryStreamExt, future, stream};
 use tokio::task::spawn_blocking;
 use vlake_catalog::TableSettings;
 use vlake_client::{
-    AttributeType, Client, ErrorCode, LoadState, LoadStatus, MAX_FINGERPRINT_COUNT,
-    OpenLoadRequest, RowFormat, TableStatus,
+    AttributeType, Client, ErrorCode, FinishLoadRequest, LoadState, LoadStatus,
+    MAX_FINGERPRINT_COUNT, OpenLoadRequest, RowFormat, TableStatus,
 };
 use vlake_table::{InputRules, RowCounts, Write};
 use xxhash_rust::xxh3::xxh3_64;
@@ -25,7 +25,7 @@ use super::Command;
 use super::bulk::{BulkArguments, BulkSummary, flush_writes, get_error_code, retry_refusals};
 use super::legacy::{LegacyLoad, is_key_reused};
 use super::load_parts::{Part, commit_parts};
-use super::load_records::LoadRecords;
+use super::load_records::{LoadRecords, read_directory_id};
 use super::output::{Output, create_progress_bar};
 use crate::input::{
     AttributeTypes, Batch, FileFormat, IdSource, InputFile, check_distinct_ids, open_dataset,
@@ -116,20 +116,21 @@ impl Command for Ingest {
         let hashes = Vec::from_iter(batches.iter().map(|batch| batch.hash));
         let paths = Vec::from_iter(input.files.iter().filter_map(InputFile::find_canonical_path));
         let nonempty_batches = batches.iter().filter(|batch| batch.row_count > 0);
+        // The repeat of an upsert adds no row twice.
+        let needs_record = self.idempotency_key.is_none() && !self.upsert;
         let request = OpenLoadRequest {
+            client_id: needs_record.then(|| compute_client_id(read_directory_id())),
             digest: compute_digest(&hashes),
             row_count: row_count + skipped_row_count,
             upsert: self.upsert,
             abort_loads: self.abort_load,
             match_input: self.idempotency_key.is_none(),
             fingerprints: select_fingerprints(nonempty_batches.map(|batch| batch.hash as u64)),
-            path_fingerprints: select_fingerprints(paths.iter().map(|path| hash_path(path))),
+            path_fingerprints: select_fingerprints(paths.iter().map(|path| hash_on_host(path))),
             resume_only: false,
             seen_snapshot: Some(table.snapshot),
         };
         let mut records = LoadRecords::read_overlapping(&table, &paths, &hashes);
-        // The repeat of an upsert adds no row twice.
-        let needs_record = request.match_input && !self.upsert;
         if needs_record {
             self.idempotency_key = records.find_key(client).await?;
         }
@@ -167,13 +168,17 @@ impl Command for Ingest {
             let (next_row, row_count) = (bar.position(), load.row_count);
             format!("stopped after {next_row} of {row_count} rows; to resume, add {resume_flags}")
         })?;
-        if needs_record && let Err(error) = records.save_key(&load.key, &request.digest) {
+        let save_result = needs_record.then(|| records.save_key(&load.key, &request.digest));
+        if let Some(Err(error)) = &save_result {
             eprintln!(
                 "warning: if this command stops now, only {resume_flags} resumes it: {error:#}"
             );
         }
+        let client_id = save_result
+            .map(|result| compute_client_id(result.ok().and_then(|()| read_directory_id())));
+        let finish_request = FinishLoadRequest { digest: request.digest, client_id };
         // The load may have finished despite an error, and a rerun would then add its rows again.
-        let snapshot = match client.finish_load(&self.table, &load.key, &request.digest).await {
+        let snapshot = match client.finish_load(&self.table, &load.key, &finish_request).await {
             Ok(response) => response.snapshot,
             Err(error) => {
                 eprintln!(
@@ -389,9 +394,14 @@ fn compute_digest(batch_hashes: &[u128]) -> String {
     format!("{:032x}", compute_content_hash(content))
 }
 
-/// A path counts only on this host, because jobs on other hosts may load other rows from it.
-fn hash_path(path: &str) -> u64 {
-    xxh3_64(&[rustix::system::uname().nodename().to_bytes(), path.as_bytes()].concat())
+/// No later run has a random id, so the node refuses each rerun that could lack the local record.
+fn compute_client_id(directory_id: Option<String>) -> u64 {
+    directory_id.map_or_else(rand::random, |id| hash_on_host(&id))
+}
+
+/// Jobs on other hosts may load other rows from one path, and may have a copy of the state directory.
+fn hash_on_host(text: &str) -> u64 {
+    xxh3_64(&[rustix::system::uname().nodename().to_bytes(), text.as_bytes()].concat())
 }
 
 /// Two large inputs select the same ones among the hashes that they share.

@@ -2,11 +2,12 @@
 //!
 //! The table cannot tell whether a command has outlived the commit that finished its load. So the
 //! command keeps a record during that commit. Before format version 4, it kept one for the whole load.
+//! The table keeps the id of the directory that has the record, and refuses the same input from any other.
 
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -17,6 +18,7 @@ use super::legacy::LegacyLoad;
 
 /// How long the nodes keep an idempotency key.
 const KEY_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+const ID_FILE_NAME: &str = ".id";
 
 #[derive(Serialize, Deserialize)]
 struct StoredRecord {
@@ -113,15 +115,19 @@ impl<'a> LoadRecords<'a> {
 
     /// Records `key` for the new input, which has `digest`. The record is durable when this returns.
     pub fn save_key(&mut self, key: &str, digest: &str) -> Result<()> {
-        if self.batch_hashes.is_empty() || self.find_same_input().is_some() {
+        if self.batch_hashes.is_empty() {
+            return Ok(());
+        }
+        let directory = get_record_directory()?;
+        create_directory_id(&directory)
+            .with_context(|| format!("cannot write to {directory:?}"))?;
+        if self.find_same_input().is_some() {
             return Ok(());
         }
         let input = StoredInput { paths: Vec::new(), batch_hashes: self.batch_hashes.to_vec() };
         let stored = StoredRecord { key: key.into(), snapshot: self.table.snapshot, input };
-        let directory = get_record_directory()?;
         let path = directory.join(format_prefix(self.table) + digest);
         let write_file = || {
-            fs::create_dir_all(&directory)?;
             let mut file = File::create(&path)?;
             file.write_all(&serde_json::to_vec(&stored)?)?;
             file.sync_all()?;
@@ -140,6 +146,22 @@ impl<'a> LoadRecords<'a> {
         };
         self.records.iter().filter(|record| record.is_included).try_for_each(remove_file)
     }
+}
+
+/// The random text that identifies the directory of the records. It is absent until a record is saved.
+pub fn read_directory_id() -> Option<String> {
+    let text = fs::read_to_string(get_record_directory().ok()?.join(ID_FILE_NAME)).ok()?;
+    text.lines().next().map(str::to_owned)
+}
+
+/// Concurrent commands may each append a line, and agree on the first.
+fn create_directory_id(directory: &Path) -> std::io::Result<()> {
+    fs::create_dir_all(directory)?;
+    let mut file = File::options().append(true).create(true).open(directory.join(ID_FILE_NAME))?;
+    if file.metadata()?.len() == 0 {
+        file.write_all(format!("{:032x}\n", rand::random::<u128>()).as_bytes())?;
+    }
+    Ok(())
 }
 
 fn format_prefix(table: &TableStatus) -> String {
