@@ -19,6 +19,10 @@ from an empty snapshot is now repeated after the first append, because that appe
 | --- | --- |
 | Take such attributes for present | Rejected: the wrong answer stays for good |
 | Take them for absent | Rejected: the automatic upgrade would make a correct program fail |
-| An index node reads the files once, newest first, until it has found each such column | Chosen. Only a table with an untyped attribute pays, and only a misspelled one makes it read all files. That was not timed |
+| An index node reads the files once, newest first, until it has found each such column | The first version. The wrong answer stayed until that read had ended, and for good in a backup or without an index node |
+| Refuse the filter until then | Rejected: `deleted_at IS NULL` would fail during each upgrade |
+| The node that has the search reads the footers too | Chosen |
 
-**Open.** Until that read has ended, the filter is accepted as before. The index node looks for such tables once a minute.
+The node checks the filter after the search has succeeded, so it needs no further probe. It reads footers, newest first, until one has the column, and keeps its progress in memory.
+A search that reaches its deadline gets 503, and the next one continues. The index node commits the result for all nodes, in the same pass that
+[finds extension types](bug-period-attribute-returns-ordinals.md). A filtered search on any other table pays for a copy of its filter's text and a map lookup. None of this was timed.

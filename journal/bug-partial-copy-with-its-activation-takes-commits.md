@@ -15,6 +15,7 @@ The automatic upgrade does the same to a table of an earlier release that is bei
 The record now holds the store's timestamp and version tag of the token. `cp -a` keeps the first and S3 keeps the second, but no tool keeps both. If either differs, a node lists the
 table once, and refuses writes while an object names a later entry. That restores the protection of c75ed3f, without its 60 s and without its
 [listing before every node's first write](bug-slow-listings-fail-first-write.md). Opening a table takes one more request, in parallel with the read of the record.
+The listing is one background task for all callers. At first each request ran its own, so a listing that took longer than a call never ended, and it delayed the first search.
 
 **Why it is open.** If no object that has arrived names a missing entry, the partial copy has the bytes of a complete one. Taking a changed stamp for a copy that needs
 `vlake activate` would end that, but `chown -R` or a change of the storage class would then make a live table read-only.
@@ -23,4 +24,5 @@ table once, and refuses writes while an object names a later entry. That restore
 new node before or after the copy of an old table.
 
 **Tests.** `copy_that_brings_its_activation_before_the_end_of_its_log_takes_no_commit` passes.
-`copy_that_lacks_only_its_last_entry_when_the_first_node_starts_is_not_upgraded` is an expected failure.
+`copy_that_brings_its_activation_and_lacks_only_its_last_entry_takes_no_commit` and
+`copy_that_lacks_only_its_last_entry_when_the_first_node_starts_is_not_upgraded` are expected failures.

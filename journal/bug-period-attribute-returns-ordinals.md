@@ -1,16 +1,20 @@
-# Open: an attribute of pandas periods is returned as ordinals in an upgraded table, or if its files disagree
+# An attribute of pandas periods was returned as ordinals in an upgraded table, or if its files disagreed
 
 **Found by** an independent tester (a model).
 
-**Symptom.** A column with an Arrow extension type is an attribute. An earlier release wrote its files, or they have different types. Python returns the storage type: 652 for the month 2024-05.
-That is the number which a filter compares, and which earlier releases returned.
+**Symptom.** A column with an Arrow extension type is an attribute. An earlier release wrote its files, or they have different types. Python returned the storage type: 652 for the month 2024-05.
 
-**Cause.** A search takes an attribute from the index and opens no file, so only the catalog can give its type. Earlier releases recorded the storage type, and files that disagree leave none.
+**Cause.** A search takes an attribute from the index and opens no file, so only the catalog could give its type. Earlier releases recorded the storage type, and files that disagree leave none.
 
-**Why it is open.** Taking the type from the footers only when a search happens to open them would make it change between two searches. The upgrade would have to survey every file of each table with an
-integer attribute, and the index would need each row's type for files that disagree. Neither was built.
+| Option | Result |
+| --- | --- |
+| Take the type from the footers when a search happens to open them | Rejected. It would change between two searches. |
+| Store each row's type in the index | Rejected. It changes the index for a rare case. |
+| Read such an attribute from the data files, like any other column | Chosen |
 
-**Remedy.** Remove the column from the attributes, or convert the ordinals with `pandas.PeriodIndex.from_ordinals`.
+**Fix.** The summary of a column records whether some file has an extension that its description lacks. A search reads such an attribute from the files, and takes the type from their footers.
+In an upgraded table that holds for all attributes, until an index node has read every footer and committed `VerifyColumns`.
 
-**Tests.** `test_periods_of_an_attribute_are_never_returned_as_ordinals` in `python/tests/test_parquet_metadata.py` is an expected failure.
-`test_periods_are_returned_once_their_column_is_no_attribute` checks the remedy.
+**Cost.** One footer read for each file of an upgraded table that has attributes, and slower `columns` until then. Neither was timed.
+
+**Tests.** `test_periods_of_an_attribute_are_never_returned_as_ordinals` and `attribute_has_its_extension_type_at_each_stage`.

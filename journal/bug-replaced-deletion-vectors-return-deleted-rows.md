@@ -28,6 +28,7 @@ side object has been collected, or if its entry has an operation that can add th
 No check can cover all of that. Take two tables of an earlier release whose histories differ in one id of a large delete without an idempotency key. Once GC has deleted
 that side object, only the tombstone chunk tells which id it was. So the first table with the second one's chunk is a store that this release could have written, and must open.
 The upgrade rewrites every object with its hash, under a name that requires one, which covers all later damage.
+The comparisons in `legacy/references.rs` are still needed: a backup is never upgraded, and the upgrade itself must not give a foreign object a valid hash.
 
 **Tests.** `catalog_object_with_the_content_of_another_one_is_damaged`, `test_old_catalog_object_with_the_content_of_another_one_is_damaged`,
 `test_old_deletion_vectors_with_the_content_of_others_are_damaged` and `test_old_tombstone_chunk_with_other_ids_of_the_same_snapshots_is_damaged`.

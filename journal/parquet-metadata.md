@@ -31,7 +31,7 @@ with other keys, which only earlier releases have stored. A flag in the catalog 
 - **The pandas key.** PyArrow needs `columns` beside `index_columns` to restore an index. That list has names and types only, so it stays.
 - **The metadata of a column chunk.** The Parquet library skips that field, so a purge looks for it with vlake's own Thrift reader, and copies a file that has it.
 
-[The parameters of an extension type stay](bug-purge-keeps-extension-parameters.md).
+[The parameters of an unknown extension type need an option of the purge](bug-purge-keeps-extension-parameters.md).
 
 ## Extension types
 

@@ -15,7 +15,7 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from conftest import BINARY, run_node, wait_until
+from conftest import BINARY, run_node
 
 import vlake
 
@@ -347,17 +347,17 @@ def test_attribute_with_a_declared_type_or_only_nulls_is_null(create_table):
     assert len(table.search([1, 0], filter="expires IS NULL AND deleted_at IS NULL")) == 1
 
 
-def test_upgrade_tells_an_absent_attribute_from_one_with_only_nulls(tmp_path):
+@pytest.mark.parametrize("is_upgrade_delayed", [False, True])
+def test_upgrade_tells_an_absent_attribute_from_one_with_only_nulls(tmp_path, is_upgrade_delayed):
     store = shutil.copytree(Path(__file__).parent / "fixtures/absent-attribute", tmp_path / "store")
-    with run_node(store) as (_, url):
+    if is_upgrade_delayed:
+        (store / "_cluster/standalone").mkdir(parents=True, exist_ok=True)
+        (store / "_cluster/standalone/1").touch()
+    # Without an index node, the catalog never learns which columns the files have.
+    with run_node(store, "--roles", "query,ingest") as (_, url):
         table = vlake.connect(url).open_table("media")
-
-        def is_misspelled_attribute_refused():
-            assert len(table.search([1, 0], filter="deleted_at IS NULL")) == 1
-            try:
-                table.search([1, 0], filter="region IS NULL")
-            except vlake.InvalidArgumentError as error:
-                return "no file of the table has" in str(error)
-
-        wait_until(is_misspelled_attribute_refused)
-        assert is_misspelled_attribute_refused()
+        if not is_upgrade_delayed:
+            table.activate()
+        assert len(table.search([1, 0], filter="deleted_at IS NULL")) == 1
+        with pytest.raises(vlake.InvalidArgumentError, match="no file of the table has"):
+            table.search([1, 0], filter="region IS NULL")

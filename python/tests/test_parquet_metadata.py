@@ -4,6 +4,7 @@ import base64
 import io
 import json
 import shutil
+import subprocess
 from datetime import UTC, date, datetime
 from pathlib import Path
 from urllib.request import Request, urlopen
@@ -13,7 +14,7 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from conftest import fetch_json, run_node
+from conftest import BINARY, fetch_json, run_node
 
 import vlake
 
@@ -151,16 +152,36 @@ def test_purge_erases_the_metadata_of_a_column_chunk_from_a_file_without_deleted
     assert table.purge().rewritten_file_count == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are part of the column's type")
-def test_purge_erases_a_value_from_the_parameters_of_an_extension_type(node):
+def test_purge_refuses_opaque_extension_parameters_and_the_log_never_has_them(node):
     store, url, connection = node
-    table = connection.create_table("parameters", 2)
+    table = connection.create_table("parameters", 2, attributes=["label"])
     metadata = {"ARROW:extension:name": "example.labels", "ARROW:extension:metadata": SECRET * 3}
     field = pa.field("label", pa.string(), metadata=metadata)
     append_content(url, table, encode_parquet(pa.table(ROWS).append_column(field, [[SECRET, ""]])))
+    request = Request(
+        f"{url}/v1/tables/parameters/search",
+        json.dumps({"vector": [1, 0], "columns": ["label"]}).encode(),
+        {"Content-Type": "application/json"},
+    )
+    with urlopen(request) as response:
+        assert json.load(response)["column_types"]["label"]["metadata"] == SECRET * 3
+    log_paths = [path for path in (store / "parameters/log").rglob("*") if path.is_file()]
+    assert log_paths
+    assert not any(SECRET.encode() in path.read_bytes() for path in log_paths)
+
     table.delete([0])
-    table.purge()
+    with pytest.raises(vlake.InvalidArgumentError, match="--keep-extension-parameters"):
+        table.purge()
+    assert table.get_purge_status().phase == "none"
+    assert table.purge(keep_extension_parameters=True).erased_row_count == 1
+    assert any(map(has_secret_in_footer, list_paths(store, url, table)))
+
+    table.upsert({"id": [1], "vector": [[0.0, 1.0]], "label": [""]})
+    subprocess.run(
+        [BINARY, "purge", "parameters", "--keep-extension-parameters", "--url", url], check=True
+    )
     assert not any(map(has_secret_in_footer, list_paths(store, url, table)))
+    assert table.purge().rewritten_file_count == 0
 
 
 PERIODS = pa.array(pd.period_range("2024-05", periods=2, freq="M"))
@@ -223,9 +244,14 @@ def period_attribute_table(request, node, tmp_path):
         yield table
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the index has only the ordinals")
 def test_periods_of_an_attribute_are_never_returned_as_ordinals(period_attribute_table):
-    assert period_attribute_table.get([0], columns=["month"])["month"].type == PERIODS.type
+    table = period_attribute_table
+    assert table.get([0], columns=["month"])["month"].type == PERIODS.type
+    table.wait_until_indexed()
+    for exact in [False, True]:
+        results = table.search([1, 0], filter="id = 0", columns=["month"], exact=exact)
+        assert results["month"].to_pylist() == [PERIODS[0].as_py()]
+        assert results["month"].type == PERIODS.type
 
 
 def test_periods_are_returned_once_their_column_is_no_attribute(period_attribute_table):

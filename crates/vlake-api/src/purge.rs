@@ -17,6 +17,9 @@ pub struct PurgeRequest {
     /// After the last part, returns only when the purge is done.
     #[serde(default, skip_serializing_if = "is_default")]
     pub wait: bool,
+    /// States that the parameters of unknown Arrow extension types hold no value of a deleted row.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub keep_extension_parameters: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

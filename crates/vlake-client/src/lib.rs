@@ -229,12 +229,13 @@ impl Client {
     pub async fn purge_table(
         &self,
         table: &str,
+        keep_extension_parameters: bool,
         observe: impl Fn(&PurgeResponse),
     ) -> Result<PurgeResponse> {
         let mut report = PurgeResponse { next_cursor: Some("start".into()), ..Default::default() };
         while let cursor @ Some(_) = report.next_cursor.take() {
-            let request =
-                self.create_post(table, "purge").query(&PurgeRequest { cursor, wait: false });
+            let parameters = PurgeRequest { cursor, wait: false, keep_extension_parameters };
+            let request = self.create_post(table, "purge").query(&parameters);
             report.add_part(self.connection.fetch_json(request).await?);
             observe(&report);
         }

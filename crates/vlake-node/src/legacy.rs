@@ -1,6 +1,8 @@
-//! Records in the catalog which columns the files of format version 1 have, and which attributes
-//! without values the files of versions 2 and 3 have. Until that is done, a search of such a table
-//! cannot tell a mistyped column from one that its results lack.
+//! Records in the catalog what earlier format versions omitted: the columns of the files of version 1,
+//! and in later files the extension types and the attributes with only nulls. Until that is done, a
+//! search cannot tell a mistyped column from one that its results lack, and reads footers for the rest.
+
+mod absent_attributes;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -9,10 +11,18 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use tokio::time::sleep;
-use vlake_catalog::{Catalog, Column, Operation, Snapshot};
+use vlake_catalog::{ArrowType, Catalog, Column, Extensions, Operation, Snapshot};
 use vlake_core::{Environment, ErrorKind, FileId, Priority, Result};
 use vlake_storage::Store;
 use vlake_table::{Reader, SurveyBudget};
+
+pub(crate) use self::absent_attributes::{AttributeSurveys, FilterCheck};
+
+#[derive(Clone, Copy)]
+enum SurveyScope {
+    Footers,
+    Values,
+}
 
 const COMMIT_FILE_COUNT: FileId = 4096;
 /// The record of a large file is large too.
@@ -60,6 +70,10 @@ async fn record_columns(
     name: &str,
 ) -> Result<()> {
     let table = catalog.open_table(name).await?;
+    let create_reader = |head: &Snapshot| {
+        Reader::new(environment.clone(), store.clone(), head.get_settings())
+            .with_priority(Priority::Background)
+    };
     while !table.get_cached_head()?.get_columns().get_unrecorded_file_ids().is_empty() {
         table.ensure_writable().await?;
         let head = &table.get_fresh_head().await?;
@@ -68,53 +82,63 @@ async fn record_columns(
         if file_ids.is_empty() {
             return Ok(());
         }
-        let columns = survey_files(environment, store, budget, head, file_ids.clone()).await?;
+        let reader = &create_reader(head);
+        let columns =
+            survey_files(reader, budget, head, file_ids.clone(), SurveyScope::Values).await?;
         let columns = columns.into_iter().collect();
         table.commit_with_key(head, Operation::RecordColumns { file_ids, columns }, None).await?;
     }
-    if !table.get_cached_head()?.get_columns().get_unverified_names().is_empty() {
+    // Only searches that name an attribute depend on the verification.
+    let needs_verification = |head: &Snapshot| {
+        !head.get_attributes().is_empty()
+            && !head.get_columns().get_unverified_file_ids().is_empty()
+    };
+    while needs_verification(&table.get_cached_head()?) {
+        table.ensure_writable().await?;
         let head = &table.get_fresh_head().await?;
-        let present_names = find_unverified_columns(environment, store, budget, head).await?;
-        table.commit_with_key(head, Operation::VerifyAbsentColumns { present_names }, None).await?;
+        let end = head.get_columns().get_unverified_file_ids().end;
+        let file_ids = end.saturating_sub(COMMIT_FILE_COUNT)..end;
+        if file_ids.is_empty() {
+            return Ok(());
+        }
+        let reader = &create_reader(head);
+        let columns =
+            survey_files(reader, budget, head, file_ids.clone(), SurveyScope::Footers).await?;
+        let corrections = columns.into_iter().filter_map(|it| find_correction(head, it));
+        let columns = BTreeSet::from_iter(corrections).into_iter().collect();
+        table.commit_with_key(head, Operation::VerifyColumns { file_ids, columns }, None).await?;
     }
     Ok(())
 }
 
-/// Returns those of the unverified names that a file has.
-async fn find_unverified_columns(
-    environment: &Environment,
-    store: &Arc<dyn Store>,
-    budget: &SurveyBudget,
-    head: &Snapshot,
-) -> Result<Vec<Arc<str>>> {
-    let names = head.get_columns().get_unverified_names();
-    let (mut present_names, mut end) = (BTreeSet::new(), head.get_next_file_id());
-    while end > 0 && present_names.len() < names.len() {
-        let start = end.saturating_sub(PAGE_FILE_COUNT);
-        let columns = survey_files(environment, store, budget, head, start..end).await?;
-        present_names.extend(columns.into_iter().map(|it| it.name).filter(|it| names.contains(it)));
-        end = start;
+/// What the catalog lacks about `column`. It has the types of the values already.
+fn find_correction(head: &Snapshot, column: Column) -> Option<Column> {
+    let recorded = head.get_columns().get_column(&column.name)?;
+    if column.extensions != Extensions::None {
+        return Some(Column { extensions: Extensions::Undescribed, ..Column::new(column.name) });
     }
-    Ok(present_names.into_iter().collect())
+    (recorded.arrow_type == ArrowType::Absent).then(|| Column::new(column.name))
 }
 
 async fn survey_files(
-    environment: &Environment,
-    store: &Arc<dyn Store>,
+    reader: &Reader,
     budget: &SurveyBudget,
     head: &Snapshot,
     file_ids: Range<FileId>,
+    scope: SurveyScope,
 ) -> Result<BTreeSet<Column>> {
     let end = file_ids.end;
-    let reader = &Reader::new(environment.clone(), store.clone(), head.get_settings())
-        .with_priority(Priority::Background);
     let read_page = |start: FileId| async move {
         let files = head.get_files(start..end.min(start + PAGE_FILE_COUNT)).await?;
         Result::Ok(stream::iter((start..).zip(files).map(Result::Ok)))
     };
     let pages = stream::iter(file_ids.step_by(PAGE_FILE_COUNT as usize)).then(read_page);
     let lists = pages.try_flatten().map_ok(|(file_id, file)| async move {
-        match reader.survey_columns(&file, head.get_settings(), budget).await {
+        let list = match scope {
+            SurveyScope::Footers => reader.survey_footer(&file, budget).await,
+            SurveyScope::Values => reader.survey_columns(&file, head.get_settings(), budget).await,
+        };
+        match list {
             // Any other file may be restored, and its columns would then be missing for good.
             Err(error)
                 if (error.is_damage() || error.kind() == ErrorKind::TooLarge)

@@ -72,6 +72,7 @@ struct Shared {
     /// Outlasts `tasks`, because a node that drains still has its caches.
     eviction_task: Mutex<Option<RemoteHandle<()>>>,
     max_compared_size_bytes: u64,
+    attribute_surveys: legacy::AttributeSurveys,
     search_counters: SearchCounters,
     write_budget: MemoryBudget,
     verify_budget: MemoryBudget,
@@ -199,6 +200,7 @@ impl Node {
             evictions,
             eviction_task,
             max_compared_size_bytes: options.max_compared_size_bytes,
+            attribute_surveys: Default::default(),
             search_counters: SearchCounters::register(),
             verify_budget: MemoryBudget::new(
                 write_budget.get_capacity_bytes() / verify::MEMORY_DIVISOR,

@@ -75,7 +75,8 @@ impl Node {
         let mut response = PurgeResponse::default();
         let start_snapshot = cursor.snapshot;
         loop {
-            response.add_part(self.purge_next_part(name, start_snapshot, &mut cursor).await?);
+            response
+                .add_part(self.purge_next_part(name, start_snapshot, &mut cursor, &request).await?);
             if response.next_cursor.is_none() {
                 break;
             }
@@ -90,7 +91,7 @@ impl Node {
         // A replacement may have copied deleted rows since the last part began.
         let mut cursor = cursor.select_registered_files();
         loop {
-            let part = self.purge_next_part(name, start_snapshot, &mut cursor).await?;
+            let part = self.purge_next_part(name, start_snapshot, &mut cursor, &request).await?;
             response.add_registered_files(part.registered_files);
             if part.next_cursor.is_none() {
                 break;
@@ -108,13 +109,14 @@ impl Node {
         name: &str,
         start_snapshot: SnapshotId,
         cursor: &mut Cursor,
+        request: &PurgeRequest,
     ) -> Result<PurgeResponse> {
         loop {
             let (table, head) = self.open_snapshot(name, None).await?;
             if !(head.get_created_snapshot()..=head.get_id()).contains(&start_snapshot) {
                 return Err(create_drop_error(name));
             }
-            match Box::pin(self.purge_part(&table, &head, *cursor)).await {
+            match Box::pin(self.purge_part(&table, &head, *cursor, request)).await {
                 Ok((part, next_cursor)) => {
                     *cursor = next_cursor;
                     return Ok(part);
@@ -195,6 +197,7 @@ impl Node {
         table: &Table,
         head: &Snapshot,
         cursor: Cursor,
+        request: &PurgeRequest,
     ) -> Result<(PurgeResponse, Cursor)> {
         let mut next_file_id = head.get_next_file_id();
         let file_ids = cursor.next_file_id.min(next_file_id)..next_file_id;
@@ -203,7 +206,8 @@ impl Node {
         files.retain(|(id, file)| {
             *id < next_file_id && cursor.may_have_deleted_rows(head, *id, file)
         });
-        let files = stream::iter(files).map(|(id, record)| self.inspect_file(head, id, record));
+        let files =
+            stream::iter(files).map(|(id, record)| self.inspect_file(head, id, record, request));
         let mut files = files.buffered(READ_CONCURRENCY).boxed();
 
         let mut part = PurgeResponse { snapshot: head.get_id(), ..PurgeResponse::default() };
@@ -252,6 +256,7 @@ impl Node {
         head: &Snapshot,
         id: FileId,
         record: DataFile,
+        request: &PurgeRequest,
     ) -> Result<(PurgedFile, bool)> {
         let is_registered = head.find_staging_snapshot(&record.path).is_none();
         let deleted_rows = match self.find_deleted_rows(head, id, &record).await {
@@ -261,10 +266,11 @@ impl Node {
             }
             deleted_rows => deleted_rows?,
         };
+        let (writer, keeps_parameters) = (&self.shared.writer, request.keep_extension_parameters);
         let needs_copy = !is_registered
-            && (!deleted_rows.is_empty()
-                || record.skipped_row_count > 0
-                || self.shared.writer.may_hold_foreign_values(&record).await?);
+            && (writer.may_hold_foreign_values(&record, keeps_parameters).await?
+                || !deleted_rows.is_empty()
+                || record.skipped_row_count > 0);
         Ok((PurgedFile { id, record, deleted_rows }, needs_copy))
     }
 }

@@ -12,6 +12,7 @@ use vlake_core::{Deadline, Error, ErrorKind, Reservation, Result, RowId};
 use vlake_filter::MAX_FILTER_SIZE_BYTES;
 use vlake_query::{FoundRows, GetOutput};
 
+use crate::legacy::FilterCheck;
 use crate::{Node, Shared, run_call};
 
 /// An estimate for one result, with its candidates and its JSON. Its columns are reserved as they are read.
@@ -46,7 +47,9 @@ impl Node {
     pub async fn search(&self, table: &str, request: SearchRequest) -> Result<SearchResponse> {
         let size_bytes = estimate_search_bytes(1, request.k, request.filter.as_deref());
         let (_reservation, deadline) = self.reserve_results(size_bytes, request.exact).await?;
+        let check = FilterCheck::new(&request.filter, request.snapshot, request.exact, deadline);
         let response = self.shared.query_engine.search(table, request, deadline).await?;
+        self.check_filter_attributes(table, check, response.snapshot).await?;
         self.shared.search_counters.record(1, &response.stats);
         Ok(response)
     }
@@ -66,7 +69,9 @@ impl Node {
         }
         let size_bytes = estimate_search_bytes(vector_count, k, request.filter.as_deref());
         let (_reservation, deadline) = self.reserve_results(size_bytes, request.exact).await?;
+        let check = FilterCheck::new(&request.filter, request.snapshot, request.exact, deadline);
         let response = self.shared.query_engine.search_batch(table, request, deadline).await?;
+        self.check_filter_attributes(table, check, response.snapshot).await?;
         self.shared.search_counters.record(response.results.len() as u64, &response.stats);
         Ok(response)
     }

@@ -5,6 +5,8 @@
 
 #[path = "format_fixture/activation.rs"]
 mod activation;
+#[path = "format_fixture/columns.rs"]
+mod columns;
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -553,15 +553,23 @@ class Table:
         body = encode_json({"retention_seconds": retention_seconds})
         return parse_status(self._transport.write(self._path, body, method="PATCH"))
 
-    def purge(self, *, wait: bool = False, timeout: float | None = None) -> PurgeResult:
+    def purge(
+        self,
+        *,
+        wait: bool = False,
+        timeout: float | None = None,
+        keep_extension_parameters: bool = False,
+    ) -> PurgeResult:
         """Erase the deleted rows from the data files that vlake wrote, the index and the caches.
 
         With `wait`, return when the old objects are gone, which takes a rebuild and the table's
-        retention, and raise like `wait_until_indexed`.
+        retention, and raise like `wait_until_indexed`. `keep_extension_parameters` states that the
+        parameters of unknown Arrow extension types hold no value of a deleted row.
         """
-        parts = [self._transport.write(f"{self._path}/purge?cursor=start")]
+        option = "&keep_extension_parameters=true" if keep_extension_parameters else ""
+        parts = [self._transport.write(f"{self._path}/purge?cursor=start{option}")]
         while cursor := parts[-1]["next_cursor"]:
-            parts.append(self._transport.write(f"{self._path}/purge?cursor={cursor}"))
+            parts.append(self._transport.write(f"{self._path}/purge?cursor={cursor}{option}"))
         snapshot = parts[-1]["snapshot"]
         if wait:
 

@@ -88,7 +88,8 @@ impl State {
         self.deletion_vectors = changes.deletion_vectors.iter().cloned().collect();
         self.attributes.mark_as_inferred(&changes.inferred_attribute_ids);
         let untyped = self.attributes.list.iter().filter(|it| it.value_type.is_none());
-        self.columns.assume_absences(untyped.map(|attribute| &attribute.name));
+        let names = untyped.map(|attribute| &attribute.name);
+        self.columns.begin_verification(self.next_file_id, names);
     }
 }
 
@@ -260,6 +261,24 @@ impl Snapshot {
     /// Whether an earlier format version has created the table, and its upgrade has not run.
     pub fn needs_upgrade(&self) -> bool {
         !self.get_state().is_upgraded
+    }
+
+    /// The files below this id may have columns and extension types that [`Self::get_columns`] lacks.
+    pub fn get_unverified_file_end(&self) -> FileId {
+        let columns = self.get_columns();
+        match self.needs_upgrade() {
+            true => self.get_next_file_id(),
+            false => {
+                columns.get_unrecorded_file_ids().end.max(columns.get_unverified_file_ids().end)
+            }
+        }
+    }
+
+    /// Whether only the footers of the files tell which extension types the column `name` has.
+    pub fn may_have_undescribed_extensions(&self, name: &str) -> bool {
+        let column = self.get_columns().get_column(name);
+        self.get_unverified_file_end() > 0
+            || column.is_some_and(|it| it.extensions == crate::Extensions::Undescribed)
     }
 
     /// Whether [`Self::get_deleted_skipped_positions`] may lack some, because only an earlier release

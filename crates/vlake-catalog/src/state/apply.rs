@@ -145,10 +145,10 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
             release_write(state, *first_file_id, files)?;
         }
         Operation::RecordColumns { file_ids, columns } => {
-            state.columns.record_files(file_ids, columns)?;
+            state.columns.record_files(file_ids, columns, state.id)?;
         }
-        Operation::VerifyAbsentColumns { present_names } => {
-            state.columns.verify_absences(present_names);
+        Operation::VerifyColumns { file_ids, columns } => {
+            state.columns.verify_files(file_ids, columns, state.id)?;
         }
         Operation::UpdateFileTags { tags } => state.update_file_tags(tags)?,
         Operation::ReplaceColumns { file_id_end, columns } => {

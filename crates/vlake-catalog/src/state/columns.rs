@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use vlake_core::{Error, FileId, Result};
+use vlake_core::{Error, FileId, Result, SnapshotId};
 use vlake_filter::TypeSet;
 
 use crate::DataFile;
@@ -26,6 +26,20 @@ pub struct Column {
     /// Of its first timestamps that have one.
     pub time_zone: Option<Arc<str>>,
     pub arrow_type: ArrowType,
+    #[serde(default)]
+    pub extensions: Extensions,
+}
+
+/// Whether a column has Arrow extension types that an attribute would keep. An attribute converts a type
+/// that it lacks, such as JSON text, and thereby drops its extension.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Extensions {
+    #[default]
+    None,
+    /// [`Column::arrow_type`] has them.
+    Described,
+    /// Only the footers of the files have them.
+    Undescribed,
 }
 
 /// The exact type of a column's values.
@@ -51,6 +65,7 @@ impl Column {
             convertible_types: TypeSet::ALL,
             time_zone: None,
             arrow_type: ArrowType::Null,
+            extensions: Extensions::None,
         }
     }
 
@@ -65,18 +80,24 @@ impl Column {
 
     /// The column that has the values of both.
     fn merge(&self, other: &Self) -> Self {
+        let arrow_type = match (&self.arrow_type, &other.arrow_type) {
+            (ArrowType::Absent, other) | (other, ArrowType::Absent) => other.clone(),
+            (ArrowType::Null, other) | (other, ArrowType::Null) => other.clone(),
+            (first, second) if first == second => first.clone(),
+            _ => ArrowType::Unknown,
+        };
+        let extensions = match self.extensions.max(other.extensions) {
+            Extensions::Described if arrow_type == ArrowType::Unknown => Extensions::Undescribed,
+            extensions => extensions,
+        };
         Self {
             name: self.name.clone(),
             is_text_partition: self.is_text_partition || other.is_text_partition,
             natural_types: self.natural_types.unite(other.natural_types),
             convertible_types: self.convertible_types.intersect(other.convertible_types),
             time_zone: self.time_zone.clone().or(other.time_zone.clone()),
-            arrow_type: match (&self.arrow_type, &other.arrow_type) {
-                (ArrowType::Absent, other) | (other, ArrowType::Absent) => other.clone(),
-                (ArrowType::Null, other) | (other, ArrowType::Null) => other.clone(),
-                (first, second) if first == second => first.clone(),
-                _ => ArrowType::Unknown,
-            },
+            arrow_type,
+            extensions,
         }
     }
 }
@@ -91,10 +112,13 @@ pub struct ColumnSet {
     /// The columns of the files below this id are not recorded yet.
     unrecorded_file_end: FileId,
     revision: u32,
-    /// Earlier format versions did not tell an absent attribute from one with only nulls. Files from
-    /// before the upgrade may have these, until `Operation::VerifyAbsentColumns` has committed.
+    /// Earlier format versions recorded no extension types, and did not tell an absent attribute from one
+    /// with only nulls. `Operation::VerifyColumns` has not reached the files below this id.
     #[serde(default)]
-    unverified_names: Arc<[Arc<str>]>,
+    unverified_file_end: FileId,
+    /// The last one that added the columns of unrecorded or unverified files.
+    #[serde(default)]
+    verified_snapshot: SnapshotId,
 }
 
 impl ColumnSet {
@@ -118,28 +142,44 @@ impl ColumnSet {
 
     /// Whether `name` is an attribute that no file has had, not even with only nulls.
     pub fn is_absent_attribute(&self, name: &str) -> bool {
-        self.unrecorded_file_end == 0
+        self.unrecorded_file_end.max(self.unverified_file_end) == 0
             && self.get_column(name).is_some_and(|column| column.arrow_type == ArrowType::Absent)
-            && !self.unverified_names.iter().any(|it| **it == *name)
     }
 
-    pub fn get_unverified_names(&self) -> &[Arc<str>] {
-        &self.unverified_names
+    /// The files of earlier format versions that `Operation::VerifyColumns` has not reached.
+    pub fn get_unverified_file_ids(&self) -> Range<FileId> {
+        0..self.unverified_file_end
     }
 
-    /// Marks the columns without values as absent, subject to [`Self::verify_absences`].
-    pub(crate) fn assume_absences<'a>(&mut self, names: impl Iterator<Item = &'a Arc<str>>) {
-        let lacks_values =
-            |name: &&Arc<str>| !self.get_column(name).is_some_and(Column::has_values);
-        self.unverified_names = names.filter(lacks_values).cloned().collect();
-        for name in self.unverified_names.clone().iter() {
-            self.replace_column(&Column::new_absent(name.clone()));
+    /// Earlier snapshots may have unrecorded or unverified files, although this one has none.
+    pub fn get_verified_snapshot(&self) -> SnapshotId {
+        self.verified_snapshot
+    }
+
+    /// Marks the files below `file_id_end` as unverified, and those of `names` without values as absent.
+    pub(crate) fn begin_verification<'a>(
+        &mut self,
+        file_id_end: FileId,
+        names: impl Iterator<Item = &'a Arc<str>>,
+    ) {
+        self.unverified_file_end = file_id_end;
+        for name in names {
+            if !self.get_column(name).is_some_and(Column::has_values) {
+                self.replace_column(&Column::new_absent(name.clone()));
+            }
         }
     }
 
-    pub(crate) fn verify_absences(&mut self, present_names: &[Arc<str>]) {
-        self.unverified_names = Arc::default();
-        present_names.iter().for_each(|name| _ = self.insert(&Column::new(name.clone())));
+    pub(crate) fn verify_files(
+        &mut self,
+        file_ids: &Range<FileId>,
+        columns: &[Column],
+        snapshot: SnapshotId,
+    ) -> Result<()> {
+        self.unverified_file_end = remove_suffix(self.unverified_file_end, file_ids)?;
+        self.verified_snapshot = snapshot;
+        self.insert_all(columns);
+        Ok(())
     }
 
     pub fn is_text_partition(&self, name: &str) -> bool {
@@ -206,13 +246,11 @@ impl ColumnSet {
         &mut self,
         file_ids: &Range<FileId>,
         columns: &[Column],
+        snapshot: SnapshotId,
     ) -> Result<()> {
-        let end = self.unrecorded_file_end;
-        if file_ids.is_empty() || file_ids.end != end {
-            return Err(Error::conflict(format!("file_ids {file_ids:?} does not end at {end}")));
-        }
+        self.unrecorded_file_end = remove_suffix(self.unrecorded_file_end, file_ids)?;
+        self.verified_snapshot = snapshot;
         self.insert_all(columns);
-        self.unrecorded_file_end = file_ids.start;
         Ok(())
     }
 
@@ -225,6 +263,14 @@ impl ColumnSet {
     fn is_full(&self) -> bool {
         self.names_size_bytes > MAX_NAMES_SIZE_BYTES
     }
+}
+
+/// Returns the end of `0..end` without `file_ids`. Fails with `Conflict` unless those are its last ids.
+fn remove_suffix(end: FileId, file_ids: &Range<FileId>) -> Result<FileId> {
+    if file_ids.is_empty() || file_ids.end != end {
+        return Err(Error::conflict(format!("file_ids {file_ids:?} does not end at {end}")));
+    }
+    Ok(file_ids.start)
 }
 
 #[cfg(test)]
@@ -247,10 +293,10 @@ mod tests {
     #[test]
     fn set_is_incomplete_until_all_version_1_files_are_recorded() {
         let mut set = ColumnSet { unrecorded_file_end: 5, ..ColumnSet::default() };
-        assert!(set.record_files(&(0..3), &[]).is_err());
-        set.record_files(&(3..5), &[create_column("title", false)]).unwrap();
+        assert!(set.record_files(&(0..3), &[], 1).is_err());
+        set.record_files(&(3..5), &[create_column("title", false)], 1).unwrap();
         assert!(set.has_column("title") && !set.is_complete());
-        set.record_files(&(0..3), &[]).unwrap();
+        set.record_files(&(0..3), &[], 2).unwrap();
         assert!(set.is_complete());
     }
 

@@ -111,7 +111,7 @@ impl Command {
                 | Operation::ReleaseWrite { .. }
                 | Operation::RecordBuildFailure { .. }
                 | Operation::RecordColumns { .. }
-                | Operation::VerifyAbsentColumns { .. }
+                | Operation::VerifyColumns { .. }
                 | Operation::ReplaceColumns { .. }
                 | Operation::UpdateFileTags { .. }
                 | Operation::BeginFold { .. }

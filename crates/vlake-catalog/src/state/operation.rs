@@ -44,8 +44,9 @@ pub enum Operation {
     /// unrecorded files end.
     RecordColumns { file_ids: Range<FileId>, columns: Vec<Column> },
 
-    /// Of the unverified names of the table's columns, only `present_names` are in a file.
-    VerifyAbsentColumns { present_names: Vec<Arc<str>> },
+    /// Adds what earlier format versions did not record about the columns of files. `file_ids` is not
+    /// empty, and ends where the unverified files end.
+    VerifyColumns { file_ids: Range<FileId>, columns: Vec<Column> },
 
     /// An append, an upsert (with `replaced_ids`) or a registration, which stays pending if searches
     /// cannot scan its rows within `limits`.
@@ -170,7 +171,7 @@ impl Operation {
             Self::Upsert { .. } => "upsert",
             Self::RegisterFiles { .. } => "register_files",
             Self::Delete { .. } => "delete",
-            Self::RecordColumns { .. } | Self::VerifyAbsentColumns { .. } => "record_columns",
+            Self::RecordColumns { .. } | Self::VerifyColumns { .. } => "record_columns",
             Self::GatedWrite { is_registration: true, .. } => "register_files",
             Self::GatedWrite { replaced_ids: Some(_), .. } => "upsert",
             Self::GatedWrite { .. } => "append",

@@ -21,7 +21,7 @@ pub const MEMBER_PATH: &str = "_cluster/nodes/earlier:1";
 const TABLE: &str = "loaded";
 const FIXTURES: [&str; 2] = ["format-2", "format-3"];
 
-async fn copy_fixture(fixture: &str, directory: &str) -> Arc<MemoryStore> {
+pub async fn copy_fixture(fixture: &str, directory: &str) -> Arc<MemoryStore> {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../python/tests/fixtures");
     copy_directory(root.join(fixture).join(directory)).await
 }

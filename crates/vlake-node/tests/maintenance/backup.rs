@@ -339,7 +339,11 @@ async fn backup_after_one_that_stopped_before_its_sweep_deletes_purged_rows() {
     for _ in 0..4200 {
         source.delete_rows(0..1).await;
     }
-    source.node.purge_table(TABLE, PurgeRequest { cursor: None, wait: true }).await.unwrap();
+    source
+        .node
+        .purge_table(TABLE, PurgeRequest { wait: true, ..Default::default() })
+        .await
+        .unwrap();
     copy.0.set_fault_hook(|request| {
         (request.kind == RequestKind::Delete && request.path.ends_with(".parquet"))
             .then_some(Fault::Fail)

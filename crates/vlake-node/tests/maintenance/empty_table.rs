@@ -16,7 +16,7 @@ async fn purge_and_rebuild_end_on_a_table_with_a_generation_and_no_rows() {
     node.delete_rows(0..10).await;
     node.rebuild_index().await;
     assert_eq!(node.get_status().await.tombstone_count, 0);
-    let purge = node.node.purge_table(TABLE, PurgeRequest { cursor: None, wait: true });
+    let purge = node.node.purge_table(TABLE, PurgeRequest { wait: true, ..Default::default() });
     timeout(3 * RETENTION, purge).await.expect("the purge did not end").unwrap();
     node.rebuild_index().await;
     node.append_rows(0..200).await;

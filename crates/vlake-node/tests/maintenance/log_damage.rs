@@ -39,7 +39,7 @@ async fn lost_first_entry_is_reported_and_does_not_stop_a_purge() {
     store.0.delete(&path).await.unwrap();
     let node = store.start_node(&Role::ALL, 5).await;
     node.delete_rows(7..8).await;
-    let purge = node.node.purge_table(TABLE, PurgeRequest { cursor: None, wait: true });
+    let purge = node.node.purge_table(TABLE, PurgeRequest { wait: true, ..Default::default() });
     tokio::time::timeout(3 * RETENTION, purge).await.unwrap().unwrap();
     assert_eq!(store.find_value(format_email(7).as_bytes()).await, [""; 0]);
     let problems = node.node.verify_table(TABLE).await.unwrap().problems;

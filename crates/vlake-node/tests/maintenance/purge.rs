@@ -14,7 +14,8 @@ use vlake_table::{FileChange, WriteOptions};
 
 use crate::support::*;
 
-const WAIT: PurgeRequest = PurgeRequest { cursor: None, wait: true };
+const WAIT: PurgeRequest =
+    PurgeRequest { cursor: None, wait: true, keep_extension_parameters: false };
 
 async fn wait_for_phase(node: &TestNode, phase: PurgePhase) {
     let wait = async {

@@ -120,7 +120,11 @@ async fn purge_of_a_restored_table_erases_the_objects_above_its_head() {
     let restored = copy.start_node(&Role::ALL, 4).await;
     restored.activate_table().await.unwrap();
     restored.delete_rows(8..9).await;
-    restored.node.purge_table(TABLE, PurgeRequest { cursor: None, wait: true }).await.unwrap();
+    restored
+        .node
+        .purge_table(TABLE, PurgeRequest { wait: true, ..Default::default() })
+        .await
+        .unwrap();
     assert_eq!(copy.find_value(format_email(8).as_bytes()).await, [""; 0]);
     assert_eq!(restored.node.verify_table(TABLE).await.unwrap().problems, [""; 0]);
 }

@@ -99,7 +99,10 @@ impl Criteria {
     pub fn returns_attributes(&self, snapshot: &Snapshot) -> bool {
         let is_available = |id| self.is_exact || snapshot.is_attribute_indexed(id);
         let attributes = snapshot.get_attributes();
-        let find_id = |name: &String| Some(attributes.iter().find(|it| *it.name == **name)?.id);
+        let find_id = |name: &String| {
+            let id = attributes.iter().find(|it| *it.name == **name)?.id;
+            (!snapshot.may_have_undescribed_extensions(name)).then_some(id)
+        };
         let names = self.columns.iter().filter(|name| **name != snapshot.get_settings().id_column);
         let mut ids = names.map(find_id).peekable();
         ids.peek().is_some()
@@ -134,17 +137,10 @@ fn bind_selection(
     filter: Option<&Filter>,
     returns_attributes: bool,
 ) -> Result<Selection> {
-    let attributes = snapshot.get_attributes();
     let Some(filter) = filter else {
         return Ok(Selection::new(None, returns_attributes));
     };
-
-    let id_attribute = snapshot.get_settings().create_id_attribute();
-    let alias = Attribute { name: "id".into(), ..id_attribute.clone() };
-    // Results call the id column `id`, so a filter may too, unless another column has that name.
-    let has_alias = id_attribute.name != alias.name && !snapshot.get_columns().has_column("id");
-    let mut names = [&attributes[..], &[id_attribute]].concat();
-    names.extend(has_alias.then_some(alias));
+    let names = list_filter_attributes(snapshot);
     // An application may search its table before the first write.
     filter.check_presence(&names, |attribute| {
         attribute.value_type.is_none()
@@ -153,4 +149,15 @@ fn bind_selection(
             && snapshot.get_columns().is_absent_attribute(&attribute.name)
     })?;
     Ok(Selection::new(Some(filter.bind(&names)?), returns_attributes))
+}
+
+/// The attributes and the id column, under each name that a filter may use.
+pub fn list_filter_attributes(snapshot: &Snapshot) -> Vec<Attribute> {
+    let id_attribute = snapshot.get_settings().create_id_attribute();
+    let alias = Attribute { name: "id".into(), ..id_attribute.clone() };
+    // Results call the id column `id`, so a filter may too, unless another column has that name.
+    let has_alias = id_attribute.name != alias.name && !snapshot.get_columns().has_column("id");
+    let mut names = [&snapshot.get_attributes()[..], &[id_attribute]].concat();
+    names.extend(has_alias.then_some(alias));
+    names
 }

@@ -34,6 +34,7 @@ use std::sync::Arc;
 pub(crate) use self::coordinator::{search, search_batch};
 pub(crate) use self::covered_search::select_effort;
 pub(crate) use self::criteria::bind_filter_text;
+pub use self::criteria::list_filter_attributes;
 pub(crate) use self::data_files::rescore_neighbors;
 pub(crate) use self::get::get_rows;
 pub use self::get::{FoundRows, GetOutput};

@@ -4,16 +4,36 @@
 use parquet::basic::{ConvertedType, Type as PhysicalType};
 use parquet::schema::types::SchemaDescriptor;
 use serde_json::{Value, json};
-use vlake_catalog::{ArrowType, PartitionValue};
+use vlake_catalog::{ArrowType, Extensions, PartitionValue};
 use vlake_filter::AttributeType;
 
+use super::convert::find_natural_type;
 use crate::schema::{Extension, LeafType, Node, Shape, TimeUnit};
 
 /// Keeps the catalog's summary of the columns small.
 const MAX_DESCRIPTION_SIZE_BYTES: usize = 4 << 10;
 
 pub(crate) fn describe_column(node: &Node, descriptor: &SchemaDescriptor) -> ArrowType {
-    let text = describe_node(node, descriptor).map(|description| description.to_string());
+    encode_description(describe_node(node, descriptor, true))
+}
+
+/// The type for the catalog. No purge can erase the log, so that gets no opaque parameters.
+pub(super) fn summarize_type(
+    node: &Node,
+    descriptor: &SchemaDescriptor,
+) -> (ArrowType, Extensions) {
+    let includes_extensions = node.find_extension(Extension::has_opaque_parameters).is_none();
+    let arrow_type = encode_description(describe_node(node, descriptor, includes_extensions));
+    let extensions = match arrow_type {
+        _ if !node.has_extension() || find_natural_type(node).is_none() => Extensions::None,
+        ArrowType::Described(_) if includes_extensions => Extensions::Described,
+        _ => Extensions::Undescribed,
+    };
+    (arrow_type, extensions)
+}
+
+fn encode_description(description: Option<Value>) -> ArrowType {
+    let text = description.map(|description| description.to_string());
     let text = text.filter(|text| text.len() <= MAX_DESCRIPTION_SIZE_BYTES);
     text.map_or(ArrowType::Unknown, |text| ArrowType::Described(text.into()))
 }
@@ -56,9 +76,14 @@ pub(super) fn name_zone(leaf_type: LeafType) -> Option<String> {
     Some(zone.to_string().replace("+00:00", "UTC"))
 }
 
-fn describe_node(node: &Node, descriptor: &SchemaDescriptor) -> Option<Value> {
-    let storage = describe_storage(node, descriptor)?;
-    let Some(Extension { name, metadata, list_size }) = node.extension.as_deref() else {
+fn describe_node(
+    node: &Node,
+    descriptor: &SchemaDescriptor,
+    includes_extensions: bool,
+) -> Option<Value> {
+    let storage = describe_storage(node, descriptor, includes_extensions)?;
+    let extension = node.extension.as_deref().filter(|_| includes_extensions);
+    let Some(Extension { name, metadata, list_size }) = extension else {
         return Some(storage);
     };
     Some(
@@ -66,8 +91,12 @@ fn describe_node(node: &Node, descriptor: &SchemaDescriptor) -> Option<Value> {
     )
 }
 
-fn describe_storage(node: &Node, descriptor: &SchemaDescriptor) -> Option<Value> {
-    let describe = |node| describe_node(node, descriptor);
+fn describe_storage(
+    node: &Node,
+    descriptor: &SchemaDescriptor,
+    includes_extensions: bool,
+) -> Option<Value> {
+    let describe = |node| describe_node(node, descriptor, includes_extensions);
     let leaf_type = match &node.shape {
         Shape::Leaf(leaf_type) => *leaf_type,
         Shape::List(element) => return Some(json!({"list": describe(element)?})),

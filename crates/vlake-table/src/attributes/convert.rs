@@ -10,7 +10,7 @@ const DATE_TEXT_SIZE_BYTES: usize = "2024-01-31".len();
 
 /// The attribute type that a column has by its declaration, and the type of its only leaf. The values
 /// of a JSON column decide its type.
-pub(super) fn find_natural_type(node: &Node) -> Option<(AttributeType, LeafType)> {
+pub(crate) fn find_natural_type(node: &Node) -> Option<(AttributeType, LeafType)> {
     match &node.shape {
         Shape::Leaf(leaf_type) => Some((find_leaf_attribute_type(*leaf_type)?, *leaf_type)),
         Shape::List(element) => match element.shape {

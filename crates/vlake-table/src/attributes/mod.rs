@@ -16,7 +16,7 @@ mod survey;
 pub(crate) use arrow_type::describe_column;
 pub(crate) use constant::list_constants;
 pub use constant::{ConstantColumn, create_constant_columns};
-pub(crate) use convert::convert_json;
+pub(crate) use convert::{convert_json, find_natural_type};
 pub(crate) use json::AttributeWriter;
 pub(crate) use sizes::{AttributeSizes, ColumnSizes};
 pub(crate) use source::AttributeSource;

@@ -9,7 +9,7 @@ use vlake_catalog::{ArrowType, Column, DataFile, MAX_ATTRIBUTE_VALUE_SIZE_BYTES}
 use vlake_core::Result;
 use vlake_filter::{AttributeType, TypeSet};
 
-use super::arrow_type::{describe_attribute, describe_column, describe_partition_value, name_zone};
+use super::arrow_type::{describe_attribute, describe_partition_value, name_zone, summarize_type};
 use super::constant::{Constant, list_constants};
 use super::convert::{convert_value, find_natural_type};
 use super::sizes::{AttributeSizes, ColumnSizes};
@@ -50,11 +50,13 @@ impl FileSurvey {
         let (mut columns, mut leaves) = (Vec::new(), BTreeMap::new());
         for (column_index, (name, node)) in schema.columns.iter().enumerate() {
             let natural = find_natural_type(node);
+            let (arrow_type, extensions) = summarize_type(node, descriptor);
             columns.push(Column {
                 natural_types: natural.iter().map(|&(value_type, _)| value_type).collect(),
                 convertible_types: TypeSet::NONE,
                 time_zone: natural.and_then(|(_, leaf_type)| name_zone(leaf_type)).map(Into::into),
-                arrow_type: describe_column(node, descriptor),
+                arrow_type,
+                extensions,
                 ..Column::new(name.as_str().into())
             });
             let types = match (natural, &node.shape) {

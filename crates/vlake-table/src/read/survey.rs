@@ -98,6 +98,23 @@ impl ChunkSurvey {
 }
 
 impl Reader {
+    /// As [`Self::list_columns`], within `budget`.
+    pub async fn survey_footer(
+        &self,
+        file: &DataFile,
+        budget: &SurveyBudget,
+    ) -> Result<Vec<Column>> {
+        let _reservation = budget.reserve(self.estimate_footer_memory_bytes(file)?).await;
+        self.list_columns(file).await
+    }
+
+    fn estimate_footer_memory_bytes(&self, file: &DataFile) -> Result<usize> {
+        let layout = &self.open_file(file)?.layout;
+        // A read covers whole blocks.
+        Ok(FOOTER_EXPANSION_FACTOR * (layout.footer.end - layout.footer.start) as usize
+            + file.size_bytes.min(2 * layout.blocks.max_size_bytes) as usize)
+    }
+
     /// As [`Self::list_columns`], but reads the values of each column that can be an attribute. Fails
     /// with damage only if the file differs from the one that was committed, and with `TooLarge` if a page
     /// exceeds `budget`.
@@ -107,12 +124,7 @@ impl Reader {
         settings: &TableSettings,
         budget: &SurveyBudget,
     ) -> Result<Vec<Column>> {
-        let base_bytes = {
-            let layout = &self.open_file(file)?.layout;
-            // A read covers whole blocks.
-            FOOTER_EXPANSION_FACTOR * (layout.footer.end - layout.footer.start) as usize
-                + file.size_bytes.min(2 * layout.blocks.max_size_bytes) as usize
-        };
+        let base_bytes = self.estimate_footer_memory_bytes(file)?;
         let (mut needed_bytes, mut page_bytes) =
             (0, INITIAL_PAGE_MEMORY_BYTES.min(4 * file.size_bytes) as usize);
         // An attempt that needs more memory starts again, because it must hold none while it waits.

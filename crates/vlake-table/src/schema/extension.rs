@@ -10,6 +10,9 @@ use super::{Node, Shape};
 /// Its values are returned as text, and not as their storage.
 pub(super) const UUID_EXTENSION_NAME: &str = "arrow.uuid";
 
+/// The parameters of these types are units, shapes and reference systems.
+const KNOWN_NAME_PREFIXES: [&str; 4] = ["arrow.", "geoarrow.", "pandas.interval", "pandas.period"];
+
 pub(crate) struct Extension {
     pub name: String,
     /// The serialized parameters.
@@ -18,16 +21,28 @@ pub(crate) struct Extension {
     pub list_size: Option<i32>,
 }
 
+impl Extension {
+    /// Whether the parameters may hold values of rows.
+    pub fn has_opaque_parameters(&self) -> bool {
+        !matches!(&*self.metadata, "" | "{}")
+            && !KNOWN_NAME_PREFIXES.iter().any(|prefix| self.name.starts_with(prefix))
+    }
+}
+
 impl Node {
     /// At any depth.
     pub fn has_extension(&self) -> bool {
-        self.extension.is_some()
-            || match &self.shape {
-                Shape::List(element) => element.has_extension(),
-                Shape::Map(entry) => entry.iter().any(Self::has_extension),
-                Shape::Struct(fields) => fields.iter().any(|(_, field)| field.has_extension()),
-                _ => false,
-            }
+        self.find_extension(|_| true).is_some()
+    }
+
+    /// At any depth.
+    pub fn find_extension(&self, is_match: fn(&Extension) -> bool) -> Option<&Extension> {
+        self.extension.as_deref().filter(|it| is_match(it)).or_else(|| match &self.shape {
+            Shape::List(element) => element.find_extension(is_match),
+            Shape::Map(entry) => entry.iter().find_map(|node| node.find_extension(is_match)),
+            Shape::Struct(fields) => fields.iter().find_map(|it| it.1.find_extension(is_match)),
+            _ => None,
+        })
     }
 }
 

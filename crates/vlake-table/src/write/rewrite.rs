@@ -25,7 +25,7 @@ use crate::inspect::{FOOTER_EXPANSION_FACTOR, decode_footer};
 use crate::layout::FileLayout;
 use crate::page::has_field;
 use crate::read::{OpenFile, Source};
-use crate::schema::{has_foreign_dictionary, has_foreign_metadata};
+use crate::schema::{Extension, FileSchema, has_foreign_dictionary, has_foreign_metadata};
 use crate::{InputRules, RowPositions};
 
 /// A larger file becomes several copies, which bounds the memory of its decoded values.
@@ -50,8 +50,13 @@ pub struct PurgedFile {
 
 impl Writer {
     /// Whether the file may hold values that none of its rows has, so that a purge must copy it even if
-    /// it has no deleted row.
-    pub async fn may_hold_foreign_values(&self, record: &DataFile) -> Result<bool> {
+    /// it has no deleted row. A copy has the parameters of the extension types too, so this fails with
+    /// `InvalidArgument` for opaque ones, unless `keeps_extension_parameters`.
+    pub async fn may_hold_foreign_values(
+        &self,
+        record: &DataFile,
+        keeps_extension_parameters: bool,
+    ) -> Result<bool> {
         let file = OpenFile::new(record, Source::Store(self.store.clone()))?;
         let range = file.layout.footer.clone();
         let memory_bytes = FOOTER_EXPANSION_FACTOR * (range.end - range.start) as usize;
@@ -61,14 +66,31 @@ impl Writer {
         let inspect_footer = move || {
             let footer = footer.verify()?;
             let metadata = decode_footer(&footer)?;
-            Ok(has_foreign_metadata(metadata.file_metadata())
+            let schema = FileSchema::for_committed_file(metadata.file_metadata());
+            let opaque_column = schema.columns.iter().find_map(|(name, node)| {
+                let extension = node.find_extension(Extension::has_opaque_parameters)?;
+                Some((name.clone(), extension.name.clone()))
+            });
+            let has_foreign_values = has_foreign_metadata(metadata.file_metadata())
                 || has_foreign_dictionary(&metadata)
-                || has_field(&footer, &CHUNK_METADATA_PATH)?)
+                || has_field(&footer, &CHUNK_METADATA_PATH)?;
+            Ok((has_foreign_values, opaque_column))
         };
         let compute = self.environment.get_compute();
         let result =
             compute.run(Priority::Background, || catch_decoder_panic(inspect_footer)).await;
-        result.map_err(|error| file.add_context(error))
+        match result.map_err(|error| file.add_context(error))? {
+            (_, Some((column, extension))) if !keeps_extension_parameters => {
+                Err(Error::invalid_argument(format!(
+                    "column {column:?} of {} has the extension type {extension:?}, whose parameters a \
+                     purge can neither inspect nor erase. If they hold values of deleted rows, first \
+                     upsert the other rows with the storage type. Then, or if they hold none, run \
+                     `vlake purge TABLE --keep-extension-parameters` (keep_extension_parameters)",
+                    record.path
+                )))
+            }
+            (has_foreign_values, _) => Ok(has_foreign_values),
+        }
     }
 
     /// Replaces `files` of `head` in one commit. Rows that are deleted meanwhile stay deleted. Fails

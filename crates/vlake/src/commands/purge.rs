@@ -23,6 +23,9 @@ pub struct Purge {
     /// Return when the old objects are deleted and evicted from all caches, after the table's retention
     #[arg(long)]
     wait: bool,
+    /// State that the parameters of unknown Arrow extension types hold no value of a deleted row
+    #[arg(long)]
+    keep_extension_parameters: bool,
 }
 
 impl Command for Purge {
@@ -31,7 +34,8 @@ impl Command for Purge {
         let show_progress = |report: &PurgeResponse| {
             bar.set_message(format!("{} files rewritten", report.rewritten_file_count));
         };
-        let report = client.purge_table(&self.table, show_progress).await?;
+        let report =
+            client.purge_table(&self.table, self.keep_extension_parameters, show_progress).await?;
         if self.wait {
             self.wait_until_done(client, report.snapshot, &bar).await?;
         }

@@ -2,7 +2,7 @@
 
 use vlake_api::ColumnValues;
 use vlake_core::{Error, Result};
-use vlake_filter::{ColumnBuilder, ID_ATTRIBUTE};
+use vlake_filter::{ColumnBuilder, ID_ATTRIBUTE, Value};
 
 use super::ColumnRead;
 use super::assemble::Assembler;
@@ -10,7 +10,7 @@ use super::entries::LeafEntries;
 use super::extensions::describe_extension;
 use super::leaves::LeafDecoder;
 use super::memory::Charge;
-use crate::attributes::{AttributeSource, list_constants};
+use crate::attributes::{AttributeSource, find_natural_type, list_constants};
 use crate::dataset::find_partition_value;
 use crate::inspect::{FOOTER_EXPANSION_FACTOR, decode_footer};
 use crate::read::OpenFile;
@@ -18,8 +18,7 @@ use crate::schema::{FileSchema, Node, RangeIndex, encode_partition_value};
 
 /// Where a requested column gets its values in this file.
 enum Origin {
-    /// With its description, if it has an extension type.
-    Stored(Node, Option<String>),
+    Stored(Node),
     Index(RangeIndex),
     /// JSON text.
     Constant(String),
@@ -31,6 +30,8 @@ pub(super) struct FileDecoder {
     read: ColumnRead,
     /// One for each requested column.
     origins: Vec<Origin>,
+    /// For each requested column, the description of its type if that has an extension.
+    extension_types: Vec<Option<String>>,
     pub leaves: LeafDecoder,
     charge: Charge,
 }
@@ -48,7 +49,7 @@ impl FileDecoder {
             .rename_fields(file.layout.get_field_names());
         let partitions = list_constants(&file.path, file.partition_values.as_deref());
         let mut leaves = LeafDecoder::new(read.account.clone(), positions);
-        let mut origins = Vec::new();
+        let (mut origins, mut extension_types) = (Vec::new(), Vec::new());
         for column in read.columns.iter() {
             // The entries of a leaf have one encoding and one cursor.
             if let Some(index) = schema.resolve_alias(&column.name)
@@ -63,6 +64,14 @@ impl FileDecoder {
             }
             let source = (column.writer.as_ref().filter(|it| it.attribute.id != ID_ATTRIBUTE))
                 .and_then(|writer| AttributeSource::find(&schema, &partitions, &writer.attribute));
+            // An attribute that converts the stored values to another type also drops their extension.
+            let is_unconverted = |node: &&Node| {
+                let natural_type = find_natural_type(node).map(|(value_type, _)| value_type);
+                column.writer.as_ref().is_none_or(|it| it.attribute.value_type == natural_type)
+            };
+            let node = schema.find_column(&column.name).filter(is_unconverted);
+            let descriptor = metadata.file_metadata().schema_descr();
+            extension_types.push(node.and_then(|node| describe_extension(node, descriptor)));
             origins.push(if let Some(source) = source {
                 if let Some((index, leaf)) = source.get_leaf() {
                     leaves.add_leaf(&file.layout, &metadata, index, leaf)?;
@@ -74,12 +83,11 @@ impl FileDecoder {
                     let entries = leaves.leaves.get_mut(&index).expect("it was added");
                     entries.widens_float32 = column.has_unknown_type;
                 }
-                let description = describe_extension(node, metadata.file_metadata().schema_descr());
                 let mut node = node.clone();
                 if let Some(declared_type) = read.declared_schema.columns.get(&column.name) {
                     declared_type.project_node(&mut node, read.declared_schema.ignores_case);
                 }
-                Origin::Stored(node, description)
+                Origin::Stored(node)
             } else if let Some(index) = schema.find_range_index(&column.name) {
                 Origin::Index(index.clone())
             } else {
@@ -91,12 +99,12 @@ impl FileDecoder {
         }
         let leaf_bytes = leaves.leaves.len() * (size_of::<LeafEntries>() + size_of::<Node>());
         charge.resize(origins.len() * size_of::<Origin>() + leaf_bytes)?;
-        Ok(Self { read, origins, leaves, charge })
+        Ok(Self { read, origins, extension_types, leaves, charge })
     }
 
     /// Returns an object for each position, which the response holds `use_counts` times.
     pub fn finish(self, use_counts: &[usize]) -> Result<Vec<ColumnValues>> {
-        let Self { read, origins, leaves, mut charge } = self;
+        let Self { read, origins, extension_types, leaves, mut charge } = self;
         let (mut attribute_columns, mut charged_bytes) = (Vec::new(), 0);
         for origin in &origins {
             let Origin::Attribute(source) = origin else {
@@ -115,7 +123,7 @@ impl FileDecoder {
         for (row, &position) in leaves.positions.iter().enumerate() {
             assembler.start_row();
             texts.push(read.write_object(|index, text| match &origins[index] {
-                Origin::Stored(node, _) => {
+                Origin::Stored(node) => {
                     let start = text.values.len();
                     assembler.write_value(node, text)?;
                     has_values[index] |= text.values[start..] != *b"null";
@@ -127,13 +135,15 @@ impl FileDecoder {
                 Origin::Constant(constant) => text.extend(constant.as_bytes()),
                 Origin::Attribute(_) => {
                     let column = attribute_columns[index].as_ref().expect("it is decoded");
-                    read.columns[index].write_attribute(column.get_value(row), text)
+                    let value = column.get_value(row);
+                    has_values[index] |= !matches!(value, Value::Null);
+                    read.columns[index].write_attribute(value, text)
                 }
             })?);
         }
-        for (index, origin) in origins.iter().enumerate().filter(|(index, _)| has_values[*index]) {
-            if let Origin::Stored(_, description) = origin {
-                read.extension_types.record_type(index, description.clone());
+        for (index, description) in extension_types.into_iter().enumerate() {
+            if has_values[index] {
+                read.extension_types.record_type(index, description);
             }
         }
         drop((leaves, attribute_columns, charge));

@@ -1,5 +1,5 @@
 //! The extension types that a read finds in its files. The catalog has none for a column whose files
-//! disagree, or whose files an earlier release has recorded.
+//! disagree, whose files an earlier release has recorded, or whose parameters are opaque.
 
 use std::collections::{BTreeMap, BTreeSet};
 

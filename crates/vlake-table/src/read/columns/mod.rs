@@ -159,7 +159,9 @@ impl ColumnRead {
                 _ => None,
             };
             let description = match (&requested.writer, declared_type) {
-                (Some(writer), _) => writer.describe_type(column)?,
+                (Some(writer), _) => (self.extension_types.describe_type(index))
+                    .filter(|_| writer.attribute.id != ID_ATTRIBUTE)
+                    .or_else(|| writer.describe_type(column))?,
                 (None, Some(declared_type)) => {
                     let stored_type = stored_text.and_then(|text| serde_json::from_str(text).ok());
                     serde_json::json!(declared_type.merge_leaves(stored_type.as_ref())?).to_string()
