@@ -35,4 +35,7 @@ pub trait IndexObserver: Send + Sync + 'static {
     ) -> Option<LearnedClasses> {
         None
     }
+
+    /// Only the last deltas of `generation` precede its commit.
+    async fn prepare_swap(&self, _snapshot: &Snapshot, _generation: &Generation) {}
 }

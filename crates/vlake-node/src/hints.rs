@@ -60,4 +60,8 @@ impl IndexObserver for CacheWarmer {
             )
             .ok()?
     }
+
+    async fn prepare_swap(&self, snapshot: &Snapshot, generation: &Generation) {
+        self.0.prepare_swap(snapshot, generation).await;
+    }
 }

@@ -147,6 +147,15 @@ impl QueryEngine {
         hints::send_change(&self.searcher.cache, seen, change).await;
     }
 
+    /// Has the query nodes that lack the memory for two generations divide it between the current one and
+    /// `generation`, whose commit should follow at once.
+    pub async fn prepare_swap(&self, seen: &Snapshot, generation: &Generation) {
+        // A node that has replaced a lost one must have its shards before their replicas yield them.
+        self.warm_generation(seen, generation).await;
+        let change = Change::Swap { model: generation.model.clone() };
+        hints::send_change(&self.searcher.cache, seen, change).await;
+    }
+
     /// Returns up to `max_count` of the table's queries that the query nodes have sampled.
     pub async fn list_live_queries(&self, seen: &Snapshot, max_count: usize) -> Vec<Arc<[f32]>> {
         request_live_queries(&self.searcher.peers, seen, max_count).await

@@ -106,6 +106,18 @@ impl Config {
         self
     }
 
+    /// Three query machines in the seed's zones, whose memory for the index holds between about half of a
+    /// generation and two.
+    pub fn with_small_index_memory(mut self) -> Self {
+        let rng = &mut Environment::for_test(!self.seed).create_rng();
+        self.roles = vec![vec![Role::Query, Role::Ingest]; 3];
+        self.roles.push(vec![Role::Index]);
+        let row_size_bytes = rng.random_range(100..400) + 4 * self.table.dimension;
+        self.options.query.max_index_bytes = TABLE_ROW_COUNT as usize * row_size_bytes;
+        self.is_search_cold = self.latency == LatencyProfile::S3;
+        self
+    }
+
     /// A write can then exceed the scan budget of its node, and not that of the table's leader.
     pub fn with_large_index_machines(self) -> Self {
         Self { index_machine_budget_factor: 16, ..self }

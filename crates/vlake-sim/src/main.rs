@@ -40,6 +40,9 @@ struct Arguments {
     /// Gives the machines different amounts of memory, and so different budgets.
     #[arg(long, conflicts_with = "small_scan_budget")]
     mixed_sizes: bool,
+    /// Gives the query machines too little memory for two generations.
+    #[arg(long)]
+    small_index_memory: bool,
 }
 
 #[derive(Default)]
@@ -69,6 +72,8 @@ fn main() -> ExitCode {
         let config = Config::generate(seed);
         let config = if arguments.charge_costs { config.with_costs() } else { config };
         let config = if arguments.mixed_sizes { config.with_mixed_sizes() } else { config };
+        let config =
+            if arguments.small_index_memory { config.with_small_index_memory() } else { config };
         let config = if arguments.large_index_machines {
             config.with_large_index_machines()
         } else {

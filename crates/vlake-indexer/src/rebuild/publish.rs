@@ -50,6 +50,9 @@ impl Rebuild {
             let (head, generation) = (context.get_head()?, self.build.create_generation(&output));
             output.calibration.classes =
                 self.activity.run_wait(observer.measure_classes(&head, &generation)).await;
+            if head.get_generation().is_some() {
+                self.activity.run_wait(observer.prepare_swap(&head, &generation)).await;
+            }
         }
         let _guard = self.finish_catch_up(model, &mut output).await?;
         context.commit(Operation::PublishGeneration { build_id: self.build.id, output }).await

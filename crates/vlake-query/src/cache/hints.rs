@@ -14,14 +14,14 @@ use vlake_core::{Error, Priority, Result, SnapshotId};
 
 use super::Cache;
 use super::index_view::IndexView;
-use super::residency::ResidencyPriority;
+use super::residency::{ResidencyPriority, Swap};
 use super::table::{self, TableState};
 use super::uncovered_files::{compute_file_key, get_file_slot, is_broadcast};
 use crate::admission::Context;
 use crate::fan_out::{CALL_TIMEOUT, LongService};
 
 const WARM_FILE: Service<FileHint, ()> = Service::new("query.warm_file.v2");
-const WARM_INDEX: LongService<(Origin, Change), ()> = Service::new("query.warm_index.v2");
+const WARM_INDEX: LongService<(Origin, Change), ()> = Service::new("query.warm_index.v3");
 const WAIT_UNTIL_WARM: Service<(), ()> = Service::new("query.wait_until_warm.v1");
 
 /// A larger file is left to be read from the store: on a peer connection it would delay queries.
@@ -69,9 +69,24 @@ struct FileHint {
 /// `model` identifies the generation that a run was encoded for.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Change {
-    Delta { model: ObjectRef, delta: DeltaRun },
-    Base { model: ObjectRef, round: Option<FoldRound>, shard: usize, base: BaseRun },
-    Generation { build_id: Option<SnapshotId>, generation: Box<Generation> },
+    Delta {
+        model: ObjectRef,
+        delta: DeltaRun,
+    },
+    Base {
+        model: ObjectRef,
+        round: Option<FoldRound>,
+        shard: usize,
+        base: BaseRun,
+    },
+    Generation {
+        build_id: Option<SnapshotId>,
+        generation: Box<Generation>,
+    },
+    /// The pending generation is calibrated, and its commit follows.
+    Swap {
+        model: ObjectRef,
+    },
 }
 
 pub(crate) fn register_services(cache: &Arc<Cache>) {
@@ -203,6 +218,11 @@ async fn receive_change(cache: Arc<Cache>, (origin, change): (Origin, Change)) -
             // Every node routes, whether or not it holds a shard.
             index.load_model(&Context::new(&cache.resources, Priority::Background)).await?;
             cache.wait_for_slots(&index.slots).await
+        }
+        Change::Swap { model } => {
+            let (Some(current), next) = (&head.index, find_index(&model)?) else { return Ok(()) };
+            table.begin_swap(Swap::new(&cache, &table, [current, &next]));
+            cache.wait_for_slots(&next.slots).await
         }
     }
 }

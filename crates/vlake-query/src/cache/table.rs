@@ -21,6 +21,7 @@ use vlake_table::Reader;
 use super::Cache;
 use super::index_view::IndexView;
 use super::loader::Loader;
+use super::residency::Swap;
 use super::uncovered_files::{self, FileSlot, UncoveredFile};
 use crate::admission::{Context, Resources};
 use crate::fan_out::ShardOwners;
@@ -69,6 +70,8 @@ struct Retained {
     earlier_ids: VecDeque<SnapshotId>,
     /// Unpublished folds by shard, and under `None` the generation of the registered build.
     pending: BTreeMap<Option<usize>, Arc<IndexView>>,
+    /// The latest one that was announced.
+    swap: Option<Arc<Swap>>,
     /// Files that a writer sent before their commit, with the time of their arrival.
     pushed_files: Vec<(Arc<FileSlot>, Instant)>,
     /// The first plan after the last search.
@@ -210,6 +213,16 @@ impl TableState {
     /// Never a pending fold, which has the model of a published generation but other base runs.
     pub fn get_pending_generation(&self) -> Option<Arc<IndexView>> {
         self.retained.lock().pending.get(&None).cloned()
+    }
+
+    pub(super) fn begin_swap(&self, swap: Swap) {
+        self.retained.lock().swap = Some(Arc::new(swap));
+    }
+
+    /// Returns `None` unless the pending generation is about to be published.
+    pub(super) fn get_swap(&self) -> Option<Arc<Swap>> {
+        let Retained { swap, pending, .. } = &*self.retained.lock();
+        swap.clone().filter(|swap| pending.get(&None).is_some_and(|index| swap.is_active(index)))
     }
 
     pub fn list_pending_indexes(&self) -> Vec<Arc<IndexView>> {

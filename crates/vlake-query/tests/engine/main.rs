@@ -13,5 +13,6 @@ mod results;
 mod scans;
 mod search_paths;
 mod snapshots;
+mod swap_memory;
 mod swaps;
 mod tables;

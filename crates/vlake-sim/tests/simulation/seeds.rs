@@ -91,6 +91,12 @@ fn promises_hold_on_machines_of_different_sizes() {
 }
 
 #[test]
+fn promises_hold_for_swaps_without_memory_for_two_generations() {
+    let configs = (3000..3040).map(|seed| Config::generate(seed).with_small_index_memory());
+    check_random_runs(configs, &["vlake_query_yielded_shards_total"]);
+}
+
+#[test]
 fn one_seed_reproduces_one_run() {
     let compute_digests = || -> Vec<u64> {
         (0..16)

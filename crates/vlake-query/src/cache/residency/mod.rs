@@ -4,6 +4,8 @@
 mod grants;
 mod load;
 mod plan;
+mod release;
+mod swap;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -20,6 +22,7 @@ use vlake_core::{Error, MemoryBudget, Priority, Result};
 use self::grants::get_slot_id;
 pub(super) use self::grants::{Grant, Level, SlotHistory};
 use self::plan::{Load, plan_loads};
+pub(super) use self::swap::Swap;
 use super::loader::{CONCURRENT_READ_COUNT, format_disk_key};
 use super::memory_usage::{measure_memory, record_metrics};
 use super::shard::ShardSlot;
@@ -125,7 +128,8 @@ pub(super) async fn run_planner(cache: Arc<Cache>) {
         let request_number = *requests.borrow_and_update();
         members.mark_unchanged();
         cache.list_open_tables().iter().for_each(|table| table.release_unused(&cache));
-        let mut loads = plan_loads(&cache);
+        let (releases, mut loads) = plan_loads(&cache);
+        release::release_memory(&cache, releases).await;
         record_metrics(measure_memory(&cache));
         remove_superseded_objects(&cache, &mut cached_objects);
         let missing_count = loads.len();

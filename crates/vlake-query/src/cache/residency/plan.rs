@@ -6,7 +6,7 @@
 //! 1. for the active tables and then for the others, what a search needs to avoid the store: the
 //!    models and directories, most recently searched table first; then, of the shards that are assigned
 //!    to this node or that it serves until their assignees are ready, [`STEPS_WITH_DISK`] or
-//!    [`STEPS_WITHOUT_DISK`];
+//!    [`STEPS_WITHOUT_DISK`]. Their steps for the sections go through one [`Tier`] after the other;
 //! 2. the parts of those shards that otherwise come from the disk cache;
 //! 3. all other shards, if every table's whole index fits, so that no query needs a peer;
 //! 4. what is loaded already for other shards and for superseded snapshots.
@@ -20,12 +20,14 @@ use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
-use vlake_core::Priority;
 
 use super::ResidencyPriority;
 use super::grants::{Grant, Grants, Level, get_slot_id};
+use super::release::Release;
+use super::swap::{Swap, select_primaries};
 use crate::cache::shard::{ShardSlot, estimate_directory_bytes};
 use crate::cache::{Cache, IndexView, TableState};
+use crate::fan_out::Placement;
 
 const ACTIVE_DURATION: Duration = Duration::from_secs(60);
 
@@ -47,9 +49,21 @@ const STEPS_WITHOUT_DISK: [Grant; 5] = [
     WHOLE_SHARD,
 ];
 
-/// A base run that was just replaced keeps this many of those steps. They take little memory, and without
-/// them each search that is still on its snapshot would read every delta.
-const REPLACED_STEP_COUNT: usize = 2;
+/// All tiers get this many of those steps first, and a base run that was just replaced keeps them. They take
+/// little memory, and without them each search would read every delta.
+const BASIC_STEP_COUNT: usize = 2;
+
+/// The order in which owned shards get the memory for their sections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Tier {
+    /// Searches depend on this copy, or will after the commit of a [`Swap`].
+    Primary,
+    /// Of the current generation during a swap. Another node is the shard's primary.
+    Secondary,
+    /// Of a pending generation whose swap has not begun.
+    Pending,
+    PendingSecondary,
+}
 
 /// A shard that this node should hold.
 pub(super) struct Demand {
@@ -60,6 +74,9 @@ pub(super) struct Demand {
     /// False if the node only keeps what it has loaded.
     is_loadable: bool,
     is_active: bool,
+    tier: Tier,
+    /// Whether searches should go to the shard's primary if this node lacks the memory for it.
+    may_yield: bool,
 }
 
 impl Demand {
@@ -80,11 +97,35 @@ struct Table {
     state: Arc<TableState>,
     used_at: Option<Instant>,
     current: Option<Arc<IndexView>>,
+    next_generation: Option<Arc<IndexView>>,
+    swap: Option<Arc<Swap>>,
 }
 
 impl Table {
     fn is_active(&self) -> bool {
         self.used_at.is_some_and(|time| time.elapsed() < ACTIVE_DURATION)
+    }
+
+    /// The tier of each shard of `index`, or nothing if all are primary.
+    fn list_tiers(&self, cache: &Cache, index: &Arc<IndexView>) -> Vec<Tier> {
+        let is_next = self.next_generation.as_ref().is_some_and(|next| Arc::ptr_eq(next, index));
+        let (primaries, tiers) = match (self.swap.as_ref(), is_next) {
+            (None, false) => return Vec::new(),
+            (None, true) => (
+                select_primaries(cache, &self.state, index),
+                [Tier::Pending, Tier::PendingSecondary],
+            ),
+            (Some(swap), _) => (
+                swap.find_primaries(index).cloned().unwrap_or_default(),
+                [Tier::Primary, if is_next { Tier::PendingSecondary } else { Tier::Secondary }],
+            ),
+        };
+        let (table_uuid, shard_count) = (index.snapshot.get_uuid(), index.slots.len());
+        let owners = self.state.shard_owners.get(&cache.peers, table_uuid, shard_count);
+        let select_tier = |(primary, placement): (&Option<_>, &Placement)| {
+            tiers[usize::from(primary.as_ref().is_some_and(|it| placement.owners.contains(it)))]
+        };
+        primaries.iter().zip(&owners.placements).map(select_tier).collect()
     }
 
     /// The slots of retained snapshots that the head does not have.
@@ -103,11 +144,13 @@ impl Table {
     }
 }
 
-/// Frees what is no longer granted, and returns what is missing, most urgent first.
-pub(super) fn plan_loads(cache: &Cache) -> Vec<Load> {
+/// Returns what is no longer granted, and what is missing, most urgent first.
+pub(super) fn plan_loads(cache: &Cache) -> (Vec<Release>, Vec<Load>) {
     let describe_table = |state: Arc<TableState>| Table {
         used_at: state.update_last_use(),
         current: state.get_head_view(cache).and_then(|view| view.index.clone()),
+        next_generation: state.get_pending_generation(),
+        swap: state.get_swap(),
         state,
     };
     let mut tables: Vec<_> = cache.list_open_tables().into_iter().map(describe_table).collect();
@@ -131,13 +174,18 @@ pub(super) fn plan_loads(cache: &Cache) -> Vec<Load> {
         let tables = tables.iter().filter(|table| table.is_active() == is_active);
         tables.clone().for_each(|table| plan.grant_routing(table));
         let replaced_slots: Vec<_> = tables.flat_map(Table::list_replaced_slots).collect();
-        let owned = demands
-            .iter()
-            .filter(|it| it.need == ResidencyPriority::Owned && it.is_active == is_active);
-        for (index, &grant) in steps.iter().enumerate() {
-            plan.grant_shards(owned.clone(), grant);
-            if index < REPLACED_STEP_COUNT {
-                replaced_slots.iter().for_each(|slot| plan.keep_loaded(slot, grant));
+        let mut owned: Vec<_> = (demands.iter())
+            .filter(|it| it.need == ResidencyPriority::Owned && it.is_active == is_active)
+            .collect();
+        for &grant in &steps[..BASIC_STEP_COUNT] {
+            plan.grant_shards(owned.iter().copied(), grant);
+            replaced_slots.iter().for_each(|slot| plan.keep_loaded(slot, grant));
+        }
+        owned.sort_by_key(|demand| demand.tier);
+        for tier in owned.chunk_by_mut(|left, right| left.tier == right.tier) {
+            interleave_generations(tier);
+            for &grant in &steps[BASIC_STEP_COUNT..] {
+                plan.grant_shards(tier.iter().copied(), grant);
             }
         }
     }
@@ -155,12 +203,29 @@ pub(super) fn plan_loads(cache: &Cache) -> Vec<Load> {
     let free_bytes =
         plan.grants.free_bytes - cache.catalog.offer_spare_memory(spare_bytes as usize) as u64;
     cache.loader.set_section_capacity(shares.min_section_cache_bytes as u64 + free_bytes);
-    plan.release_memory(cache, &tables);
+    let releases = plan.list_releases(cache);
     if cache.loader.take_file_shortage() {
         let idle_tables = tables.iter().filter(|table| !table.is_active());
         idle_tables.for_each(|table| table.state.release_uncovered_files());
     }
-    plan.list_loads(demands)
+    let serving_level =
+        if cache.loader.disk.is_some() { Level::Scan } else { Level::ScanAndRefine };
+    (releases, plan.list_loads(demands, serving_level))
+}
+
+/// Spreads the shards of the pending generations evenly among the current ones of their tables, so that the same
+/// share of each fits. The current ones are in the order of their tables.
+fn interleave_generations(demands: &mut [&Demand]) {
+    let is_next = |demand: &Demand| {
+        let next = demand.index.is_pending.then(|| demand.table.get_pending_generation());
+        next.flatten().is_some_and(|next| Arc::ptr_eq(&next, &demand.index))
+    };
+    if demands.iter().any(|demand| demand.tier == Tier::Primary && is_next(demand)) {
+        demands.sort_by_cached_key(|&demand| {
+            let position = (demand.shard << 20) / demand.index.slots.len();
+            (demand.table.handle.get_name(), position)
+        });
+    }
 }
 
 /// Current base runs come before pending ones.
@@ -180,9 +245,11 @@ fn list_demands(cache: &Cache, tables: &[Table], capacity_bytes: u64) -> Vec<Dem
         let holds_all = current_bytes.max(index.estimate_whole_bytes()) <= capacity_bytes;
         let (table_uuid, shard_count) = (index.snapshot.get_uuid(), index.slots.len());
         let owners = table.state.shard_owners.get(&cache.peers, table_uuid, shard_count);
+        let tiers = table.list_tiers(cache, index);
         for (shard, (slot, placement)) in index.slots.iter().zip(&owners.placements).enumerate() {
             let is_owned = placement.is_assignee || placement.is_owner && slot.is_warm();
             if listed_slots.insert(get_slot_id(slot)) && (is_owned || holds_all) {
+                let tier = tiers.get(shard).copied().unwrap_or(Tier::Primary);
                 demands.push(Demand {
                     table: table.state.clone(),
                     index: index.clone(),
@@ -194,6 +261,10 @@ fn list_demands(cache: &Cache, tables: &[Table], capacity_bytes: u64) -> Vec<Dem
                     },
                     is_loadable: placement.is_assignee || holds_all,
                     is_active: table.is_active(),
+                    tier,
+                    may_yield: table.swap.is_some()
+                        && tier != Tier::Primary
+                        && placement.is_assignee,
                 });
             }
         }
@@ -271,14 +342,15 @@ impl Plan {
         }
     }
 
-    fn release_memory(&self, cache: &Cache, tables: &[Table]) {
-        let mut released_shards = Vec::new();
+    /// Also frees the models that are not granted.
+    fn list_releases(&self, cache: &Cache) -> Vec<Release> {
+        let mut releases = Vec::new();
         for allocation in self.grants.list_allocations() {
             if !self.demanded_slots.contains(&get_slot_id(&allocation.slot)) {
                 allocation.slot.set_warm(false);
             }
             if !allocation.granted.includes(allocation.get_loaded()) {
-                released_shards.extend(allocation.slot.release_memory(allocation.granted));
+                releases.push(Release { slot: allocation.slot.clone(), grant: allocation.granted });
             }
         }
         for model in cache.models.list_values() {
@@ -286,24 +358,33 @@ impl Plan {
                 model.release();
             }
         }
-        if !released_shards.is_empty() {
-            tables.iter().for_each(|table| table.state.reset_resolved_shards());
-            // Freeing gigabytes takes too long for an I/O thread.
-            let compute = cache.resources.environment.get_compute().clone();
-            cache.resources.spawn_background(async move {
-                compute.run(Priority::Background, || drop(released_shards)).await;
-            });
-        }
+        releases
     }
 
-    fn list_loads(mut self, demands: Vec<Demand>) -> Vec<Load> {
+    /// Searches of a shard below `serving_level` read whole sections or cells from the disk cache or the store.
+    fn list_loads(mut self, demands: Vec<Demand>, serving_level: Level) -> Vec<Load> {
+        // A node that holds none of its primary shards has no reason to expect that its peers hold theirs.
+        let mut served_indexes = FxHashSet::default();
+        for demand in demands.iter().filter(|demand| demand.tier == Tier::Primary) {
+            if self.grants.get_allocation(demand.get_slot()).granted.level >= serving_level {
+                served_indexes.insert(Arc::as_ptr(&demand.index));
+            }
+        }
         let mut loads = Vec::new();
         for demand in demands {
             let allocation = self.grants.get_allocation(demand.get_slot());
             let grant = allocation.granted;
-            if allocation.get_loaded().includes(grant) {
-                demand.get_slot().set_warm(true);
-            } else {
+            let is_loaded = allocation.get_loaded().includes(grant);
+            let is_yielded = demand.may_yield
+                && grant.level < serving_level
+                && served_indexes.contains(&Arc::as_ptr(&demand.index));
+            if is_yielded && demand.get_slot().is_warm() {
+                metrics::counter!("vlake_query_yielded_shards_total").increment(1);
+            }
+            if is_loaded || is_yielded {
+                demand.get_slot().set_warm(!is_yielded);
+            }
+            if !is_loaded {
                 let overlay_bytes = grant.has_entries.then(|| allocation.get_max_overlay_bytes());
                 loads.push(Load { demand, grant, overlay_bytes });
             }

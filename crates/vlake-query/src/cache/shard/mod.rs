@@ -65,12 +65,15 @@ impl Shard {
         Grant { level, has_entries }
     }
 
-    fn release_memory(&mut self, Grant { level, has_entries }: Grant) {
+    fn release_memory(
+        &mut self,
+        Grant { level, has_entries }: Grant,
+        heads: Option<Arc<[ScanSection]>>,
+    ) {
         self.refines.take_if(|_| level < Level::ScanAndRefine);
         self.groups.take_if(|_| level < Level::Attributes);
-        if let Some(scans) = self.scans.take_if(|_| level < Level::Scan) {
-            let copy_heads = || scans.iter().map(ScanSection::copy_head).collect();
-            self.heads = (level == Level::Heads).then(copy_heads);
+        if self.scans.take_if(|_| level < Level::Scan).is_some() {
+            self.heads = heads;
         }
         self.heads.take_if(|_| level < Level::Heads);
         if level < Level::Overlays {
@@ -106,6 +109,7 @@ impl ShardSlot {
     }
 
     /// Whether this node should hold the shard, and the planner has loaded what the memory allows.
+    /// During a swap, a shard that has yielded its memory is not warm, so that searches prefer its replica.
     pub fn is_warm(&self) -> bool {
         self.is_warm.load(Ordering::Relaxed)
     }
@@ -121,12 +125,17 @@ impl ShardSlot {
         }
     }
 
-    /// Keeps at most `grant`. Returns the previous version, whose drop frees the rest.
-    pub(super) fn release_memory(&self, grant: Grant) -> Option<Arc<Shard>> {
+    /// Keeps at most `grant`, with `heads` in place of the scan sections. Returns the previous version, whose
+    /// drop frees the rest.
+    pub(super) fn release_memory(
+        &self,
+        grant: Grant,
+        heads: Option<Arc<[ScanSection]>>,
+    ) -> Option<Arc<Shard>> {
         let mut current = self.shard.lock();
         let previous = current.take()?;
         if grant.level > Level::Absent {
-            Arc::make_mut(current.insert(previous.clone())).release_memory(grant);
+            Arc::make_mut(current.insert(previous.clone())).release_memory(grant, heads);
         }
         Some(previous)
     }
