@@ -16,7 +16,8 @@ def vectors():
 
 @pytest.fixture
 def table(create_table, vectors):
-    table = create_table(DIMENSION)
+    # Under the other metrics, the stored samples are normalized.
+    table = create_table(DIMENSION, metric="l2")
     table.append({"id": np.arange(ROW_COUNT), "vector": vectors[:ROW_COUNT]})
     table.request_rebuild(wait=True, timeout=120)
     assert table.calibrate(vectors[ROW_COUNT:]).classes

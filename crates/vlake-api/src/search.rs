@@ -49,7 +49,7 @@ pub struct CalibrateRequest {
     pub vectors: Vec<Vector>,
     #[serde(default = "get_default_k")]
     pub k: usize,
-    /// At most 2,048 bytes.
+    /// At most 32,768 bytes.
     #[serde(default, skip_serializing_if = "is_default")]
     pub filter: Option<String>,
 }

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 /// Bounds the clusters that a search opens for this reason, and the size of a log entry.
-const MAX_CLUSTER_COUNT: usize = 16;
+const MAX_CLUSTER_COUNT: usize = 256;
+/// Earlier releases listed only this many.
+const MIN_LONG_LIST_LENGTH: usize = 16;
 
 /// Under dot, such a row can be the best result of a query that its cluster's centroid does not attract.
 /// Only the farthest are listed, and they stay listed when their rows are deleted.
@@ -18,9 +20,9 @@ impl OutlyingClusters {
         self.distances.iter().copied()
     }
 
-    /// If so, any other cluster may have such a row too.
-    pub fn is_full(&self) -> bool {
-        self.distances.len() >= MAX_CLUSTER_COUNT
+    /// If so, the conservative path assumes that any other cluster has such a row too.
+    pub fn is_long(&self) -> bool {
+        self.distances.len() >= MIN_LONG_LIST_LENGTH
     }
 }
 
@@ -50,9 +52,9 @@ mod tests {
 
     #[test]
     fn list_keeps_the_largest_distance_of_the_farthest_clusters() {
-        let mut clusters: OutlyingClusters = (0..40).map(|id| (id, id as f32)).collect();
-        clusters.extend([(3, 50.0), (39, 1.0), (3, 45.0)]);
-        let expected = [(3, 50.0)].into_iter().chain((25..40).rev().map(|id| (id, id as f32)));
+        let mut clusters: OutlyingClusters = (0..400).map(|id| (id, id as f32)).collect();
+        clusters.extend([(3, 500.0), (399, 1.0), (3, 450.0)]);
+        let expected = [(3, 500.0)].into_iter().chain((145..400).rev().map(|id| (id, id as f32)));
         assert!(clusters.iter().eq(expected));
     }
 }

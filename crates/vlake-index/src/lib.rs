@@ -21,9 +21,9 @@ pub use attribute::{
     AttributeGroup, IndexedColumn, ListCache, MAX_GROUP_ROW_COUNT, OverlayAttributes, ValueRows,
 };
 pub use classes::{
-    CLASS_SAMPLES_FORMAT, CURVE_EFFORTS, MeasuredQuery, Membership, Observation, RecallCurve,
-    STRATUM_QUERY_COUNT, SearchFeatures, SearchKind, Stratum, TrafficClass, TrafficClasses,
-    normalize_query,
+    CLASS_SAMPLES_FORMAT, CURVE_EFFORTS, FULL_CURVE_QUERY_COUNT, MIN_CURVE_QUERY_COUNT,
+    MeasuredQuery, Membership, Observation, RecallCurve, SearchFeatures, SearchKind, Stratum,
+    TrafficClass, TrafficClasses, normalize_query,
 };
 pub use model::{Branch, IndexOptions, MAX_PRECISION, Model, ShardMap, SourceRow, Transform};
 pub use run::{
@@ -32,11 +32,10 @@ pub use run::{
     SegmentDirectory, SegmentInfo, SegmentReader,
 };
 pub use search::{
-    Calibration, Estimate, MAX_AMBIGUOUS_ROW_COUNT, MIN_EFFORT, Matches, MissingSections,
-    PROMISED_K, PROMISED_RECALL, Part, Probe, Query, Refine, Round, RoundFilter, RoundResult,
-    RowOptions, Rows, Search, Selection, StopParameters, TARGET_RECALL, Trial, WorkCounts,
-    compute_max_uncovered_distance, compute_min_effort, excludes_listed_values,
-    list_unresolved_rows,
+    CalibratedPath, Calibration, Estimate, MAX_AMBIGUOUS_ROW_COUNT, MIN_EFFORT, Matches,
+    MissingSections, PROMISED_K, PROMISED_RECALL, Part, Probe, Query, Refine, Round, RoundFilter,
+    RoundResult, RowOptions, Rows, Search, Selection, StopParameters, TARGET_RECALL, Trial,
+    WorkCounts, compute_max_uncovered_distance, compute_min_effort, list_unresolved_rows,
 };
 
 pub type ClusterId = u32;

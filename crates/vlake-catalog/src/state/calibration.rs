@@ -39,11 +39,11 @@ impl Generation {
         self.trained_row_count + self.added_row_count
     }
 
-    /// Whether it has classes, and has more than `factor` times the rows on which they were measured.
-    pub fn has_outgrown_classes(&self, factor: f64) -> bool {
+    /// The factor by which its rows have grown since its classes were measured. It is 1 without classes.
+    pub fn compute_unmeasured_growth(&self) -> f64 {
         let classes = self.calibration.classes.as_ref();
-        classes.is_some_and(|it| {
-            self.count_encoded_rows() as f64 > factor * it.measured_row_count as f64
+        classes.map_or(1.0, |it| {
+            self.count_encoded_rows() as f64 / it.measured_row_count.max(1) as f64
         })
     }
 }

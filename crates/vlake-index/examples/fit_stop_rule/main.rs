@@ -5,7 +5,8 @@
 //!     --fit 1000000x768:1 10000000x64:2 data/text768 --check 2500000x768:3 --passes 3
 //! ```
 //!
-//! It prints the parameters as JSON, which go into `StopParameters::FITTED`.
+//! It prints the parameters as JSON, which go into `StopParameters::FITTED`, or with `--calibrated --min-effort 0.125`
+//! into `StopParameters::CALIBRATED`.
 
 mod index;
 mod table;
@@ -50,6 +51,9 @@ struct Arguments {
     /// Gives scan codes two bits a dimension.
     #[arg(long)]
     two_scan_bits: bool,
+    /// Searches as the calibrated path does, with an effort for each class of queries.
+    #[arg(long)]
+    calibrated: bool,
     /// The least effort that calibration chooses.
     #[arg(long, default_value_t = 0.6)]
     min_effort: f32,
@@ -69,11 +73,15 @@ fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let mut parameters = match &arguments.parameters {
         Some(path) => serde_json::from_slice(&std::fs::read(path)?)?,
+        None if arguments.calibrated => serde_json::to_value(StopParameters::CALIBRATED)?,
         None => serde_json::to_value(StopParameters::FITTED)?,
     };
     let options = IndexOptions { has_two_scan_bits: arguments.two_scan_bits, ..Default::default() };
-    let build_table =
-        |name: &String| Table::build(name, arguments.queries, arguments.live_queries, &options);
+    let build_table = |name: &String| {
+        let mut table = Table::build(name, arguments.queries, arguments.live_queries, &options)?;
+        table.is_calibrated = arguments.calibrated;
+        Result::<_>::Ok(table)
+    };
     let mut tables = arguments.fit.iter().map(build_table).collect::<Result<Vec<_>>>()?;
     report_tables(&mut tables, &parameters, arguments.min_effort);
     for change in &arguments.vary {
@@ -169,7 +177,7 @@ fn report_tables(tables: &mut [Table], parameters: &Value, min_effort: f32) {
     for table in tables {
         table.calibrate(&parameters, min_effort);
         let loss = compute_loss(table, &parameters);
-        println!("{}: effort {:.2}, loss {loss:.3}", table.name, table.effort);
+        println!("{}: efforts {:.2?}, loss {loss:.3}", table.name, table.efforts);
         println!(
             "  class           recall centroids clusters   rows refined calls extra rescored   cost"
         );

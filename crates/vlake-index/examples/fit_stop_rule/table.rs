@@ -118,7 +118,9 @@ impl Measurement {
 pub struct Table {
     pub name: String,
     pub dimension: usize,
-    pub effort: f32,
+    /// Of each [`QueryClass`]. They differ only on the calibrated path.
+    pub efforts: [f32; 2],
+    pub is_calibrated: bool,
     index: Index,
     /// The queries of each [`QueryClass`], with their true neighbors.
     queries: [(Vectors, GroundTruth); 2],
@@ -156,18 +158,31 @@ impl Table {
         let model = train_model(&rows, dimension, &live_queries.concat(), options);
         let index = Index::build(&rows, model);
         let query_count = queries[0].0.get_row_count();
-        Ok(Self { name: name.into(), dimension, effort: 1.0, index, queries, query_count })
+        Ok(Self {
+            name: name.into(),
+            dimension,
+            efforts: [1.0; 2],
+            is_calibrated: false,
+            index,
+            queries,
+            query_count,
+        })
     }
 
-    /// Sets the effort at which stored-like queries reach [`TARGET_RECALL`], but at least `min_effort`.
+    /// Sets the effort at which stored-like queries reach [`TARGET_RECALL`], but at least `min_effort`. On the calibrated
+    /// path, cross-modal queries get their own.
     pub fn calibrate(&mut self, parameters: &StopParameters, min_effort: f32) {
-        let (mut low, mut high) = (min_effort, 8.0);
-        for _ in 0..7 {
-            self.effort = (low * high).sqrt();
-            let is_enough = self.measure_class(&STORED, parameters).recall >= TARGET_RECALL;
-            *if is_enough { &mut high } else { &mut low } = self.effort;
+        let class_count = 1 + usize::from(self.is_calibrated && self.queries[1].0.nrows() > 0);
+        for (index, class) in CLASSES.iter().enumerate().take(class_count) {
+            let (mut low, mut high) = (min_effort, 8.0);
+            for _ in 0..7 {
+                let effort = (low * high).sqrt();
+                self.efforts[index] = effort;
+                let is_enough = self.measure_class(class, parameters).recall >= TARGET_RECALL;
+                *if is_enough { &mut high } else { &mut low } = effort;
+            }
+            self.efforts[index..].fill(high);
         }
-        self.effort = high;
     }
 
     pub fn measure_classes(
@@ -199,7 +214,7 @@ impl Table {
             let mut measurement = Measurement::default();
             for _ in 0..search_count {
                 let ids;
-                (ids, measurement) = self.search(vector, class.k, &deleted_ids, parameters);
+                (ids, measurement) = self.search(vector, class, &deleted_ids, parameters);
                 let found_count = live_ids[..class.k].iter().filter(|id| ids.contains(id)).count();
                 measurement.recall = found_count as f64 / class.k as f64;
                 // As a rescore would, take the nearest of the rows found.
@@ -215,7 +230,7 @@ impl Table {
     fn search(
         &self,
         vector: &[f32],
-        k: usize,
+        &Class { k, query_class, .. }: &Class,
         deleted_ids: &[i64],
         parameters: &StopParameters,
     ) -> (Vec<i64>, Measurement) {
@@ -223,7 +238,9 @@ impl Table {
         let is_hidden =
             |id: RowIdRef<'_>, _, _| matches!(id, RowIdRef::Int64(id) if deleted_ids.contains(&id));
         let mut query = Query::new(model, vector);
-        let mut search = Search::with_parameters(&query, k, self.effort, parameters);
+        let effort = self.efforts[usize::from(query_class == QueryClass::CrossModal)];
+        let search = Search::with_parameters(&query, k, effort, parameters);
+        let mut search = if self.is_calibrated { search.into_trial() } else { search };
         let (mut measurement, mut round_count) = (Measurement::default(), 0.0);
         while let Some(round) = search.plan_round(&mut query) {
             let owners =

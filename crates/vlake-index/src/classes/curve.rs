@@ -5,13 +5,17 @@ use serde::{Deserialize, Serialize};
 use crate::{PROMISED_RECALL, TARGET_RECALL};
 
 /// The efforts at which a curve is measured.
-pub const CURVE_EFFORTS: [f32; 8] = [0.35, 0.5, 0.7, 1.0, 1.4, 2.0, 4.0, 8.0];
+pub const CURVE_EFFORTS: [f32; 11] = [0.125, 0.18, 0.25, 0.35, 0.5, 0.7, 1.0, 1.4, 2.0, 4.0, 8.0];
+
+/// A stratum is enabled on this many distinct queries, and its effort falls once it has the second number.
+pub const MIN_CURVE_QUERY_COUNT: usize = 80;
+pub const FULL_CURVE_QUERY_COUNT: usize = 224;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RecallCurve {
     /// The distinct queries that were measured.
     pub query_count: usize,
-    /// For each of [`CURVE_EFFORTS`], their mean recall less its standard error.
+    /// For each of [`CURVE_EFFORTS`], their mean recall less its standard error, or less twice that for few queries.
     recalls: Vec<f64>,
     /// A search gets at least this effort.
     min_effort: f32,
@@ -21,10 +25,12 @@ impl RecallCurve {
     /// Each of `query_recalls` has one query's recall at all [`CURVE_EFFORTS`]. There is at least one.
     pub fn new(query_recalls: &[[f64; CURVE_EFFORTS.len()]], min_effort: f32) -> Self {
         let count = query_recalls.len() as f64;
+        let error_count = if query_recalls.len() > 2 * MIN_CURVE_QUERY_COUNT { 1.0 } else { 2.0 };
         let measure_effort = |index: usize| {
             let recalls = query_recalls.iter().map(|recalls| recalls[index]);
             let mean = recalls.clone().sum::<f64>() / count;
-            mean - recalls.map(|recall| (recall - mean).powi(2)).sum::<f64>().sqrt() / count
+            let error = recalls.map(|recall| (recall - mean).powi(2)).sum::<f64>().sqrt() / count;
+            mean - error_count * error
         };
         let recalls = (0..CURVE_EFFORTS.len()).map(measure_effort).collect();
         Self { query_count: query_recalls.len(), recalls, min_effort }
@@ -68,22 +74,22 @@ impl RecallCurve {
 mod tests {
     use super::*;
 
-    const RECALLS: [f64; 8] = [0.9, 0.93, 0.95, 0.98, 0.99, 0.99, 0.99, 0.99];
+    const RECALLS: [f64; 11] = [0.9, 0.9, 0.9, 0.9, 0.93, 0.95, 0.98, 0.99, 0.99, 0.99, 0.99];
 
     #[test]
     fn effort_rises_with_the_target_and_ends_with_the_curve() {
         let curve = RecallCurve::new(&[RECALLS; 200], 0.0);
         let find_effort =
             |target| curve.find_effort(target).map(|(effort, _)| (effort * 100.0).round());
-        assert_eq!([0.8, 0.95, 0.99].map(find_effort), [Some(35.0), Some(85.0), None]);
+        assert_eq!([0.8, 0.95, 0.99].map(find_effort), [Some(13.0), Some(85.0), None]);
         assert_eq!(RecallCurve::new(&[RECALLS; 200], 3.0).find_effort(0.95).unwrap().0, 3.0);
         assert_eq!(RecallCurve::default().find_effort(0.8), None);
     }
 
     #[test]
     fn uncertain_mean_does_not_meet_the_target() {
-        let mut recalls = [[1.0; 8]; 30];
-        recalls[0] = [0.0; 8];
+        let mut recalls = [[1.0; 11]; 30];
+        recalls[0] = [0.0; 11];
         assert_eq!(RecallCurve::new(&recalls, 0.0).find_effort(0.95), None);
     }
 }

@@ -1,26 +1,28 @@
 //! Proposes classes and strata for the distinct queries that no stratum holds. It needs no ground truth, and admits
 //! nothing: a new stratum has no curve.
 
-use vlake_vector::{compute_mean, compute_squared_distance};
+use std::sync::Arc;
+
+use vlake_vector::compute_squared_distance;
 
 use super::whitening::Whitening;
 use super::{
-    FEATURE_COUNT, Scale, SearchFeatures, SearchKind, Stratum, TrafficClass, TrafficClasses,
+    FEATURE_COUNT, FULL_CURVE_QUERY_COUNT, MIN_CURVE_QUERY_COUNT, Membership, Scale,
+    SearchFeatures, SearchKind, Stratum, TrafficClass, TrafficClasses,
 };
 
-/// A stratum is measured on this many distinct queries.
-pub const STRATUM_QUERY_COUNT: usize = 224;
 const MAX_CLASS_COUNT: usize = 16;
-const MAX_STRATUM_COUNT: usize = 6;
+const MAX_STRATUM_COUNT: usize = 10;
 
 /// The first stratum has this share of a class, and each further one this share of what the earlier ones reject.
 const FIRST_STRATUM_SHARE: f32 = 0.8;
-const FURTHER_STRATUM_SHARE: f32 = 0.95;
-/// A further stratum's limit is at most this times the previous one, plus 1. Rare queries far beyond a class must not
+const FURTHER_STRATUM_SHARE: f32 = 0.97;
+/// A further stratum ends at most at this times its lowest score, plus 1. Rare queries far beyond a class must not
 /// admit all that lie between.
 const MAX_LIMIT_GROWTH: f32 = 2.0;
 /// The quantiles of a class come from this many queries, which then fill its first stratum.
-const QUANTILE_QUERY_COUNT: usize = (STRATUM_QUERY_COUNT as f32 / FIRST_STRATUM_SHARE) as usize + 8;
+const QUANTILE_QUERY_COUNT: usize =
+    (FULL_CURVE_QUERY_COUNT as f32 / FIRST_STRATUM_SHARE) as usize + 8;
 /// A covariance needs this many further ones for each dimension, within these limits.
 const COVARIANCE_QUERIES_PER_DIMENSION: usize = 2;
 const COVARIANCE_QUERY_COUNTS: (usize, usize) = (256, 1536);
@@ -40,7 +42,7 @@ const SPLIT_ITERATION_COUNT: usize = 4;
 pub struct Observation {
     pub kind: SearchKind,
     /// See [`super::normalize_query`].
-    pub vector: Vec<f32>,
+    pub vector: Arc<[f32]>,
     pub features: SearchFeatures,
 }
 
@@ -54,7 +56,10 @@ struct Group {
 impl Group {
     fn new(observations: &[Observation], members: Vec<usize>) -> Self {
         let vectors = Vec::from_iter(members.iter().map(|&index| &observations[index].vector[..]));
-        let mean = compute_mean(&vectors.concat(), vectors[0].len());
+        let (mut mean, weight) = (vec![0.0; vectors[0].len()], (vectors.len() as f32).recip());
+        for vector in &vectors {
+            mean.iter_mut().zip(*vector).for_each(|(sum, value)| *sum += weight * value);
+        }
         let distances = vectors.iter().map(|vector| compute_squared_distance(vector, &mean));
         Self { variance: distances.sum::<f32>() / members.len() as f32, members, mean }
     }
@@ -132,36 +137,69 @@ impl TrafficClass {
         let excess_norms = held_out.iter().map(|it| class.measure_excess_norm(&it.features));
         class.excess_scale = Scale::fit(excess_norms, MIN_FEATURE_UNIT);
         let max_score = find_quantile(
-            held_out.iter().map(|it| class.score_observation(it)),
+            held_out.iter().map(|it| class.score_observation(it).1),
             FIRST_STRATUM_SHARE,
         );
-        class.strata.push(Stratum { max_score, curve: Default::default() });
+        class.strata.push(Stratum::new(0.0, max_score, FIRST_STRATUM_SHARE));
         class
     }
 
-    fn score_observation(&self, observation: &Observation) -> f32 {
-        self.score_vector(&observation.vector).max(self.score_features(&observation.features))
+    /// The score of the vector alone, and the outlier score.
+    fn score_observation(&self, observation: &Observation) -> (f32, f32) {
+        let vector_score = self.score_vector(&observation.vector);
+        (vector_score, vector_score.max(self.score_features(&observation.features)))
     }
 
-    /// `scores` lie beyond the last stratum. Returns whether enough of them lie near it for a further one.
-    fn add_stratum(&mut self, mut scores: Vec<f32>) -> bool {
-        let last_score = self.strata.last().map_or(0.0, |stratum| stratum.max_score);
-        scores.retain(|&score| score <= MAX_LIMIT_GROWTH * last_score + 1.0);
-        let has_enough = FURTHER_STRATUM_SHARE * scores.len() as f32 >= STRATUM_QUERY_COUNT as f32;
-        let is_added = has_enough && self.strata.len() < MAX_STRATUM_COUNT;
-        if is_added {
-            let max_score = find_quantile(scores.into_iter(), FURTHER_STRATUM_SHARE);
-            self.strata.push(Stratum { max_score, curve: Default::default() });
-        }
-        is_added
+    /// No stratum has `scores`, which are those of [`Self::score_observation`]. Returns whether enough of them lie
+    /// together for a further one.
+    fn add_stratum(&mut self, scores: &[(f32, f32)]) -> bool {
+        let last_score = self.get_max_attached_score();
+        // The end of a stratum that begins at `start`.
+        let find_end = |start: f32, scores: &[f32]| {
+            let max_score = MAX_LIMIT_GROWTH * start + 1.0;
+            let scores = &scores[..scores.partition_point(|&score| score <= max_score)];
+            (FURTHER_STRATUM_SHARE * scores.len() as f32 >= MIN_CURVE_QUERY_COUNT as f32)
+                .then(|| find_quantile(scores.iter().copied(), FURTHER_STRATUM_SHARE))
+        };
+        let sort_scores = |max_vector_score: f32| {
+            let selected = scores.iter().filter(|(score, _)| *score <= max_vector_score);
+            let mut scores = Vec::from_iter(selected.map(|(_, score)| *score));
+            scores.sort_by(f32::total_cmp);
+            scores
+        };
+        let attached_count = self.strata.iter().filter(|it| it.min_score == 0.0).count() as i32;
+        let attached = find_end(last_score, &sort_scores(f32::INFINITY)).map(|end| {
+            let rest = (1.0 - FURTHER_STRATUM_SHARE).powi(attached_count - 1);
+            Stratum::new(0.0, end, (1.0 - FIRST_STRATUM_SHARE) * rest * FURTHER_STRATUM_SHARE)
+        });
+        let stratum = attached.or_else(|| {
+            let scores = sort_scores(last_score);
+            let mut starts = scores.iter().enumerate();
+            // Its share is unknown, so nothing is a burst until reports have lowered it.
+            starts.find_map(|(index, &start)| {
+                Some(Stratum {
+                    share: 1.0,
+                    ..Stratum::new(start, find_end(start, &scores[index..])?, 0.0)
+                })
+            })
+        });
+        let stratum = stratum.filter(|_| self.strata.len() < MAX_STRATUM_COUNT);
+        stratum.map(|stratum| self.strata.push(stratum)).is_some()
+    }
+}
+
+impl Stratum {
+    fn new(min_score: f32, max_score: f32, share: f32) -> Self {
+        Self { min_score, max_score, fitted_share: share, share, curve: Default::default() }
     }
 }
 
 impl TrafficClasses {
-    /// Returns the nearest class of `observation`, and its outlier score there.
-    pub fn score_observation(&self, observation: &Observation) -> Option<(usize, f32)> {
+    /// Returns the nearest class of `observation`, with `stratum` `None` if none has it.
+    pub fn classify_observation(&self, observation: &Observation) -> Option<Membership> {
         let class = self.find_nearest_class(observation.kind, &observation.vector)?;
-        Some((class, self.classes[class].score_observation(observation)))
+        let (vector_score, score) = self.classes[class].score_observation(observation);
+        Some(Membership { class, stratum: self.classes[class].find_stratum(vector_score, score) })
     }
 
     /// Adds at most one class or stratum for `observations`, which are distinct queries of one kind beyond all strata.
@@ -183,8 +221,11 @@ impl TrafficClasses {
                 self.find_nearest_class(kind, &group.mean).map(|index| &self.classes[index]);
             if nearest.is_some_and(|class| !are_far_apart(&class.mean, &group.mean, class.variance))
             {
-                let scores = members.iter().filter_map(|it| self.score_observation(it));
-                scores.for_each(|(class, score)| class_scores[class].push(score));
+                for member in members {
+                    if let Some(class) = self.find_nearest_class(kind, &member.vector) {
+                        class_scores[class].push(self.classes[class].score_observation(member));
+                    }
+                }
             } else if members.len() >= covariance_count + QUANTILE_QUERY_COUNT
                 && self.classes.len() < MAX_CLASS_COUNT
                 && group.variance.is_normal()
@@ -195,6 +236,6 @@ impl TrafficClasses {
             }
         }
         let mut pairs = self.classes.iter_mut().zip(class_scores);
-        pairs.any(|(class, scores)| class.add_stratum(scores)).then(Vec::new)
+        pairs.any(|(class, scores)| class.add_stratum(&scores)).then(Vec::new)
     }
 }

@@ -8,14 +8,16 @@ mod curve;
 mod fit;
 mod whitening;
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vlake_core::envelope::Format;
 use vlake_core::{Error, Metric, Result};
 use vlake_vector::{compute_dot_f64, compute_squared_distance};
 
-pub use self::curve::{CURVE_EFFORTS, RecallCurve};
-pub use self::fit::{Observation, STRATUM_QUERY_COUNT};
+pub use self::curve::{CURVE_EFFORTS, FULL_CURVE_QUERY_COUNT, MIN_CURVE_QUERY_COUNT, RecallCurve};
+pub use self::fit::Observation;
 use self::whitening::Whitening;
 use crate::Model;
 
@@ -60,8 +62,13 @@ pub struct Membership {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Stratum {
-    /// The stratum has the outlier scores up to this that no earlier one has.
+    /// The stratum has the outlier scores in this range that no earlier one has. It is *detached* unless `min_score` is 0.
+    min_score: f32,
     max_score: f32,
+    /// Its share of the queries to which the class was fitted, and its usual share of the class's searches, which is
+    /// never lower.
+    fitted_share: f32,
+    share: f32,
     /// Empty until it is measured, and after a failed audit.
     pub curve: RecallCurve,
 }
@@ -70,7 +77,7 @@ pub struct Stratum {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct MeasuredQuery {
     /// See [`normalize_query`].
-    pub vector: Vec<f32>,
+    pub vector: Arc<[f32]>,
     pub effort: f32,
 }
 
@@ -125,9 +132,43 @@ impl TrafficClass {
         pairs.map(|(scale, value)| scale.compute_excess(value).powi(2)).sum::<f32>().sqrt()
     }
 
-    /// Returns `None` for a `score` beyond the last stratum.
-    pub fn find_stratum(&self, score: f32) -> Option<usize> {
-        self.strata.iter().position(|stratum| score <= stratum.max_score)
+    /// The highest score that a stratum has, apart from the detached ones.
+    fn get_max_attached_score(&self) -> f32 {
+        let attached = self.strata.iter().filter(|stratum| stratum.min_score == 0.0);
+        attached.map(|stratum| stratum.max_score).fold(0.0, f32::max)
+    }
+
+    /// Returns `None` if no stratum has the outlier `score`. A detached one is for usual vectors whose searches have
+    /// unusual features, such as those with a far more selective filter.
+    pub(crate) fn find_stratum(&self, vector_score: f32, score: f32) -> Option<usize> {
+        let index =
+            self.strata.iter().position(|it| (it.min_score..=it.max_score).contains(&score));
+        index.filter(|_| vector_score <= self.get_max_attached_score())
+    }
+
+    /// The share of the class's admitted searches that the stratum at `index` usually has.
+    pub fn compute_usual_share(&self, index: usize) -> f32 {
+        self.strata[index].share / self.sum_measured_shares()
+    }
+
+    /// The inverse of [`Self::compute_usual_share`].
+    pub fn set_usual_share(&mut self, index: usize, share: f32) {
+        let (share, stratum) = (share * self.sum_measured_shares(), &mut self.strata[index]);
+        stratum.share = share.max(stratum.fitted_share);
+    }
+
+    /// Whether the stratum at `index` has changed, if it holds `share` of the class's admitted distinct queries.
+    pub fn is_burst(&self, index: usize, share: f32) -> bool {
+        /// The share may rise by the first, plus twice its usual value up to the second.
+        const MIN_RISE: f32 = 0.05;
+        const MAX_PROPORTIONAL_RISE: f32 = 0.2;
+        let usual_share = self.compute_usual_share(index);
+        share > usual_share + MIN_RISE + (2.0 * usual_share).min(MAX_PROPORTIONAL_RISE)
+    }
+
+    fn sum_measured_shares(&self) -> f32 {
+        let measured = self.strata.iter().filter(|stratum| stratum.curve.is_measured());
+        measured.map(|stratum| stratum.fitted_share).sum::<f32>().max(f32::EPSILON)
     }
 }
 
@@ -145,6 +186,15 @@ impl TrafficClasses {
         let max_copy_distance =
             (NEAR_IDENTICAL_SHARE * model.transform.compute_query_space_variance()) as f32;
         Self { classes: Vec::new(), max_copy_distance }
+    }
+
+    /// About its size in memory, and when encoded.
+    pub fn estimate_size_bytes(&self) -> usize {
+        let measure_class = |class: &TrafficClass| {
+            class.whitening.get_size_bytes()
+                + (1 + class.measured_queries.len()) * size_of_val(&class.mean[..])
+        };
+        self.classes.iter().map(measure_class).sum()
     }
 
     pub fn encode(&self) -> Bytes {
@@ -176,6 +226,17 @@ impl TrafficClasses {
         distances.min_by(|left, right| left.1.total_cmp(&right.1)).map(|(index, _)| index)
     }
 
+    /// The number of the normalized `vectors` that are not near-identical to an earlier one.
+    pub fn count_distinct_vectors<'a>(&self, vectors: impl Iterator<Item = &'a [f32]>) -> usize {
+        let mut distinct: Vec<&[f32]> = Vec::new();
+        for vector in vectors {
+            if !distinct.iter().any(|other| self.are_copies(other, vector)) {
+                distinct.push(vector);
+            }
+        }
+        distinct.len()
+    }
+
     /// Whether two normalized queries are near-identical.
     pub fn are_copies(&self, left: &[f32], right: &[f32]) -> bool {
         // Most pairs exceed the limit in their first dimensions.
@@ -189,7 +250,7 @@ impl TrafficClasses {
 }
 
 /// Gives `vector` a norm of 1, unless its norm changes its results.
-pub fn normalize_query(metric: Metric, vector: &[f32]) -> Vec<f32> {
+pub fn normalize_query(metric: Metric, vector: &[f32]) -> Arc<[f32]> {
     let norm = match metric {
         Metric::L2 => 1.0,
         Metric::Cosine | Metric::Dot => {

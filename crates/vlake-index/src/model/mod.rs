@@ -16,7 +16,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use vlake_core::envelope::{Format, read_version};
-use vlake_core::{Error, OutlyingClusters, Result};
+use vlake_core::{Error, Result};
 use vlake_vector::{CodeMatrix, DIMENSION_ALIGNMENT, ScaledCode};
 
 pub use self::encode::SourceRow;
@@ -264,10 +264,9 @@ impl Model {
         self.limitations.is_outdated
     }
 
-    /// Whether a search of a generation with `outlying_clusters` may take the calibrated path. If their list is full,
-    /// one appended row in any cluster can be a result of most queries, and no earlier measurement shows that.
-    pub fn allows_calibrated_path(&self, outlying_clusters: &OutlyingClusters) -> bool {
-        !self.limitations.is_outdated && !outlying_clusters.is_full()
+    /// An index of an earlier release has only conservative searches.
+    pub fn allows_calibrated_path(&self) -> bool {
+        !self.limitations.is_outdated
     }
 
     /// Whether its runs may lack the columns that filters read.

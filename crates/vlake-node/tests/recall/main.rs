@@ -2,6 +2,7 @@
 
 mod composed;
 mod distribution;
+mod learned_mode;
 mod search_path_changes;
 mod search_paths;
 mod table;

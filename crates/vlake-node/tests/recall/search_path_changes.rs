@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use vlake_api::{CalibrateRequest, SearchRequest};
+use vlake_api::{CalibrateRequest, SearchRequest, SearchResponse};
 use vlake_core::{Metric, RowId};
 use vlake_workload::ndarray::{Axis, s};
 use vlake_workload::{Generator, GroundTruth, Stream, Vectors};
 
+use crate::generate_noise;
 use crate::table::TestTable;
 
 const DIMENSION: usize = 64;
@@ -82,6 +83,7 @@ async fn pages_that_exclude_earlier_results_keep_their_recall() {
     let table = TestTable::build_with_default_monitor(Metric::Cosine, rows.clone()).await;
     let samples = generator.generate_rows(Stream::CrossModalQuery, 0..SAMPLE_QUERY_COUNT);
     calibrate_table(&table, &samples, Some("id < 90000")).await;
+    calibrate_table(&table, &samples, None).await;
     let queries = generator.generate_rows(Stream::CrossModalQuery, 10_000..10_500);
     // No row has this id. It gives the first page a filter too.
     let mut seen_ids = vec![vec![-1]; queries.nrows()];
@@ -89,12 +91,14 @@ async fn pages_that_exclude_earlier_results_keep_their_recall() {
         let truth = GroundTruth::compute(&rows, &queries, Metric::Cosine, 10, |index, id| {
             !seen_ids[index].contains(&id)
         });
-        let mut pages = Vec::new();
+        let (mut pages, mut calibrated_count) = (Vec::new(), 0);
         for (query, ids) in queries.outer_iter().zip(&mut seen_ids) {
             let list = Vec::from_iter(ids.iter().map(i64::to_string)).join(", ");
             let filter = Some(format!("id NOT IN ({list})"));
             let request = SearchRequest { filter, ..SearchRequest::new(query.to_vec(), 10) };
-            let results = table.node.search("t", request).await.unwrap().results;
+            let SearchResponse { results, stats, .. } =
+                table.node.search("t", request).await.unwrap();
+            calibrated_count += usize::from(stats.query_class.is_some());
             let page = Vec::from_iter(results.iter().map(|result| match result.id {
                 RowId::Int64(id) => id,
                 RowId::String(_) => unreachable!("the table has int64 ids"),
@@ -103,6 +107,73 @@ async fn pages_that_exclude_earlier_results_keep_their_recall() {
             pages.push(page);
         }
         let recall = truth.compute_mean_recall(pages);
+        println!("page {page_number}: recall {recall:.3}, {calibrated_count} are calibrated");
         assert!(recall >= 0.95, "recall {recall:.3} of page {page_number} is below 0.95");
+        assert!(
+            calibrated_count > 450,
+            "page {page_number} has {calibrated_count} calibrated searches"
+        );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn calibrated_searches_that_delete_their_results_keep_their_recall() {
+    let generator = Generator::new(63, DIMENSION);
+    let rows = generator.generate_rows(Stream::Base, 0..ROW_COUNT);
+    let mut table = TestTable::build_with_default_monitor(Metric::Cosine, rows).await;
+    let mut recalls = Vec::new();
+    for stream in [Stream::Query, Stream::CrossModalQuery] {
+        calibrate_table(&table, &generator.generate_rows(stream, 0..SAMPLE_QUERY_COUNT), None)
+            .await;
+        for index in SAMPLE_QUERY_COUNT..SAMPLE_QUERY_COUNT + 8 {
+            let query = generator.generate_rows(stream, index..index + 1);
+            recalls.push(table.measure_delete_loop("delete loop", &query, 12).await.recall);
+        }
+    }
+    assert!(recalls.iter().sum::<f64>() >= 0.95 * recalls.len() as f64, "{recalls:.3?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn dot_table_with_many_long_rows_is_calibrated_and_finds_appended_ones() {
+    let generator = Generator::new(64, DIMENSION);
+    let norms = generate_noise(1, (ROW_COUNT, 1)).mapv(|exponent| (0.3 * exponent).exp());
+    let rows = generator.generate_rows(Stream::Base, 0..ROW_COUNT) * norms;
+    let mut table = TestTable::build_with_default_monitor(Metric::Dot, rows).await;
+    let head = table.node.get_catalog().open_table("t").await.unwrap().get_cached_head().unwrap();
+    assert!(head.get_generation().unwrap().outlying_clusters.is_long());
+    calibrate_table(&table, &generator.generate_rows(Stream::Query, 0..SAMPLE_QUERY_COUNT), None)
+        .await;
+    let queries = generator.generate_rows(Stream::Query, 10_000..10_400);
+    let measurement = table.measure_recall("unequal norms", &queries, 10).await;
+    assert!(measurement.keeps_promise() && measurement.calibrated_share > 0.95, "{measurement}");
+    let long_rows = generator.generate_rows(Stream::Base, ROW_COUNT..ROW_COUNT + 60) * 2.5;
+    append_without_rebuild(&mut table, &long_rows).await;
+    table.check_recall("appended long rows", &queries, 10).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_in_an_outer_stratum_returns_it_to_the_conservative_path_within_500_searches() {
+    const INTERVAL: Duration = Duration::from_micros(500);
+    let generator = Generator::new(65, DIMENSION);
+    let rows = generator.generate_rows(Stream::Base, 0..ROW_COUNT);
+    let table = TestTable::build_with_default_monitor(Metric::Cosine, rows).await;
+    let stream = Stream::CrossModalQuery;
+    calibrate_table(&table, &generator.generate_rows(stream, 0..SAMPLE_QUERY_COUNT), None).await;
+    let count_strata = async || {
+        let table = table.node.get_catalog().open_table("t").await.unwrap();
+        let head = table.get_fresh_head().await.unwrap();
+        head.get_generation().unwrap().calibration.classes.as_ref().unwrap().summaries[0]
+            .stratum_count
+    };
+    let stratum_count = count_strata().await;
+    // More noise moves most of these into the second stratum.
+    let unusual =
+        generator.generate_rows(stream, 5000..5400) + generate_noise(1, (400, DIMENSION)) * 0.1;
+    table.send_load(&generator.generate_rows(stream, 3000..4000), INTERVAL).await;
+    table
+        .send_load(&unusual.select(Axis(0), &Vec::from_iter((0..1000).map(|it| it % 8))), INTERVAL)
+        .await;
+    assert_eq!(count_strata().await, stratum_count, "ordinary or repeated queries are a burst");
+    table.send_load(&unusual, INTERVAL).await;
+    assert!(count_strata().await < stratum_count);
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use vlake_api::{
-    CalibrateRequest, PurgeRequest, SearchPath, SearchRequest, SearchResponse, TakenPath,
+    BatchSearchRequest, CalibrateRequest, PurgeRequest, SearchPath, SearchRequest, SearchResponse,
+    TakenPath,
 };
 use vlake_catalog::LearnedClasses;
 use vlake_core::{ErrorKind, Metric, RowId};
@@ -90,10 +91,15 @@ async fn calibrate_streams(table: &TestTable, generator: &Generator) {
 }
 
 /// Also checks the recall of each stream.
-async fn check_streams_are_calibrated(table: &TestTable, generator: &Generator) {
-    for measurement in measure_streams(table, generator).await {
+async fn check_streams_are_calibrated(
+    table: &TestTable,
+    generator: &Generator,
+) -> Vec<Measurement> {
+    let measurements = measure_streams(table, generator).await;
+    for measurement in &measurements {
         assert!(measurement.calibrated_share > 0.95, "{measurement}");
     }
+    measurements
 }
 
 async fn get_classes(table: &TestTable) -> Option<LearnedClasses> {
@@ -216,7 +222,7 @@ async fn larger_k_and_filters_are_calibrated_only_by_searches_of_their_kind() {
     );
     let samples = generator.generate_rows(Stream::CrossModalQuery, 0..2000);
     let queries = generate_unseen_queries(&generator, Stream::CrossModalQuery);
-    for (k, id_end) in [(10, None), (100, None), (10, Some(13_000))] {
+    for (k, id_end) in [(10, None), (100, None), (1000, None), (10, Some(13_000))] {
         let filter = id_end.map(|end| format!("id < {end}"));
         let template =
             SearchRequest { filter: filter.clone(), ..SearchRequest::new(Vec::new(), k) };
@@ -237,6 +243,45 @@ async fn larger_k_and_filters_are_calibrated_only_by_searches_of_their_kind() {
             "k {k}, {filter:?}: recall {recall}, share {share}"
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn filters_of_any_selectivity_batches_and_searches_by_id_are_learned() {
+    let generator = Generator::new(56, DIMENSION);
+    let rows = generator.generate_rows(Stream::Base, 0..ROW_COUNT);
+    let table = create_table(Metric::Cosine, &generator).await;
+    let queries = generate_unseen_queries(&generator, Stream::Query);
+    // The last filter has features that no search with the first has, and about 10,000 bytes.
+    for (index, (id_end, padding)) in [(90_000, 0), (1500, 10_000)].into_iter().enumerate() {
+        let filter = format!("id < {id_end}{}", " ".repeat(padding));
+        let samples = generator.generate_rows(Stream::Query, 1500 * index..1500 * (index + 1));
+        table.node.calibrate_table("t", create_request(&samples, 10, Some(&filter))).await.unwrap();
+        let template = SearchRequest { filter: Some(filter), ..SearchRequest::new(Vec::new(), 10) };
+        let responses = search_all(&table, &queries, &template).await;
+        let truth = GroundTruth::compute(&rows, &queries, Metric::Cosine, 10, |_, id| id < id_end);
+        let (recall, share) =
+            (compute_recall(&truth, &responses), compute_calibrated_share(&responses));
+        assert!(recall >= 0.95 && share > 0.85, "id < {id_end}: recall {recall}, share {share}");
+    }
+
+    calibrate_streams(&table, &generator).await;
+    let vectors = queries.outer_iter().map(|query| query.to_vec());
+    let batch = table.node.search_batch("t", BatchSearchRequest::new(vectors, 10)).await.unwrap();
+    let singles = search_all(&table, &queries, &SearchRequest::new(Vec::new(), 10)).await;
+    assert!(compute_calibrated_share(&singles) > 0.95);
+    assert!(batch.results.iter().eq(singles.iter().map(|it| &it.results)));
+    let mut responses = Vec::new();
+    for id in 0..MEASURED_QUERY_COUNT as i64 {
+        let request =
+            SearchRequest { id: Some(RowId::Int64(id)), ..SearchRequest::new(Vec::new(), 10) };
+        responses.push(table.node.search("t", request).await.unwrap());
+    }
+    let queries = rows.slice(s![..MEASURED_QUERY_COUNT, ..]).to_owned();
+    let truth =
+        GroundTruth::compute(&rows, &queries, Metric::Cosine, 10, |index, id| id != index as i64);
+    let (recall, share) =
+        (compute_recall(&truth, &responses), compute_calibrated_share(&responses));
+    assert!(recall >= 0.95 && share > 0.95, "by id: recall {recall}, share {share}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -354,7 +399,7 @@ async fn calibrate_refuses_invalid_requests() {
     let table =
         TestTable::build(Metric::Cosine, generator.generate_rows(Stream::Base, 0..5000)).await;
     let (queries, long_filter) =
-        (generator.generate_rows(Stream::Query, 0..3), format!("id < 5{}", " ".repeat(3000)));
+        (generator.generate_rows(Stream::Query, 0..3), format!("id < 5{}", " ".repeat(33_000)));
     for (request, expected) in [
         (create_request(&Vectors::zeros((0, DIMENSION)), 10, None), "number of vectors"),
         (create_request(&Vectors::ones((10_001, DIMENSION)), 10, None), "number of vectors"),
@@ -372,14 +417,17 @@ async fn calibrate_refuses_invalid_requests() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn grown_table_is_conservative_until_its_traffic_has_it_measured_again() {
+async fn grown_table_has_more_effort_until_its_traffic_has_it_measured_again() {
     let generator = Generator::new(55, DIMENSION);
     let mut table = create_table(Metric::Cosine, &generator).await;
     calibrate_streams(&table, &generator).await;
     table.append(&generator.generate_rows(Stream::Base, ROW_COUNT..ROW_COUNT * 11 / 10)).await;
     let generation = table.wait_until(|status| status.uncovered_row_count == 0).await.generation;
-    assert!(measure_streams(&table, &generator).await.iter().all(|it| it.calibrated_share == 0.0));
+    let before = check_streams_are_calibrated(&table, &generator).await;
     table.send_load(&generate_load(&generator), LOAD_INTERVAL).await;
-    check_streams_are_calibrated(&table, &generator).await;
+    for (after, before) in check_streams_are_calibrated(&table, &generator).await.iter().zip(before)
+    {
+        assert!(after.mean_scanned_row_count < before.mean_scanned_row_count, "{after}; {before}");
+    }
     assert_eq!(table.node.get_table_status("t").await.unwrap().generation, generation);
 }

@@ -8,10 +8,11 @@ use std::time::Duration;
 use arrow_ipc::writer::StreamWriter;
 use tokio::time::{sleep, timeout};
 use vlake_api::{
-    CreateTableRequest, RowFormat, SearchRequest, SearchStats, TableStatus, TakenPath,
+    CalibrateRequest, CreateTableRequest, RowFormat, SearchPath, SearchRequest, SearchStats,
+    TableStatus, TakenPath,
 };
 use vlake_cluster::{LocalNetwork, Role};
-use vlake_core::{Environment, Metric, RowId};
+use vlake_core::{Environment, ErrorKind, Metric, RowId};
 use vlake_index::Model;
 use vlake_node::{Node, NodeOptions};
 use vlake_query::QueryOptions;
@@ -21,7 +22,9 @@ use vlake_workload::live::create_record_batch;
 use vlake_workload::ndarray::{ArrayView1, Axis};
 use vlake_workload::{GroundTruth, Vectors};
 
-const MIN_RECALL: f64 = 0.95;
+use crate::learned_mode;
+
+pub const MIN_RECALL: f64 = 0.95;
 const FILE_ROW_COUNT: usize = 2_500;
 const DELETE_ID_COUNT: usize = 50_000;
 /// In simulated time.
@@ -37,6 +40,8 @@ pub struct TestTable {
     /// Maps each value that the node gets. It must keep the order of distances, because brute
     /// force runs on the original values, where it needs no extra range or precision.
     transform: fn(f32) -> f32,
+    /// See [`learned_mode`]. A test that configures the monitor is never in that mode.
+    is_in_learned_mode: bool,
 }
 
 impl TestTable {
@@ -86,7 +91,7 @@ impl TestTable {
     /// Searches for each of `queries`, with `interval` of simulated time between them.
     pub async fn send_load(&self, queries: &Vectors, interval: Duration) {
         for query in queries.rows() {
-            self.search("load", query, 10).await;
+            self.search("load", query, 10, SearchPath::Auto).await;
             sleep(interval).await;
         }
     }
@@ -115,16 +120,37 @@ impl TestTable {
         // Recall must hold from the first query on, before the monitor could correct it.
         options.query.monitor_cpu_share = 0.0;
         configure(&mut options);
+        let is_in_learned_mode =
+            learned_mode::is_enabled() && options.query.monitor_cpu_share == 0.0;
+        if is_in_learned_mode {
+            options.query.monitor_cpu_share = QueryOptions::default().monitor_cpu_share;
+        }
         let store = Arc::new(MemoryStore::default());
         let node = Node::start(environment, store.clone(), transport, options).await.unwrap();
         let request = CreateTableRequest { metric, ..CreateTableRequest::new("t", rows.ncols()) };
         node.create_table(request, None).await.unwrap();
         let no_rows = Vectors::zeros((0, rows.ncols()));
-        let mut table =
-            Self { node, store, metric, rows: no_rows, deleted_ids: BTreeSet::new(), transform };
+        let mut table = Self {
+            node,
+            store,
+            metric,
+            rows: no_rows,
+            deleted_ids: BTreeSet::new(),
+            transform,
+            is_in_learned_mode,
+        };
         table.append(&rows).await;
         if !rows.is_empty() {
             table.rebuild().await;
+        }
+        if is_in_learned_mode && !rows.is_empty() {
+            let queries = learned_mode::generate_ordinary_queries(&rows).mapv(transform);
+            let vectors = queries.outer_iter().map(|query| query.to_vec().into()).collect();
+            let request = CalibrateRequest { vectors, k: 10, filter: None };
+            // An index that misses the recall target has no calibrated path.
+            if let Err(error) = table.node.calibrate_table("t", request).await {
+                assert_eq!(error.kind(), ErrorKind::InvalidArgument, "{error}");
+            }
         }
         table
     }
@@ -192,9 +218,26 @@ impl TestTable {
     }
 
     pub async fn measure_recall(&self, label: &str, queries: &Vectors, k: usize) -> Measurement {
+        if self.is_in_learned_mode {
+            self.check_default_path(label, queries, k).await;
+        }
+        self.measure_path(label, queries, k, self.get_tested_path()).await
+    }
+
+    fn get_tested_path(&self) -> SearchPath {
+        if self.is_in_learned_mode { SearchPath::Conservative } else { SearchPath::Auto }
+    }
+
+    pub async fn measure_path(
+        &self,
+        label: &str,
+        queries: &Vectors,
+        k: usize,
+        path: SearchPath,
+    ) -> Measurement {
         let mut answers = Vec::new();
         for query in queries.rows() {
-            answers.push(self.search(label, query, k).await);
+            answers.push(self.search(label, query, k, path).await);
         }
         Measurement::new(label, self.metric, &self.compute_truth(queries, k), answers)
     }
@@ -211,7 +254,7 @@ impl TestTable {
             self.deleted_ids.iter().map(|&id| (id, 0)).collect();
         let mut answers = Vec::new();
         for step in 0..step_count {
-            let (ids, stats) = self.search(label, query.row(0), 10).await;
+            let (ids, stats) = self.search(label, query.row(0), 10, self.get_tested_path()).await;
             end_steps.extend(ids.iter().map(|&id| (id, step + 1)));
             self.delete(ids.clone()).await;
             answers.push((ids, stats));
@@ -223,8 +266,15 @@ impl TestTable {
     }
 
     /// Checks that the answer has as many distinct live rows as it can, nearest first.
-    async fn search(&self, label: &str, query: ArrayView1<'_, f32>, k: usize) -> Answer {
-        let request = SearchRequest::new(query.mapv(self.transform).to_vec(), k);
+    async fn search(
+        &self,
+        label: &str,
+        query: ArrayView1<'_, f32>,
+        k: usize,
+        search_path: SearchPath,
+    ) -> Answer {
+        let vector = query.mapv(self.transform).to_vec();
+        let request = SearchRequest { search_path, ..SearchRequest::new(vector, k) };
         let response = self.node.search("t", request).await.unwrap();
         let results = &response.results;
         assert!(results.iter().all(|result| result.distance.is_finite()), "{label}");

@@ -4,8 +4,10 @@
 //! result: two searches for each query if the effort stays about the same, and about ten at most.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use vlake_catalog::{ClassRecall, MeasuredRecall, QueryClass};
 use vlake_cluster::Role;
 use vlake_core::Result;
@@ -13,11 +15,27 @@ use vlake_index::{Calibration, PROMISED_K, StopParameters};
 use vlake_table::TestQuery;
 
 use super::evaluator::{Evaluator, MIN_CLASS_SIZE, list_classes};
+use crate::search::Searcher;
 
 /// The searches in flight for each thread of the cluster's query nodes, and their limit. On a busy
 /// cluster each round of a search waits for the background threads of its slowest owner.
 const SEARCHES_PER_THREAD: usize = 2;
 const MAX_CONCURRENT_SEARCH_COUNT: usize = 128;
+
+/// A table with classes has few conservative searches, each of which may read the whole index. Its calibration adds no
+/// stored or live query after this many, once those have taken this estimated CPU time.
+const MIN_QUERY_COUNT: usize = 96;
+const MAX_CPU_TIME: Duration = Duration::from_millis(500);
+
+pub(super) fn count_query_nodes(searcher: &Searcher) -> usize {
+    searcher.peers.cluster.get_view().filter_members(Role::Query).count().max(1)
+}
+
+/// The number of searches that a measurement runs at once.
+pub(super) fn compute_search_concurrency(searcher: &Searcher) -> usize {
+    let thread_count = count_query_nodes(searcher) * searcher.resources.get_thread_count();
+    MAX_CONCURRENT_SEARCH_COUNT.min(SEARCHES_PER_THREAD * thread_count)
+}
 
 impl Evaluator<'_> {
     /// With `may_decrease`, the result is below `initial_effort` if enough live queries have shown
@@ -60,7 +78,8 @@ impl Evaluator<'_> {
             calibration.record_trial(min_recall, measurement);
             let Some(effort) = calibration.get_trial_effort() else { break };
             let searches = queries.iter_mut().map(|query| self.measure_recall(query, effort));
-            recalls = self.run_searches(searches.collect()).await?;
+            recalls =
+                self.run_searches(searches.collect()).await?.into_iter().map(|it| it.0).collect();
         }
         let trial = calibration.finish();
         Ok(MeasuredRecall {
@@ -87,11 +106,17 @@ impl Evaluator<'_> {
         let max_read_count = self.context.get_read_count()
             + self.context.resources.options.max_calibration_read_count;
         let min_count = if queries[0].is_stored_row { MIN_CLASS_SIZE } else { 0 };
+        let generation = self.view.snapshot.get_generation();
+        let has_classes = generation.is_some_and(|it| it.calibration.classes.is_some());
+        let total_cpu_time = &Mutex::new(Duration::ZERO);
         let measure_within_budget = |(index, mut query): (usize, TestQuery)| async move {
-            if index >= min_count && self.context.get_read_count() > max_read_count {
+            if index >= min_count && self.context.get_read_count() > max_read_count
+                || has_classes && index >= MIN_QUERY_COUNT && *total_cpu_time.lock() > MAX_CPU_TIME
+            {
                 return Ok(None);
             }
-            let recall = self.measure_recall(&mut query, effort).await?;
+            let (recall, cpu_time) = self.measure_recall(&mut query, effort).await?;
+            *total_cpu_time.lock() += cpu_time;
             Ok(Some((query, recall)))
         };
         let searches = queries.into_iter().enumerate().map(measure_within_budget).collect();
@@ -103,11 +128,7 @@ impl Evaluator<'_> {
         &self,
         searches: Vec<impl Future<Output = Result<T>>>,
     ) -> Result<Vec<T>> {
-        let members = self.searcher.peers.cluster.get_view();
-        let node_count = members.filter_members(Role::Query).count().max(1);
-        let thread_count = self.context.resources.environment.get_compute().get_thread_count();
-        let concurrency =
-            MAX_CONCURRENT_SEARCH_COUNT.min(SEARCHES_PER_THREAD * node_count * thread_count);
+        let concurrency = compute_search_concurrency(self.searcher);
         let mut indexed_searches = Vec::new();
         for (index, search) in searches.into_iter().enumerate() {
             indexed_searches.push(async move { Result::<_>::Ok((index, search.await?)) });

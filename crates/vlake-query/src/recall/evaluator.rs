@@ -1,22 +1,30 @@
 //! Searches one index for test queries, at background priority, and computes their recall.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use vlake_catalog::QueryClass;
 use vlake_core::{Neighbor, Result};
 use vlake_filter::ID_ATTRIBUTE;
-use vlake_index::{PROMISED_K, RowOptions, StopParameters};
+use vlake_index::{PROMISED_K, PROMISED_RECALL, RowOptions, StopParameters};
 use vlake_table::TestQuery;
 
 use crate::admission::Context;
 use crate::cache::{IndexView, TableState, View};
-use crate::search::{IndexPlan, PathChoice, Searcher, rescore_neighbors, search_index};
+use crate::search::{
+    Answer, IndexPlan, PathChoice, Searcher, load_calibrated_path, rescore_neighbors, search_index,
+    select_effort,
+};
 
 /// Fewer queries than this say too little about the recall of their class.
 pub(super) const MIN_CLASS_SIZE: usize = 16;
 
 /// A reference search has this multiple of the generation's effort, or of 1 if that is larger.
 const REFERENCE_EFFORT_FACTOR: f32 = 16.0;
+/// On an index with more rows, that would refine most of them. A *wide reference* leaves out the conservative checks, and
+/// has this effort and its usual bound.
+const MAX_EXHAUSTIVE_ROW_COUNT: u64 = 1 << 20;
+pub(super) const WIDE_REFERENCE_EFFORT: f32 = 12.0;
 /// The first and the last number of rows that a reference search returns for rescoring.
 const MIN_REFERENCE_ROW_COUNT: usize = 2 * PROMISED_K;
 const MAX_REFERENCE_ROW_COUNT: usize = 64 * PROMISED_K;
@@ -85,16 +93,31 @@ impl Evaluator<'_> {
     }
 
     /// Searches as a client's request does. If brute force has not found the query's neighbors, a
-    /// reference search stands in for it.
-    pub async fn measure_recall(&self, query: &mut TestQuery, effort: f32) -> Result<f64> {
+    /// reference search stands in for it. Also returns the estimated CPU time of the client's search.
+    pub async fn measure_recall(
+        &self,
+        query: &mut TestQuery,
+        effort: f32,
+    ) -> Result<(f64, Duration)> {
         if !query.has_neighbors(PROMISED_K) {
             query.add_neighbors(self.search_reference(query).await?);
         }
         let (metric, k) =
             (self.view.snapshot.get_settings().metric, query.get_result_count(PROMISED_K));
-        let results = self.search_rows(query, k, (effort, &StopParameters::FITTED)).await?;
-        let results = self.resolve_results(query, PROMISED_K, results).await?;
-        Ok(query.compute_recall(metric, PROMISED_K, &results))
+        let plan = (effort, &StopParameters::FITTED, PathChoice::Conservative);
+        let answer = self.search_rows(query, k, plan).await?;
+        let results = self.resolve_results(query, PROMISED_K, answer.neighbors).await?;
+        Ok((query.compute_recall(metric, PROMISED_K, &results), answer.estimated_cpu_time))
+    }
+
+    /// Whether a client's search for `query` takes the calibrated path.
+    pub async fn is_calibrated(&self, query: &TestQuery) -> Result<bool> {
+        let path = load_calibrated_path(self.context, self.index, Some(PROMISED_RECALL)).await?;
+        let Some(path) = path else { return Ok(false) };
+        let effort = select_effort(&self.index.generation);
+        let plan = (effort, &StopParameters::FITTED, PathChoice::Auto(path));
+        let answer = self.search_rows(query, query.get_result_count(PROMISED_K), plan).await?;
+        Ok(answer.membership.is_some())
     }
 
     /// Returns what a client would get of the `results` of an index search, and gives `query` the exact distances that
@@ -122,11 +145,20 @@ impl Evaluator<'_> {
     /// Returns rows with their exact distances. It asks for more of them while the index has put one
     /// of the nearest into the last quarter, which shows that its codes cannot order these rows.
     async fn search_reference(&self, query: &TestQuery) -> Result<Vec<Neighbor>> {
-        let effort = REFERENCE_EFFORT_FACTOR * self.index.generation.search_effort.max(1.0);
+        let (generation, effort) =
+            (&self.index.generation, self.index.generation.search_effort.max(1.0));
         let mut row_count = MIN_REFERENCE_ROW_COUNT;
         loop {
-            let mut rows =
-                self.search_rows(query, row_count, (effort, &StopParameters::REFERENCE)).await?;
+            let plan = if generation.count_encoded_rows() <= MAX_EXHAUSTIVE_ROW_COUNT {
+                (
+                    REFERENCE_EFFORT_FACTOR * effort,
+                    &StopParameters::REFERENCE,
+                    PathChoice::Conservative,
+                )
+            } else {
+                (WIDE_REFERENCE_EFFORT * effort, &StopParameters::FITTED, PathChoice::Trial)
+            };
+            let mut rows = self.search_rows(query, row_count, plan).await?.neighbors;
             let last_quarter = rows.iter().skip(row_count * 3 / 4);
             let last_positions = Vec::from_iter(last_quarter.map(|row| (row.file_id, row.row)));
             self.rescore_rows(query, &mut rows).await?;
@@ -146,14 +178,13 @@ impl Evaluator<'_> {
         &self,
         query: &TestQuery,
         k: usize,
-        (effort, parameters): (f32, &'static StopParameters),
-    ) -> Result<Vec<Neighbor>> {
+        (effort, parameters, path): (f32, &'static StopParameters, PathChoice),
+    ) -> Result<Answer> {
         let Self { searcher, context, table, index, .. } = *self;
         let filter = query.selection.get_filter().cloned();
         let options = RowOptions { filter, ..RowOptions::default() };
-        let plan = IndexPlan { k, effort, parameters, options, path: PathChoice::Conservative };
-        let answer = search_index(&searcher.peers, context, table, index, &query.vector, plan);
-        Ok(answer.await?.neighbors)
+        let plan = IndexPlan { k, effort, parameters, options, path };
+        search_index(&searcher.peers, context, table, index, &query.vector, plan).await
     }
 
     async fn rescore_rows(&self, query: &TestQuery, rows: &mut [Neighbor]) -> Result<()> {

@@ -27,7 +27,7 @@ const RECALL_DEVIATION: f64 = 0.07;
 const FULL_ERROR_COUNT: f64 = 1.0;
 const EARLY_ERROR_COUNT: f64 = 3.0;
 
-/// Until a table's window is full, the monitor gets this multiple of its budget.
+/// Until a table's window is full or it has classes, the monitor gets this multiple of its budget.
 const INITIAL_SHARE_FACTOR: f64 = 8.0;
 
 impl TableSamples {
@@ -88,8 +88,13 @@ impl RecallMonitor {
         let options = &resources.options;
         let measured_count =
             self.samples.lock().get_table_samples(&snapshot).measured_queries.len();
-        let share_factor =
-            if measured_count < options.monitor_window_size { INITIAL_SHARE_FACTOR } else { 1.0 };
+        let has_classes =
+            snapshot.get_generation().is_some_and(|it| it.calibration.classes.is_some());
+        let share_factor = if measured_count < options.monitor_window_size && !has_classes {
+            INITIAL_SHARE_FACTOR
+        } else {
+            1.0
+        };
         let scan_context = Context::new(resources, Priority::Background);
         let measure_queries = async {
             let max_read_count = options.max_brute_force_read_count * queries.len() as u64;
@@ -127,11 +132,13 @@ impl RecallMonitor {
         };
         let Some(index) = &view.index else { return Ok(()) };
         let evaluator = Evaluator { searcher, context, table, view: &view, index };
-        if !evaluator.can_search(&query) {
+        // The audits measure the calibrated path.
+        if !evaluator.can_search(&query) || evaluator.is_calibrated(&query).await? {
             return Ok(());
         }
         evaluator.retain_indexed_rows(std::slice::from_mut(&mut query)).await?;
-        let recall = evaluator.measure_recall(&mut query, select_effort(&index.generation)).await?;
+        let (recall, _) =
+            evaluator.measure_recall(&mut query, select_effort(&index.generation)).await?;
         drop(view);
         let is_low = {
             let (mut samples, options) = (self.samples.lock(), &searcher.resources.options);

@@ -92,6 +92,10 @@ pub(crate) async fn search(
         let attempt = search_newest_snapshot(searcher, &context, table_name, &vector, &parameters);
         match context.run_until_deadline(attempt.boxed()).await {
             Err(error) if error.kind() == ErrorKind::SnapshotExpired => {}
+            Err(error) if error.kind() == ErrorKind::Overloaded => {
+                searcher.traffic.record_refusal(table_name, &vector, &parameters.criteria);
+                return Err(error);
+            }
             result => return result,
         }
     }

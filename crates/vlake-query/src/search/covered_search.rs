@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use vlake_catalog::{Generation, QueryClass};
 use vlake_core::{Neighbor, Result};
-use vlake_index::{MIN_EFFORT, PROMISED_K, RowOptions, SearchKind, StopParameters};
+use vlake_index::{MIN_EFFORT, PROMISED_K, RowOptions, StopParameters};
 
 use super::Searcher;
+use super::calibrated_path::load_calibrated_path;
 use super::criteria::SearchSpec;
 use super::index_search::{Answer, IndexPlan, PathChoice, search_index};
 use super::rescore::{
@@ -22,9 +23,6 @@ const UNMEASURED_EFFORT: f32 = 2.0;
 /// For a generation that has missed the target at every calibrated effort. It scans a few million rows, and
 /// rescores every near tie.
 const MISSED_TARGET_EFFORT: f32 = 256.0;
-/// New rows can lower the recall of any stratum. An index with this times the rows on which its classes were measured
-/// has only conservative searches, until they are measured again.
-const MAX_UNMEASURED_GROWTH: f64 = 1.05;
 /// If imprecise rows displace more results than this, a search scans exactly.
 const MAX_EXTRA_ROW_COUNT: usize = 1000;
 /// A search whose threshold was too high starts again with this many times the results.
@@ -59,14 +57,8 @@ pub(super) async fn search_covered_files(
     };
     // The results beyond `spec.k` replace imprecise rows that turn out to be none.
     let (mut extra_count, mut needs_rescoring) = (0, false);
-    let mut path = PathChoice::Conservative;
-    if let Some(recall_target) = spec.recall_target
-        && !index.generation.has_outgrown_classes(MAX_UNMEASURED_GROWTH)
-        && let Some(classes) = index.load_classes(context).await?
-    {
-        let kind = SearchKind::new(spec.k, options.filter.is_some());
-        path = PathChoice::Auto { classes, kind, recall_target };
-    }
+    let calibrated_path = load_calibrated_path(context, index, spec.recall_target).await?;
+    let mut path = calibrated_path.clone().map_or(PathChoice::Conservative, PathChoice::Auto);
     loop {
         // No class has measured a search that must start again.
         let path = std::mem::replace(&mut path, PathChoice::Conservative);
@@ -113,7 +105,8 @@ pub(super) async fn search_covered_files(
                 }
             }
         }
-        searcher.traffic.record_search(table, &view.snapshot, vector, spec, &answer);
+        let classes = calibrated_path.as_ref().map(|path| &*path.classes);
+        searcher.traffic.record_search(table, &view.snapshot, classes, vector, spec, &answer);
         if answer.is_inconclusive {
             (answer.membership, answer.is_exact) = (None, true);
             answer.estimates.clear();

@@ -9,15 +9,15 @@ use vlake_api::{MAX_RECALL_TARGET, MIN_RECALL_TARGET, SearchPath};
 use vlake_catalog::Snapshot;
 use vlake_core::{Error, Result};
 use vlake_filter::{Attribute, Filter, encode_row, read_row};
-use vlake_index::{PROMISED_RECALL, excludes_listed_values};
+use vlake_index::PROMISED_RECALL;
 use vlake_table::Selection;
 
 use crate::admission::Context;
 
 /// Parsing this much takes about 100 µs.
 const MAX_INLINE_FILTER_SIZE_BYTES: usize = 1 << 10;
-/// A search with a longer filter is not sampled for the classes, and so takes the conservative path.
-pub(super) const MAX_LEARNED_FILTER_SIZE_BYTES: usize = 2 << 10;
+/// A search with a longer filter uses the classes of filtered searches, but is not sampled for them.
+pub(super) const MAX_LEARNED_FILTER_SIZE_BYTES: usize = 32 << 10;
 
 /// What a search finds on one snapshot, apart from its vector.
 #[derive(Clone, Serialize, Deserialize)]
@@ -61,10 +61,9 @@ impl Criteria {
                 "recall_target {recall_target} is not between {MIN_RECALL_TARGET} and {MAX_RECALL_TARGET}"
             )));
         }
-        let may_be_calibrated =
-            path == SearchPath::Auto && filter_size_bytes <= MAX_LEARNED_FILTER_SIZE_BYTES;
-        let recall_target = may_be_calibrated.then_some(recall_target);
-        let filter_text = filter.as_deref().filter(|_| may_be_calibrated).map(Arc::from);
+        let recall_target = (path == SearchPath::Auto).then_some(recall_target);
+        let filter_text = filter.as_deref().filter(|it| it.len() <= MAX_LEARNED_FILTER_SIZE_BYTES);
+        let filter_text = filter_text.map(Arc::from);
         let filter = match filter {
             None => None,
             Some(text) if text.len() <= MAX_INLINE_FILTER_SIZE_BYTES => Some(Filter::parse(&text)?),
@@ -85,12 +84,10 @@ impl Criteria {
     pub fn bind(&self, snapshot: &Snapshot) -> Result<SearchSpec> {
         let selection =
             bind_selection(snapshot, self.filter.as_ref(), self.returns_attributes(snapshot))?;
-        let is_paging = selection.get_filter().is_some_and(|it| excludes_listed_values(it));
-        let recall_target = self.recall_target.filter(|_| !is_paging);
         Ok(SearchSpec {
             k: self.k,
             selection,
-            recall_target,
+            recall_target: self.recall_target,
             filter_text: self.filter_text.clone(),
         })
     }

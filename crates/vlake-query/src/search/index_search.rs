@@ -7,8 +7,8 @@ use std::time::Duration;
 use vlake_core::{Error, Neighbor, Priority, Result};
 use vlake_filter::ExcludedIds;
 use vlake_index::{
-    Estimate, MAX_AMBIGUOUS_ROW_COUNT, Membership, Query, RowOptions, Search, SearchFeatures,
-    SearchKind, StopParameters, TrafficClasses,
+    CalibratedPath, Estimate, MAX_AMBIGUOUS_ROW_COUNT, Membership, Query, RowOptions, Search,
+    SearchFeatures, StopParameters,
 };
 
 use super::executor::Executor;
@@ -29,12 +29,8 @@ const MIN_COSTLY_CLUSTER_COUNT: usize = 1024;
 
 pub(crate) enum PathChoice {
     Conservative,
-    /// The calibrated path if `classes` admit the query.
-    Auto {
-        classes: Arc<TrafficClasses>,
-        kind: SearchKind,
-        recall_target: f64,
-    },
+    /// The calibrated path if its classes admit the query.
+    Auto(CalibratedPath),
     /// See [`Search::into_trial`].
     Trial,
 }
@@ -88,9 +84,7 @@ pub(crate) async fn search_index(
         .with_row_options(options);
     let mut search = match path {
         PathChoice::Conservative => search,
-        PathChoice::Auto { classes, kind, recall_target } => {
-            search.with_classes(&query, &classes, kind, recall_target)
-        }
+        PathChoice::Auto(path) => search.with_calibrated_path(&query, path),
         PathChoice::Trial => search.into_trial(),
     };
     context.stages.start_stage(Stage::Local);

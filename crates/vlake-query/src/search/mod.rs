@@ -10,6 +10,8 @@
 
 mod attempts;
 mod brute_force;
+mod bursts;
+mod calibrated_path;
 mod coordinator;
 mod covered_search;
 mod criteria;
@@ -31,6 +33,7 @@ mod view_search;
 
 use std::sync::Arc;
 
+pub(crate) use self::calibrated_path::{MAX_ROW_GROWTH, load_calibrated_path};
 pub(crate) use self::coordinator::{search, search_batch};
 pub(crate) use self::covered_search::select_effort;
 pub(crate) use self::criteria::bind_filter_text;

@@ -7,7 +7,7 @@ use vlake_catalog::Snapshot;
 use vlake_core::{Error, Result};
 use vlake_table::validate_vector;
 
-use super::criteria::{MAX_LEARNED_FILTER_SIZE_BYTES, bind_filter_text};
+use super::criteria::{MAX_LEARNED_FILTER_SIZE_BYTES, SearchSpec, bind_filter_text};
 use super::traffic::LiveQuery;
 
 pub(crate) fn parse_sample_queries(
@@ -29,12 +29,12 @@ pub(crate) fn parse_sample_queries(
             )));
         }
     }
-    bind_filter_text(snapshot, filter.as_deref())?;
-    let filter = filter.map(Arc::from);
+    let selection = bind_filter_text(snapshot, filter.as_deref())?;
+    let spec = SearchSpec { k, selection, recall_target: None, filter_text: filter.map(Arc::from) };
     let create_query = |(index, vector): (usize, vlake_api::Vector)| {
         validate_vector(snapshot.get_settings(), &vector.values)
             .map_err(|it| it.with_context(format!("vectors[{index}]")))?;
-        Ok(LiveQuery { vector: vector.values.into(), k, filter: filter.clone() })
+        Ok(LiveQuery::new(snapshot, &vector.values, &spec).expect("the filter is within the limit"))
     };
     vectors.into_iter().enumerate().map(create_query).collect()
 }

@@ -12,10 +12,12 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use vlake_catalog::{Purge, Snapshot};
-use vlake_core::SnapshotId;
-use vlake_index::Membership;
+use vlake_filter::ExcludedIds;
+use vlake_index::{Membership, TrafficClasses, normalize_query};
+use vlake_table::validate_vector;
 
-use super::criteria::SearchSpec;
+use super::bursts::BurstDetector;
+use super::criteria::{Criteria, SearchSpec};
 use super::index_search::Answer;
 use super::sampler::precedes_purge;
 use crate::admission::Resources;
@@ -28,16 +30,28 @@ const SMOOTHING_WEIGHT: f64 = 0.3;
 const MIN_FURTHER_LEARNING_SHARE: f64 = 0.005;
 /// Of one report: the rejected queries, and the admitted ones of each stratum.
 const MAX_REJECTED_QUERY_COUNT: usize = 1024;
-pub(crate) const MAX_ADMITTED_QUERY_COUNT: usize = 32;
+const MAX_ADMITTED_QUERY_COUNT: usize = 32;
 /// The vectors of one report take at most one part in this many of the engine's memory.
 const REPORT_MEMORY_DIVISOR: usize = 256;
 
 /// A search, in a form that any node can repeat on any snapshot.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct LiveQuery {
+    /// Normalized.
     pub vector: Arc<[f32]>,
     pub k: usize,
     pub filter: Option<Arc<str>>,
+}
+
+impl LiveQuery {
+    /// Returns `None` if the filter is too long. One that only excludes ids is left out: a search takes those for deleted.
+    pub(super) fn new(snapshot: &Snapshot, vector: &[f32], spec: &SearchSpec) -> Option<Self> {
+        let mut predicate = spec.selection.get_filter().cloned();
+        ExcludedIds::take_from(&mut predicate);
+        let filter = predicate.map_or(Some(None), |_| spec.filter_text.clone().map(Some))?;
+        let vector = normalize_query(snapshot.get_settings().metric, vector);
+        Some(Self { vector, k: spec.k, filter })
+    }
 }
 
 /// One node's searches of a table in one interval.
@@ -45,8 +59,8 @@ pub(crate) struct LiveQuery {
 pub(crate) struct TrafficReport {
     /// Whether conservative searches take so much of the node that learning must not wait for idle cores.
     pub is_urgent: bool,
-    /// The oldest snapshot that the searches have read.
-    pub first_snapshot: Option<SnapshotId>,
+    /// The share of its class's searches that each stratum with a burst has.
+    pub bursts: BTreeMap<Membership, f32>,
     pub rejected_queries: Vec<LiveQuery>,
     /// The number of searches, and the first of them.
     pub admitted_queries: BTreeMap<Membership, (u64, Vec<LiveQuery>)>,
@@ -59,15 +73,52 @@ struct TableTraffic {
     purge: Option<Purge>,
     report: TrafficReport,
     sample_bytes: usize,
+    burst_detector: BurstDetector,
     search_count: u64,
     conservative_time: Duration,
     has_slow_search: bool,
     has_classes: bool,
     is_learning: bool,
+    is_urgent: bool,
     /// Moving averages: of the cores that conservative searches take, of all searches, and of those of each class.
     conservative_core_count: f64,
     search_rate: f64,
     class_rates: BTreeMap<usize, f64>,
+}
+
+impl TableTraffic {
+    /// Drops the samples if `snapshot` has another purge than theirs.
+    fn apply_purge(&mut self, snapshot: &Snapshot) {
+        if self.purge != snapshot.get_purge() {
+            (self.report, self.burst_detector) = Default::default();
+            self.purge = snapshot.get_purge();
+        }
+    }
+
+    /// Adds the result of `create_query` to the report, if that has room within `max_size_bytes`.
+    fn add_sample(
+        &mut self,
+        membership: Option<Membership>,
+        max_size_bytes: usize,
+        create_query: impl FnOnce() -> Option<LiveQuery>,
+    ) {
+        let (queries, max_count) = match membership {
+            Some(membership) => {
+                let (count, queries) = self.report.admitted_queries.entry(membership).or_default();
+                *count += 1;
+                (queries, MAX_ADMITTED_QUERY_COUNT)
+            }
+            None => (&mut self.report.rejected_queries, MAX_REJECTED_QUERY_COUNT),
+        };
+        if queries.len() < max_count
+            && self.sample_bytes < max_size_bytes
+            && let Some(query) = create_query()
+        {
+            self.sample_bytes +=
+                size_of_val(&*query.vector) + query.filter.as_deref().map_or(0, str::len);
+            queries.push(query);
+        }
+    }
 }
 
 pub(crate) struct Traffic {
@@ -75,6 +126,7 @@ pub(crate) struct Traffic {
     /// By the table's uuid.
     tables: Mutex<BTreeMap<u128, TableTraffic>>,
     table_added: Notify,
+    pub burst_found: Notify,
     /// Of conservative and of calibrated searches.
     counters: [Counter; 2],
 }
@@ -83,13 +135,16 @@ impl Traffic {
     pub fn new(resources: Arc<Resources>) -> Self {
         let counters = ["conservative", "calibrated"]
             .map(|path| counter!("vlake_query_index_searches_total", "path" => path));
-        Self { resources, tables: Mutex::default(), table_added: Notify::new(), counters }
+        let (tables, table_added, burst_found) = Default::default();
+        Self { resources, tables, table_added, burst_found, counters }
     }
 
+    /// `classes` are those of `snapshot`, if the search had them.
     pub(super) fn record_search(
         &self,
         table: &Arc<TableState>,
         snapshot: &Snapshot,
+        classes: Option<&TrafficClasses>,
         vector: &[f32],
         spec: &SearchSpec,
         answer: &Answer,
@@ -107,42 +162,44 @@ impl Traffic {
             self.table_added.notify_one();
             TableTraffic { table: Arc::downgrade(table), ..TableTraffic::default() }
         });
-        if traffic.purge != snapshot.get_purge() {
-            (traffic.purge, traffic.report) = (snapshot.get_purge(), TrafficReport::default());
-        }
+        traffic.apply_purge(snapshot);
         traffic.search_count += 1;
-        let first_snapshot = traffic.report.first_snapshot.get_or_insert(snapshot.get_id());
-        *first_snapshot = snapshot.get_id().min(*first_snapshot);
-        traffic.has_classes =
-            snapshot.get_generation().is_some_and(|it| it.calibration.classes.is_some());
-        let (queries, max_count) = match answer.membership {
-            Some(membership) => {
-                let (count, queries) =
-                    traffic.report.admitted_queries.entry(membership).or_default();
-                *count += 1;
-                (queries, MAX_ADMITTED_QUERY_COUNT)
+        traffic.has_classes = classes.is_some();
+        if let Some((membership, classes)) = answer.membership.zip(classes) {
+            let get_vector = || normalize_query(snapshot.get_settings().metric, vector);
+            let burst = traffic.burst_detector.record_search(classes, membership, get_vector);
+            if let Some(share) = burst {
+                traffic.report.bursts.insert(membership, share);
+                self.burst_found.notify_one();
             }
-            None => {
-                traffic.conservative_time += answer.estimated_cpu_time;
-                traffic.has_slow_search |=
-                    answer.estimated_cpu_time >= options.slow_search_cpu_time;
-                let is_sampled = traffic.is_learning || traffic.has_slow_search;
-                (
-                    &mut traffic.report.rejected_queries,
-                    if is_sampled { MAX_REJECTED_QUERY_COUNT } else { 0 },
-                )
+        } else {
+            traffic.conservative_time += answer.estimated_cpu_time;
+            traffic.has_slow_search |= answer.estimated_cpu_time >= options.slow_search_cpu_time;
+            if !traffic.is_learning && !traffic.has_slow_search {
+                return;
             }
-        };
-        if queries.len() < max_count
-            && traffic.sample_bytes < options.memory_bytes / REPORT_MEMORY_DIVISOR
-        {
-            traffic.sample_bytes +=
-                size_of_val(vector) + spec.filter_text.as_deref().map_or(0, str::len);
-            queries.push(LiveQuery {
-                vector: vector.into(),
-                k: spec.k,
-                filter: spec.filter_text.clone(),
-            });
+        }
+        let max_size_bytes = options.memory_bytes / REPORT_MEMORY_DIVISOR;
+        let create_query = || LiveQuery::new(snapshot, vector, spec);
+        traffic.add_sample(answer.membership, max_size_bytes, create_query);
+    }
+
+    /// Samples a search that got 429, if conservative searches cause the overload. On a large table, too few of those
+    /// complete to learn from.
+    pub(super) fn record_refusal(&self, table_name: &str, vector: &[f32], criteria: &Criteria) {
+        let mut tables = self.tables.lock();
+        for (uuid, traffic) in tables.iter_mut().filter(|(_, traffic)| traffic.is_urgent) {
+            let table = traffic.table.upgrade().filter(|it| it.handle.get_name() == table_name);
+            let head = table.and_then(|table| table.handle.get_cached_head().ok());
+            let Some(head) = head.filter(|head| head.get_uuid() == *uuid) else { continue };
+            let create_query = || {
+                validate_vector(head.get_settings(), vector).ok()?;
+                let spec = criteria.bind(&head).ok().filter(|it| it.recall_target.is_some())?;
+                LiveQuery::new(&head, vector, &spec)
+            };
+            let max_size_bytes = self.resources.options.memory_bytes / REPORT_MEMORY_DIVISOR;
+            traffic.apply_purge(&head);
+            traffic.add_sample(None, max_size_bytes, create_query);
         }
     }
 
@@ -156,8 +213,11 @@ impl Traffic {
     /// Ends an interval of length `elapsed`, and returns the reports that have queries.
     pub fn take_reports(&self, elapsed: Duration) -> Vec<(Arc<TableState>, TrafficReport)> {
         let (thread_count, mut reports) = (self.resources.get_thread_count() as f64, Vec::new());
+        // A burst can end an interval early.
+        let seconds = elapsed.max(REPORT_INTERVAL).as_secs_f64();
+        let weight = SMOOTHING_WEIGHT * elapsed.as_secs_f64() / seconds;
         let update_average = |average: &mut f64, amount: f64| {
-            *average += SMOOTHING_WEIGHT * (amount / elapsed.as_secs_f64() - *average);
+            *average += SMOOTHING_WEIGHT * amount / seconds - weight * *average;
         };
         self.tables.lock().retain(|_, traffic| {
             let mut report = std::mem::take(&mut traffic.report);
@@ -172,14 +232,16 @@ impl Traffic {
             traffic.class_rates.values_mut().for_each(|rate| update_average(rate, 0.0));
             for (membership, (count, _)) in &report.admitted_queries {
                 *traffic.class_rates.entry(membership.class).or_default() +=
-                    SMOOTHING_WEIGHT * *count as f64 / elapsed.as_secs_f64();
+                    SMOOTHING_WEIGHT * *count as f64 / seconds;
             }
             let share = traffic.conservative_core_count / thread_count;
             // A table with classes is known to be busy, and on a busy node background work hardly runs.
             let divisor = if traffic.has_classes { 2.0 } else { 1.0 };
             report.is_urgent = share >= self.resources.options.learning_cpu_share / divisor;
-            traffic.is_learning =
-                report.is_urgent || traffic.has_classes && share >= MIN_FURTHER_LEARNING_SHARE;
+            traffic.is_urgent = report.is_urgent;
+            traffic.is_learning = report.is_urgent
+                || traffic.has_slow_search
+                || traffic.has_classes && share >= MIN_FURTHER_LEARNING_SHARE;
             (traffic.has_slow_search, traffic.sample_bytes) = (false, 0);
             let Some(table) = traffic.table.upgrade() else { return false };
             if !report.rejected_queries.is_empty() || !report.admitted_queries.is_empty() {

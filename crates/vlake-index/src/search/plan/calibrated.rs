@@ -6,66 +6,67 @@
 use std::sync::Arc;
 
 use super::classify::{Admission, classify_query};
-use super::parameters::ByDistribution;
+use super::parameters::{ByDistribution, StopParameters};
+use super::rank_rule::HIDDEN_EXPONENT;
 use super::{Search, SearchPath};
 use crate::classes::{Membership, SearchFeatures, SearchKind, TrafficClasses, normalize_query};
 use crate::search::query::Query;
 use crate::search::round::Round;
 
-/// A round after the second runs only if a target exceeds the work so far by this share.
-pub(super) const MIN_GROWTH: f32 = 1.4;
+/// Few of a stratum's samples lie among deleted or excluded rows, where the rows that earlier searches have missed stay
+/// behind. Such rows raise the effort up to this factor, on top of what the rank rule adds for them.
+const MAX_HIDDEN_EFFORT_FACTOR: f32 = 1.6;
 
-/// Few of a stratum's samples lie among deleted rows, where the rows that earlier searches have missed stay behind. With
-/// `k` such rows, a search gets this times its effort, and at least that for which the rank rule was fitted.
-const HIDDEN_EFFORT_FACTOR: f32 = 2.0;
+/// What a search needs to take the calibrated path.
+#[derive(Clone)]
+pub struct CalibratedPath {
+    pub classes: Arc<TrafficClasses>,
+    pub recall_target: f64,
+    /// Multiplies the measured efforts. It is above 1 if the index has grown since their measurement.
+    pub effort_factor: f32,
+}
 
 /// An admitted search whose features have not been classified yet.
-pub(super) struct PendingAdmission {
-    classes: Arc<TrafficClasses>,
-    vector: Vec<f32>,
+pub(super) struct PendingAdmission<'a> {
+    path: CalibratedPath,
+    vector: Arc<[f32]>,
     vector_score: f32,
-    recall_target: f64,
     conservative_effort: f32,
+    conservative_parameters: &'a StopParameters,
 }
 
 impl Search<'_> {
-    /// Takes the calibrated path if the `classes` of `kind` admit the query. Call it last, before the first round.
-    pub fn with_classes(
-        mut self,
-        query: &Query<'_>,
-        classes: &Arc<TrafficClasses>,
-        kind: SearchKind,
-        recall_target: f64,
-    ) -> Self {
+    /// Takes the calibrated path if the classes of `path` admit the query. Call it last, before the first round.
+    pub fn with_calibrated_path(mut self, query: &Query<'_>, path: CalibratedPath) -> Self {
         let vector = normalize_query(query.model.transform.metric, &query.vector);
-        let is_eligible = query.model.allows_calibrated_path(&self.outlying_clusters)
-            && !self.options.keeps_equal_codes;
-        let Some(class) = classes.find_nearest_class(kind, &vector).filter(|_| is_eligible) else {
+        let is_eligible = query.model.allows_calibrated_path() && !self.options.keeps_equal_codes;
+        let kind = SearchKind::new(self.k, self.options.filter.is_some());
+        let Some(class) = path.classes.find_nearest_class(kind, &vector).filter(|_| is_eligible)
+        else {
             return self;
         };
-        let vector_score = classes.classes[class].score_vector(&vector);
-        if let Some(admission) =
-            classify_query(classes, class, vector_score, &vector, recall_target)
+        let vector_score = path.classes.classes[class].score_vector(&vector);
+        if let Some(Admission { membership, effort }) =
+            classify_query(&path, class, [vector_score; 2], &vector)
         {
-            let (classes, conservative_effort) = (classes.clone(), self.attempt.rule.effort.0);
+            let conservative_parameters =
+                std::mem::replace(&mut self.attempt.rule.parameters, &StopParameters::CALIBRATED);
             self.pending_admission = Some(PendingAdmission {
-                classes,
+                path,
                 vector,
                 vector_score,
-                recall_target,
-                conservative_effort,
+                conservative_effort: self.base_effort,
+                conservative_parameters,
             });
-            self.apply_admission(admission);
+            (self.path, self.base_effort) = (SearchPath::Calibrated(membership), effort);
         }
         self
     }
 
-    /// Takes the calibrated path at the search's own effort, whatever the query. It is for measurements, and a
-    /// client must not get its results.
-    pub fn into_trial(mut self) -> Self {
-        let effort = &mut self.attempt.rule.effort;
-        (*effort, self.path) = (ByDistribution(effort.0, effort.0), SearchPath::Trial);
-        self
+    /// Leaves out the conservative checks, whatever the query. It is for measurements, and a client must not get its
+    /// results.
+    pub fn into_trial(self) -> Self {
+        Self { path: SearchPath::Trial, ..self }
     }
 
     /// Why the search is on the calibrated path, if it is.
@@ -81,8 +82,10 @@ impl Search<'_> {
         self.attempt.features
     }
 
-    fn apply_admission(&mut self, Admission { membership, effort }: Admission) {
-        self.path = SearchPath::Calibrated(membership);
+    /// Gives the rank rule the base effort, raised for the hidden rows that the search has met so far.
+    pub(super) fn update_effort(&mut self) {
+        let factor = (1.0 + self.estimate_hidden_ratio()).powf(HIDDEN_EXPONENT);
+        let effort = factor.min(MAX_HIDDEN_EFFORT_FACTOR) * self.base_effort;
         self.attempt.rule.effort = ByDistribution(effort, effort);
     }
 
@@ -90,29 +93,27 @@ impl Search<'_> {
     pub(super) fn plan_escalation(&mut self, query: &mut Query<'_>) -> Option<Round> {
         let (pending, Membership { class, .. }) =
             (self.pending_admission.take()?, self.get_membership()?);
-        let score = pending.classes.classes[class]
-            .score_features(&self.attempt.features)
-            .max(pending.vector_score);
-        let Some(mut admission) =
-            classify_query(&pending.classes, class, score, &pending.vector, pending.recall_target)
+        let PendingAdmission { path, vector, vector_score, .. } = &pending;
+        let score =
+            path.classes.classes[class].score_features(&self.attempt.features).max(*vector_score);
+        let Some(Admission { membership, effort }) =
+            classify_query(path, class, [*vector_score, score], vector)
         else {
             query.set_scale(1.0);
-            let search = Self::with_parameters(
-                query,
-                self.k,
-                pending.conservative_effort,
-                self.attempt.rule.parameters,
-            )
-            .with_outlying_clusters(self.outlying_clusters.clone())
-            .with_row_options(self.options.clone());
+            let (effort, parameters) =
+                (pending.conservative_effort, pending.conservative_parameters);
+            let search = Self::with_parameters(query, self.k, effort, parameters)
+                .with_outlying_clusters(self.outlying_clusters.clone())
+                .with_row_options(self.options.clone());
             *self = Self { discarded_work: self.get_work(), ..search };
             return self.plan_round(query);
         };
-        if self.count_hidden_rows() >= self.attempt.rule.k {
-            admission.effort = (HIDDEN_EFFORT_FACTOR * admission.effort).max(crate::MIN_EFFORT);
+        self.path = SearchPath::Calibrated(membership);
+        if effort <= self.base_effort {
+            return None;
         }
-        let used_effort = self.attempt.rule.effort.0;
-        self.apply_admission(Admission { effort: admission.effort.max(used_effort), ..admission });
-        (admission.effort > used_effort).then(|| self.plan_wide_round(query, 0.0)).flatten()
+        self.base_effort = effort;
+        self.update_effort();
+        self.plan_wide_round(query, 0.0)
     }
 }

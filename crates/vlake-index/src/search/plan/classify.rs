@@ -1,9 +1,10 @@
 //! Decides which path a query takes. A new kind of query with low recall is a reason to change this decision, or the
 //! features that it reads, and never to add work to the calibrated path.
 
+use super::calibrated::CalibratedPath;
 use super::residual::QueryResidual;
 use super::wide_round::Evidence;
-use crate::classes::{Membership, SearchFeatures, TrafficClasses};
+use crate::classes::{Membership, SearchFeatures};
 use crate::search::calibration::PROMISED_K;
 
 /// Keeps the logarithm of a ratio finite.
@@ -17,14 +18,15 @@ pub(super) struct Admission {
     pub effort: f32,
 }
 
-/// Returns `None` for the conservative path. The normalized `vector` has the outlier `score` in its nearest `class`.
+/// Returns `None` for the conservative path. The normalized `vector` has the outlier `score` in its nearest `class`, and
+/// `vector_score` by itself.
 pub(super) fn classify_query(
-    classes: &TrafficClasses,
+    path: &CalibratedPath,
     class: usize,
-    score: f32,
+    [vector_score, score]: [f32; 2],
     vector: &[f32],
-    recall_target: f64,
 ) -> Option<Admission> {
+    let CalibratedPath { ref classes, recall_target, effort_factor } = *path;
     let nearest = &classes.classes[class];
     let admit_by_stratum = |index: usize| {
         let (effort, _) = nearest.strata[index].curve.find_effort(recall_target)?;
@@ -36,7 +38,9 @@ pub(super) fn classify_query(
         let effort = queries.find(|query| classes.are_copies(&query.vector, vector))?.effort;
         Some(Admission { membership: Membership { class, stratum: None }, effort })
     };
-    nearest.find_stratum(score).and_then(admit_by_stratum).or_else(admit_as_copy)
+    let stratum = nearest.find_stratum(vector_score, score);
+    let admission = stratum.and_then(admit_by_stratum).or_else(admit_as_copy)?;
+    Some(Admission { effort: effort_factor * admission.effort, ..admission })
 }
 
 impl SearchFeatures {

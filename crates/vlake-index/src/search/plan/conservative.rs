@@ -51,8 +51,8 @@ impl Opening {
 #[derive(Clone, Copy)]
 pub(super) struct Checks {
     pub residual: QueryResidual,
-    /// See [`vlake_core::OutlyingClusters::is_full`].
-    pub has_full_outlier_list: bool,
+    /// See [`vlake_core::OutlyingClusters::is_long`].
+    pub has_long_outlier_list: bool,
     /// See [`crate::RowOptions::keeps_equal_codes`].
     pub keeps_equal_codes: bool,
 }
@@ -104,7 +104,7 @@ impl Checks {
 
         let (query, center_ratio) = (evidence.query, evidence.compute_center_ratio());
         let has_unlisted_rows =
-            self.has_full_outlier_list || query.model.limitations.omits_long_rows;
+            self.has_long_outlier_list || query.model.limitations.omits_long_rows;
         compute_ramp(center_ratio, CENTER_RATIO_START, CENTER_RATIO_END)
             .max(query.rarity)
             .max(f32::from(has_unlisted_rows))

@@ -46,12 +46,6 @@ impl FilterState {
 /// A wider gap between two ranges of numbers is a condition on a quantity, not a run of consecutive ids.
 const MAX_EXCLUDED_RUN_LENGTH: u128 = 16;
 
-/// Whether `predicate` excludes several single values. A client that pages with it excludes what searches have found,
-/// and keeps what they have missed, so no measurement of other filters holds for it.
-pub fn excludes_listed_values(predicate: &Predicate) -> bool {
-    count_excluded_values(predicate) > 1
-}
-
 /// The number of single values that `predicate` excludes, as `NOT IN` does. Each may be one row.
 fn count_excluded_values(predicate: &Predicate) -> usize {
     fn sum_gaps<T>(set: &RangeSet<T>, measure_gap: impl Fn(&T, &T) -> usize) -> usize {

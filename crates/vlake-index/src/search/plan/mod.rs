@@ -30,11 +30,11 @@ use vlake_core::OutlyingClusters;
 use vlake_vector::sort_by_integer;
 
 use self::bound_check::{check_bound, compute_hidden_deviation_count};
+pub use self::calibrated::CalibratedPath;
 use self::calibrated::PendingAdmission;
 use self::common_checks::MEAN_DEVIATION_COUNT;
 use self::conservative::Opening;
 use self::filtered::FilterState;
-pub use self::filtered::excludes_listed_values;
 use self::findings::Findings;
 pub(super) use self::parameters::ByDistribution;
 pub use self::parameters::StopParameters;
@@ -89,7 +89,9 @@ pub struct Search<'a> {
     /// The number of results.
     k: usize,
     path: SearchPath,
-    pending_admission: Option<PendingAdmission>,
+    /// On a path other than the conservative one, the effort of a query without hidden rows.
+    base_effort: f32,
+    pending_admission: Option<PendingAdmission<'a>>,
     options: RowOptions,
     index_options: IndexOptions,
     outlying_clusters: OutlyingClusters,
@@ -189,6 +191,7 @@ impl<'a> Search<'a> {
         Self {
             k,
             path: SearchPath::Conservative,
+            base_effort: effort.0,
             pending_admission: None,
             options: RowOptions::default(),
             index_options: query.model.options.clone(),
@@ -223,13 +226,14 @@ impl<'a> Search<'a> {
         if let Some(round) = self.plan_listing_round(query) {
             return Some(round);
         }
+        if !is_conservative {
+            self.update_effort();
+        }
         let Attempt { phase, query_scale, ref findings, ref rule, .. } = self.attempt;
-        let usual_growth =
-            if is_conservative { rule.parameters.min_growth } else { calibrated::MIN_GROWTH };
         let min_growth = match phase {
             Phase::Start | Phase::Listing => return Some(self.plan_first_round(query)),
             Phase::Seed => NEGLIGIBLE_GROWTH,
-            Phase::Wide => rule.compute_min_growth(usual_growth, self.count_hidden_rows()),
+            Phase::Wide => rule.compute_min_growth(self.count_hidden_rows()),
         };
         let nearest_distance =
             findings.candidates.first().map(|row| query.distance_scale.get_distance(row.score));
@@ -297,11 +301,16 @@ impl<'a> Search<'a> {
             + self.filter_state.excluded_row_count / EXCLUDED_ROWS_PER_DELETED_ROW
     }
 
-    fn compute_hidden_deviation_count(&self) -> f32 {
+    /// An estimate of all rows that are nearer than the k-th and that are deleted or singled out, per `k`.
+    fn estimate_hidden_ratio(&self) -> f32 {
         let seen_share = if self.attempt.phase == Phase::Seed { SEED_HIDDEN_SHARE } else { 1.0 };
         let hidden_count = self.attempt.findings.hidden_keys.len() as f32 / seen_share
             + self.filter_state.excluded_row_count as f32;
-        compute_hidden_deviation_count(hidden_count / self.attempt.rule.k as f32)
+        hidden_count / self.attempt.rule.k as f32
+    }
+
+    fn compute_hidden_deviation_count(&self) -> f32 {
+        compute_hidden_deviation_count(self.estimate_hidden_ratio())
     }
 
     /// The width of the next round's bound, in standard deviations.
@@ -320,7 +329,7 @@ impl<'a> Search<'a> {
     fn get_conservative_checks(&self) -> Option<conservative::Checks> {
         (self.path == SearchPath::Conservative).then(|| conservative::Checks {
             residual: self.residual.unwrap_or(QueryResidual::ZERO),
-            has_full_outlier_list: self.outlying_clusters.is_full(),
+            has_long_outlier_list: self.outlying_clusters.is_long(),
             keeps_equal_codes: self.options.keeps_equal_codes,
         })
     }

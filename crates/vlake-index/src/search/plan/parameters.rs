@@ -130,6 +130,15 @@ impl StopParameters {
         ..Self::FITTED
     };
 
+    /// For the calibrated path, whose measured effort makes up for any other constant. `fit_stop_rule --calibrated`
+    /// measures them, and journal/search-paths.md has its results.
+    pub const CALIBRATED: Self = Self {
+        cluster: LevelRule { effort_exponent: 0.7, ..Self::FITTED.cluster },
+        deviation_count: ByDistribution(2.1, 1.7),
+        min_growth: 1.4,
+        ..Self::FITTED
+    };
+
     pub const FITTED: Self = Self {
         filter: FilterRule {
             min_cluster_share: 0.5,

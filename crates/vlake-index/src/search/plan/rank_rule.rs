@@ -13,7 +13,7 @@ use crate::search::ranking::{Node, Ranking};
 const GROWTH_DRIFT: f32 = 0.5;
 
 /// The share of the rows that a search misses falls as the effort to the power of minus one over this.
-const HIDDEN_EXPONENT: f32 = 0.75;
+pub(super) const HIDDEN_EXPONENT: f32 = 0.75;
 /// This many deleted rows per k halve the growth that a further round needs. Otherwise the last clusters
 /// of a table would never be opened, however many of their rows have stayed behind.
 const HIDDEN_GROWTH_RATIO: f32 = 10.0;
@@ -81,10 +81,10 @@ impl RankRule<'_> {
             / node_share
     }
 
-    /// The share by which a target must exceed the work so far for a further round, where an ordinary query needs
-    /// `usual_growth`. `hidden_count` includes the deleted rows of the last round, which the signals lack.
-    pub fn compute_min_growth(&self, usual_growth: f32, hidden_count: usize) -> f32 {
-        usual_growth * CONCENTRATED_GROWTH_FACTOR.powf(self.rows.concentration)
+    /// The share by which a target must exceed the work so far for a further round. `hidden_count` includes the
+    /// deleted rows of the last round, which the signals lack.
+    pub fn compute_min_growth(&self, hidden_count: usize) -> f32 {
+        self.parameters.min_growth * CONCENTRATED_GROWTH_FACTOR.powf(self.rows.concentration)
             / (1.0 + hidden_count as f32 / self.k as f32 / HIDDEN_GROWTH_RATIO)
     }
 

@@ -1,20 +1,19 @@
 //! Watches the queries that take the calibrated path, and disables a stratum whose recall or traffic has changed.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use vlake_catalog::ClassSummary;
-use vlake_core::{Metric, Priority, Result, SnapshotId};
-use vlake_index::{Membership, TARGET_RECALL, normalize_query};
+use vlake_core::{Priority, Result};
+use vlake_index::{Membership, TARGET_RECALL};
 
 use super::TableLearning;
 use super::learner::Learner;
-use super::measurer::Sample;
-use super::pool::Pool;
 use crate::admission::Context;
 use crate::cache::TableState;
 use crate::recall::RecallMonitor;
-use crate::search::traffic::{LiveQuery, MAX_ADMITTED_QUERY_COUNT, TrafficReport};
+use crate::recall::effort::count_query_nodes;
+use crate::search::traffic::{LiveQuery, TrafficReport};
 
 /// A stratum fails if the mean of its last audits, in any of these numbers, lies too far below the target.
 const WINDOW_SIZES: [usize; 4] = [16, 64, 256, 1024];
@@ -28,34 +27,36 @@ const SUSPICIOUS_AUDIT_COUNT: usize = 6;
 const SUSPICIOUS_RECALL: f64 = 0.91;
 const SUSPICIOUS_SHARE_FACTOR: f64 = 8.0;
 
-/// A stratum has a burst if its share of the class's distinct queries exceeds this times its usual share, plus this.
-const BURST_FACTOR: f64 = 3.0;
-const MIN_BURST_SHARE: f64 = 0.05;
-/// The weight of one report in the usual share.
-const SHARE_SMOOTHING_WEIGHT: f64 = 0.02;
+/// After a burst in one stratum, the others of its class are suspicious for this many audits.
+const BURST_AUDIT_COUNT: usize = 32;
+
+/// The weight of one search of a class in the usual shares of its strata, and the highest weight of one report.
+const SEARCH_SHARE_WEIGHT: f32 = 2e-4;
+const MAX_REPORT_SHARE_WEIGHT: f32 = 0.02;
 
 #[derive(Default)]
 struct StratumHistory {
     /// Newest first.
     recalls: VecDeque<f64>,
     audit_count: usize,
+    /// See [`BURST_AUDIT_COUNT`].
+    remaining_suspicious_count: usize,
 }
 
 impl StratumHistory {
     fn is_suspicious(&self) -> bool {
         let miss_sum: f64 =
             self.recalls.iter().take(SUSPICIOUS_AUDIT_COUNT).map(|recall| 1.0 - recall).sum();
-        miss_sum > SUSPICIOUS_AUDIT_COUNT as f64 * (1.0 - SUSPICIOUS_RECALL)
+        self.remaining_suspicious_count > 0
+            || miss_sum > SUSPICIOUS_AUDIT_COUNT as f64 * (1.0 - SUSPICIOUS_RECALL)
     }
 }
 
 #[derive(Default)]
 pub(super) struct AuditHistory {
     strata: BTreeMap<Membership, StratumHistory>,
-    /// The usual share of each stratum, with the number of reports from which it comes.
-    shares: BTreeMap<Membership, (f64, usize)>,
-    /// The snapshot of the latest change of any strata. Earlier searches do not show their shares.
-    pub changed_snapshot: SnapshotId,
+    /// The classes with a stratum that has failed its audits. The wide reference may miss their neighbors.
+    failed_classes: BTreeSet<usize>,
     /// The number of audits so far.
     audit_count: usize,
 }
@@ -65,9 +66,8 @@ impl AuditHistory {
         self.strata.remove(&membership);
     }
 
-    /// Call it when the strata of `class` change, which changes their shares.
-    pub fn forget_shares(&mut self, class: usize) {
-        self.shares.retain(|membership, _| membership.class != class);
+    pub fn has_failed(&self, class: usize) -> bool {
+        self.failed_classes.contains(&class)
     }
 
     /// Takes the strata in turn, but stays with a suspicious one.
@@ -82,7 +82,9 @@ impl AuditHistory {
         };
         let membership = memberships.min_by_key(get_order)?;
         self.audit_count += 1;
-        self.strata.entry(membership).or_default().audit_count = self.audit_count;
+        let history = self.strata.entry(membership).or_default();
+        history.audit_count = self.audit_count;
+        history.remaining_suspicious_count = history.remaining_suspicious_count.saturating_sub(1);
         Some(membership)
     }
 
@@ -110,62 +112,51 @@ impl AuditHistory {
             self.strata.iter().filter(|(it, _)| it.class == class).flat_map(|(_, it)| &it.recalls);
         recalls.clone().sum::<f64>() / recalls.count() as f64
     }
-
-    /// Returns whether `share` is a burst.
-    fn record_share(&mut self, membership: Membership, share: f64) -> bool {
-        /// The usual share needs this many reports.
-        const MIN_REPORT_COUNT: usize = 3;
-        let (usual_share, report_count) = self.shares.entry(membership).or_default();
-        let is_burst = *report_count >= MIN_REPORT_COUNT
-            && share > BURST_FACTOR * *usual_share + MIN_BURST_SHARE;
-        *report_count += 1;
-        *usual_share +=
-            (share - *usual_share) * SHARE_SMOOTHING_WEIGHT.max(1.0 / *report_count as f64);
-        is_burst
-    }
 }
 
 impl Learner {
-    /// Returns the strata that suddenly hold far more than their share of the distinct queries. That needs no ground truth.
-    pub fn find_bursts(&mut self, metric: Metric, report: &TrafficReport) -> Vec<Membership> {
-        if report.first_snapshot < Some(self.audits.changed_snapshot) {
-            return Vec::new();
-        }
-        // For each stratum, the distinct queries among its samples, and an estimate of all of them.
-        let count_distinct = |(count, queries): &(u64, Vec<LiveQuery>)| {
-            let samples = queries.iter().cloned().map(Sample::new).collect();
-            let distinct_count =
-                Pool::default().count_repetitions(&self.measured.classes, metric, samples).len();
-            (distinct_count, *count as f64 * distinct_count as f64 / queries.len().max(1) as f64)
-        };
-        let counts = BTreeMap::from_iter(
-            report.admitted_queries.iter().map(|(key, value)| (*key, count_distinct(value))),
-        );
+    /// Updates the usual shares of the strata, and returns those that have a burst. The share of such a stratum becomes
+    /// that of its burst, so that it is measured again only once.
+    pub fn record_shares(&mut self, reports: &[TrafficReport]) -> Vec<Membership> {
         let mut bursts = Vec::new();
-        for &membership in self.measured.samples.keys().filter(|it| it.stratum.is_some()) {
-            let class_count: f64 = counts
-                .iter()
-                .filter(|(it, _)| it.class == membership.class)
-                .map(|(_, it)| it.1)
-                .sum();
-            let (distinct_count, count) = counts.get(&membership).copied().unwrap_or_default();
-            let has_many_queries = distinct_count >= MAX_ADMITTED_QUERY_COUNT * 3 / 4;
-            if class_count > 0.0
-                && self.audits.record_share(membership, count / class_count)
-                && has_many_queries
-            {
-                bursts.push(membership);
+        for report in reports {
+            for &membership in self.measured.samples.keys() {
+                let Some(stratum) = membership.stratum else { continue };
+                let class = &mut self.measured.classes.classes[membership.class];
+                let burst = report.bursts.get(&membership);
+                if let Some(&share) = burst.filter(|&&share| class.is_burst(stratum, share)) {
+                    class.set_usual_share(stratum, share);
+                    bursts.push(membership);
+                    continue;
+                }
+                let (mut class_count, mut count) = (0.0, 0.0);
+                for (other, &(other_count, _)) in &report.admitted_queries {
+                    let is_sibling = other.class == membership.class && other.stratum.is_some();
+                    class_count += f32::from(is_sibling) * other_count as f32;
+                    count += f32::from(*other == membership) * other_count as f32;
+                }
+                if class_count > 0.0 {
+                    let weight = (SEARCH_SHARE_WEIGHT * class_count).min(MAX_REPORT_SHARE_WEIGHT);
+                    let share = class.compute_usual_share(stratum);
+                    class.set_usual_share(stratum, share + weight * (count / class_count - share));
+                }
             }
         }
+        for &membership in self.measured.samples.keys() {
+            if bursts.iter().any(|burst| burst.class == membership.class) {
+                let history = self.audits.strata.entry(membership).or_default();
+                history.remaining_suspicious_count = BURST_AUDIT_COUNT;
+            }
+        }
+        bursts.sort_unstable();
+        bursts.dedup();
         bursts
     }
 
-    /// The index of the sample of the stratum that is near-identical to `vector`.
-    fn find_copy(&self, metric: Metric, membership: Membership, vector: &[f32]) -> Option<usize> {
-        let (vector, classes) = (normalize_query(metric, vector), &self.measured.classes);
+    /// The index of the sample of the stratum that is near-identical to the normalized `vector`.
+    fn find_copy(&self, membership: Membership, vector: &[f32]) -> Option<usize> {
         let mut samples = self.measured.samples.get(&membership)?.iter();
-        samples
-            .position(|it| classes.are_copies(&normalize_query(metric, &it.truth.vector), &vector))
+        samples.position(|it| self.measured.classes.are_copies(&it.truth.vector, vector))
     }
 }
 
@@ -188,11 +179,10 @@ impl RecallMonitor {
                 .await
                 .audits
                 .is_any_suspicious(&learning.inbox.lock().audit_queries);
-            self.wait_for_budget(
-                context,
-                if is_suspicious { SUSPICIOUS_SHARE_FACTOR } else { 1.0 },
-            )
-            .await;
+            // The cost includes that on the peers, whose traffic this node audits too.
+            let share_factor = count_query_nodes(&self.searcher) as f64
+                * if is_suspicious { SUSPICIOUS_SHARE_FACTOR } else { 1.0 };
+            self.wait_for_budget(context, share_factor).await;
             let mut inbox = learning.inbox.lock();
             inbox.is_auditing = !inbox.audit_queries.is_empty();
             if !inbox.is_auditing {
@@ -218,11 +208,9 @@ impl RecallMonitor {
                 .select_stratum(audit_queries.keys().copied())
                 .and_then(|key| audit_queries.remove_entry(&key))
         };
-        let metric = measurer.view.snapshot.get_settings().metric;
         let Some((reported, queries)) = selected else { return Ok(()) };
         // Repeated queries are audited if there are no others, because new rows can lower their recall too.
-        let new_query =
-            queries.iter().find(|it| learner.find_copy(metric, reported, &it.vector).is_none());
+        let new_query = queries.iter().find(|it| learner.find_copy(reported, &it.vector).is_none());
         let Some(query) = new_query.or(queries.first()).cloned() else { return Ok(()) };
         if queries.len() > 1 {
             let others = queries.into_iter().filter(|it| it.vector != query.vector).collect();
@@ -240,8 +228,7 @@ impl RecallMonitor {
         };
         let is_current = measurer.view.snapshot.get_purge().map(|it| it.snapshot) == purge;
         // A popular query replaces its earlier copy, so that it counts once in a curve.
-        let replaced_index =
-            learner.find_copy(metric, membership, &sample.truth.vector).unwrap_or(0);
+        let replaced_index = learner.find_copy(membership, &sample.truth.vector).unwrap_or(0);
         // The next generation is then measured on recent queries, and on recent rows.
         if let Some(samples) = learner
             .measured
@@ -260,6 +247,7 @@ impl RecallMonitor {
         metrics::gauge!("vlake_query_audited_recall", &labels)
             .set(learner.audits.compute_class_recall(membership.class));
         if has_failed {
+            learner.audits.failed_classes.insert(membership.class);
             learner.disable_strata(&measurer, &[membership], "audit").await?;
         }
         Ok(())
@@ -294,16 +282,5 @@ mod tests {
         assert_eq!([(); 4].map(|()| select(&mut history)), [other, STRATUM, other, STRATUM]);
         history.record_recall(STRATUM, 0.4);
         assert_eq!([(); 2].map(|()| select(&mut history)), [STRATUM; 2]);
-    }
-
-    #[test]
-    fn only_a_jump_of_the_share_is_a_burst() {
-        let mut history = AuditHistory::default();
-        assert!(
-            [0.01, 0.02, 0.0, 0.03, 0.06]
-                .iter()
-                .all(|&share| !history.record_share(STRATUM, share))
-        );
-        assert!(history.record_share(STRATUM, 0.3));
     }
 }

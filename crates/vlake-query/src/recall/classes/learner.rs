@@ -7,23 +7,23 @@ use tokio::time::Instant;
 use vlake_catalog::{LearnedClasses, ObjectRef, Operation, Purge, Snapshot};
 use vlake_core::{Result, SnapshotId};
 use vlake_index::{
-    CURVE_EFFORTS, MeasuredQuery, Membership, PROMISED_K, RecallCurve, STRATUM_QUERY_COUNT,
-    TARGET_RECALL, TrafficClasses, compute_min_effort, normalize_query,
+    CURVE_EFFORTS, FULL_CURVE_QUERY_COUNT, MIN_CURVE_QUERY_COUNT, MeasuredQuery, Membership,
+    PROMISED_K, RecallCurve, TARGET_RECALL, TrafficClasses, compute_min_effort,
 };
 use vlake_table::TestQuery;
 
 use super::audit::AuditHistory;
-use super::measurer::{MAX_ROW_GROWTH, Measurer, QueryRecalls, Sample};
+use super::measurer::{Measurer, QueryRecalls, Sample};
 use super::pool::{Pool, PoolEntry};
 use super::stored::{MeasuredClasses, read_classes, write_classes};
+use crate::search::MAX_ROW_GROWTH;
 use crate::search::traffic::LiveQuery;
 
 /// The pool has between these many queries, and otherwise takes one part in this many of the engine's memory.
 const POOL_SIZES: (usize, usize) = (2560, 8192);
 const POOL_MEMORY_DIVISOR: usize = 64;
-/// The neighbors of all samples take at most one part in this many of it.
+/// The classes and their samples take at most one part in this many of it.
 const SAMPLE_MEMORY_DIVISOR: usize = 16;
-const BYTES_PER_RESULT: usize = 2 * size_of::<vlake_core::Neighbor>();
 /// A rejected query is measured by itself from this many searches on: until its class has two strata, and after that.
 const POPULAR_SEARCH_COUNTS: [usize; 2] = [8, 2];
 const MAX_POPULAR_QUERIES_PER_STEP: usize = 64;
@@ -31,8 +31,6 @@ const MAX_POPULAR_QUERIES_PER_STEP: usize = 64;
 const MAX_POPULAR_QUERY_COUNT: usize = 512;
 /// Copies of a popular query get this times the effort that found all its neighbors, and at least 1.
 const COPY_EFFORT_FACTOR: f32 = 2.0;
-/// With fewer samples left, a stratum is not carried to a new generation.
-const MIN_CARRIED_QUERY_COUNT: usize = 200;
 /// How long a learner waits for the publication of a generation on which it has measured its classes.
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -51,7 +49,27 @@ pub(super) struct Learner {
 
 impl Learner {
     pub fn count_pending_queries(&self) -> usize {
-        self.pool.entries.len()
+        self.pool.entries.iter().filter(|it| self.count_samples(it.membership) == 0).count()
+    }
+
+    pub fn estimate_size_bytes(&self) -> usize {
+        let pooled = self.pool.entries.iter().map(|entry| &entry.sample);
+        let pool_bytes: usize =
+            pooled.map(|it| size_of_val(&*it.truth.vector) + it.estimate_filter_bytes()).sum();
+        self.measured.estimate_size_bytes() + pool_bytes
+    }
+
+    /// The number of queries on which the stratum of `membership` was measured. It is 0 without one.
+    fn count_samples(&self, membership: Option<Membership>) -> usize {
+        let get_count = |Membership { class, stratum }| {
+            Some(self.measured.classes.classes.get(class)?.strata.get(stratum?)?.curve.query_count)
+        };
+        membership.and_then(get_count).unwrap_or(0)
+    }
+
+    /// Whether the stratum is enabled on so few samples that more of them would lower its effort.
+    pub fn lacks_samples(&self, membership: Membership) -> bool {
+        (1..FULL_CURVE_QUERY_COUNT).contains(&self.count_samples(Some(membership)))
     }
 
     pub fn awaits_publication(&self, head: &Snapshot) -> bool {
@@ -105,13 +123,9 @@ impl Learner {
         if queries.is_empty() {
             return Ok(());
         }
-        let (settings, samples) =
-            (measurer.view.snapshot.get_settings(), queries.into_iter().map(Sample::new).collect());
-        let metric = settings.metric;
+        let samples = queries.into_iter().map(Sample::new).collect();
         let distinct = self
-            .update_pool(measurer, move |pool, classes| {
-                pool.count_repetitions(classes, metric, samples)
-            })
+            .update_pool(measurer, move |pool, classes| pool.count_repetitions(classes, samples))
             .await;
         let observed = measurer.observe_samples(distinct).await?;
         let create_entry = |(sample, observation): (Sample, _)| PoolEntry {
@@ -121,13 +135,14 @@ impl Learner {
             is_measured_alone: false,
         };
         let memory_bytes = measurer.searcher.resources.options.memory_bytes / POOL_MEMORY_DIVISOR;
-        let max_count = (memory_bytes / (2 * settings.dimension * size_of::<f32>()))
-            .clamp(POOL_SIZES.0, POOL_SIZES.1);
+        let max_count = (memory_bytes
+            / (measurer.view.snapshot.get_settings().dimension * size_of::<f32>()))
+        .clamp(POOL_SIZES.0, POOL_SIZES.1);
         let add_entries = move |pool: &mut Pool, classes: &mut TrafficClasses| {
             let start = pool.entries.len();
             pool.entries.extend(observed.into_iter().map(create_entry));
             pool.classify_entries(classes, start);
-            pool.entries.drain(..pool.entries.len().saturating_sub(max_count));
+            pool.evict_entries(max_count, memory_bytes);
         };
         self.update_pool(measurer, add_entries).await;
         Ok(())
@@ -138,24 +153,24 @@ impl Learner {
         let generation = &measurer.index.generation;
         if self.measured.classes.classes.is_empty() {
             self.measured.row_count = generation.count_encoded_rows();
-        } else if generation.has_outgrown_classes(MAX_ROW_GROWTH) {
+        } else if generation.compute_unmeasured_growth() > MAX_ROW_GROWTH {
             self.measured = self.measure_classes_again(measurer).await?;
-            self.audits.changed_snapshot = self.commit_classes(measurer).await?;
+            self.commit_classes(measurer).await?;
             self.update_pool(measurer, |pool, classes| pool.classify_entries(classes, 0)).await;
             return Ok(true);
         }
         loop {
             if let Some((membership, indexes)) = self.find_full_stratum(measurer) {
-                let measured = self.measure_entries(measurer, &indexes).await?;
+                let validates_all = self.audits.has_failed(membership.class);
+                let measured = self.measure_entries(measurer, &indexes, validates_all).await?;
                 if measured.len() == indexes.len() {
                     self.measured.set_stratum(membership, measured);
-                    self.audits.forget_shares(membership.class);
                     tracing::info!(
                         table = measurer.table.handle.get_name(),
                         ?membership,
                         "stratum measured"
                     );
-                    self.audits.changed_snapshot = self.commit_classes(measurer).await?;
+                    self.commit_classes(measurer).await?;
                     self.update_pool(measurer, |pool, classes| pool.classify_entries(classes, 0))
                         .await;
                 }
@@ -167,7 +182,7 @@ impl Learner {
         }
     }
 
-    /// Returns the unmeasured stratum with the most searches that has enough entries, and the indexes of its samples.
+    /// Returns the stratum with the most searches that has enough entries for its first or its full curve, and the indexes of its samples.
     fn find_full_stratum(&self, measurer: &Measurer) -> Option<(Membership, Vec<usize>)> {
         let (entries, mut strata) = (&self.pool.entries, BTreeMap::<_, Vec<usize>>::new());
         for (index, entry) in entries.iter().enumerate() {
@@ -175,25 +190,26 @@ impl Learner {
                 strata.entry(membership).or_default().push(index);
             }
         }
-        let max_result_count = measurer.searcher.resources.options.memory_bytes
-            / SAMPLE_MEMORY_DIVISOR
-            / BYTES_PER_RESULT;
-        let result_count: usize =
-            self.measured.samples.values().flatten().map(|sample| sample.k).sum();
-        strata.retain(|_, indexes| {
-            let added_count: usize = indexes
-                .iter()
-                .take(STRATUM_QUERY_COUNT)
-                .map(|&index| entries[index].sample.k)
-                .sum();
-            indexes.len() >= STRATUM_QUERY_COUNT && result_count + added_count <= max_result_count
+        let max_size_bytes =
+            measurer.searcher.resources.options.memory_bytes / SAMPLE_MEMORY_DIVISOR;
+        let size_bytes = self.measured.estimate_size_bytes();
+        strata.retain(|&membership, indexes| {
+            let samples =
+                indexes.iter().take(FULL_CURVE_QUERY_COUNT).map(|&it| &entries[it].sample);
+            let added_bytes: usize = samples.map(Sample::estimate_size_bytes).sum();
+            let min_count = match self.count_samples(Some(membership)) {
+                0 => MIN_CURVE_QUERY_COUNT,
+                _ => FULL_CURVE_QUERY_COUNT,
+            };
+            indexes.len() >= min_count && size_bytes + added_bytes <= max_size_bytes
         });
-        let count_searches = |indexes: &[usize]| {
-            indexes.iter().map(|&index| entries[index].sample.search_count).sum::<usize>()
+        // A stratum that is not enabled yet comes first.
+        let get_priority = |(membership, indexes): &(Membership, Vec<usize>)| {
+            let search_counts = indexes.iter().map(|&index| entries[index].sample.search_count);
+            (!self.lacks_samples(*membership), search_counts.sum::<usize>())
         };
-        let (membership, mut indexes) =
-            strata.into_iter().max_by_key(|(_, indexes)| count_searches(indexes))?;
-        indexes.truncate(STRATUM_QUERY_COUNT);
+        let (membership, mut indexes) = strata.into_iter().max_by_key(get_priority)?;
+        indexes.truncate(FULL_CURVE_QUERY_COUNT);
         Some((membership, indexes))
     }
 
@@ -203,10 +219,14 @@ impl Learner {
         &mut self,
         measurer: &Measurer,
         indexes: &[usize],
+        validates_all: bool,
     ) -> Result<Vec<(Sample, QueryRecalls)>> {
         let entries = &mut self.pool.entries;
         let measured = measurer
-            .measure_samples(indexes.iter().map(|&index| entries[index].sample.clone()).collect())
+            .measure_samples(
+                indexes.iter().map(|&index| entries[index].sample.clone()).collect(),
+                validates_all,
+            )
             .await?;
         if measured.len() == indexes.len() {
             indexes
@@ -234,12 +254,13 @@ impl Learner {
         if indexes.is_empty() {
             return Ok(false);
         }
-        let measured = self.measure_entries(measurer, &indexes).await?;
+        // They are outliers, for which no other sample validates the wide reference.
+        let measured = self.measure_entries(measurer, &indexes, true).await?;
         if measured.len() == indexes.len() {
             for (&index, (sample, recalls)) in indexes.iter().zip(measured) {
                 let class =
                     self.pool.entries[index].membership.expect("a popular query has a class").class;
-                self.measured.add_popular_query(measurer, class, sample, &recalls);
+                self.measured.add_popular_query(class, sample, &recalls);
             }
             self.commit_classes(measurer).await?;
             indexes.iter().for_each(|&index| self.pool.entries[index].is_measured_alone = true);
@@ -265,16 +286,19 @@ impl Learner {
         for &membership in memberships {
             self.measured.clear_stratum(membership);
             self.audits.clear_stratum(membership);
-            self.audits.forget_shares(membership.class);
+            // They were collected before the stratum changed.
+            if membership.stratum.is_some() {
+                self.pool.entries.retain(|entry| entry.membership != Some(membership));
+            }
         }
         self.pool.entries.iter_mut().for_each(|entry| {
             entry.is_measured_alone &= memberships.iter().all(|it| it.stratum.is_some())
         });
-        self.audits.changed_snapshot = self.commit_classes(measurer).await?;
+        self.commit_classes(measurer).await?;
         Ok(())
     }
 
-    async fn commit_classes(&mut self, measurer: &Measurer) -> Result<SnapshotId> {
+    async fn commit_classes(&mut self, measurer: &Measurer) -> Result<()> {
         let (model, replaced) =
             self.origin.take().expect("the classes were loaded under the same lock");
         let (handle, generation) = (&measurer.table.handle, measurer.index.generation.number);
@@ -282,16 +306,15 @@ impl Learner {
         let classes =
             write_classes(measurer, &self.measured, |kind| head.create_staged_path(kind)).await?;
         let replaced_path = replaced.map(|it| it.classes.path);
-        let snapshot = handle
+        handle
             .commit(
                 &head,
                 Operation::SetClasses { generation, replaced_path, classes: classes.clone() },
             )
-            .await?
-            .snapshot;
+            .await?;
         tracing::debug!(table = handle.get_name(), classes = ?classes.summaries, "query classes committed");
         self.origin = Some((model, Some(classes)));
-        Ok(snapshot)
+        Ok(())
     }
 
     /// Returns the classes with the curves that their samples have on the index of `measurer`.
@@ -306,9 +329,9 @@ impl Learner {
             class.strata.iter_mut().for_each(|stratum| stratum.curve = RecallCurve::default());
         }
         for (&membership, samples) in &self.measured.samples {
-            let measured = measurer.measure_samples(samples.clone()).await?;
+            let measured = measurer.measure_samples(samples.clone(), false).await?;
             match membership.stratum {
-                Some(stratum) if measured.len() >= MIN_CARRIED_QUERY_COUNT => {
+                Some(stratum) if measured.len() >= MIN_CURVE_QUERY_COUNT => {
                     current.set_stratum(membership, measured);
                     // The samples of an outer stratum were hard for an earlier model, and some are easy for this one.
                     if stratum > 0 {
@@ -321,7 +344,7 @@ impl Learner {
                 }
                 Some(_) => {}
                 None => measured.into_iter().for_each(|(sample, recalls)| {
-                    current.add_popular_query(measurer, membership.class, sample, &recalls)
+                    current.add_popular_query(membership.class, sample, &recalls)
                 }),
             }
         }
@@ -372,18 +395,11 @@ impl MeasuredClasses {
     }
 
     /// Does nothing unless the query meets the target from some effort on.
-    fn add_popular_query(
-        &mut self,
-        measurer: &Measurer,
-        class: usize,
-        sample: Sample,
-        recalls: &QueryRecalls,
-    ) {
+    fn add_popular_query(&mut self, class: usize, sample: Sample, recalls: &QueryRecalls) {
         let passing_count =
             recalls.iter().rev().take_while(|&&recall| recall >= TARGET_RECALL).count();
         let Some(effort) = CURVE_EFFORTS.get(CURVE_EFFORTS.len() - passing_count) else { return };
-        let vector =
-            normalize_query(measurer.view.snapshot.get_settings().metric, &sample.truth.vector);
+        let vector = sample.truth.vector.clone();
         let queries = &mut self.classes.classes[class].measured_queries;
         let samples = self.samples.entry(Membership { class, stratum: None }).or_default();
         queries.push(MeasuredQuery { vector, effort: (COPY_EFFORT_FACTOR * effort).max(1.0) });

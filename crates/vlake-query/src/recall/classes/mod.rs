@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use futures::future;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use vlake_catalog::{Generation, LearnedClasses, Snapshot};
 use vlake_cluster::Service;
 use vlake_core::{Error, Result};
@@ -29,6 +29,7 @@ use super::calibration::{call_calibrating_node, select_calibrating_nodes};
 use crate::cache::hints::Origin;
 use crate::cache::{IndexView, TableState};
 use crate::fan_out::{LongService, Peers};
+use crate::search::Searcher;
 use crate::search::traffic::{LiveQuery, REPORT_INTERVAL, TrafficReport};
 
 const REPORT_TRAFFIC: Service<(Origin, TrafficReport), ()> =
@@ -39,8 +40,12 @@ const MEASURE_CLASSES: LongService<(Origin, Generation), Option<LearnedClasses>>
 const LEARN_QUERIES: LongService<(Origin, Vec<LiveQuery>), usize> =
     Service::new("query.learn_queries.v1");
 
-/// A node learns for this many tables. Each can hold some megabytes of queries.
+/// A node learns for this many tables, whose classes and queries take about one part in this many of the engine's memory.
+/// A table that is evicted loads its classes again.
 const MAX_TABLE_COUNT: usize = 16;
+const MEMORY_DIVISOR: usize = 6;
+/// One step of learning observes at most this many of the reported queries.
+const MAX_STEP_QUERY_COUNT: usize = 3072;
 /// Further reports are dropped while a table's learner is busy.
 const MAX_WAITING_REPORT_COUNT: usize = 16;
 /// For this long after an urgent report, measurements have the priority of searches.
@@ -63,6 +68,8 @@ struct Inbox {
     is_auditing: bool,
     urgent_until: Option<Instant>,
     used_at: Option<Instant>,
+    /// Of the learner, after its last step.
+    size_bytes: usize,
 }
 
 impl TableLearning {
@@ -76,13 +83,17 @@ impl TableLearning {
 pub(super) struct Learners(Mutex<BTreeMap<u128, Arc<TableLearning>>>);
 
 impl Learners {
-    fn get_or_insert(&self, snapshot: &Snapshot) -> Arc<TableLearning> {
+    fn get_or_insert(&self, searcher: &Searcher, snapshot: &Snapshot) -> Arc<TableLearning> {
         let mut tables = self.0.lock();
         let learning = tables.entry(snapshot.get_uuid()).or_default().clone();
         learning.inbox.lock().used_at = Some(Instant::now());
-        if tables.len() > MAX_TABLE_COUNT {
+        let size_bytes: usize = tables.values().map(|it| it.inbox.lock().size_bytes).sum();
+        if tables.len() > MAX_TABLE_COUNT
+            || size_bytes > searcher.resources.options.memory_bytes / MEMORY_DIVISOR
+        {
+            let others = tables.iter().filter(|(uuid, _)| **uuid != snapshot.get_uuid());
             let oldest =
-                tables.iter().min_by_key(|(_, it)| it.inbox.lock().used_at).map(|(uuid, _)| *uuid);
+                others.min_by_key(|(_, it)| it.inbox.lock().used_at).map(|(uuid, _)| *uuid);
             tables.retain(|uuid, _| Some(*uuid) != oldest);
         }
         learning
@@ -150,7 +161,7 @@ impl RecallMonitor {
             let interval_start = started_at
                 .filter(|it: &Instant| it.elapsed() <= 2 * REPORT_INTERVAL)
                 .unwrap_or_else(Instant::now);
-            sleep(REPORT_INTERVAL).await;
+            timeout(REPORT_INTERVAL, traffic.burst_found.notified()).await.ok();
             started_at = Some(Instant::now());
             // A lost report only delays the learning.
             let reports = Vec::from_iter(
@@ -169,7 +180,7 @@ impl RecallMonitor {
             return Ok(());
         }
         let (learning, resources) =
-            (self.learners.get_or_insert(&view.snapshot), &self.searcher.resources);
+            (self.learners.get_or_insert(&self.searcher, &view.snapshot), &self.searcher.resources);
         let mut inbox = learning.inbox.lock();
         if report.is_urgent {
             inbox.urgent_until = Some(Instant::now() + URGENCY_DURATION);
@@ -177,7 +188,8 @@ impl RecallMonitor {
         inbox.audit_queries.extend(
             report.admitted_queries.iter().map(|(key, (_, queries))| (*key, queries.clone())),
         );
-        if inbox.reports.len() < MAX_WAITING_REPORT_COUNT {
+        if inbox.reports.len() < MAX_WAITING_REPORT_COUNT || !report.bursts.is_empty() {
+            inbox.reports.truncate(MAX_WAITING_REPORT_COUNT);
             inbox.reports.push(report);
         }
         if !std::mem::replace(&mut inbox.is_learning, true) {
@@ -222,19 +234,20 @@ impl RecallMonitor {
     ) -> Result<bool> {
         let (mut learner, measurer) = self.lock_learner(table, learning).await?;
         let Some(measurer) = measurer else { return Ok(false) };
-        let metric = measurer.view.snapshot.get_settings().metric;
-        let bursts =
-            Vec::from_iter(reports.iter().flat_map(|report| learner.find_bursts(metric, report)));
+        let bursts = learner.record_shares(&reports);
         if !bursts.is_empty() {
             learner.disable_strata(&measurer, &bursts, "burst").await?;
             return Ok(true);
         }
-        learner
-            .add_queries(
-                &measurer,
-                reports.into_iter().flat_map(|it| it.rejected_queries).collect(),
-            )
-            .await?;
+        let mut queries = Vec::new();
+        for TrafficReport { rejected_queries, admitted_queries, .. } in reports {
+            queries.extend(rejected_queries);
+            for (membership, (_, admitted)) in admitted_queries {
+                queries.extend(admitted.into_iter().filter(|_| learner.lacks_samples(membership)));
+            }
+        }
+        queries.truncate(MAX_STEP_QUERY_COUNT);
+        learner.add_queries(&measurer, queries).await?;
         learner.run_step(&measurer).await
     }
 
@@ -267,6 +280,7 @@ impl RecallMonitor {
                 index,
             };
             learner.load_committed_classes(&measurer).await?;
+            learning.inbox.lock().size_bytes = learner.estimate_size_bytes();
             let is_allowed = measurer.allows_calibrated_path().await?;
             return Ok((learner, is_allowed.then_some(measurer)));
         }
@@ -280,14 +294,13 @@ impl RecallMonitor {
         const MAX_CONFLICT_COUNT: usize = 3;
         let (table, view) = origin.load_head(&self.searcher.cache).await?;
         let (learning, mut queries, mut conflict_count) =
-            (self.learners.get_or_insert(&view.snapshot), queries, 0);
+            (self.learners.get_or_insert(&self.searcher, &view.snapshot), queries, 0);
         drop(view);
         loop {
             let (mut learner, measurer) = self.lock_learner(&table, &learning).await?;
             let measurer = measurer.ok_or_else(|| {
                 Error::invalid_argument(
-                    "table has no calibrated path now: it lacks a current index, is read-only, is being purged, or \
-                     has too many long rows under dot",
+                    "table has no calibrated path now: it lacks a current index, is read-only, or is being purged",
                 )
             })?;
             learner.add_queries(&measurer, std::mem::take(&mut queries)).await?;
@@ -310,7 +323,7 @@ impl RecallMonitor {
         (origin, generation): (Origin, Generation),
     ) -> Result<Option<LearnedClasses>> {
         let (table, view) = origin.load_head(&self.searcher.cache).await?;
-        let learning = self.learners.get_or_insert(&view.snapshot);
+        let learning = self.learners.get_or_insert(&self.searcher, &view.snapshot);
         let (mut learner, Some(current)) = self.lock_learner(&table, &learning).await? else {
             return Ok(None);
         };

@@ -1,7 +1,6 @@
-//! The distinct queries that no measured stratum holds.
+//! The distinct queries that no stratum with a full set of samples holds.
 
-use vlake_core::Metric;
-use vlake_index::{Membership, Observation, SearchKind, TrafficClasses, normalize_query};
+use vlake_index::{FULL_CURVE_QUERY_COUNT, Membership, Observation, TrafficClasses};
 
 use super::measurer::Sample;
 
@@ -25,43 +24,44 @@ impl Pool {
     pub fn count_repetitions(
         &mut self,
         classes: &TrafficClasses,
-        metric: Metric,
         samples: Vec<Sample>,
     ) -> Vec<Sample> {
-        let mut distinct: Vec<(SearchKind, Vec<f32>, Sample)> = Vec::new();
+        let mut distinct: Vec<Sample> = Vec::new();
         for sample in samples {
-            let (kind, vector) = (sample.get_kind(), normalize_query(metric, &sample.truth.vector));
-            let pooled = self
-                .entries
-                .iter_mut()
-                .map(|it| (it.observation.kind, &it.observation.vector, &mut it.sample));
-            let mut known = pooled
-                .chain(distinct.iter_mut().map(|(kind, vector, sample)| (*kind, &*vector, sample)));
-            match known.find(|(other_kind, other, _)| {
-                *other_kind == kind && classes.are_copies(other, &vector)
+            let kind = sample.get_kind();
+            let mut known = self.entries.iter_mut().map(|it| &mut it.sample).chain(&mut distinct);
+            match known.find(|other| {
+                other.get_kind() == kind
+                    && classes.are_copies(&other.truth.vector, &sample.truth.vector)
             }) {
-                Some((_, _, known)) => known.search_count += 1,
-                None => distinct.push((kind, vector, sample)),
+                Some(known) => known.search_count += 1,
+                None => distinct.push(sample),
             }
         }
-        distinct.into_iter().map(|(_, _, sample)| sample).collect()
+        distinct
     }
 
-    /// Assigns the entries from `start` on to `classes`, and drops those of measured strata.
+    /// Assigns the entries from `start` on to `classes`, and drops those of strata that have all their samples.
     pub fn classify_entries(&mut self, classes: &TrafficClasses, start: usize) {
         for entry in &mut self.entries[start..] {
-            let find_membership = |(class, score): (usize, f32)| Membership {
-                class,
-                stratum: classes.classes[class].find_stratum(score),
-            };
-            entry.membership = classes.score_observation(&entry.observation).map(find_membership);
+            entry.membership = classes.classify_observation(&entry.observation);
         }
         self.entries.retain(|entry| match entry.membership {
             Some(Membership { class, stratum: Some(stratum) }) => {
-                !classes.classes[class].strata[stratum].curve.is_measured()
+                classes.classes[class].strata[stratum].curve.query_count < FULL_CURVE_QUERY_COUNT
             }
             _ => true,
         });
+    }
+
+    /// Drops the oldest entries, until at most `max_count` are left, and their filters take at most `max_filter_bytes`.
+    pub fn evict_entries(&mut self, max_count: usize, max_filter_bytes: usize) {
+        let mut filter_bytes = 0;
+        let kept = self.entries.iter().rev().take(max_count).take_while(|entry| {
+            filter_bytes += entry.sample.estimate_filter_bytes();
+            filter_bytes <= max_filter_bytes
+        });
+        self.entries.drain(..self.entries.len() - kept.count());
     }
 
     /// Adds a class or a stratum to `classes` if the entries beyond all strata suffice for one.

@@ -22,6 +22,13 @@ pub(super) struct MeasuredClasses {
     pub samples: BTreeMap<Membership, Vec<Sample>>,
 }
 
+impl MeasuredClasses {
+    pub fn estimate_size_bytes(&self) -> usize {
+        let samples = self.samples.values().flatten();
+        self.classes.estimate_size_bytes() + samples.map(Sample::estimate_size_bytes).sum::<usize>()
+    }
+}
+
 /// What is lost or damaged is left out, and is then learned again.
 pub(super) async fn read_classes(measurer: &Measurer) -> Result<MeasuredClasses> {
     let (context, index) = (measurer.create_context(), &measurer.index);
@@ -62,10 +69,13 @@ pub(super) async fn write_classes(
 ) -> Result<LearnedClasses> {
     let summaries =
         measured.classes.classes.iter().enumerate().filter_map(summarize_class).collect();
+    // For the copy and its encoding.
+    let context = measurer.create_context();
+    let _buffers = context.reserve_read_buffers(2 * measured.estimate_size_bytes()).await?;
     let (measured_row_count, measured) = (measured.row_count, measured.clone());
     let encode =
         move || (measured.classes.encode(), CLASS_SAMPLES_FORMAT.encode(&measured.samples));
-    let (classes, samples) = measurer.create_context().compute(encode).await;
+    let (classes, samples) = context.compute(encode).await;
     let write_object = |path: Arc<str>, bytes: Bytes| async move {
         let size_bytes = bytes.len() as u64;
         measurer
