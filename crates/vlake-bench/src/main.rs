@@ -9,11 +9,14 @@ mod cold_reads;
 mod data;
 mod embedded;
 mod generate;
+mod generated_parquet;
 mod import;
 mod lifetime;
 mod live;
 mod paths;
+mod scale;
 mod static_search;
+mod test_store;
 
 use anyhow::Result;
 use clap::Parser;
@@ -30,6 +33,10 @@ enum Command {
     Static(static_search::Arguments),
     /// Searches a cluster over HTTP during appends, deletes and rebuilds, and checks the answers.
     Live(Box<live::Arguments>),
+    /// Runs one host's part of the live benchmark on many machines, from the load to the recall.
+    Scale(Box<scale::Arguments>),
+    /// Serves S3 on loopback, with generated Parquet files that take no disk space.
+    TestStore(test_store::Arguments),
     /// Runs a scale model of the production table through months of writes, folds and a rebuild.
     Lifetime(lifetime::Arguments),
     /// Times large k, batches, exact, pinned and other searches.
@@ -61,6 +68,8 @@ fn main() -> Result<()> {
         Command::Generate(arguments) => generate::write_dataset(&arguments),
         Command::Static(arguments) => static_search::run_benchmark(&arguments),
         Command::Live(arguments) => live::run_benchmark(&arguments),
+        Command::Scale(arguments) => scale::run_host(&arguments),
+        Command::TestStore(arguments) => test_store::serve_store(&arguments),
         Command::Lifetime(arguments) => lifetime::run_benchmark(&arguments),
         Command::Paths(arguments) => paths::run_benchmark(&arguments),
         Command::MemoryLimit(arguments) => paths::memory_limit::run_benchmark(&arguments),

@@ -49,7 +49,8 @@ impl Latency {
         Self { median: Duration::from_millis(median), p99: Duration::from_millis(p99) }
     }
 
-    fn get_quantile(self, standard_score: f64) -> Duration {
+    /// `standard_score` is a value of the standard normal distribution.
+    pub fn get_quantile(self, standard_score: f64) -> Duration {
         if self.median.is_zero() {
             return Duration::ZERO;
         }

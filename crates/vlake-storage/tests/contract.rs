@@ -12,6 +12,7 @@ use vlake_storage::{
     InstrumentedStore, LimitedStore, MemoryStore, ObjectMetadata, Part, PutOutcome, S3Options,
     Store, StoreClass, Upload, check_put_if_absent, open_store,
 };
+use vlake_test_store::{DelayedKeys, start_local_store};
 
 #[tokio::test]
 async fn memory_store_keeps_the_contract() {
@@ -34,6 +35,15 @@ async fn directory_store_keeps_the_contract() {
     let directory = tempfile::tempdir().unwrap();
     let location = directory.path().join("new/store");
     check_contract(open_store(location.to_str().unwrap(), &S3Options::default()).unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn test_server_keeps_the_contract() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = start_local_store(directory.path(), None, DelayedKeys::None).await.unwrap();
+    let store = limit_store(open_store("s3://lake/contract", &options).unwrap());
+    check_contract(store.clone()).await;
+    assert!(!store.has_blocking_reads(), "the server must take the code path of Amazon S3");
 }
 
 #[tokio::test]

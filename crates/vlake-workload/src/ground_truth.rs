@@ -59,13 +59,12 @@ impl GroundTruth {
         let row_count = rows.get_row_count();
         let read_chunk =
             |start: usize| rows.read_rows(start..row_count.min(start + CHUNK_ROW_COUNT));
-        let initial =
-            vec![Candidates { rows: Vec::new(), max_distance: f64::INFINITY }; queries.nrows()];
+        let mut truth = Self::create_empty(metric, k, queries.nrows());
 
         let scan = Scan { queries, filter_queries: scale_rows(queries).0, metric, k, is_visible };
         let thread_count = rayon::current_num_threads();
         let scan_stripe = |stripe: usize| {
-            let mut candidates = initial.clone();
+            let mut candidates = truth.candidates.clone();
             let starts = stripe * CHUNK_ROW_COUNT..row_count;
             for start in starts.step_by(thread_count * CHUNK_ROW_COUNT) {
                 scan.scan_chunk(&read_chunk(start), start as i64, &mut candidates);
@@ -73,13 +72,28 @@ impl GroundTruth {
             candidates
         };
         let stripes: Vec<_> = (0..thread_count).into_par_iter().map(scan_stripe).collect();
-        let mut candidates = initial;
         for stripe in stripes {
-            for (merged, partial) in candidates.iter_mut().zip(stripe) {
-                partial.rows.into_iter().for_each(|row| merged.insert_row(metric, k, row));
-            }
+            truth.add_candidates(stripe.into_iter().map(|candidates| candidates.rows));
         }
-        Self { metric, k, candidates }
+        truth
+    }
+
+    /// The ground truth of a table without rows.
+    pub fn create_empty(metric: Metric, k: usize, query_count: usize) -> Self {
+        let candidates = Candidates { rows: Vec::new(), max_distance: f64::INFINITY };
+        Self { metric, k, candidates: vec![candidates; query_count] }
+    }
+
+    /// `rows` has each query's [`Self::get_candidates`] in another part of the table.
+    pub fn add_candidates(&mut self, rows: impl IntoIterator<Item = Vec<(f64, i64)>>) {
+        for (candidates, rows) in self.candidates.iter_mut().zip(rows) {
+            rows.into_iter().for_each(|row| candidates.insert_row(self.metric, self.k, row));
+        }
+    }
+
+    /// The distance and the id of the `k` nearest rows, and of those that tie with the last one.
+    pub fn get_candidates(&self, query_index: usize) -> &[(f64, i64)] {
+        &self.candidates[query_index].rows
     }
 
     /// The `k` nearest ids, nearest first; fewer if fewer rows are visible.

@@ -165,10 +165,7 @@ struct Output {
 
 #[tokio::main(worker_threads = 2)]
 pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
-    let max_file_count = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: max_file_count, maximum: max_file_count })?;
-    // Grows the descriptor table now: during a run, each doubling would stall the senders.
-    fcntl_dupfd_cloexec(std::io::stderr(), 4 * arguments.connections.get() as i32).ok();
+    reserve_descriptors(arguments.connections)?;
     let mut cluster = LocalCluster::start(&arguments.cluster).await?;
     let mut target = arguments.target.create_target();
     target.addresses.extend(cluster.get_query_addresses());
@@ -228,6 +225,14 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     output.report.timeline.clear();
     println!("{}", serde_json::to_string(&output)?);
     ensure!(output.report.violations.is_empty(), "{}", output.report.violations.join("\n"));
+    Ok(())
+}
+
+pub fn reserve_descriptors(connection_count: NonZeroUsize) -> Result<()> {
+    let max_file_count = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: max_file_count, maximum: max_file_count })?;
+    // Grows the descriptor table now: during a run, each doubling would stall the senders.
+    fcntl_dupfd_cloexec(std::io::stderr(), 4 * connection_count.get() as i32).ok();
     Ok(())
 }
 

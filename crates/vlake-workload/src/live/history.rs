@@ -33,6 +33,10 @@ impl History {
         self.deletes.values().chain(last_append).copied().max().unwrap_or(0)
     }
 
+    pub fn list_deleted_ids(&self) -> impl Iterator<Item = i64> {
+        self.deletes.keys().copied()
+    }
+
     pub fn is_appended(&self, id: i64, snapshot: SnapshotId) -> bool {
         let index = self.appends.partition_point(|&(row_count, _)| row_count as i64 <= id);
         id >= 0 && self.appends.get(index).is_some_and(|&(_, appended)| appended <= snapshot)

@@ -14,8 +14,10 @@ mod queries;
 mod readiness;
 mod report;
 mod row_check;
+mod samples;
 mod sender;
 mod table;
+mod write_check;
 mod writer;
 
 use std::sync::Arc;
@@ -34,8 +36,10 @@ pub use self::report::{
     Latencies, LatencySummary, NodeReport, Report, SearchSummary, Window, summarize_windows,
 };
 pub use self::row_check::RowReport;
+pub use self::samples::RecallSample;
 use self::sender::SearchLog;
 pub use self::table::{LiveTable, Target, create_record_batch};
+pub use self::write_check::WriteReport;
 use self::writer::{WriteLog, Writer, count_commits};
 use crate::RowSource;
 

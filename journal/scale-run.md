@@ -1,0 +1,57 @@
+# A benchmark for billions of rows on small machines
+
+**Problem.** The largest run had a billion rows. Its build mostly waited for MinIO, which delivered 1 to 2 GB/s on 64 machines, and it took several manual
+steps, of which five loaders and four nodes had to be repeated. The available machines have about 20 GB of free disk each. 4 billion x 64 has 512 GB of
+float16 data files, and its build needs an estimated 1.4 TB more.
+
+## The store
+
+| Option | Verdict |
+| --- | --- |
+| MinIO on more machines | Not tried again. It also takes vlake's code path for servers with key locks, which Amazon S3 does not |
+| A store inside the node, behind a flag | No network cost, but the product would not be the one that users run |
+| `s3s`, a library for S3 servers | Not built. It models the whole API, and vlake sends eight kinds of request. They take 400 lines on axum and quick-xml |
+| Whole objects on the host of their key's hash | The plan of the study. A merged spill has up to 8 GiB, so three on one host fill its disk. A listing would also call every host, and index nodes list their claims at each poll |
+| Records on a few hosts, and the parts of large objects as chunks on many | Chosen. Chunks of 8 MiB fill the disks evenly, a listing calls only the record hosts, and bulk traffic does not delay the log. A read of a large object takes two round trips |
+
+Records are in redb, whose commit syncs, so put-if-absent is one transaction. A chunk is synced before its record is written. A part's ETag is its MD5,
+because vlake hedges parts only then. An abort after an attempted completion deletes no chunk: that completion may have failed after its record was stored.
+
+## Generated files
+
+Uncompressed PLAIN pages have the same headers in all files of one row count. So the gateway writes the first file with the Parquet library, finds its pages
+in the offset index, and serves every other file as those bytes with other values. No Thrift is written by hand. A test compares ranges with a file that the
+library has written.
+
+A prototype measured the generator at 750,000 rows a second and core at 64 dimensions, and 55,000 at 768. An index node builds 100,000 to 270,000 at 64.
+
+vlake checks each block against the checksum from its registration, so two machines must generate the same bits. Their matrix kernels are chosen at run time.
+Each host therefore publishes the hash of the first file, and a difference stops the run at once.
+
+**Wrong guess: single rows are cheap.** Rescoring reads a block of 256 KiB, which is three chunks of the generator. In the first rehearsal, the gateway of the node that
+measures the query classes took 229 s of CPU time in 460 s, more than any node, and the others 31 to 43 s. It now generates at the lowest priority.
+
+## Coordination
+
+The earlier script had eight steps, each started on all hosts from outside. Now each host runs one command, and follows the plan of its role. They share only
+data, through objects in the store: each host's start, the sampled queries, the claims and outputs of the brute-force tasks, and the end. A host that has lost power runs the
+same command again. A task whose host is gone is claimed again after twice a task's time.
+
+Under Zipf traffic, 300 sampled answers are only about 200 distinct queries, and the most popular one is a tenth of them. So a phase draws samples until it has 300
+distinct queries of each class, and both means must reach 0.95.
+
+The check of the writes reads rows by id. The row check of `live` falls back to an exact search after a miss, which would read 512 GB through one node.
+
+No rehearsal is among the tests: its nodes miss deadlines on a busy machine. The tests cover the store's contract and restart, the generated bytes, the merge of the
+ground truth, the selection of samples and the check of the writes.
+
+## What the rehearsals showed
+
+All ran as 12 hosts on 3 cores of a busy machine, so their latencies say nothing.
+
+| Rehearsal | Result |
+| --- | --- |
+| 1M rows; a query host, the log's host and a chunk host are killed and restarted; a query and an index host are killed for good | No wrong answer and no lost write. 14 of 4,531 searches failed; the first errors name the log, whose host was down for 2 s. Recall 0.97 to 0.98 |
+| 2M rows that grow by 1,000 a second, with a rebuild, on saturated cores | **Stopped after 8 minutes without a publication.** The new generation was loaded and calibrated after 166 s, and the rest of the time went into measuring the query classes on it. The table had meanwhile grown by 5%, so all searches were conservative, and took the CPU from that measurement |
+
+A killed process keeps its page cache, so no rehearsal has tested the syncs.
