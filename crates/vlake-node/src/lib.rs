@@ -17,6 +17,7 @@ mod legacy;
 mod loads;
 mod maintenance;
 mod options;
+mod peer_validation;
 mod purge;
 mod registration;
 mod sample;
@@ -145,7 +146,8 @@ impl Node {
             write_budget.clone(),
             Some(warmer.clone()),
             options.table,
-        );
+        )
+        .with_validation_peers(peer_validation::IngestPeers(cluster.clone()));
         let index_gate = IndexGate::new(cluster.clone(), options.indexer.clone());
         let lease = Arc::new(CacheLease::new(
             &environment,
@@ -213,7 +215,9 @@ impl Node {
             is_ready,
             tasks,
         };
-        Ok(Self { shared: Arc::new(shared) })
+        let node = Self { shared: Arc::new(shared) };
+        node.register_validation_service();
+        Ok(node)
     }
 
     /// Succeeds once the node has loaded its shards, until it drains. Fails also while all its store

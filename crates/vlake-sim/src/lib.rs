@@ -45,4 +45,4 @@ pub use machine::{Machine, StoreCondition};
 pub use random::{CrashPoint, run_crash_scenario, run_random_scenario};
 pub use simulation::{Report, Simulation, TABLE, Trap, simulate};
 pub use workload::Writer;
-pub use write::{Replacement, Row, Write};
+pub use write::{Replacement, Row, Write, encode_parquet};

@@ -57,5 +57,6 @@ pub use vlake_catalog::{PartitionValue, SourceChange};
 pub use vlake_core::RowFormat;
 pub use write::{
     AddedFile, AttributeColumns, CommitPermit, FileChange, ParquetSplitter, PurgedFile, RowCounts,
-    Write, WriteGate, WriteObserver, WriteOptions, Writer, convert_rows, validate_rows,
+    ValidationPeers, ValidationRequest, Write, WriteGate, WriteObserver, WriteOptions, Writer,
+    convert_rows, validate_rows,
 };

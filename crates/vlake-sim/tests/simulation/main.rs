@@ -13,6 +13,7 @@ mod overload;
 mod query_races;
 mod removal_races;
 mod seeds;
+mod shared_validation;
 mod support;
 mod write_progress;
 mod write_races;

@@ -13,10 +13,12 @@ use vlake_catalog::{
 };
 use vlake_core::{Error, ErrorKind, FileId, Result};
 use vlake_storage::{StallMonitor, split_source_path};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Writer;
 use super::prepare::{PreparedWrite, check_length, remove_known_columns};
 use super::replacement::{ReplacementPlan, read_deletion_vectors};
+use super::shared_validation::{MIN_SHARED_FILE_COUNT, ValidationRequest, ValidationSlots};
 use super::source_columns::select_replaced_columns;
 use super::validate::{MemoryShare, Validation};
 use crate::errors::{add_file_context, convert_input_error};
@@ -62,6 +64,13 @@ pub struct AddedFile {
     /// Sets [`InputRules::skips_null_vectors`] for this file. Only a sync uses it.
     #[serde(skip)]
     pub skips_null_vectors: bool,
+}
+
+impl AddedFile {
+    /// Whether its validation depends only on its path.
+    fn is_plain(&self) -> bool {
+        self.partition_values.is_none() && self.lake_file.is_none() && !self.skips_null_vectors
+    }
 }
 
 impl FileChange {
@@ -207,17 +216,30 @@ impl Writer {
         let rejects_field_ids = change.source.is_none() && !change.allows_field_ids;
         let rules = &InputRules { rejects_field_ids, ..rules.clone() };
         let monitor = &StallMonitor::new(self.store.clone());
+        // The files of a sync have rules of their own, which a peer does not get.
+        let peers = self.validation_peers.as_ref().filter(|_| {
+            paths.len() >= MIN_SHARED_FILE_COUNT && change.add.iter().all(AddedFile::is_plain)
+        });
+        let addresses = peers.map(|peers| peers.list_addresses(xxh3_64(paths[0].as_bytes())));
+        let thread_count = self.environment.get_compute().get_thread_count();
+        let slots_per_node = MIN_CONCURRENT_FILE_COUNT.max(2 * thread_count);
+        let slots = &ValidationSlots::new(addresses.unwrap_or_default(), slots_per_node);
         let validations =
             stream::iter(paths.into_iter().enumerate()).map(|(index, path)| async move {
-                // The reads of a source also hold request permits that writes to the store wait for.
-                let should_probe =
-                    || split_source_path(&path).is_some() || self.memory_budget.has_waiter();
                 let validate = || self.validate_live_rows(rules, head, &path, &change.add[index]);
-                let file = monitor.run_restartable(&path, should_probe, validate).await;
+                let validate_on_peer = async |address: String| {
+                    let request = ValidationRequest::new(rules, &path);
+                    peers
+                        .expect("only peers have addresses")
+                        .validate_file(&address, &request)
+                        .await
+                };
+                let validate_locally = self.run_monitored(monitor, &path, validate);
+                let file = slots.run_validation(validate_locally, validate_on_peer).await;
                 file.map_err(|error| add_file_context(error, &path))
             });
-        let thread_count = self.environment.get_compute().get_thread_count();
-        let files = validations.buffered(MIN_CONCURRENT_FILE_COUNT.max(2 * thread_count));
+        // The slots stay busy while the oldest file waits for a slower node.
+        let files = validations.buffered(2 * slots.get_slot_count() - slots_per_node);
         let (mut columns, mut added_columns) = (head.get_columns().clone(), ColumnSet::default());
         let add_columns = |file: Result<DataFile>| {
             let file = file?;
@@ -229,6 +251,18 @@ impl Writer {
         };
         let files = files.map(add_columns).try_collect().await?;
         Ok((files, added_columns))
+    }
+
+    /// Suspends `validate` while the store of `path` does not answer.
+    pub(super) async fn run_monitored<Work: Future<Output = Result<DataFile>>>(
+        &self,
+        monitor: &StallMonitor,
+        path: &str,
+        validate: impl Fn() -> Work,
+    ) -> Result<DataFile> {
+        // The reads of a source also hold request permits that writes to the store wait for.
+        let should_probe = || split_source_path(path).is_some() || self.memory_budget.has_waiter();
+        monitor.run_restartable(path, should_probe, validate).await
     }
 
     /// A row that a source has deleted may be invalid. Reads of a file with excluded rows are slower, so
@@ -266,7 +300,7 @@ impl Writer {
         }
     }
 
-    async fn validate_file(
+    pub(super) async fn validate_file(
         &self,
         rules: &InputRules,
         path: &str,

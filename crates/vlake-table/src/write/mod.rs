@@ -26,6 +26,7 @@ mod prepare;
 mod replacement;
 mod rewrite;
 mod row_matching;
+mod shared_validation;
 mod skipped_files;
 mod skipped_row_history;
 mod source_columns;
@@ -60,6 +61,7 @@ pub use input::{RowCounts, convert_rows, validate_rows};
 use part_order::PartOrder;
 use prepare::{PreparedRows, PreparedWrite};
 pub use rewrite::PurgedFile;
+pub use shared_validation::{ValidationPeers, ValidationRequest};
 pub use split::ParquetSplitter;
 
 /// A write that is fenced this often is slower than the staging grace period.
@@ -121,6 +123,7 @@ pub struct Writer {
     observer: Option<Arc<dyn WriteObserver>>,
     options: TableOptions,
     part_order: PartOrder,
+    validation_peers: Option<Box<dyn ValidationPeers>>,
 }
 
 impl Writer {
@@ -144,6 +147,7 @@ impl Writer {
             observer,
             options,
             part_order,
+            validation_peers: None,
         }
     }
 

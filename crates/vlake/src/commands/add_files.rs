@@ -3,21 +3,25 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
 use clap::Args;
 use futures::{StreamExt, stream};
+use indicatif::ProgressBar;
 use serde_json::json;
 use vlake_catalog::canonicalize_registered_path;
 use vlake_client::{
-    AddFilesRequest, AttributeType, Client, ListStoreFilesRequest, Registration, StoreFile,
-    TableStatus,
+    AddFilesRequest, AttributeType, Client, ListStoreFilesRequest, NodeStatus, Registration,
+    StoreFile, TableStatus,
 };
 use vlake_table::parse_partitions;
 
 use super::Command;
 use super::bulk::{BulkArguments, BulkSummary, flush_writes, retry_refusals};
-use super::output::{Output, create_progress_bar};
+use super::output::{Output, create_progress_bar, report_progress};
 
 const MAX_BATCH_FILE_COUNT: usize = 1_000;
+/// With the default `--concurrency`, a node that reads 20 MB/s answers within `--timeout-seconds`.
+const BATCH_SIZE_PER_NODE: ByteSize = ByteSize::mib(256);
 
 #[derive(Args)]
 pub struct AddFiles {
@@ -43,12 +47,13 @@ type Listing = BTreeMap<String, StoreFile>;
 impl Command for AddFiles {
     async fn run(self, client: &Client, output: Output) -> Result<()> {
         let client = &self.bulk.configure_client(client);
-        // The command returns when the pending files of an interrupted run are visible too.
-        flush_writes(client, &self.table).await?;
+        if !self.remove.is_empty() {
+            // Only visible files can be removed.
+            flush_writes(client, &self.table).await?;
+        }
         let table = client.get_table_status(&self.table).await?;
+        // The pending files of an interrupted run count as registered, so both runs share one build.
         let listing = self.list_prefixes(client).await?;
-        // A late request of that run may have committed since. Its pending files count as registered.
-        let listed_snapshot = flush_writes(client, &self.table).await?;
         let removed_paths: BTreeSet<String> =
             self.remove.iter().flat_map(|path| canonicalize_registered_path(path)).collect();
         let mut file_sizes = BTreeMap::new();
@@ -74,7 +79,7 @@ impl Command for AddFiles {
         let batches = match self.remove.is_empty() {
             true => {
                 first_batch = take_mixed_partitions(&mut file_sizes, &table);
-                group_files(file_sizes, self.bulk.get_batch_size_bytes() as u64)
+                group_files(file_sizes, self.select_batch_size_bytes(client).await?)
             }
             // The node selects the files of a directory, by their content if their path is removed.
             false => {
@@ -97,7 +102,11 @@ impl Command for AddFiles {
         let serial_count = usize::from(first_batch.is_some());
         let commits = stream::iter(first_batch.into_iter().chain(batches)).map(&commit_batch);
         let commit_batches = self.bulk.run_commits(&table, commits, serial_count);
-        let summary = commit_batches.await.with_context(|| match self.remove.is_empty() {
+        let summary = tokio::select! {
+            summary = commit_batches => summary,
+            never = report_progress(&bar) => match never {},
+        };
+        let summary = summary.with_context(|| match self.remove.is_empty() {
             true => format!(
                 "stopped after {} of {file_count} files; run again to resume",
                 bar.position()
@@ -107,8 +116,12 @@ impl Command for AddFiles {
             }
         })?;
         drop(bar);
-        let BulkSummary { snapshot, row_count, .. } = summary.finish(&writer, &self.table).await?;
-        let snapshot = snapshot.max(listed_snapshot);
+        let BulkSummary { mut snapshot, row_count, .. } =
+            summary.finish(&writer, &self.table).await?;
+        if !writer.defers_writes() && file_count < listing.len() {
+            // The skipped files may be pending.
+            snapshot = snapshot.max(flush_writes(client, &self.table).await?);
+        }
         if !self.remove.is_empty() {
             let later = self.list_prefixes(client).await.context("the files are replaced")?;
             file_count =
@@ -141,10 +154,20 @@ impl Command for AddFiles {
 }
 
 impl AddFiles {
+    /// All ingest nodes share the validation of a batch, so its duration does not depend on their number.
+    async fn select_batch_size_bytes(&self, client: &Client) -> Result<u64> {
+        let nodes = client.get_cluster_status().await?.nodes;
+        let is_usable = |node: &&NodeStatus| {
+            node.state == "ready" && node.roles.iter().any(|it| it == "ingest")
+        };
+        let node_count = nodes.iter().filter(is_usable).count().max(1);
+        Ok(self.bulk.get_batch_size_bytes(BATCH_SIZE_PER_NODE * node_count as u64) as u64)
+    }
+
     async fn list_prefixes(&self, client: &Client) -> Result<Listing> {
-        let mut listing = Listing::new();
+        let (mut listing, bar) = (Listing::new(), create_progress_bar("listed", 0));
         for prefix in &self.prefixes {
-            for file in list_prefix(client, &self.table, prefix).await? {
+            for file in list_prefix(client, &self.table, prefix, &bar).await? {
                 // A removed file is new if another prefix names it.
                 if file.registration != Some(Registration::Removed)
                     || !listing.contains_key(&file.path)
@@ -161,12 +184,19 @@ fn is_registered(listing: &Listing, path: &str) -> bool {
     listing.get(path).is_some_and(|file| file.registration == Some(Registration::Registered))
 }
 
-async fn list_prefix(client: &Client, table: &str, prefix: &str) -> Result<Vec<StoreFile>> {
+async fn list_prefix(
+    client: &Client,
+    table: &str,
+    prefix: &str,
+    bar: &ProgressBar,
+) -> Result<Vec<StoreFile>> {
     let (prefix, table) = (prefix.to_owned(), Some(table.to_owned()));
     let mut request = ListStoreFilesRequest { prefix, after: None, table };
     let mut files = Vec::new();
     loop {
         let page = client.list_store_files(&request).await?;
+        bar.inc_length(page.files.len() as u64);
+        bar.inc(page.files.len() as u64);
         files.extend(page.files);
         request.after = page.next_after;
         if request.after.is_none() {

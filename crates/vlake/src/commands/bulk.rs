@@ -20,9 +20,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Args)]
 pub struct BulkArguments {
-    /// The size of one commit
-    #[arg(long, value_name = "SIZE", default_value = "8MiB")]
-    batch_size: ByteSize,
+    /// The size of one commit [default: 8MiB for ingest; for add-files, 256MiB for each ingest node]
+    #[arg(long, value_name = "SIZE")]
+    batch_size: Option<ByteSize>,
     /// Leave out the rows whose vector is null, in place of refusing their file
     #[arg(long)]
     pub skip_null_vectors: bool,
@@ -63,8 +63,8 @@ impl BulkArguments {
         })
     }
 
-    pub fn get_batch_size_bytes(&self) -> usize {
-        usize::try_from(self.batch_size.0).unwrap_or(usize::MAX).max(1)
+    pub fn get_batch_size_bytes(&self, default_size: ByteSize) -> usize {
+        usize::try_from(self.batch_size.unwrap_or(default_size).0).unwrap_or(usize::MAX).max(1)
     }
 
     /// Runs `commits` and stops at the first error. `table` is the status before the first one. The

@@ -99,7 +99,7 @@ impl Command for Ingest {
                 rejects_field_ids: !self.bulk.allow_field_ids,
                 ..InputRules::new(get_settings(&table))
             },
-            batch_size_bytes: self.bulk.get_batch_size_bytes(),
+            batch_size_bytes: self.bulk.get_batch_size_bytes(bytesize::ByteSize::mib(8)),
         };
         let input_summary =
             input.prepare_batches(&table, self.upsert).await.context("nothing was committed")?;

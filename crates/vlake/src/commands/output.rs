@@ -1,13 +1,16 @@
-//! Results go to standard output, as text or JSON. Progress goes to standard error, on a terminal.
+//! Results go to standard output, as text or JSON. Progress goes to standard error, mostly only on a terminal.
 
+use std::convert::Infallible;
 use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::Result;
 use comfy_table::presets::NOTHING;
 use comfy_table::{Row, Table};
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use indicatif::{HumanDuration, ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
+
+const PROGRESS_LINE_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy)]
 pub struct Output {
@@ -48,4 +51,22 @@ pub fn create_progress_bar(label: &'static str, length: u64) -> ProgressBar {
         bar.enable_steady_tick(Duration::from_millis(200));
     }
     bar.with_finish(ProgressFinish::AndClear)
+}
+
+/// Adds the rate and the remaining time to `bar`. Without a terminal, it prints them periodically.
+pub async fn report_progress(bar: &ProgressBar) -> Infallible {
+    let interval = if bar.is_hidden() { PROGRESS_LINE_INTERVAL } else { Duration::from_secs(1) };
+    loop {
+        tokio::time::sleep(interval).await;
+        let (position, length) = (bar.position(), bar.length().unwrap_or(0));
+        if position > 0 {
+            let remaining =
+                bar.elapsed().mul_f64(length.saturating_sub(position) as f64 / position as f64);
+            let rate = position as f64 / bar.elapsed().as_secs_f64();
+            bar.set_message(format!("{rate:.1}/s, {} left", HumanDuration(remaining)));
+        }
+        if bar.is_hidden() {
+            writeln!(io::stderr(), "{} {position}/{length} {}", bar.prefix(), bar.message()).ok();
+        }
+    }
 }

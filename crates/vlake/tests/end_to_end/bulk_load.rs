@@ -101,3 +101,18 @@ fn failing_rebuild_shows_its_error_and_ends_the_wait() {
     wait_until("a generation is published", || server.get_status()["generation"].is_u64());
     assert!(server.get_status()["rebuild_error"].is_null());
 }
+
+#[test]
+fn add_files_commits_many_megabytes_at_once() {
+    let server = Server::start(&["--roles", "ingest"]);
+    server.create_table(DIMENSION);
+    for index in 0..4 {
+        let vectors = generate_vectors(index as u64, FILE_ROW_COUNT, DIMENSION);
+        let rows = create_rows((index * FILE_ROW_COUNT) as i64, &vectors);
+        server.write_file(&format!("store/raw/{index}.parquet"), encode_parquet(&rows));
+    }
+    let snapshot = server.run_json_command("add-files t raw")["snapshot"].as_u64().unwrap();
+    let earlier_files = server.run_json_command(&format!("files t --snapshot {}", snapshot - 1));
+    assert_eq!(earlier_files["files"], json!([]));
+    assert_eq!(server.get_status()["row_count"], 4 * FILE_ROW_COUNT);
+}
