@@ -1,6 +1,7 @@
 //! `vlake-bench live`.
 
 pub mod cluster;
+mod costly;
 mod events;
 mod final_checks;
 pub mod load;
@@ -22,6 +23,7 @@ use vlake_workload::live::{
 };
 
 use self::cluster::{ClusterArguments, LocalCluster, Usage};
+use self::costly::{CostlyKind, send_costly_searches};
 use self::events::Event;
 use self::final_checks::{FileHashes, check_table};
 use self::setup::SetupReport;
@@ -30,6 +32,8 @@ use crate::data::{DataArguments, FloatType};
 
 /// The search for the peak rate ends when its bounds are within this factor.
 const PEAK_PRECISION: f64 = 1.06;
+/// Each run of `--hold-peak` that fails lowers the rate by this factor.
+const HOLD_STEP_FACTOR: f64 = 0.94;
 const TYPICAL_TRIAL_COUNT: u64 = 10;
 /// A node that has refused searches keeps a shorter queue for a moment, which would fail the next trial.
 const RECOVERY_PAUSE: Duration = Duration::from_secs(2);
@@ -69,6 +73,16 @@ pub struct Arguments {
     /// The run offers this multiple of the peak rate.
     #[arg(long, default_value_t = 1.0, requires = "find_peak")]
     peak_factor: f64,
+    /// Lowers the peak in steps of 6% until a trial of --seconds passes too. Reported as held_qps, and
+    /// offered in the run.
+    #[arg(long, requires = "find_peak")]
+    hold_peak: bool,
+    /// Adds searches of this kind to the run, and reports them apart.
+    #[arg(long)]
+    costly: Option<CostlyKind>,
+    /// Their rate, relative to that of the others.
+    #[arg(long, default_value_t = 0.02, requires = "costly")]
+    costly_fraction: f64,
     /// In place of the run, offers three times the peak rate for --seconds and then 70% of it, first
     /// of searches and then of appends. Only the searches in between run beside rebuilds.
     #[arg(long, requires_all = ["find_peak", "no_rebuilds", "query_nodes"])]
@@ -153,6 +167,8 @@ struct Output {
     #[serde(flatten)]
     setup: SetupReport,
     peak_qps: Option<f64>,
+    held_qps: Option<f64>,
+    costly_searches: Option<SearchSummary>,
     /// Each local node's usage during the run.
     usage: Vec<Usage>,
     traffic: Traffic,
@@ -170,7 +186,7 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     let mut target = arguments.target.create_target();
     target.addresses.extend(cluster.get_query_addresses());
     ensure!(!target.addresses.is_empty(), "neither --address nor --query-node is given");
-    let (mut table, setup) = setup::prepare_table(arguments, target).await?;
+    let (mut table, setup) = setup::prepare_table(arguments, target.clone()).await?;
     table.load_query_pool(arguments.query_pool);
     let file_hashes = match arguments.no_final_checks {
         true => None,
@@ -184,10 +200,14 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     }
 
     let mut options = create_load_options(arguments, &table);
-    let mut peak_qps = None;
+    let (mut peak_qps, mut held_qps) = (None, None);
     if let Some(max_p99_ms) = arguments.find_peak {
         let peak = find_peak_rate(arguments, &mut table, max_p99_ms).await?;
-        (peak_qps, options.queries_per_second) = (Some(peak), peak * arguments.peak_factor);
+        peak_qps = Some(peak);
+        if arguments.hold_peak {
+            held_qps = Some(find_held_rate(arguments, &mut table, peak, max_p99_ms).await?);
+        }
+        options.queries_per_second = held_qps.unwrap_or(peak) * arguments.peak_factor;
     }
     if let Some(peak_rate) = peak_qps.filter(|_| arguments.overload) {
         let indexes = 0..cluster.get_query_addresses().len();
@@ -200,7 +220,9 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     let initial_counters = Counters::read(&cluster).await;
     let initial_usage = cluster.read_usage();
     let events = events::run_events(&arguments.events, &mut cluster, &arguments.target.table);
-    let (recording, events) = tokio::try_join!(table.run_load(&options), events)?;
+    let costly_searches = send_costly_searches(arguments, &target, &options);
+    let (costly_searches, recording, events) =
+        tokio::try_join!(biased; costly_searches, table.run_load(&options), events)?;
     let mut usage = cluster.read_usage();
     for (usage, initial) in usage.iter_mut().zip(initial_usage) {
         usage.cpu_seconds = (usage.cpu_seconds - initial.cpu_seconds).max(0.0);
@@ -210,6 +232,9 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
 
     let mut report = table.check_recording(recording);
     eprint!("{traffic}{report}");
+    if let Some(SearchSummary { refused_count, failed_count, latency, .. }) = &costly_searches {
+        eprintln!("costly searches     {latency}, {refused_count} refused, {failed_count} failed");
+    }
     print_usage(&usage, &report, options.duration);
     let mut approximate_miss_count = None;
     if let Some(file_hashes) = file_hashes {
@@ -217,8 +242,17 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
         report.violations.extend(violations);
         approximate_miss_count = Some(miss_count);
     }
-    let mut output =
-        Output { setup, peak_qps, usage, traffic, events, approximate_miss_count, report };
+    let mut output = Output {
+        setup,
+        peak_qps,
+        held_qps,
+        costly_searches,
+        usage,
+        traffic,
+        events,
+        approximate_miss_count,
+        report,
+    };
     if let Some(path) = &arguments.report {
         std::fs::write(path, serde_json::to_vec(&output)?)?;
     }
@@ -272,20 +306,41 @@ async fn find_peak_rate(
     let (mut rate, mut passed_rate, mut failed_rate) =
         (arguments.rate.get() as f64, 0.0, f64::INFINITY);
     while failed_rate > passed_rate * PEAK_PRECISION {
-        ensure!(
-            rate >= 10.0,
-            "no rate of 10 searches a second or more has a p99 below {max_p99_ms} ms"
-        );
-        let searches = run_trial(arguments, table, rate, arguments.trial_seconds).await?;
-        match searches.refused_count + searches.failed_count == 0
-            && searches.latency.p99_ms < max_p99_ms
-        {
+        match is_rate_served(arguments, table, rate, arguments.trial_seconds, max_p99_ms).await? {
             true => passed_rate = rate,
             false => failed_rate = rate,
         }
         rate = f64::min(2.0 * rate, (passed_rate + failed_rate) / 2.0);
     }
     Ok(passed_rate)
+}
+
+/// A short trial can miss a rebuild's load, and passes at a few percent above the capacity.
+async fn find_held_rate(
+    arguments: &Arguments,
+    table: &mut LiveTable,
+    mut rate: f64,
+    max_p99_ms: f64,
+) -> Result<f64> {
+    while !is_rate_served(arguments, table, rate, arguments.seconds, max_p99_ms).await? {
+        rate *= HOLD_STEP_FACTOR;
+    }
+    Ok(rate)
+}
+
+async fn is_rate_served(
+    arguments: &Arguments,
+    table: &mut LiveTable,
+    rate: f64,
+    seconds: u64,
+    max_p99_ms: f64,
+) -> Result<bool> {
+    ensure!(
+        rate >= 10.0,
+        "no rate of 10 searches a second or more has a p99 below {max_p99_ms} ms"
+    );
+    let searches = run_trial(arguments, table, rate, seconds).await?;
+    Ok(searches.refused_count + searches.failed_count == 0 && searches.latency.p99_ms < max_p99_ms)
 }
 
 /// Checks the answers, but not their recall.
