@@ -20,6 +20,9 @@ const STARVATION_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_COMPLETED_COUNT: u64 = 4;
 /// How long idle work then runs on the background threads.
 const FALLBACK_DURATION: Duration = Duration::from_secs(5);
+/// A background job waits at most this long for the end of a backlog, and checks for it at this interval.
+const MAX_BACKGROUND_PAUSE: Duration = Duration::from_millis(100);
+const PAUSE_INTERVAL: Duration = Duration::from_millis(5);
 /// With fewer cores, the idle threads have only background priority. Other processes easily saturate
 /// so few, and a killed process keeps its ports until its starved threads have run. See
 /// journal/starved-nodes.md.
@@ -57,9 +60,20 @@ struct Pools {
     /// The jobs that the idle threads have completed.
     idle_completed_count: AtomicU64,
     fallback_end: Mutex<Option<Instant>>,
+    /// See [`Compute::pause_background_jobs`].
+    pause_end: Mutex<Option<Instant>>,
 }
 
 impl Pools {
+    fn wait_for_pause_end(&self) {
+        for _ in 0..MAX_BACKGROUND_PAUSE.div_duration_f64(PAUSE_INTERVAL) as usize {
+            if self.pause_end.lock().is_none_or(|end| end <= Instant::now()) {
+                return;
+            }
+            std::thread::sleep(PAUSE_INTERVAL);
+        }
+    }
+
     fn extend_fallback(&self, duration: Duration) {
         let mut end = self.fallback_end.lock();
         *end = (*end).max(Some(Instant::now() + duration));
@@ -93,8 +107,9 @@ impl Compute {
             .start_handler(|_| select_idle_policy())
             .build()
             .expect("threads can be created");
-        let (idle_completed_count, fallback_end) = Default::default();
-        let pools = Pools { foreground, background, idle, idle_completed_count, fallback_end };
+        let (idle_completed_count, fallback_end, pause_end) = Default::default();
+        let pools =
+            Pools { foreground, background, idle, idle_completed_count, fallback_end, pause_end };
         Self { pools: Some(Arc::new(pools)), ..Self::inline() }
     }
 
@@ -133,12 +148,17 @@ impl Compute {
             job_delay(priority, value_count).await;
             return output;
         };
-        let pool = match priority {
-            Priority::Foreground => &pools.foreground,
-            Priority::Background => &pools.background,
-        };
         let (job, receiver) = attach_channel(job);
-        pool.spawn_fifo(job);
+        match priority {
+            Priority::Foreground => pools.foreground.spawn_fifo(job),
+            Priority::Background => {
+                let shared_pools = pools.clone();
+                pools.background.spawn_fifo(move || {
+                    shared_pools.wait_for_pause_end();
+                    job();
+                });
+            }
+        }
         unwrap_outcome(receiver.await)
     }
 
@@ -159,6 +179,14 @@ impl Compute {
     /// 0.3% of a saturated core. See journal/busy-rebuild.md.
     pub fn report_saturation(&self) {
         self.pools.as_ref().inspect(|pools| pools.extend_fallback(STARVATION_INTERVAL));
+    }
+
+    /// Delays the background jobs that would start in the next milliseconds. They take a tenth of a contended core,
+    /// which a node near its capacity needs to drain a backlog. See journal/search-scheduling.md.
+    pub fn pause_background_jobs(&self) {
+        if let Some(pools) = &self.pools {
+            *pools.pause_end.lock() = Some(Instant::now() + PAUSE_INTERVAL);
+        }
     }
 
     /// Runs a job of milliseconds on a core that no other thread of any process needs. If there is
@@ -273,6 +301,18 @@ mod tests {
         assert_eq!(compute.run(Priority::Background, get_thread_name).await, "foreground");
         drop(boost);
         assert_eq!(compute.run(Priority::Background, get_thread_name).await, "background");
+    }
+
+    #[tokio::test]
+    async fn pause_delays_a_background_job_by_a_bounded_time() {
+        let (compute, started_at) = (Compute::with_threads(1), Instant::now());
+        compute.pause_background_jobs();
+        compute.run(Priority::Background, || ()).await;
+        assert!(started_at.elapsed() >= PAUSE_INTERVAL);
+        let pause_end = &compute.pools.as_ref().unwrap().pause_end;
+        *pause_end.lock() = Some(started_at + Duration::from_secs(3600));
+        compute.run(Priority::Background, || ()).await;
+        assert!(started_at.elapsed() >= MAX_BACKGROUND_PAUSE);
     }
 
     #[tokio::test]

@@ -50,6 +50,11 @@ impl StandingDelay {
         })
     }
 
+    /// The length of the last series of delays above the target.
+    pub fn get_late_duration(&self) -> Duration {
+        self.late_period.map_or(Duration::ZERO, |(start, end)| end - start)
+    }
+
     pub fn get_target(&self) -> Duration {
         self.target
     }

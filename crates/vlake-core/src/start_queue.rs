@@ -25,6 +25,12 @@ const ONSET_FACTOR: u32 = 2;
 /// Over fewer, random arrivals would look like an overload.
 const MIN_GROWTH_WINDOW_SIZE: u32 = 8;
 const MIN_GROWTH: f64 = MIN_GROWTH_WINDOW_SIZE as f64 / 2.0;
+/// Near the capacity a backlog drains slowly, and the growth is mostly noise. So a queue that has shed nothing for
+/// `TOLERATED_DURATION` tolerates a delay of up to this multiple of the target for that long, unless the arrivals
+/// exceed the starts by `CLEAR_GROWTH_SHARE`.
+const TOLERATED_DELAY_FACTOR: u32 = 6;
+const TOLERATED_DURATION: Duration = Duration::from_secs(2);
+const CLEAR_GROWTH_SHARE: f64 = 0.5;
 /// A standing delay above this is shed even if the queue drains. It leaves a call 2 s for its work.
 const MAX_DELAY: Duration = Duration::from_secs(1);
 
@@ -44,14 +50,17 @@ struct State {
     /// The arrivals less the starts. Its time constant is at least half the target delay.
     growth: f64,
     growth_updated_at: Instant,
+    shed_at: Option<Instant>,
 }
 
 impl State {
+    fn get_growth_window(&self) -> Duration {
+        (self.detector.get_target() / 2).max(self.mean_interval * MIN_GROWTH_WINDOW_SIZE)
+    }
+
     fn add_growth(&mut self, change: f64) {
         let now = Instant::now();
-        let window =
-            (self.detector.get_target() / 2).max(self.mean_interval * MIN_GROWTH_WINDOW_SIZE);
-        let age = (now - self.growth_updated_at).div_duration_f64(window);
+        let age = (now - self.growth_updated_at).div_duration_f64(self.get_growth_window());
         (self.growth, self.growth_updated_at) = (self.growth * (-age).exp() + change, now);
     }
 
@@ -59,9 +68,25 @@ impl State {
     fn should_shed(&mut self, delay: Duration, waiter_count: usize) -> bool {
         let queue_delay = delay.max(self.mean_interval * waiter_count as u32);
         let divisor = if self.detector.is_overloaded() { 1 } else { ONSET_FACTOR };
-        self.detector.record_delay(queue_delay / divisor)
+        let should_shed = self.detector.record_delay(queue_delay / divisor)
             && delay > self.detector.get_target()
-            && (self.growth > MIN_GROWTH || delay >= MAX_DELAY)
+            && (self.growth > self.compute_max_growth(delay) || delay >= MAX_DELAY);
+        if should_shed {
+            self.shed_at = Some(Instant::now());
+        }
+        should_shed
+    }
+
+    fn has_shed_recently(&self) -> bool {
+        self.shed_at.is_some_and(|time| time.elapsed() < TOLERATED_DURATION)
+    }
+
+    fn compute_max_growth(&self, delay: Duration) -> f64 {
+        let is_tolerated = delay < TOLERATED_DELAY_FACTOR * self.detector.get_target()
+            && self.detector.get_late_duration() < TOLERATED_DURATION
+            && !self.has_shed_recently();
+        let start_count = self.get_growth_window().div_duration_f64(self.mean_interval);
+        MIN_GROWTH + if is_tolerated { CLEAR_GROWTH_SHARE * start_count } else { 0.0 }
     }
 }
 
@@ -84,6 +109,7 @@ impl StartQueue {
             mean_interval,
             growth: 0.0,
             growth_updated_at: now,
+            shed_at: None,
         };
         Self {
             resource,
@@ -95,6 +121,17 @@ impl StartQueue {
 
     pub fn is_empty(&self) -> bool {
         self.count_waiters() == 0
+    }
+
+    /// Whether a request that arrives now would wait for longer than the target delay.
+    pub fn is_late(&self) -> bool {
+        let state = self.state.lock();
+        state.mean_interval * self.count_waiters() as u32 > state.detector.get_target()
+    }
+
+    /// Whether the queue has refused a request recently.
+    pub fn is_shedding(&self) -> bool {
+        self.state.lock().has_shed_recently()
     }
 
     /// Records a request that has started without a wait. Otherwise separate stalls would count as
@@ -239,17 +276,23 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn stalls_between_which_requests_bypass_the_queue_shed_nothing() {
+    async fn backlog_near_the_capacity_drains_without_refusals() {
         let queue = create_queue();
-        for _ in 0..5 {
-            let wait_for_stall = queue.wait_for_turn(false, sleep(3 * TARGET));
-            let wait_behind = join_all((0..16).map(|_| queue.wait_for_turn(true, async {})));
-            let (_, results) = tokio::join!(biased; wait_for_stall, wait_behind);
-            assert!(results.iter().all(Result::is_ok));
-            assert!(!queue.state.lock().detector.is_overloaded());
-            sleep(TARGET).await;
-            queue.record_bypass();
-        }
+        // 94% of the capacity in groups, as random arrivals form them, behind a backlog of 4 times the target.
+        let offer_group = async |index| {
+            sleep(17 * MILLISECOND * index).await;
+            offer_requests(&queue, if index == 0 { 80 } else { 16 }, MILLISECOND / 2).await
+        };
+        let delays = join_all((0..150).map(offer_group)).await;
+        assert!(delays.iter().flatten().all(Option::is_some));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slight_overload_is_shed_at_a_bounded_delay() {
+        let delays = offer_requests(&create_queue(), 6000, MILLISECOND * 2 / 3).await;
+        let max_delay = *delays.iter().flatten().max().unwrap();
+        assert!(max_delay <= TOLERATED_DELAY_FACTOR * TARGET, "{max_delay:?}");
+        assert!(delays[3000..].iter().flatten().all(|delay| *delay < 2 * TARGET));
     }
 
     #[tokio::test(start_paused = true)]
