@@ -6,15 +6,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use serde::Serialize;
+use vlake_client::{CalibrateRequest, MAX_CALIBRATION_VECTOR_COUNT};
 use vlake_cluster::Role;
 use vlake_core::{Environment, Metric};
 use vlake_node::Node;
 use vlake_storage::{S3Options, Store, open_store};
 use vlake_workload::live::K;
-use vlake_workload::ndarray::Array2;
+use vlake_workload::ndarray::{Array2, Axis};
 use vlake_workload::{Dataset, GroundTruth, QueryClass, RowSource, Vectors, npy};
 
 use crate::embedded::{self, TABLE, search_query};
@@ -32,6 +33,9 @@ pub struct Arguments {
     /// Gets the result ids of queries.npy as an int64 .npy file.
     #[arg(long, value_name = "FILE")]
     results: Option<PathBuf>,
+    /// As --results, for queries_cross_modal.npy.
+    #[arg(long, value_name = "FILE")]
+    cross_modal_results: Option<PathBuf>,
     /// The number of threads that build the table [default: --threads].
     #[arg(long)]
     build_threads: Option<NonZeroUsize>,
@@ -41,9 +45,12 @@ pub struct Arguments {
     /// How long the queries are repeated.
     #[arg(long, default_value_t = 3)]
     seconds: u64,
-    /// Only times queries.npy: skips the brute-force scan and the cross-modal queries.
+    /// Skips the brute-force scan.
     #[arg(long)]
     no_recall: bool,
+    /// The last queries of each file that calibrate a new table, and that are not measured.
+    #[arg(long, default_value_t = 0, value_name = "COUNT")]
+    calibration_queries: usize,
 }
 
 #[derive(Serialize)]
@@ -64,6 +71,8 @@ struct Report {
 struct SearchReport {
     qps: f64,
     recall: Option<f64>,
+    /// The share of the searches that ended on the calibrated path.
+    calibrated_share: f64,
     mean_probed_cluster_count: f64,
     mean_scanned_row_count: f64,
 }
@@ -128,15 +137,24 @@ async fn search_table(
     let node = embedded::start_node(&environment, store, options).await?;
     node.wait_until_ready().await;
 
-    let queries = dataset.read_queries(QueryClass::InDistribution, usize::MAX);
-    let (searches, ids) = measure_searches(arguments, &node, dataset, queries).await?;
-    if let Some(path) = &arguments.results {
-        npy::write_array(path, &ids)?;
+    let is_new_table = build.build_seconds.is_some();
+    let [(queries, samples), (cross_modal_queries, cross_modal_samples)] =
+        [QueryClass::InDistribution, QueryClass::CrossModal]
+            .map(|class| split_queries(dataset, class, arguments.calibration_queries));
+    ensure!(
+        !queries.is_empty(),
+        "queries.npy has no more rows than --calibration-queries {}",
+        arguments.calibration_queries
+    );
+    if is_new_table {
+        calibrate_table(&node, &samples).await?;
+        calibrate_table(&node, &cross_modal_samples).await?;
     }
-    let queries = dataset.read_queries(QueryClass::CrossModal, usize::MAX);
-    let cross_modal = match queries.is_empty() || arguments.no_recall {
+    let searches = measure_searches(arguments, &node, dataset, queries, &arguments.results).await?;
+    let (queries, results_path) = (cross_modal_queries, &arguments.cross_modal_results);
+    let cross_modal = match queries.is_empty() {
         true => None,
-        false => Some(measure_searches(arguments, &node, dataset, queries).await?.0),
+        false => Some(measure_searches(arguments, &node, dataset, queries, results_path).await?),
     };
     let status = node.get_table_status(TABLE).await?;
     let memory = node.get_query_engine().get_memory_usage();
@@ -153,21 +171,43 @@ async fn search_table(
     Ok(report)
 }
 
+/// Returns the queries to measure, and the last `sample_count` ones.
+fn split_queries(dataset: &Dataset, class: QueryClass, sample_count: usize) -> (Vectors, Vectors) {
+    let queries = dataset.read_queries(class, usize::MAX);
+    let measured_count = queries.nrows().saturating_sub(sample_count);
+    (queries.read_rows(0..measured_count), queries.read_rows(measured_count..queries.nrows()))
+}
+
+async fn calibrate_table(node: &Node, samples: &Vectors) -> Result<()> {
+    for batch in samples.axis_chunks_iter(Axis(0), MAX_CALIBRATION_VECTOR_COUNT) {
+        let vectors = batch.outer_iter().map(|row| row.to_vec().into()).collect();
+        let (request, start) = (CalibrateRequest { vectors, k: K, filter: None }, Instant::now());
+        let response = node.calibrate_table(TABLE, request).await?;
+        eprintln!("calibrated in {:.1?}: {}", start.elapsed(), serde_json::to_string(&response)?);
+    }
+    Ok(())
+}
+
 /// An untimed pass gives the result ids and the recall. Timed passes follow.
 async fn measure_searches(
     arguments: &Arguments,
     node: &Node,
     dataset: &Dataset,
     queries: Vectors,
-) -> Result<(SearchReport, Array2<i64>)> {
+    results_path: &Option<PathBuf>,
+) -> Result<SearchReport> {
     let query_count = queries.nrows();
     let mut ids = Array2::from_elem((query_count, K), -1);
-    let (mut probed_cluster_count, mut scanned_row_count) = (0, 0);
+    let (mut probed_cluster_count, mut scanned_row_count, mut calibrated_count) = (0, 0, 0);
     for (index, mut row) in ids.outer_iter_mut().enumerate() {
         let (result_ids, stats) = search_query(node, &queries, index).await?;
         probed_cluster_count += stats.probed_cluster_count;
         scanned_row_count += stats.scanned_row_count;
+        calibrated_count += usize::from(stats.query_class.is_some());
         row.iter_mut().zip(result_ids).for_each(|(id, result_id)| *id = result_id);
+    }
+    if let Some(path) = results_path {
+        npy::write_array(path, &ids)?;
     }
     let queries = Arc::new(queries);
     let qps = measure_qps(arguments, node, &queries).await?;
@@ -175,13 +215,13 @@ async fn measure_searches(
         let truth = GroundTruth::compute(dataset, &queries, Metric::Cosine, K, |_, _| true);
         truth.compute_mean_recall(ids.outer_iter().map(|row| row.to_vec()))
     };
-    let report = SearchReport {
+    Ok(SearchReport {
         qps,
         recall: (!arguments.no_recall).then(compute_recall),
+        calibrated_share: calibrated_count as f64 / query_count as f64,
         mean_probed_cluster_count: probed_cluster_count as f64 / query_count as f64,
         mean_scanned_row_count: scanned_row_count as f64 / query_count as f64,
-    };
-    Ok((report, ids))
+    })
 }
 
 /// Runs whole passes over `queries` for at least `--seconds`.
