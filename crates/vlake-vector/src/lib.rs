@@ -34,8 +34,8 @@ pub use rotation::Rotation;
 pub use scan_code::{BLOCK_ROW_COUNT, Bf16, Hits, LookupTables, ScanCodec, ScanJob};
 pub use scanner::Scanner;
 pub use select::{
-    count_greater_pairs, find_selection_threshold, select_greater, select_largest, sort_by_integer,
-    visit_bits,
+    ValueRange, count_greater_pairs, find_selection_threshold, measure_values, select_greater,
+    select_largest, sort_by_integer, visit_bits,
 };
 
 /// The length of every code is a multiple of this, so that no kernel has a remainder loop.

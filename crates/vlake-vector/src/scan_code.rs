@@ -187,6 +187,23 @@ impl ScanCodec {
         bytemuck::cast(blocks[start..].as_chunks::<4>().0[0])
     }
 
+    /// The factors of the rows of each of `blocks`.
+    #[inline(always)]
+    pub fn list_factors<'a>(
+        &self,
+        blocks: &'a [u8],
+    ) -> impl Iterator<Item = [f32; BLOCK_ROW_COUNT]> + use<'a> {
+        let (block_size_bytes, mut remaining) = (self.get_block_size_bytes(), blocks);
+        std::iter::from_fn(
+            #[inline(always)]
+            move || {
+                let block = remaining.split_off(..block_size_bytes)?;
+                let pairs: [u32; BLOCK_ROW_COUNT] = bytemuck::cast(*block.last_chunk::<64>()?);
+                Some(pairs.map(|pair| f32::from_bits(pair << 16)))
+            },
+        )
+    }
+
     /// The norm of the vector that a row encodes is about this times the magnitude of its factor.
     #[inline]
     pub fn compute_norm_ratio(&self) -> f32 {

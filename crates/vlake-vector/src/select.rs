@@ -37,6 +37,22 @@ fn pad_chunk<const N: usize>(values: &[f32], padding: f32) -> [f32; N] {
     chunk
 }
 
+/// Describes the *present* values of a list: those above minus infinity.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ValueRange {
+    pub min: f32,
+    pub max: f32,
+    pub present_count: usize,
+}
+
+/// Without present values, `min` is infinity and `max` is minus infinity. A zero of either sign counts as
+/// negative in `min`, and as positive in `max`.
+#[inline(always)]
+pub fn measure_values(values: &[f32]) -> ValueRange {
+    let range = InstructionSet::get_active().measure_values(values);
+    ValueRange { min: -(0.0 - range.min), max: range.max + 0.0, ..range }
+}
+
 /// A selection may be smaller than requested by this share, which halves the passes over the values.
 const TOLERANCE_DIVISOR: usize = 16;
 
@@ -106,21 +122,13 @@ pub fn sort_by_integer<T: Copy>(items: &mut [T], get_key: impl Fn(&T) -> i32) {
 /// Returns a threshold, and how many values that equal it are selected besides the greater ones.
 /// The selection has between `min_count` and `count` values.
 fn find_threshold(values: &[f32], min_count: usize, count: usize) -> (f32, usize) {
-    let present_count = InstructionSet::get_active().count_greater(values, f32::NEG_INFINITY);
+    let ValueRange { min, max, present_count } = measure_values(values);
     if present_count <= count {
         return (f32::NEG_INFINITY, count - present_count);
     }
     // The sort key is its own inverse.
     let get_value = |key: i64| f32::from_bits(get_sort_key(f32::from_bits(key as u32)) as u32);
-    let (min_key, max_key) = vectorize(
-        #[inline(always)]
-        || {
-            let keys = values.iter().map(|&value| get_sort_key(value));
-            // Minus infinity marks an absent value, and would stop the interpolation.
-            let raise = |key| if key == get_sort_key(f32::NEG_INFINITY) { i32::MAX } else { key };
-            keys.fold((i32::MAX, i32::MIN), |(min, max), key| (min.min(raise(key)), max.max(key)))
-        },
-    );
+    let (min_key, max_key) = (get_sort_key(min), get_sort_key(max));
     // Nearly linear in the threshold for a bell-shaped distribution.
     let get_logit = |count: usize| {
         approximate_log(((present_count - count) as f32 + 0.5) / (count as f32 + 0.5))

@@ -59,17 +59,20 @@ pub(super) struct Cell {
 
 /// Verified bytes, not copied. Fastest when they start on a 64-byte boundary.
 #[derive(Clone)]
-#[repr(align(64))]
+#[repr(C, align(64))]
 pub struct ScanSection {
     bytes: Bytes,
+    pub(crate) extreme_rows: ExtremeRows,
     radii_start: u32,
     blocks_start: u32,
     cell_count: u32,
-    pub(crate) row_count: u32,
     pub(crate) ordinal: u32,
+    pub(crate) row_count: u32,
     pub(crate) attribute_table: AttributeTable,
-    pub(crate) extreme_rows: ExtremeRows,
 }
+
+// A search prefetches one cache line, which has all fields that it reads to open and scan the section.
+const _: () = assert!(std::mem::offset_of!(ScanSection, row_count) <= 64);
 
 impl ScanSection {
     pub(super) fn encode(centroid_blocks: Vec<u8>, cells: &[Cell], blocks: &[u8]) -> Bytes {

@@ -5,6 +5,7 @@ use std::arch::x86_64::*;
 use bytemuck::cast;
 
 use super::{Batch, Block, get_block, iterate_blocks, push_hits, scalar};
+use crate::ValueRange;
 use crate::panel::{Line, NearestLanes, ScoredTile};
 use crate::scan_code::{Hits, LookupTables, ScanJob};
 
@@ -54,6 +55,26 @@ fn accumulate_rows<const N: usize>(query: &[[i16; 16]], codes: &[[i8; 16]]) -> [
 #[target_feature(enable = "avx2")]
 pub fn count_greater(values: &[f32], threshold: f32) -> usize {
     scalar::count_greater(values, threshold)
+}
+
+#[target_feature(enable = "avx2")]
+pub fn measure_values(values: &[f32]) -> ValueRange {
+    let (chunks, remainder) = values.as_chunks::<8>();
+    let ValueRange { min, max, present_count } = scalar::measure_values(remainder);
+    let (mut minima, mut maxima) = (_mm256_set1_ps(min), _mm256_set1_ps(max));
+    let mut counts = _mm256_setzero_si256();
+    for &chunk in chunks {
+        let is_present = _mm256_cmp_ps::<_CMP_GT_OQ>(cast(chunk), cast([f32::NEG_INFINITY; 8]));
+        let present_values = _mm256_blendv_ps(cast([f32::INFINITY; 8]), cast(chunk), is_present);
+        minima = _mm256_min_ps(present_values, minima);
+        maxima = _mm256_max_ps(cast(chunk), maxima);
+        counts = _mm256_sub_epi32(counts, cast(is_present));
+    }
+    ValueRange {
+        min: cast::<_, [f32; 8]>(minima).into_iter().fold(min, f32::min),
+        max: cast::<_, [f32; 8]>(maxima).into_iter().fold(max, f32::max),
+        present_count: present_count + cast::<_, [u32; 8]>(counts).iter().sum::<u32>() as usize,
+    }
 }
 
 #[target_feature(enable = "avx2")]

@@ -6,6 +6,7 @@ use std::array;
 use bytemuck::cast;
 
 use super::{Batch, Block, get_block, iterate_blocks};
+use crate::ValueRange;
 use crate::panel::{Line, NearestLanes, ScoredTile};
 use crate::scan_code::{Hits, LookupTables, ScanJob};
 
@@ -73,6 +74,27 @@ pub fn count_greater(values: &[f32], threshold: f32) -> usize {
     let (chunks, remainder) = values.as_chunks::<64>();
     let count_chunk = |chunk: &[f32]| mask_greater(chunk, threshold).count_ones() as usize;
     chunks.iter().fold(count_chunk(remainder), |count, chunk| count + count_chunk(chunk))
+}
+
+#[inline]
+#[target_feature(enable = "avx512bw,avx512dq,avx512vl,popcnt")]
+pub fn measure_values(values: &[f32]) -> ValueRange {
+    let absent = _mm512_set1_ps(f32::NEG_INFINITY);
+    let (mut minima, mut maxima, mut present_count) = (_mm512_set1_ps(f32::INFINITY), absent, 0);
+    let mut add_chunk = |chunk: __m512| {
+        let mask = _mm512_cmp_ps_mask::<_CMP_GT_OQ>(chunk, absent);
+        minima = _mm512_mask_min_ps(minima, mask, chunk, minima);
+        maxima = _mm512_max_ps(chunk, maxima);
+        present_count += mask.count_ones() as usize;
+    };
+    let (chunks, remainder) = values.as_chunks::<16>();
+    chunks.iter().for_each(|&chunk| add_chunk(cast(chunk)));
+    // SAFETY: a masked load reads only the lanes of its mask, which are the elements of `remainder`.
+    add_chunk(unsafe {
+        _mm512_mask_loadu_ps(absent, (1 << remainder.len()) - 1, remainder.as_ptr())
+    });
+    let (min, max) = (_mm512_reduce_min_ps(minima), _mm512_reduce_max_ps(maxima));
+    ValueRange { min, max, present_count }
 }
 
 #[inline]

@@ -14,10 +14,10 @@ mod tests;
 
 use std::sync::LazyLock;
 
-use crate::DIMENSION_ALIGNMENT;
 use crate::panel::{Line, NearestLanes, ScoredTile};
 use crate::scan_code::{BLOCK_ROW_COUNT, Hits, LookupTables, ScanJob};
 use crate::scanner::Batch;
+use crate::{DIMENSION_ALIGNMENT, ValueRange};
 
 const CACHE_LINE_SIZE_BYTES: usize = 64;
 
@@ -131,6 +131,11 @@ impl InstructionSet {
     #[inline]
     pub(crate) fn count_greater(self, values: &[f32], threshold: f32) -> usize {
         dispatch!(self, count_greater(values, threshold))
+    }
+
+    #[inline]
+    pub(crate) fn measure_values(self, values: &[f32]) -> ValueRange {
+        dispatch!(self, measure_values(values))
     }
 
     /// Sets bit `i` if `values[i] > threshold`, for at most 64 values.

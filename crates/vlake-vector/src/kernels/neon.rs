@@ -5,7 +5,8 @@ use std::arch::aarch64::*;
 use bytemuck::cast;
 
 pub use super::scalar::{
-    apply_hadamard, count_greater, mask_greater, multiply_rows, run_job, update_nearest,
+    apply_hadamard, count_greater, mask_greater, measure_values, multiply_rows, run_job,
+    update_nearest,
 };
 use super::{Batch, Block, get_block, iterate_blocks, scalar};
 use crate::panel::Line;

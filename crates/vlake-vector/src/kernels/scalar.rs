@@ -1,6 +1,7 @@
 //! The portable reference kernels.
 
 use super::{Batch, Block, get_block, iterate_blocks, push_hits};
+use crate::ValueRange;
 use crate::panel::{Line, NearestLanes, ScoredTile};
 use crate::scan_code::{BLOCK_ROW_COUNT, Hits, LookupTables, ScanJob};
 
@@ -65,6 +66,18 @@ pub fn apply_hadamard(blocks: &mut [[f32; 64]], scale: f32) {
 #[inline(always)]
 pub fn count_greater(values: &[f32], threshold: f32) -> usize {
     values.iter().map(|&value| u32::from(value > threshold)).sum::<u32>() as usize
+}
+
+#[inline(always)]
+pub fn measure_values(values: &[f32]) -> ValueRange {
+    let mut range = ValueRange { min: f32::INFINITY, max: f32::NEG_INFINITY, present_count: 0 };
+    for &value in values {
+        let is_present = value > f32::NEG_INFINITY;
+        range.min = range.min.min(if is_present { value } else { f32::INFINITY });
+        range.max = range.max.max(value);
+        range.present_count += usize::from(is_present);
+    }
+    range
 }
 
 #[inline(always)]

@@ -30,9 +30,11 @@ fn row_products_match_the_reference() {
 fn comparisons_match_the_reference() {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(8);
     for length in 0..=64 {
-        let values: Vec<f32> = (0..length).map(|_| rng.random_range(-3..3) as f32).collect();
+        let mut values: Vec<f32> = (0..length).map(|_| rng.random_range(-3..3) as f32).collect();
+        values.iter_mut().step_by(5).for_each(|value| *value = f32::NEG_INFINITY);
         let compare = |set: InstructionSet| {
-            (set.count_greater(&values, -1.0), set.mask_greater(&values, -1.0))
+            let range = set.measure_values(&values);
+            (set.count_greater(&values, -1.0), set.mask_greater(&values, -1.0), range)
         };
         for set in InstructionSet::detect_supported() {
             assert_eq!(compare(set), compare(REFERENCE), "{set:?}, {values:?}");

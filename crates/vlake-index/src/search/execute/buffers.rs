@@ -16,7 +16,7 @@ pub(crate) struct Buffers {
     cell_count: usize,
 }
 
-type CellBlock = [f32; BLOCK_ROW_COUNT];
+pub(super) type CellBlock = [f32; BLOCK_ROW_COUNT];
 
 impl Buffers {
     pub fn clear_cells(&mut self) {

@@ -54,7 +54,10 @@ impl HeadLoader<'_> {
         let index = self.next_index;
         if index.is_multiple_of(BURST_SEGMENT_COUNT) {
             self.list_sections(index + BURST_SEGMENT_COUNT).for_each(prefetch_line);
-            self.list_sections(index).for_each(|scan| prefetch_ends(scan.get_head()));
+            for scan in self.list_sections(index) {
+                prefetch_ends(scan.get_head());
+                prefetch_ends(scan.extreme_rows.get_bytes());
+            }
         }
         if let Some(OpenedSegment { scan, .. }) = self.segments.get(index) {
             prefetch(scan.get_head());
@@ -94,17 +97,23 @@ impl Query<'_> {
                 let group;
                 (group, remaining) = remaining.split_at(count);
                 buffers.clear_cells();
-                for segment in group {
-                    loader.prefetch_next();
-                    self.score_cells(round, segment, buffers, &mut selection.result);
-                }
-                self.select_cells(round, group, buffers, selection);
+                vectorize(
+                    #[inline(always)]
+                    || {
+                        for segment in group {
+                            loader.prefetch_next();
+                            self.score_cells(round, segment, buffers, &mut selection.result);
+                        }
+                        self.select_cells(round, group, buffers, selection);
+                    },
+                );
             }
         });
     }
 
     /// Appends the scores and priorities of the cells of `segment` to `buffers`. The priority is minus
     /// infinity for the padding, and for a cell that the round must not scan.
+    #[inline(always)]
     fn score_cells(
         &self,
         round: &Round,
@@ -121,25 +130,20 @@ impl Query<'_> {
         let (ranking, min_radius) = (round.ranking, probe.compute_min_cell_radius());
         let cell_count = scan.get_radii().len() as u32;
         let blocks = scores.iter().zip(radii).zip(priorities.iter_mut());
-        vectorize(
-            #[inline(always)]
-            move || {
-                let mut remaining_count = cell_count;
-                for ((scores, radii), priorities) in blocks {
-                    // Keeps the optimizer from vectorizing across blocks.
-                    let (scores, radii) = (*black_box(scores), *radii);
-                    let mut values = [0.0; BLOCK_ROW_COUNT];
-                    for lane in 0..BLOCK_ROW_COUNT {
-                        let node = Node::with_min_radius(scores[lane], radii[lane], min_radius);
-                        let (priority, is_cell) =
-                            (ranking.compute_priority(node), (lane as u32) < remaining_count);
-                        values[lane] = if is_cell { priority } else { f32::NEG_INFINITY };
-                    }
-                    *priorities = values;
-                    remaining_count = remaining_count.wrapping_sub(BLOCK_ROW_COUNT as u32);
-                }
-            },
-        );
+        let mut remaining_count = cell_count;
+        for ((scores, radii), priorities) in blocks {
+            // Keeps the optimizer from vectorizing across blocks.
+            let (scores, radii) = (*black_box(scores), *radii);
+            let mut values = [0.0; BLOCK_ROW_COUNT];
+            for lane in 0..BLOCK_ROW_COUNT {
+                let node = Node::with_min_radius(scores[lane], radii[lane], min_radius);
+                let (priority, is_cell) =
+                    (ranking.compute_priority(node), (lane as u32) < remaining_count);
+                values[lane] = if is_cell { priority } else { f32::NEG_INFINITY };
+            }
+            *priorities = values;
+            remaining_count = remaining_count.wrapping_sub(BLOCK_ROW_COUNT as u32);
+        }
         if let Some(filter) = &round.filter {
             if round.measures_cells && scan.ordinal == 0 {
                 let share = filter.measure_best_cells(probe_index, scan, priorities.as_flattened());
@@ -147,7 +151,7 @@ impl Query<'_> {
             }
             filter.exclude_cells(probe_index, scan, priorities.as_flattened_mut());
         }
-        self.require_cells(round, segment, scores.as_flattened(), priorities.as_flattened_mut());
+        self.require_cells(round, segment, scores, priorities.as_flattened_mut());
         if !probe.is_new {
             for mask in round.find_scanned_masks(probe.cluster, scan.ordinal) {
                 let priorities = priorities.as_flattened_mut();
@@ -163,6 +167,7 @@ impl Query<'_> {
 
     /// `group` is of one shard, whose limit is applied here already. That drops only cells that
     /// [`Selection::finish`] would drop too.
+    #[inline(always)]
     fn select_cells(
         &self,
         round: &Round,
