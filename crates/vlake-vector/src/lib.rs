@@ -31,11 +31,11 @@ pub use panel::{Match, Panels, ProductBound};
 pub use principal::{compute_principal_axes, measure_axis_variances, orthonormalize};
 pub use quantize::{QuantizedQuery, find_max_magnitude, quantize_i8, quantize_two_levels};
 pub use rotation::Rotation;
-pub use scan_code::{BLOCK_ROW_COUNT, Bf16, Hits, LookupTables, ScanCodec, ScanJob};
+pub use scan_code::{BLOCK_ROW_COUNT, Bf16, Hits, LookupTables, ScanCodec, ScanJob, ScoredBlock};
 pub use scanner::Scanner;
 pub use select::{
-    ValueRange, count_greater_pairs, find_selection_threshold, measure_values, select_greater,
-    select_largest, sort_by_integer, visit_bits,
+    ValueRange, count_greater, count_greater_pairs, find_selection_threshold, measure_values,
+    select_greater, select_largest, sort_by_integer, visit_bits,
 };
 
 /// The length of every code is a multiple of this, so that no kernel has a remainder loop.

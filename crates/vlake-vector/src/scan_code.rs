@@ -83,6 +83,13 @@ pub struct ScanJob<'a> {
     pub outlier_margin: f32,
 }
 
+/// The rows of one block. The bounds of its padding are minus infinity.
+#[derive(Clone, Copy)]
+pub struct ScoredBlock {
+    pub bounds: [f32; BLOCK_ROW_COUNT],
+    pub factors: [f32; BLOCK_ROW_COUNT],
+}
+
 /// The rows that passed a scan's threshold. The vectors extend beyond `len`, because kernels store
 /// whole blocks.
 #[derive(Default)]
@@ -187,23 +194,6 @@ impl ScanCodec {
         bytemuck::cast(blocks[start..].as_chunks::<4>().0[0])
     }
 
-    /// The factors of the rows of each of `blocks`.
-    #[inline(always)]
-    pub fn list_factors<'a>(
-        &self,
-        blocks: &'a [u8],
-    ) -> impl Iterator<Item = [f32; BLOCK_ROW_COUNT]> + use<'a> {
-        let (block_size_bytes, mut remaining) = (self.get_block_size_bytes(), blocks);
-        std::iter::from_fn(
-            #[inline(always)]
-            move || {
-                let block = remaining.split_off(..block_size_bytes)?;
-                let pairs: [u32; BLOCK_ROW_COUNT] = bytemuck::cast(*block.last_chunk::<64>()?);
-                Some(pairs.map(|pair| f32::from_bits(pair << 16)))
-            },
-        )
-    }
-
     /// The norm of the vector that a row encodes is about this times the magnitude of its factor.
     #[inline]
     pub fn compute_norm_ratio(&self) -> f32 {
@@ -302,7 +292,27 @@ impl LookupTables {
     /// are minus infinity.
     #[inline]
     pub fn score_rows(&self, job: &ScanJob<'_>, bounds: &mut [[f32; BLOCK_ROW_COUNT]]) {
-        InstructionSet::get_active().score_blocks(self, job, bounds);
+        let _ = self.fold_blocks(
+            job,
+            bounds.iter_mut(),
+            #[inline(always)]
+            |mut remaining, block| {
+                *remaining.next().expect("bounds has each block of job") = block.bounds;
+                remaining
+            },
+        );
+    }
+
+    /// Folds the blocks of `job`, which the caller has prefetched. Mark `fold` `#[inline(always)]`, as for
+    /// [`vectorize`].
+    #[inline(always)]
+    pub fn fold_blocks<T>(
+        &self,
+        job: &ScanJob<'_>,
+        state: T,
+        fold: impl FnMut(T, ScoredBlock) -> T,
+    ) -> T {
+        InstructionSet::get_active().fold_blocks(self, job, state, fold)
     }
 }
 

@@ -7,6 +7,12 @@ use crate::{InstructionSet, get_sort_key, vectorize};
 
 const LANE_COUNT: usize = 16;
 
+/// The number of `values` that exceed `threshold`.
+#[inline(always)]
+pub fn count_greater(values: &[f32], threshold: f32) -> usize {
+    InstructionSet::get_active().count_greater(values, threshold)
+}
+
 /// The number of pairs of one of `values` and one of `thresholds` in which the value is greater.
 pub fn count_greater_pairs(values: &[f32], thresholds: &[f32]) -> usize {
     let mut count = 0;
@@ -80,9 +86,7 @@ pub fn select_largest(values: &[f32], count: usize) -> impl Iterator<Item = u64>
 /// that equal the last of them. No value may be NaN.
 #[inline]
 pub fn find_selection_threshold(values: &[f32], min_threshold: f32, count: usize) -> f32 {
-    if values.len() <= count
-        || InstructionSet::get_active().count_greater(values, min_threshold) <= count
-    {
+    if values.len() <= count || count_greater(values, min_threshold) <= count {
         return min_threshold;
     }
     match find_threshold(values, count, count) {
@@ -156,7 +160,7 @@ fn find_threshold(values: &[f32], min_count: usize, count: usize) -> (f32, usize
         } else {
             (low + high) / 2
         };
-        match InstructionSet::get_active().count_greater(values, get_value(middle)) {
+        match count_greater(values, get_value(middle)) {
             middle_count if middle_count > count => (low, low_count) = (middle, middle_count),
             middle_count => (high, high_count) = (middle, middle_count),
         }

@@ -24,7 +24,7 @@ fn count_blocks(row_count: u32) -> usize {
 }
 
 /// The index of a row's cell, and that of the row in its segment, as little-endian `u16`.
-pub(crate) type Position = [u8; 4];
+type Position = [u8; 4];
 /// For one block.
 const POSITIONS_SIZE_BYTES: usize = BLOCK_ROW_COUNT * size_of::<Position>();
 
@@ -91,22 +91,19 @@ impl ExtremeRows {
         Self(bytes.into())
     }
 
+    /// The bound of a padding code is minus infinity.
     #[inline]
-    pub fn get_bytes(&self) -> &[u8] {
-        &self.0
+    pub fn get_blocks(&self, block_size_bytes: usize) -> &[u8] {
+        let block_count = self.0.len() as u32 / (block_size_bytes + POSITIONS_SIZE_BYTES) as u32;
+        &self.0[..block_count as usize * block_size_bytes]
     }
 
-    /// Each block, with the position of each of its codes. The bound of a padding code is minus infinity.
+    /// Returns the cell of the code at `index` of the blocks, and its row in the segment.
     #[inline]
-    pub fn list_blocks(
-        &self,
-        block_size_bytes: usize,
-    ) -> impl Iterator<Item = (&[u8], &[Position])> {
-        let block_count = self.0.len() / (block_size_bytes + POSITIONS_SIZE_BYTES);
-        let (blocks, positions) = self.0.split_at(block_count * block_size_bytes);
-        blocks
-            .chunks_exact(block_size_bytes)
-            .zip(positions.as_chunks().0.chunks_exact(BLOCK_ROW_COUNT))
+    pub fn locate_row(&self, index: usize, block_size_bytes: usize) -> (usize, usize) {
+        let positions = self.0[self.get_blocks(block_size_bytes).len()..].as_chunks().0;
+        let position = u32::from_le_bytes(positions[index]) as usize;
+        (position & 0xffff, position >> 16)
     }
 }
 

@@ -4,10 +4,10 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{Batch, Block, get_block, iterate_blocks, push_hits, scalar};
+use super::{Batch, Block, iterate_blocks, push_hits, scalar, split_blocks};
 use crate::ValueRange;
 use crate::panel::{Line, NearestLanes, ScoredTile};
-use crate::scan_code::{Hits, LookupTables, ScanJob};
+use crate::scan_code::{Hits, LookupTables, ScanJob, ScoredBlock};
 
 pub fn is_supported() -> bool {
     is_x86_feature_detected!("avx2")
@@ -103,15 +103,16 @@ pub fn scan_blocks<const N: usize>(
 }
 
 #[target_feature(enable = "avx2")]
-pub fn score_blocks<const N: usize>(
+pub fn fold_blocks<const N: usize, T>(
     tables: &LookupTables,
     job: &ScanJob<'_>,
-    bounds: &mut [[f32; 16]],
-) {
-    for (index, bounds) in bounds.iter_mut().enumerate() {
-        let block = get_block::<N>(tables, job, index).expect("job has a block for each of bounds");
-        *bounds = cast(compute_bounds(tables, job, block));
+    mut state: T,
+    mut fold: impl FnMut(T, ScoredBlock) -> T,
+) -> T {
+    for block in split_blocks::<N>(tables, job) {
+        state = fold(state, block.attach_bounds(cast(compute_bounds(tables, job, block))));
     }
+    state
 }
 
 /// Sums are kept in 16 bits. A lane gains at most 2 * 254 a word, and a code has at most 128 words.

@@ -12,10 +12,11 @@ mod scalar;
 #[cfg(test)]
 mod tests;
 
+use std::array;
 use std::sync::LazyLock;
 
 use crate::panel::{Line, NearestLanes, ScoredTile};
-use crate::scan_code::{BLOCK_ROW_COUNT, Hits, LookupTables, ScanJob};
+use crate::scan_code::{BLOCK_ROW_COUNT, Hits, LookupTables, ScanJob, ScoredBlock};
 use crate::scanner::Batch;
 use crate::{DIMENSION_ALIGNMENT, ValueRange};
 
@@ -38,19 +39,19 @@ enum Level {
 
 /// Calls the named function of the instruction set's module.
 macro_rules! dispatch {
-    ($instruction_set:expr, $function:ident$(::<$constant:literal>)?($($argument:expr),*)) => {
+    ($instruction_set:expr, $function:ident$(::<$($parameter:tt),+>)?($($argument:expr),*)) => {
         match $instruction_set.0 {
-            Level::Portable => scalar::$function$(::<$constant>)?($($argument),*),
+            Level::Portable => scalar::$function$(::<$($parameter),+>)?($($argument),*),
             // SAFETY: an `InstructionSet` exists only after its features were detected.
             #[cfg(target_arch = "x86_64")]
-            Level::Avx2 => unsafe { avx2::$function$(::<$constant>)?($($argument),*) },
+            Level::Avx2 => unsafe { avx2::$function$(::<$($parameter),+>)?($($argument),*) },
             // SAFETY: as above.
             #[cfg(target_arch = "x86_64")]
-            Level::Avx512 => unsafe { avx512::$function$(::<$constant>)?($($argument),*) },
+            Level::Avx512 => unsafe { avx512::$function$(::<$($parameter),+>)?($($argument),*) },
             // SAFETY: NEON is part of AArch64.
             #[cfg(target_arch = "aarch64")]
             #[allow(unused_unsafe)]
-            Level::Neon => unsafe { neon::$function$(::<$constant>)?($($argument),*) },
+            Level::Neon => unsafe { neon::$function$(::<$($parameter),+>)?($($argument),*) },
         }
     };
 }
@@ -154,24 +155,27 @@ impl InstructionSet {
         threshold: f32,
         hits: &mut Hits,
     ) {
-        // The shortest code gets its own copy of the loop, unrolled, with the tables in registers.
+        // The usual codes of 64 and 768 dimensions get their own copies of the loop, unrolled, with the tables in registers.
         match tables.words.len() {
             4 => dispatch!(self, scan_blocks::<4>(tables, batches, threshold, hits)),
+            6 => dispatch!(self, scan_blocks::<6>(tables, batches, threshold, hits)),
             _ => dispatch!(self, scan_blocks::<0>(tables, batches, threshold, hits)),
         }
     }
 
-    /// Writes the bounds of each block of `job`.
-    #[inline]
-    pub(crate) fn score_blocks(
+    /// Folds the blocks of `job`, in code that is compiled for this instruction set.
+    #[inline(always)]
+    pub(crate) fn fold_blocks<T>(
         self,
         tables: &LookupTables,
         job: &ScanJob<'_>,
-        bounds: &mut [[f32; BLOCK_ROW_COUNT]],
-    ) {
+        state: T,
+        fold: impl FnMut(T, ScoredBlock) -> T,
+    ) -> T {
         match tables.words.len() {
-            4 => dispatch!(self, score_blocks::<4>(tables, job, bounds)),
-            _ => dispatch!(self, score_blocks::<0>(tables, job, bounds)),
+            4 => dispatch!(self, fold_blocks::<4, T>(tables, job, state, fold)),
+            6 => dispatch!(self, fold_blocks::<6, T>(tables, job, state, fold)),
+            _ => dispatch!(self, fold_blocks::<0, T>(tables, job, state, fold)),
         }
     }
 }
@@ -186,11 +190,15 @@ pub fn vectorize<T>(job: impl FnOnce() -> T) -> T {
 /// Starts to load `bytes` into the processor's cache.
 #[inline(always)]
 pub fn prefetch(bytes: &[u8]) {
-    for line in bytes.chunks(CACHE_LINE_SIZE_BYTES) {
-        prefetch_line(&line[0]);
-    }
-    if let Some(last) = bytes.last() {
-        prefetch_line(last);
+    const GROUP_SIZE_BYTES: usize = 4 * CACHE_LINE_SIZE_BYTES;
+    let Some(last_index) = bytes.len().checked_sub(1) else { return };
+    // Whole groups of lines make the length of the loop easier to predict.
+    let mut start = 0;
+    while start < last_index + CACHE_LINE_SIZE_BYTES {
+        for offset in (0..GROUP_SIZE_BYTES).step_by(CACHE_LINE_SIZE_BYTES) {
+            prefetch_line(&bytes[last_index.min(start + offset)]);
+        }
+        start += GROUP_SIZE_BYTES;
     }
 }
 
@@ -222,17 +230,43 @@ struct Block<'a> {
     factors: &'a [u8; 64],
 }
 
-/// `N` is the number of words of a code, or 0 if that is not a constant.
+impl<'a> Block<'a> {
+    /// Splits the first block off `bytes`. `N` is the number of words of a code, or 0 if that is not a constant.
+    #[inline(always)]
+    fn split_off<const N: usize>(tables: &'a LookupTables, bytes: &mut &'a [u8]) -> Option<Self> {
+        let tables = if N == 0 { &tables.words[..] } else { &tables.words[..N] };
+        let lines = bytes.split_off(..(tables.len() + 1) * CACHE_LINE_SIZE_BYTES)?.as_chunks().0;
+        Some(Self { words: &lines[..tables.len()], tables, factors: &lines[tables.len()] })
+    }
+
+    #[inline(always)]
+    fn attach_bounds(self, bounds: [f32; BLOCK_ROW_COUNT]) -> ScoredBlock {
+        let pairs: [u32; BLOCK_ROW_COUNT] = bytemuck::cast(*self.factors);
+        ScoredBlock { bounds, factors: array::from_fn(|row| f32::from_bits(pairs[row] << 16)) }
+    }
+}
+
 #[inline(always)]
 fn get_block<'a, const N: usize>(
     tables: &'a LookupTables,
     job: &ScanJob<'a>,
     index: usize,
 ) -> Option<Block<'a>> {
-    let tables = if N == 0 { &tables.words[..] } else { &tables.words[..N] };
-    let (size_bytes, bytes) = ((tables.len() + 1) * CACHE_LINE_SIZE_BYTES, job.blocks);
-    let lines = bytes.get(index * size_bytes..(index + 1) * size_bytes)?.as_chunks().0;
-    Some(Block { words: &lines[..tables.len()], tables, factors: &lines[tables.len()] })
+    let line_count = if N == 0 { tables.words.len() } else { N } + 1;
+    let mut bytes = job.blocks.get(index * line_count * CACHE_LINE_SIZE_BYTES..)?;
+    Block::split_off::<N>(tables, &mut bytes)
+}
+
+#[inline(always)]
+fn split_blocks<'a, const N: usize>(
+    tables: &'a LookupTables,
+    job: &ScanJob<'a>,
+) -> impl Iterator<Item = Block<'a>> {
+    let mut bytes = job.blocks;
+    std::iter::from_fn(
+        #[inline(always)]
+        move || Block::split_off::<N>(tables, &mut bytes),
+    )
 }
 
 /// Lists each block of `batch` with its job and the index of its first row. Meanwhile it prefetches

@@ -8,9 +8,9 @@ pub use super::scalar::{
     apply_hadamard, count_greater, mask_greater, measure_values, multiply_rows, run_job,
     update_nearest,
 };
-use super::{Batch, Block, get_block, iterate_blocks, scalar};
+use super::{Batch, Block, iterate_blocks, scalar, split_blocks};
 use crate::panel::Line;
-use crate::scan_code::{Hits, LookupTables, ScanJob};
+use crate::scan_code::{Hits, LookupTables, ScanJob, ScoredBlock};
 
 #[target_feature(enable = "neon")]
 pub fn scan_blocks<const N: usize>(
@@ -25,15 +25,16 @@ pub fn scan_blocks<const N: usize>(
 }
 
 #[target_feature(enable = "neon")]
-pub fn score_blocks<const N: usize>(
+pub fn fold_blocks<const N: usize, T>(
     tables: &LookupTables,
     job: &ScanJob<'_>,
-    bounds: &mut [[f32; 16]],
-) {
-    for (index, bounds) in bounds.iter_mut().enumerate() {
-        let block = get_block::<N>(tables, job, index).expect("job has a block for each of bounds");
-        *bounds = compute_bounds(tables, job, block);
+    mut state: T,
+    mut fold: impl FnMut(T, ScoredBlock) -> T,
+) -> T {
+    for block in split_blocks::<N>(tables, job) {
+        state = fold(state, block.attach_bounds(compute_bounds(tables, job, block)));
     }
+    state
 }
 
 /// Sums are kept in 16 bits, each over half of the code bytes: at most 256 times 254.

@@ -1,9 +1,9 @@
 //! The portable reference kernels.
 
-use super::{Batch, Block, get_block, iterate_blocks, push_hits};
+use super::{Batch, Block, iterate_blocks, push_hits, split_blocks};
 use crate::ValueRange;
 use crate::panel::{Line, NearestLanes, ScoredTile};
-use crate::scan_code::{BLOCK_ROW_COUNT, Hits, LookupTables, ScanJob};
+use crate::scan_code::{BLOCK_ROW_COUNT, Hits, LookupTables, ScanJob, ScoredBlock};
 
 pub fn run_job<T>(job: impl FnOnce() -> T) -> T {
     job()
@@ -96,15 +96,16 @@ pub fn scan_blocks<const N: usize>(
     }
 }
 
-pub fn score_blocks<const N: usize>(
+pub fn fold_blocks<const N: usize, T>(
     tables: &LookupTables,
     job: &ScanJob<'_>,
-    bounds: &mut [[f32; 16]],
-) {
-    for (index, bounds) in bounds.iter_mut().enumerate() {
-        let block = get_block::<N>(tables, job, index).expect("job has a block for each of bounds");
-        *bounds = compute_bounds(tables, job, block);
+    mut state: T,
+    mut fold: impl FnMut(T, ScoredBlock) -> T,
+) -> T {
+    for block in split_blocks::<N>(tables, job) {
+        state = fold(state, block.attach_bounds(compute_bounds(tables, job, block)));
     }
+    state
 }
 
 #[inline(always)]

@@ -82,7 +82,10 @@ fn scans_match_the_reference() {
         assert!((1..75).contains(&scan(REFERENCE, 1.0).len()));
         for set in InstructionSet::detect_supported() {
             let mut bounds = [[0.0; 16]; 3];
-            set.score_blocks(&tables, &jobs[1], &mut bounds);
+            set.fold_blocks(&tables, &jobs[1], 0, |index, block| {
+                bounds[index] = block.bounds;
+                index + 1
+            });
             let expected = scan(REFERENCE, f32::MIN).into_iter().skip(32).map(|hit| hit.0);
             let expected: Vec<f32> = expected.chain([f32::NEG_INFINITY; 5]).collect();
             assert_eq!(bounds.as_flattened(), expected, "{set:?}, {dimension}");

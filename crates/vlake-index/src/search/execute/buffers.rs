@@ -10,36 +10,47 @@ const MAX_KEPT_HIT_COUNT: usize = 1 << 16;
 #[derive(Default)]
 pub(crate) struct Buffers {
     pub hits: Hits,
-    /// Of the cells that are being selected. The lists never shrink, and extend beyond `cell_count`.
-    scores: Vec<CellBlock>,
-    priorities: Vec<CellBlock>,
-    cell_count: usize,
+    pub cells: CellBuffers,
 }
 
-pub(super) type CellBlock = [f32; BLOCK_ROW_COUNT];
+/// The scores and priorities of the cells that are being selected.
+#[derive(Default)]
+pub(crate) struct CellBuffers {
+    /// The lists never shrink, and extend beyond `block_count`.
+    scores: Vec<CellBlock>,
+    priorities: Vec<CellBlock>,
+    block_count: usize,
+}
 
-impl Buffers {
-    pub fn clear_cells(&mut self) {
-        self.cell_count = 0;
+type CellBlock = [f32; BLOCK_ROW_COUNT];
+
+impl CellBuffers {
+    pub fn clear(&mut self) {
+        self.block_count = 0;
+    }
+
+    #[inline]
+    pub fn get_block_count(&self) -> usize {
+        self.block_count
     }
 
     /// Returns the scores and priorities of `block_count` further blocks of cells.
-    #[inline]
-    pub fn append_cells(&mut self, block_count: usize) -> [&mut [CellBlock]; 2] {
-        let start = self.cell_count / BLOCK_ROW_COUNT;
-        self.cell_count += block_count * BLOCK_ROW_COUNT;
-        [&mut self.scores, &mut self.priorities].map(|blocks| {
-            if blocks.len() < start + block_count {
-                blocks.resize(start + block_count, CellBlock::default());
-            }
-            &mut blocks[start..start + block_count]
-        })
+    #[inline(always)]
+    pub fn append_blocks(&mut self, block_count: usize) -> [&mut [CellBlock]; 2] {
+        let blocks = self.block_count..self.block_count + block_count;
+        self.block_count = blocks.end;
+        if self.scores.len() < blocks.end {
+            self.scores.resize(blocks.end, CellBlock::default());
+            self.priorities.resize(blocks.end, CellBlock::default());
+        }
+        [&mut self.scores[blocks.clone()], &mut self.priorities[blocks]]
     }
 
     /// The scores and priorities.
-    #[inline]
-    pub fn get_cells(&self) -> [&[f32]; 2] {
-        [&self.scores, &self.priorities].map(|blocks| &blocks.as_flattened()[..self.cell_count])
+    #[inline(always)]
+    pub fn get_cells(&mut self) -> [&mut [f32]; 2] {
+        let (scores, priorities) = (&mut self.scores, &mut self.priorities);
+        [scores, priorities].map(|blocks| blocks[..self.block_count].as_flattened_mut())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use vlake_vector::{Bf16, get_sort_key, visit_bits};
+use vlake_vector::{Bf16, get_sort_key, vectorize, visit_bits};
 
 use crate::Model;
 use crate::run::CellExtent;
@@ -21,14 +21,14 @@ pub(crate) struct SelectedCell {
     /// Of the cell's code.
     pub factor: Bf16,
     pub extent: CellExtent,
-    /// Whether the round scans the cell whatever its priority. It does not count against the round's limit.
-    pub is_required: bool,
 }
 
 /// The selected ones among 64 consecutive cells of a segment.
 pub(crate) struct SelectedWord {
     pub probe_index: u32,
     pub mask: CellMask,
+    /// The cells that the round scans whatever their priorities. They do not count against the round's limit.
+    pub required_bits: u64,
     /// The index of the first in [`Selection::cells`]. The others follow it.
     pub first_position: u32,
 }
@@ -61,6 +61,12 @@ impl SelectedCell {
 }
 
 impl SelectedWord {
+    /// The position in [`Selection::cells`] of the cell with `bit`.
+    #[inline]
+    fn locate_cell(&self, bit: usize) -> usize {
+        self.first_position as usize + (self.mask.bits & ((1 << bit) - 1)).count_ones() as usize
+    }
+
     #[inline]
     fn get_positions(&self) -> Range<usize> {
         let start = self.first_position as usize;
@@ -80,9 +86,20 @@ impl Selection {
     /// result that describes the cells.
     pub fn finish(&mut self, model: &Model, round: &Round) -> RoundResult {
         self.words.sort_unstable_by_key(|word| word.mask.get_key());
-        if self.cells.len() > round.max_shard_cell_count {
-            self.limit_shards(model, round);
-        }
+        // The baseline instruction set cannot count bits.
+        vectorize(
+            #[inline(always)]
+            || {
+                if self.cells.len() > round.max_shard_cell_count {
+                    self.limit_shards(model, round);
+                }
+                self.describe_cells(round)
+            },
+        )
+    }
+
+    #[inline(always)]
+    fn describe_cells(&mut self, round: &Round) -> RoundResult {
         let (mut result, stride) = (std::mem::take(&mut self.result), round.cell_sample_stride);
         result.scanned_masks.extend(self.words.iter().map(|word| word.mask));
         result.sampled_cells.reserve(self.cells.len() / stride as usize + 32);
@@ -93,14 +110,12 @@ impl Selection {
             let (probe, cells) = (&round.probes[word.probe_index as usize], word.get_positions());
             self.probe_starts[word.probe_index as usize + 1] += 1;
             result.work.scanned_cell_count += cells.len() as u64;
-            let required_cells = self.cells[cells.clone()].iter().filter(|cell| cell.is_required);
-            result.work.required_cell_count += required_cells.count() as u64;
+            result.work.required_cell_count += u64::from(word.required_bits.count_ones());
             // A cell is sampled if its index equals its cluster modulo the stride.
             let CellMask { cluster, word_index, bits, .. } = word.mask;
             let shift = (cluster ^ (word_index * u64::BITS)) & (stride - 1);
             visit_bits([bits & stride_bits.unbounded_shl(shift)].into_iter(), |bit| {
-                let position = cells.start + (bits & ((1 << bit) - 1)).count_ones() as usize;
-                result.sampled_cells.push(self.cells[position].get_node(probe));
+                result.sampled_cells.push(self.cells[word.locate_cell(bit)].get_node(probe));
             });
         }
         let mut sum = 0;
@@ -130,6 +145,7 @@ impl Selection {
     }
 
     /// Of cells with equal priorities, the first ones stay.
+    #[inline(always)]
     fn limit_shards(&mut self, model: &Model, round: &Round) {
         let mut remaining = &mut self.words[..];
         while let Some(first) = remaining.first() {
@@ -137,19 +153,21 @@ impl Selection {
             let (words, word_count);
             word_count = remaining.iter().take_while(|word| word.mask.cluster < end).count();
             (words, remaining) = remaining.split_at_mut(word_count);
-            let cells = words.iter().flat_map(|word| &self.cells[word.get_positions()]);
-            let required_count = cells.clone().filter(|cell| cell.is_required).count();
-            let limit = round.max_shard_cell_count + required_count;
-            if cells.count() <= limit {
+            let count_ranked_cells =
+                |word: &SelectedWord| (word.mask.bits ^ word.required_bits).count_ones() as usize;
+            let (limit, ranked_count) =
+                (round.max_shard_cell_count, words.iter().map(count_ranked_cells).sum());
+            if ranked_count <= limit {
                 continue;
             }
-            let mut keys = Vec::new();
+            let mut keys = Vec::with_capacity(ranked_count);
             for word in &*words {
-                for cell in &self.cells[word.get_positions()] {
-                    let node = cell.get_node(&round.probes[word.probe_index as usize]);
-                    let priority = round.ranking.compute_priority(node);
-                    keys.push((!cell.is_required, !get_sort_key(priority), keys.len()));
-                }
+                let probe = &round.probes[word.probe_index as usize];
+                visit_bits([word.mask.bits ^ word.required_bits].into_iter(), |bit| {
+                    let node = self.cells[word.locate_cell(bit)].get_node(probe);
+                    let key = !get_sort_key(round.ranking.compute_priority(node));
+                    keys.push(i64::from(key) << 32 | keys.len() as i64);
+                });
             }
             let first_dropped_key = *keys.clone().select_nth_unstable(limit).1;
             let mut keys = keys.into_iter();
@@ -157,7 +175,8 @@ impl Selection {
                 let (mut positions, mut end) = (word.get_positions(), word.first_position as usize);
                 visit_bits([word.mask.bits].into_iter(), |bit| {
                     self.cells[end] = self.cells[positions.next().expect("each bit has a cell")];
-                    let is_kept = keys.next().is_some_and(|key| key < first_dropped_key);
+                    let is_kept = word.required_bits >> bit & 1 == 1
+                        || keys.next().is_some_and(|key| key < first_dropped_key);
                     end += usize::from(is_kept);
                     word.mask.bits ^= u64::from(!is_kept) << bit;
                 });
