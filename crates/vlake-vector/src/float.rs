@@ -156,7 +156,12 @@ fn sum_decoded(
 /// `black_box` keeps the optimizer from narrowing the callers' loops to the width of the last steps.
 #[inline(always)]
 fn add_lanes<S: Copy + Add<Output = S>>(sums: [S; LANE_COUNT]) -> S {
-    let sums: [S; 16] = black_box(array::from_fn(|lane| sums[lane] + sums[lane + 16]));
+    sum_lanes(black_box(array::from_fn(|lane| sums[lane] + sums[lane + 16])))
+}
+
+/// Adds `sums` in pairs, which has a quarter of the latency of a sequential sum.
+#[inline(always)]
+pub fn sum_lanes<S: Copy + Add<Output = S>>(sums: [S; 16]) -> S {
     let sums: [S; 4] = black_box(array::from_fn(|lane| {
         (sums[lane] + sums[lane + 8]) + (sums[lane + 4] + sums[lane + 12])
     }));

@@ -22,7 +22,7 @@ pub use distance::DistanceFunction;
 pub use float::{
     ScaledCode, compute_decoded_dot, compute_decoded_squared_distance, compute_dot,
     compute_dot_f64, compute_scaled_squared_distance_f64, compute_squared_distance,
-    compute_squared_distance_f64, get_sort_key,
+    compute_squared_distance_f64, get_sort_key, sum_lanes,
 };
 pub use kernels::{InstructionSet, prefetch, prefetch_ends, prefetch_line, vectorize};
 pub use kmeans::{Clustering, assign_points, refine_kmeans, train_kmeans};

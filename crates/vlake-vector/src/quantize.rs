@@ -1,6 +1,6 @@
 //! Fixed-point forms of vectors.
 
-use crate::{DIMENSION_ALIGNMENT, InstructionSet, compute_dot_f64, vectorize};
+use crate::{DIMENSION_ALIGNMENT, InstructionSet, ScaledCode, compute_dot_f64, vectorize};
 
 const MAX_I8: f32 = 127.0;
 
@@ -82,6 +82,14 @@ impl QuantizedQuery {
     /// Each component is within about `scale / 2` of `scale * value`.
     pub fn get_scale(&self) -> f32 {
         self.scale
+    }
+
+    /// The dot product with `row`.
+    #[inline]
+    pub fn multiply_code(&self, row: ScaledCode<'_>) -> f32 {
+        let mut products = [0];
+        self.multiply_rows(row.code, &mut products);
+        products[0] as f32 * self.scale * row.scale
     }
 
     /// Writes the exact integer dot product with each row of the row-major `codes`.

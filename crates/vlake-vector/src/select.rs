@@ -5,7 +5,9 @@ use std::hint::black_box;
 
 use crate::{InstructionSet, get_sort_key, vectorize};
 
-const LANE_COUNT: usize = 16;
+const CHUNK_LENGTH: usize = 64;
+/// Up to this many keys, comparing all pairs with vector instructions is faster than a comparison sort.
+const MAX_RANK_SORT_LENGTH: usize = 4 * CHUNK_LENGTH;
 
 /// The number of `values` that exceed `threshold`.
 #[inline(always)]
@@ -15,30 +17,37 @@ pub fn count_greater(values: &[f32], threshold: f32) -> usize {
 
 /// The number of pairs of one of `values` and one of `thresholds` in which the value is greater.
 pub fn count_greater_pairs(values: &[f32], thresholds: &[f32]) -> usize {
-    let mut count = 0;
-    for thresholds in thresholds.chunks(4 * LANE_COUNT) {
-        let thresholds = pad_chunk::<{ 4 * LANE_COUNT }>(thresholds, f32::INFINITY);
-        count += vectorize(
-            #[inline(always)]
-            || {
-                let mut counts = [0u32; 4 * LANE_COUNT];
-                for value in values {
-                    // `black_box` keeps the optimizer from vectorizing across values.
-                    let value = black_box(*value);
-                    for (count, &threshold) in counts.iter_mut().zip(&thresholds) {
-                        *count += u32::from(value > threshold);
-                    }
+    let count_chunk = |values: &[f32]| {
+        let counts = count_less(thresholds, pad_chunk(values, f32::NEG_INFINITY));
+        counts.iter().map(|&count| count as usize).sum::<usize>()
+    };
+    values.chunks(CHUNK_LENGTH).map(count_chunk).sum()
+}
+
+/// For each of `values`, the number of `others` that are less.
+fn count_less<T: Copy + PartialOrd>(
+    others: &[T],
+    values: [T; CHUNK_LENGTH],
+) -> [u32; CHUNK_LENGTH] {
+    vectorize(
+        #[inline(always)]
+        move || {
+            let mut counts = [0; CHUNK_LENGTH];
+            for other in others {
+                // `black_box` keeps the optimizer from vectorizing across `others`.
+                let other = *black_box(other);
+                for (count, &value) in counts.iter_mut().zip(&values) {
+                    *count += u32::from(other < value);
                 }
-                counts.iter().map(|&count| count as usize).sum::<usize>()
-            },
-        );
-    }
-    count
+            }
+            counts
+        },
+    )
 }
 
 #[inline(always)]
-fn pad_chunk<const N: usize>(values: &[f32], padding: f32) -> [f32; N] {
-    let mut chunk = [padding; N];
+fn pad_chunk<T: Copy>(values: &[T], padding: T) -> [T; CHUNK_LENGTH] {
+    let mut chunk = [padding; CHUNK_LENGTH];
     chunk[..values.len()].copy_from_slice(values);
     chunk
 }
@@ -113,13 +122,24 @@ pub fn visit_bits(masks: impl Iterator<Item = u64>, mut visit: impl FnMut(usize)
     }
 }
 
-/// A stable sort by a small key. It sorts integers, which the standard library does without branches, and so
-/// is several times faster than a sort of structs.
+/// A stable sort by a small key. It sorts integers without branches, and so is several times faster than a sort of
+/// structs.
 pub fn sort_by_integer<T: Copy>(items: &mut [T], get_key: impl Fn(&T) -> i32) {
+    let unsorted = items.to_vec();
+    if items.len() <= MAX_RANK_SORT_LENGTH {
+        let (mut keys, mut tie_counts) = ([0; MAX_RANK_SORT_LENGTH], [0u16; MAX_RANK_SORT_LENGTH]);
+        keys.iter_mut().zip(&*items).for_each(|(key, item)| *key = get_key(item));
+        for (chunk, chunk_items) in keys.as_chunks().0.iter().zip(unsorted.chunks(CHUNK_LENGTH)) {
+            for (&rank, &item) in count_less(&keys[..items.len()], *chunk).iter().zip(chunk_items) {
+                items[rank as usize + usize::from(tie_counts[rank as usize])] = item;
+                tie_counts[rank as usize] += 1;
+            }
+        }
+        return;
+    }
     let pack = |(item, index): (&T, u32)| i64::from(get_key(item)) << 32 | i64::from(index);
     let mut keys: Vec<i64> = items.iter().zip(0..).map(pack).collect();
     keys.sort_unstable();
-    let unsorted = items.to_vec();
     items.iter_mut().zip(keys).for_each(|(item, key)| *item = unsorted[key as u32 as usize]);
 }
 
@@ -187,6 +207,15 @@ mod tests {
         let mut items = vec![(3, 'a'), (i32::MIN, 'b'), (3, 'c'), (-1, 'd'), (i32::MAX, 'e')];
         sort_by_integer(&mut items, |item| item.0);
         assert_eq!(items.iter().map(|item| item.1).collect::<String>(), "bdace");
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(5);
+        for length in 0..2 * MAX_RANK_SORT_LENGTH {
+            let mut items =
+                Vec::from_iter((0..length).map(|index| (rng.random_range(-9..9), index)));
+            let mut expected = items.clone();
+            expected.sort_unstable();
+            sort_by_integer(&mut items, |item| item.0);
+            assert_eq!(items, expected);
+        }
     }
 
     #[test]

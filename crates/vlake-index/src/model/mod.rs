@@ -291,12 +291,20 @@ impl Model {
     }
 
     pub(crate) fn get_radius(&self, cluster: ClusterId) -> f32 {
-        let (branch, child) = self.locations[cluster as usize];
-        self.branches[branch as usize].clusters.centroids.radii[child as usize]
+        let (centroids, index) = self.locate_centroid(cluster);
+        centroids.radii[index]
     }
 
+    #[inline]
     pub(crate) fn get_centroid(&self, cluster: ClusterId) -> ScaledCode<'_> {
+        let (centroids, index) = self.locate_centroid(cluster);
+        centroids.codes.get_row(index)
+    }
+
+    /// The centroids of the branch of `cluster`, and its index among them.
+    #[inline]
+    pub(crate) fn locate_centroid(&self, cluster: ClusterId) -> (&Centroids, usize) {
         let (branch, child) = self.locations[cluster as usize];
-        self.branches[branch as usize].clusters.centroids.codes.get_row(child as usize)
+        (&self.branches[branch as usize].clusters.centroids, child as usize)
     }
 }

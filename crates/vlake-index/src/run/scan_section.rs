@@ -208,6 +208,12 @@ impl ScanSection {
     }
 }
 
+/// Replaces a `radius` of the padding by zero. Its bits may be a subnormal number, on which arithmetic is slow.
+#[inline(always)]
+pub(crate) fn select_padded_radius(radius: Bf16, is_cell: bool) -> Bf16 {
+    Bf16((u16::from_le_bytes(radius.0) * u16::from(is_cell)).to_le_bytes())
+}
+
 /// The offsets of the radii and of the cells' blocks.
 fn locate_parts(cell_count: usize, block_size_bytes: usize) -> (usize, usize) {
     let radii_start = cell_count.div_ceil(BLOCK_ROW_COUNT) * block_size_bytes;

@@ -13,7 +13,7 @@ use super::required_cells::{ClusterMargins, REQUIRED_PRIORITY};
 use super::selection::{SelectedCell, SelectedWord, Selection};
 use super::{Part, Rows};
 use crate::ScanSection;
-use crate::run::CellExtent;
+use crate::run::{CellExtent, select_padded_radius};
 use crate::search::query::Query;
 use crate::search::ranking::Node;
 use crate::search::round::{CellMask, Probe, Round, RoundResult};
@@ -187,12 +187,12 @@ impl Query<'_> {
                 };
                 let mut values = [0.0; BLOCK_ROW_COUNT];
                 for lane in 0..BLOCK_ROW_COUNT {
-                    let (score, radius) = (bounds[lane], radii[lane]);
+                    let (score, is_cell) = (bounds[lane], (lane as u32) < remaining_count);
+                    let radius = select_padded_radius(radii[lane], is_cell);
                     let priority =
                         ranking.compute_priority(Node::with_min_radius(score, radius, min_radius));
                     let is_required = mean_test.is_passed(score, radius, factors[lane]);
                     let priority = if is_required { REQUIRED_PRIORITY } else { priority };
-                    let is_cell = (lane as u32) < remaining_count;
                     values[lane] = if is_cell { priority } else { f32::NEG_INFINITY };
                     max_scores[lane] =
                         if score > max_scores[lane] { score } else { max_scores[lane] };
@@ -254,7 +254,8 @@ impl Query<'_> {
             let (scores, priorities) =
                 (&remaining_scores[..radii.len()], &remaining_priorities[..radii.len()]);
             let padded_count = radii.len().next_multiple_of(BLOCK_ROW_COUNT);
-            remaining_scores = &remaining_scores[padded_count..];
+            let padded_scores;
+            (padded_scores, remaining_scores) = remaining_scores.split_at(padded_count);
             remaining_priorities = &remaining_priorities[padded_count..];
             if probe.is_new {
                 result.work.opened_cell_count += match round.filter {
@@ -262,11 +263,8 @@ impl Query<'_> {
                     None => radii.len(),
                 } as u64;
                 if round.measures_cells {
-                    let min_radius = probe.compute_min_cell_radius();
-                    let get_node =
-                        |cell| Node::with_min_radius(scores[cell], radii[cell], min_radius);
-                    let nodes = (0..radii.len()).step_by(2).map(get_node);
-                    result.moments.add_cells(self, probe.centroid, nodes);
+                    let cells = (padded_scores, scan.get_padded_radii());
+                    result.moments.add_cells(self, probe, cells, radii.len());
                 }
             }
             let masks =

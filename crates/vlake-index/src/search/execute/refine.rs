@@ -209,7 +209,10 @@ impl<'a> Refiner<'a> {
     #[inline]
     fn prefetch_section(&self, index: u32) {
         let Some((source, row)) = self.locate_row(index) else { return };
-        match self.parts[source.part_index as usize].rows {
+        let part = &self.parts[source.part_index as usize];
+        let cluster = self.round.probes[part.probe_index].cluster;
+        prefetch_line(&self.query.model.locations[cluster as usize]);
+        match part.rows {
             Rows::Segment { refine: Refine::Resident(section), .. } => prefetch_line(section),
             Rows::Overlay { overlay, .. } => overlay.prefetch_entry_number(row),
             Rows::Segment { .. } => {}

@@ -1,10 +1,11 @@
 //! Scans a round's selected cells and its overlays, and passes the hits to the refiner.
 
-use std::cmp::Reverse;
 use std::iter;
 
 use vlake_core::{FileId, RowIdRef, record_cpu_work};
-use vlake_vector::{BLOCK_ROW_COUNT, ScanJob, Scanner, get_sort_key, prefetch_line, vectorize};
+use vlake_vector::{
+    BLOCK_ROW_COUNT, ScanJob, Scanner, get_sort_key, prefetch_line, sort_by_integer, vectorize,
+};
 
 use super::buffers::{Buffers, borrow_buffers};
 use super::cached_cells::scan_cached_cells;
@@ -219,12 +220,9 @@ fn split_nearest_first<'a, 'p>(
     jobs: &'a mut [ScanJob<'p>],
     ends: &'a [usize],
 ) -> impl Iterator<Item = &'a [ScanJob<'p>]> {
-    let (ends, mut unsplit_count) =
-        (&ends[..ends.partition_point(|&end| end < jobs.len())], jobs.len());
-    for &end in ends.iter().rev() {
-        let get_key = |job: &ScanJob<'_>| Reverse(get_sort_key(job.base_score));
-        jobs[..unsplit_count].select_nth_unstable_by_key(end, get_key);
-        unsplit_count = end;
+    let ends = &ends[..ends.partition_point(|&end| end < jobs.len())];
+    if !ends.is_empty() {
+        sort_by_integer(jobs, |job| !get_sort_key(job.base_score));
     }
     let (jobs, starts) = (&*jobs, iter::once(0).chain(ends.iter().copied()));
     starts.zip(ends.iter().copied().chain([jobs.len()])).map(|(start, end)| &jobs[start..end])

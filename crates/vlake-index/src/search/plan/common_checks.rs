@@ -8,7 +8,7 @@
 //! | Dense clusters | Near-duplicates that fill many cells | [`add_dense_clusters`] |
 //! | Cell ranks | Cells with wrong scores or heavy tails | [`super::cell_ranks`] |
 
-use vlake_vector::get_sort_key;
+use vlake_vector::{measure_values, select_greater, visit_bits};
 
 use super::findings::Findings;
 use crate::search::calibration::PROMISED_K;
@@ -26,7 +26,9 @@ const DENSE_RADIUS_RATIO: f32 = 0.25;
 /// clusters, or behind those of a scaled query.
 pub(super) fn find_nearest_cluster(query: &Query<'_>, routes: &Routes) -> Option<ClusterId> {
     let scores = &routes.get_clusters().scores;
-    let nearest = (0..scores.len()).max_by_key(|&node| get_sort_key(scores[node]));
+    let mut nearest = None;
+    let masks = select_greater(scores, measure_values(scores).max.next_down());
+    visit_bits(masks, |node| nearest = Some(node));
     nearest.filter(|_| !query.is_dot()).map(|node| routes.get_cluster_id(query.model, node as u32))
 }
 

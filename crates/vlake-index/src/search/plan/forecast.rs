@@ -4,7 +4,7 @@
 //! converts the number to a minimum priority. It assumes that the cells of every cluster are spread
 //! like those of the seed round, in units of the cluster's radius and distance.
 
-use vlake_vector::vectorize;
+use vlake_vector::{sum_lanes, vectorize};
 
 use crate::IndexOptions;
 use crate::search::cell_moments::{CellMoments, get_lift_scale};
@@ -45,19 +45,33 @@ impl Forecast {
         let (covariance, width_variance) = (product - lift * width, width_square - width * width);
         let (cluster_count, bonus) = (clusters.len(), ranking.bonus);
         let padded_count = cluster_count.next_multiple_of(LANE_COUNT);
-        let (mut means, mut inverse_scales) =
-            (vec![f32::NEG_INFINITY; padded_count], vec![1.0; padded_count]);
-        let variance_weight = get_variance_weight(query.is_dot());
-        for (index, cluster) in clusters.enumerate() {
-            let (scale, Node { score, radius }) = (get_lift_scale(query, cluster), cluster);
-            let variance = scale * scale * lift_variance
-                + 2.0 * scale * bonus * covariance
-                + bonus * bonus * width_variance;
-            // The mean of the cells is that of their cluster, whatever their lift was in the seed round.
-            means[index] = score + radius * (bonus * width - variance_weight * radius);
-            let deviation = radius * variance.max(0.0).sqrt();
-            inverse_scales[index] = LOGISTIC_DEVIATION / deviation.max(1e-20);
+        // They hold the clusters' scores and radii at first, so that the arithmetic is vectorized.
+        let (mut means, mut inverse_scales) = (vec![0.0; padded_count], vec![0.0; padded_count]);
+        for ((mean, inverse_scale), cluster) in
+            means.iter_mut().zip(&mut inverse_scales).zip(clusters)
+        {
+            (*mean, *inverse_scale) = (cluster.score, cluster.radius);
         }
+        let variance_weight = get_variance_weight(query.is_dot());
+        let pairs = means.iter_mut().zip(&mut inverse_scales);
+        vectorize(
+            #[inline(always)]
+            move || {
+                for (mean, inverse_scale) in pairs {
+                    let (score, radius) = (*mean, *inverse_scale);
+                    let scale = get_lift_scale(query, Node { score, radius });
+                    let variance = scale * scale * lift_variance
+                        + 2.0 * scale * bonus * covariance
+                        + bonus * bonus * width_variance;
+                    // The mean of the cells is that of their cluster, whatever their lift was in the seed round.
+                    *mean = score + radius * (bonus * width - variance_weight * radius);
+                    let deviation = radius * variance.max(0.0).sqrt();
+                    *inverse_scale = LOGISTIC_DEVIATION / deviation.max(1e-20);
+                }
+            },
+        );
+        means[cluster_count..].fill(f32::NEG_INFINITY);
+        inverse_scales[cluster_count..].fill(1.0);
         let IndexOptions { cluster_row_count, cell_row_count, .. } = query.model.options;
         let max_cell_count = MAX_CLUSTER_GROWTH * cluster_row_count as f32 / cell_row_count as f32;
         let cells_per_cluster = cells_per_cluster.min(max_cell_count);
@@ -84,7 +98,7 @@ impl Forecast {
                 shares
             },
         );
-        self.cells_per_cluster * shares.iter().sum::<f32>()
+        self.cells_per_cluster * sum_lanes(shares)
     }
 
     /// The priority that about `cell_count` cells exceed; minus infinity if there are no more than that.

@@ -6,10 +6,11 @@
 //! journal/bug-rare-concept-queries-lose-recall-on-embeddings.md.
 
 use vlake_core::Metric;
-use vlake_vector::compute_dot;
+use vlake_vector::{QuantizedQuery, compute_dot, compute_dot_f64};
 
-use crate::ClusterId;
+use crate::model::Centroids;
 use crate::search::query::Query;
+use crate::{ClusterId, Model};
 
 /// A query is like a cluster's rows up to this [`QueryResidual::tangent_ratio`].
 const MAX_USUAL_TANGENT_RATIO: f32 = 1.5;
@@ -38,17 +39,14 @@ impl QueryResidual {
         if metric == Metric::Cosine {
             direction.iter_mut().zip(&center).for_each(|(value, center)| *value += center);
         }
-        let mut centroid = Vec::new();
-        let measure_cluster = |cluster| {
-            centroid.clone_from(&center);
-            model.get_centroid(cluster).add_to(&mut centroid);
-            let norm = compute_dot(&centroid, &centroid).sqrt().max(f32::MIN_POSITIVE);
-            let parallel_norm = compute_dot(&direction, &centroid).max(0.0) / norm;
-            (parallel_norm, model.get_radius(cluster) / norm)
+        let Some(cluster) = find_most_parallel_cluster(model, &direction, &center, clusters) else {
+            return Self::ZERO;
         };
-        let nearest =
-            clusters.map(measure_cluster).max_by(|left, right| left.0.total_cmp(&right.0));
-        let Some((parallel_norm, row_tangent)) = nearest else { return Self::ZERO };
+        let mut centroid = center;
+        model.get_centroid(cluster).add_to(&mut centroid);
+        let norm = compute_dot(&centroid, &centroid).sqrt().max(f32::MIN_POSITIVE);
+        let parallel_norm = compute_dot(&direction, &centroid).max(0.0) / norm;
+        let row_tangent = model.get_radius(cluster) / norm;
         let orthogonal_squared_norm = compute_dot(&direction, &direction) - parallel_norm.powi(2);
         let expected_squared_norm = (parallel_norm * row_tangent).powi(2);
         let squared_norm =
@@ -58,4 +56,28 @@ impl QueryResidual {
             tangent_ratio: orthogonal_squared_norm / expected_squared_norm,
         }
     }
+}
+
+/// The one of `clusters` whose centroid plus `center` has the smallest angle to `direction`, by integer products.
+fn find_most_parallel_cluster(
+    model: &Model,
+    direction: &[f32],
+    center: &[f32],
+    clusters: impl Iterator<Item = ClusterId>,
+) -> Option<ClusterId> {
+    // Loops of their own let the cache misses of these lookups overlap.
+    let clusters = Vec::from_iter(clusters);
+    let centroids = Vec::from_iter(clusters.iter().map(|&cluster| model.locate_centroid(cluster)));
+    let center_products = [direction, center].map(|vector| compute_dot_f64(vector, center));
+    let vectors = [direction, center].map(QuantizedQuery::new);
+    let measure_centroid = |&(centroids, index): &(&Centroids, usize)| {
+        let [product, center_product] = vectors
+            .each_ref()
+            .map(|it| f64::from(it.multiply_code(centroids.codes.get_row(index))));
+        let terms = center_product + f64::from(centroids.half_squared_norms[index]);
+        let norm = (center_products[1] + 2.0 * terms).max(f64::MIN_POSITIVE).sqrt();
+        (center_products[0] + product).max(0.0) / norm
+    };
+    let pairs = centroids.iter().map(measure_centroid).zip(clusters);
+    pairs.max_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, cluster)| cluster)
 }

@@ -289,14 +289,17 @@ impl Children {
     /// Returns the scored node of a child of an opened parent.
     pub fn score_child(&mut self, scorer: &Scorer<'_>, branch: u32, index: u32) -> u32 {
         let scored_count = self.span_indexes.len() as u32;
-        let is_child = |position: Position| (position.branch, position.index) == (branch, index);
-        if let Some(node) = (0..scored_count).find(|&node| is_child(self.get_position(node))) {
-            return node;
-        }
-        let node = self.coded_families.iter().find_map(|(nodes, first)| {
+        let find_child = |nodes: Range<u32>, first: Position| {
             let node = nodes.start + index.checked_sub(first.index)?;
             (first.branch == branch && node < nodes.end).then_some(node)
-        });
+        };
+        let ends = self.spans.iter().skip(1).map(|span| span.0).chain([scored_count]);
+        let mut spans = self.spans.iter().zip(ends);
+        if let Some(node) = spans.find_map(|(&(start, first), end)| find_child(start..end, first)) {
+            return node;
+        }
+        let node =
+            self.coded_families.iter().find_map(|(nodes, first)| find_child(nodes.clone(), *first));
         self.rescore_nodes(scorer, &[node.expect("the parent is open")]);
         scored_count
     }

@@ -122,8 +122,10 @@ impl TreeRouter {
         let (model, mut nodes) = (query.model, Vec::new());
         for (cluster, excess) in outlying_clusters.iter() {
             let Some(&(branch, child)) = model.locations.get(cluster as usize) else { continue };
-            let score = compute_dot(&query.point, &model.get_centroid(cluster).decode());
-            if score + model.get_radius(cluster) + excess <= threshold {
+            let compute_score = || compute_dot(&query.point, &model.get_centroid(cluster).decode());
+            if excess.is_finite()
+                && compute_score() + model.get_radius(cluster) + excess <= threshold
+            {
                 continue;
             }
             nodes.push(descent.score_cluster(&scorer, branch, child));
