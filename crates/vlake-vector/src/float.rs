@@ -84,6 +84,7 @@ pub fn compute_scaled_squared_distance_f64(left: &[f32], right: &[f32], factors:
 }
 
 /// The dot product of `query` and `centroid + residual`.
+#[inline(always)]
 pub fn compute_decoded_dot(query: &[f32], centroid: ScaledCode, residual: ScaledCode) -> f32 {
     sum_decoded(query, centroid, residual, |query, centroid, residual| {
         query * (centroid + residual)
@@ -91,6 +92,7 @@ pub fn compute_decoded_dot(query: &[f32], centroid: ScaledCode, residual: Scaled
 }
 
 /// The squared distance between `query` and `centroid + residual`.
+#[inline(always)]
 pub fn compute_decoded_squared_distance(
     query: &[f32],
     centroid: ScaledCode,

@@ -1,7 +1,7 @@
 //! What an entry stores beyond its 8-bit code, so that its precision can follow the data.
 
 use bytemuck::cast_slice;
-use vlake_vector::{ScaledCode, vectorize};
+use vlake_vector::{DIMENSION_ALIGNMENT, ScaledCode, vectorize};
 
 /// A step of the 8-bit code is this many steps of a fine code, and of a short code.
 const FINE_STEP_COUNT: f32 = 254.0;
@@ -73,7 +73,7 @@ impl<'a> Detail<'a> {
     }
 
     /// Subtracts from `values` what a fine or short code adds to an 8-bit code with the step `scale`.
-    #[inline]
+    #[inline(always)]
     pub fn subtract_from(self, scale: f32, values: &mut [f32]) {
         match self {
             Self::None | Self::Vector(_) => {}
@@ -84,17 +84,25 @@ impl<'a> Detail<'a> {
             Self::Short(code) => vectorize(
                 #[inline(always)]
                 || {
-                    let step = scale / SHORT_STEP_COUNT;
-                    let groups = values.as_chunks_mut::<SHORT_GROUP_SIZE_BYTES>().0.chunks_mut(4);
-                    for (group, bytes) in groups.zip(code.as_chunks::<SHORT_GROUP_SIZE_BYTES>().0) {
-                        for (values, shift) in group.iter_mut().zip([0, 2, 4, 6]) {
-                            *values = std::array::from_fn(|lane| {
-                                values[lane] - step * (f32::from(bytes[lane] >> shift & 3) - 1.5)
-                            });
-                        }
+                    let groups = values.as_chunks_mut().0.iter_mut();
+                    for (group, bytes) in groups.zip(code.as_chunks().0) {
+                        *group = subtract_short_group(group, bytes, scale);
                     }
                 },
             ),
+        }
+    }
+
+    /// Writes `point` to `differences`, less what [`Self::subtract_from`] subtracts.
+    #[inline(always)]
+    pub fn write_differences(self, scale: f32, point: &[f32], differences: &mut [f32]) {
+        let Self::Short(code) = self else {
+            differences.copy_from_slice(point);
+            return self.subtract_from(scale, differences);
+        };
+        let groups = differences.as_chunks_mut().0.iter_mut().zip(point.as_chunks().0);
+        for ((differences, values), bytes) in groups.zip(code.as_chunks().0) {
+            *differences = subtract_short_group(values, bytes, scale);
         }
     }
 
@@ -116,6 +124,22 @@ impl<'a> Detail<'a> {
             }
         }
     }
+}
+
+/// As [`Detail::subtract_from`], for one group of a short code.
+#[inline(always)]
+fn subtract_short_group(
+    values: &[f32; DIMENSION_ALIGNMENT],
+    bytes: &[u8; SHORT_GROUP_SIZE_BYTES],
+    scale: f32,
+) -> [f32; DIMENSION_ALIGNMENT] {
+    let (step, mut differences) = (scale / SHORT_STEP_COUNT, *values);
+    for (values, shift) in differences.chunks_exact_mut(SHORT_GROUP_SIZE_BYTES).zip([0, 2, 4, 6]) {
+        for (value, &byte) in values.iter_mut().zip(bytes) {
+            *value -= step * ((i32::from(byte) >> shift & 3) as f32 - 1.5);
+        }
+    }
+    differences
 }
 
 #[cfg(test)]

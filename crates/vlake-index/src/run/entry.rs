@@ -84,7 +84,7 @@ impl Header {
     }
 
     /// Returns `None` if the string id is not UTF-8.
-    #[inline]
+    #[inline(always)]
     pub fn create_entry<'a>(
         &self,
         cluster: ClusterId,

@@ -6,7 +6,7 @@ use std::ops::Range;
 use vlake_core::{FileId, ReadMode, RowIdRef};
 use vlake_vector::{
     DistanceFunction, Hits, ScaledCode, compute_decoded_dot, compute_decoded_squared_distance,
-    compute_dot, compute_dot_f64, prefetch, prefetch_ends, prefetch_line,
+    compute_dot, compute_dot_f64, prefetch, prefetch_ends, prefetch_line, vectorize,
 };
 
 use super::{MissingSections, Part, Refine, Rows};
@@ -124,31 +124,41 @@ impl<'a> Refiner<'a> {
         let (mut batch, mut buffer) = (Vec::with_capacity(256), Vec::new());
         let mut located_hits = Vec::with_capacity(BURST_HIT_COUNT);
         let mut batch_size = self.round.candidate_count + EXTRA_HIT_COUNT;
-        let prefetch_count = PREFETCH_SIZE_BYTES / self.query.point.len() + 1;
         while hits.iter().len() > 0 {
             hits.take_largest(batch_size, &mut batch);
             batch.iter().for_each(|&(_, index)| self.prefetch_section(index));
             for burst in batch.chunks(BURST_HIT_COUNT) {
                 located_hits.clear();
-                located_hits.extend(burst.iter().filter_map(|&hit| self.locate_hit(hit)));
-                // See `Scanner` for why these prefetches are in a loop of their own.
-                for hit in &located_hits {
-                    prefetch_ends(hit.record);
-                    prefetch_line(&hit.centroid.code[0]);
+                for &hit in burst {
+                    located_hits.extend(self.locate_hit(hit));
                 }
-                let mut upcoming = located_hits.iter();
-                upcoming.by_ref().take(prefetch_count).for_each(LocatedHit::prefetch);
-                for hit in &located_hits {
-                    upcoming.next().inspect(|hit| hit.prefetch());
-                    self.refine_hit(hit, ReadMode::NonBlocking, &mut buffer);
-                }
+                self.refine_burst(&located_hits, ReadMode::NonBlocking, &mut buffer);
             }
-            for hit in std::mem::take(&mut self.deferred_hits) {
-                self.refine_hit(&hit, ReadMode::Blocking, &mut buffer);
-            }
+            let deferred_hits = std::mem::take(&mut self.deferred_hits);
+            self.refine_burst(&deferred_hits, ReadMode::Blocking, &mut buffer);
             hits.retain_at_least(self.get_threshold());
             batch_size *= 4;
         }
+    }
+
+    fn refine_burst(&mut self, hits: &[LocatedHit<'a>], mode: ReadMode, buffer: &mut Vec<u8>) {
+        // See `Scanner` for why these prefetches are in a loop of their own.
+        for hit in hits {
+            prefetch_ends(hit.record);
+            prefetch_line(&hit.centroid.code[0]);
+        }
+        let prefetch_count = PREFETCH_SIZE_BYTES / self.query.point.len() + 1;
+        let mut upcoming = hits.iter();
+        upcoming.by_ref().take(prefetch_count).for_each(LocatedHit::prefetch);
+        vectorize(
+            #[inline(always)]
+            || {
+                for hit in hits {
+                    upcoming.next().inspect(|hit| hit.prefetch());
+                    self.refine_hit(hit, mode, buffer);
+                }
+            },
+        );
     }
 
     pub fn finish(mut self, mut result: RoundResult) -> Result<RoundResult, MissingSections> {
@@ -197,7 +207,7 @@ impl<'a> Refiner<'a> {
     }
 
     /// Returns the hit's source and its row in the part, unless the snapshot does not cover it.
-    #[inline]
+    #[inline(always)]
     fn locate_row(&self, index: u32) -> Option<(&'a Source, usize)> {
         let (source, row) = (
             &self.sources[index as usize / MAX_CELL_ROW_COUNT],
@@ -220,7 +230,7 @@ impl<'a> Refiner<'a> {
     }
 
     /// Returns `None` if the hit cannot be a candidate. Starts to load an entry of an overlay.
-    #[inline]
+    #[inline(always)]
     fn locate_hit(&self, (bound, index): (f32, u32)) -> Option<LocatedHit<'a>> {
         let (source, row) = self.locate_row(index).filter(|_| bound >= self.get_threshold())?;
         let part = &self.parts[source.part_index as usize];
@@ -238,7 +248,7 @@ impl<'a> Refiner<'a> {
         Some(LocatedHit { bound, source, row, record: record.unwrap_or_default(), centroid })
     }
 
-    #[inline]
+    #[inline(always)]
     fn refine_hit(&mut self, hit: &LocatedHit<'a>, mode: ReadMode, buffer: &mut Vec<u8>) {
         let (LocatedHit { bound, source, row, centroid, .. }, threshold) =
             (*hit, self.get_threshold());
@@ -313,7 +323,7 @@ impl<'a> Refiner<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn compute_score(&mut self, entry: &Entry<'_>, centroid: ScaledCode<'_>) -> f64 {
         let (query, values) = (self.query, &mut self.decoded_values);
         let (point, residual) = (&query.point, entry.residual);
@@ -350,8 +360,8 @@ impl<'a> Refiner<'a> {
                 compute_decoded_dot(point, centroid, residual) - compute_dot(point, values)
             }
             detail => {
-                values.clone_from(point);
-                detail.subtract_from(residual.scale, values);
+                values.resize(point.len(), 0.0);
+                detail.write_differences(residual.scale, point, values);
                 -compute_decoded_squared_distance(values, centroid, residual) / 2.0
             }
         })

@@ -5,6 +5,8 @@
 //! measure whether that holds for this query, and else require more cells. They hardly ever do for
 //! embeddings. See journal/self-checks.md.
 
+use vlake_vector::{get_sort_key, sort_by_integer};
+
 use super::forecast::Forecast;
 use super::signals::measure_concentration;
 use crate::search::calibration::PROMISED_K;
@@ -65,7 +67,7 @@ impl CellRanks {
         }
         if let Some(forecast) = &self.forecast {
             // The median of each group of rows with similar priorities stands for the group.
-            row_priorities.sort_unstable_by(f32::total_cmp);
+            sort_by_integer(&mut row_priorities, |&priority| get_sort_key(priority));
             for group in row_priorities.chunks(row_priorities.len().div_ceil(FORECAST_ROW_COUNT)) {
                 let priority = group[group.len() / 2].midpoint(group[(group.len() - 1) / 2]);
                 let share = group.len() as f32 / row_priorities.len() as f32;
