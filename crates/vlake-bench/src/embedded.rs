@@ -97,21 +97,25 @@ pub async fn build_index(environment: &Environment, store: Arc<dyn Store>) -> Re
     let options = create_node_options(&[Role::Query, Role::Index]);
     let node = start_node(environment, store, options).await?;
     // The indexer starts by itself, unless the table is so small that an exact scan is cheaper.
-    let request_time = start + Duration::from_secs(2);
+    wait_for_generation(&node, start + Duration::from_secs(2)).await?;
+    let duration = start.elapsed();
+    node.stop().await;
+    Ok(duration)
+}
+
+/// Returns when `node` has the next generation of [`TABLE`]. Requests a rebuild if none runs after `request_time`.
+pub async fn wait_for_generation(node: &Node, request_time: Instant) -> Result<()> {
     let previous_generation = node.get_table_status(TABLE).await?.generation;
     loop {
         let status = node.get_table_status(TABLE).await?;
         if status.generation > previous_generation {
-            break;
+            return Ok(());
         }
         if status.rebuild.is_none() && Instant::now() > request_time {
             node.request_rebuild(TABLE, None).await?;
         }
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
-    let duration = start.elapsed();
-    node.stop().await;
-    Ok(duration)
 }
 
 /// A stall of the machine or a long search can cause a refusal. The wait counts as search time.

@@ -21,6 +21,11 @@ use vlake_workload::{Dataset, GroundTruth, QueryClass, RowSource, Vectors, npy};
 use crate::embedded::{self, TABLE, search_query};
 
 const FILE_SIZE_BYTES: usize = 16 << 20;
+const QUERY_CLASSES: [QueryClass; 2] = [QueryClass::InDistribution, QueryClass::CrossModal];
+/// The searches of each class that precede the rebuild of a table with --calibration-queries.
+const TRAINING_SEARCH_COUNT: usize = 256;
+/// At this interval, the recall monitor samples each of those searches without a long wait.
+const SAMPLING_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -48,7 +53,8 @@ pub struct Arguments {
     /// Skips the brute-force scan.
     #[arg(long)]
     no_recall: bool,
-    /// The last queries of each file that calibrate a new table, and that are not measured.
+    /// The last queries of each file, which are not measured. A new table is rebuilt under their searches, and then
+    /// calibrated with them.
     #[arg(long, default_value_t = 0, value_name = "COUNT")]
     calibration_queries: usize,
 }
@@ -88,6 +94,11 @@ struct BuildReport {
 
 pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
     let dataset = Arc::new(Dataset::load(&arguments.data)?);
+    ensure!(
+        !split_queries(&dataset, QUERY_CLASSES[0], arguments.calibration_queries).0.is_empty(),
+        "queries.npy has no more rows than --calibration-queries {}",
+        arguments.calibration_queries
+    );
     let temporary_directory = tempfile::tempdir()?;
     let directory = arguments.store.as_deref().unwrap_or(temporary_directory.path());
     let store = open_store(&directory.to_string_lossy(), &S3Options::default())?;
@@ -95,11 +106,14 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
         true => BuildReport::default(),
         false => {
             let thread_count = arguments.build_threads.unwrap_or(arguments.threads).get();
-            embedded::create_runtime(thread_count)?.block_on(build_table(
-                &store,
-                &dataset,
-                thread_count,
-            ))?
+            let runtime = embedded::create_runtime(thread_count)?;
+            let report = runtime.block_on(build_table(&store, &dataset, thread_count))?;
+            let sample_count = arguments.calibration_queries;
+            if sample_count > 0 {
+                let samples = QUERY_CLASSES.map(|it| split_queries(&dataset, it, sample_count).1);
+                runtime.block_on(adapt_table(&store, &samples, thread_count))?;
+            }
+            report
         }
     };
     let runtime = embedded::create_runtime(arguments.threads.get())?;
@@ -137,19 +151,8 @@ async fn search_table(
     let node = embedded::start_node(&environment, store, options).await?;
     node.wait_until_ready().await;
 
-    let is_new_table = build.build_seconds.is_some();
-    let [(queries, samples), (cross_modal_queries, cross_modal_samples)] =
-        [QueryClass::InDistribution, QueryClass::CrossModal]
-            .map(|class| split_queries(dataset, class, arguments.calibration_queries));
-    ensure!(
-        !queries.is_empty(),
-        "queries.npy has no more rows than --calibration-queries {}",
-        arguments.calibration_queries
-    );
-    if is_new_table {
-        calibrate_table(&node, &samples).await?;
-        calibrate_table(&node, &cross_modal_samples).await?;
-    }
+    let [queries, cross_modal_queries] =
+        QUERY_CLASSES.map(|class| split_queries(dataset, class, arguments.calibration_queries).0);
     let searches = measure_searches(arguments, &node, dataset, queries, &arguments.results).await?;
     let (queries, results_path) = (cross_modal_queries, &arguments.cross_modal_results);
     let cross_modal = match queries.is_empty() {
@@ -176,6 +179,32 @@ fn split_queries(dataset: &Dataset, class: QueryClass, sample_count: usize) -> (
     let queries = dataset.read_queries(class, usize::MAX);
     let measured_count = queries.nrows().saturating_sub(sample_count);
     (queries.read_rows(0..measured_count), queries.read_rows(measured_count..queries.nrows()))
+}
+
+/// Gives the table the state of one that has served `samples` for long: a generation that was trained on such
+/// searches, and their classes.
+async fn adapt_table(
+    store: &Arc<dyn Store>,
+    samples: &[Vectors],
+    thread_count: usize,
+) -> Result<()> {
+    let mut options = embedded::create_node_options(&[Role::Query, Role::Index]);
+    options.query.monitor_interval = SAMPLING_INTERVAL;
+    let environment = Environment::for_system(thread_count);
+    let node = embedded::start_node(&environment, store.clone(), options).await?;
+    node.wait_until_ready().await;
+    for index in 0..TRAINING_SEARCH_COUNT {
+        for queries in samples.iter().filter(|queries| index < queries.nrows()) {
+            search_query(&node, queries, index).await?;
+            tokio::time::sleep(2 * SAMPLING_INTERVAL).await;
+        }
+    }
+    embedded::wait_for_generation(&node, Instant::now()).await?;
+    for queries in samples {
+        calibrate_table(&node, queries).await?;
+    }
+    node.stop().await;
+    Ok(())
 }
 
 async fn calibrate_table(node: &Node, samples: &Vectors) -> Result<()> {
