@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draw the plots of docs/performance.md, with one panel or one column for each input file.
+"""Draw the plots of docs/performance.md, with panels or one column for each input file.
 
 recall    recall against queries a second, from the output of compare_static.py
 timeline  latency over time, from `vlake-bench live --report`
@@ -8,6 +8,7 @@ lifetime  cost, latency, memory and storage over the days, from `vlake-bench lif
 
 import argparse
 import json
+import math
 import statistics
 from itertools import accumulate
 from pathlib import Path
@@ -17,18 +18,27 @@ from matplotlib import pyplot, ticker
 from matplotlib.axes import Axes
 
 LATENCY_TARGET_MS = 100
+MAX_COLUMN_COUNT = 4
+
+
+def split_query_classes(report: dict[str, Any]) -> list[dict[str, Any]]:
+    """Return report once for each of its query classes."""
+    names = dict.fromkeys(point["query_class"] for point in report["indexes"][0]["points"])
+    return [{**report, "query_class": name} for name in names]
 
 
 def draw_recall(axes: Axes, report: dict[str, Any]) -> None:
     for index in report["indexes"]:
-        recalls = [point["recall"] for point in index["points"]]
-        rates = [statistics.median(point["one_core_qps"]) for point in index["points"]]
+        points = [it for it in index["points"] if it["query_class"] == report["query_class"]]
+        recalls = [point["recall"] for point in points]
+        rates = [statistics.median(point["one_core_qps"]) for point in points]
         if index["name"] == "vlake":
             axes.plot(recalls, rates, "k*", markersize=14, label="vlake, default settings")
         else:
             style = "--" if index["parameters"].get("is_graph") else "-"
             axes.plot(recalls, rates, style, marker=".", label=index["name"])
-    axes.set(title=report["data"], xlabel="recall@10", ylabel="queries/s on one core", yscale="log")
+    title = f"{report['data']}, {report['query_class']}"
+    axes.set(title=title, xlabel="recall@10", ylabel="queries/s on one core", yscale="log")
 
 
 def draw_timeline(axes: Axes, report: dict[str, Any]) -> None:
@@ -100,13 +110,18 @@ def main() -> None:
             draw_lifetime(list(column), json.loads(path.read_text()))
         figure.savefig(options.output, dpi=80)
         return
+    reports = [json.loads(path.read_text()) for path in options.reports]
     if options.kind == "recall":
-        draw_panel, shape, size = draw_recall, (1, count), (4.5 * count, 4.5)
+        reports = [part for report in reports for part in split_query_classes(report)]
+        shape = (math.ceil(len(reports) / MAX_COLUMN_COUNT), min(len(reports), MAX_COLUMN_COUNT))
+        draw_panel, size = draw_recall, (4.0 * shape[1], 4.0 * shape[0])
     else:
         draw_panel, shape, size = draw_timeline, (count, 1), (11, 3 * count)
     figure, panels = pyplot.subplots(*shape, figsize=size, squeeze=False, layout="constrained")
-    for axes, path in zip(panels.flat, options.reports, strict=True):
-        draw_panel(axes, json.loads(path.read_text()))
+    for axes in panels.flat[len(reports) :]:
+        axes.remove()
+    for axes, report in zip(panels.flat, reports, strict=False):
+        draw_panel(axes, report)
         axes.yaxis.set_major_locator(ticker.LogLocator(subs=(1, 2, 5)))
         axes.yaxis.set_major_formatter(ticker.StrMethodFormatter("{x:,g}"))
         axes.yaxis.set_minor_formatter(ticker.NullFormatter())
