@@ -9,7 +9,7 @@ use crate::id::Id;
 use crate::list::deserialize_truncated;
 use crate::{ColumnValues, MAX_COLUMN_COUNT, RowId, is_default};
 
-fn get_true() -> bool {
+pub(crate) fn get_true() -> bool {
     true
 }
 

@@ -11,6 +11,7 @@ mod list;
 mod load;
 mod operations;
 mod purge;
+mod rows;
 mod search;
 mod sync;
 mod table;
@@ -29,6 +30,7 @@ pub use operations::{
     BackupRequest, BackupResponse, ClusterStatus, Faults, LatencyProfile, NodeStatus, StoreLatency,
 };
 pub use purge::{PurgePhase, PurgeRequest, PurgeResponse, PurgeStatus, ReleasedNode, UnpurgedFile};
+pub use rows::{CountRequest, CountResponse, ScanRequest, ScanResponse};
 pub use search::{
     BatchSearchRequest, BatchSearchResponse, CalibrateRequest, CalibrateResponse, SearchPath,
     SearchRequest, SearchResponse, SearchResult, SearchStats, TakenPath,
@@ -49,6 +51,8 @@ pub use write::{
     WriteParameters, WriteResponse,
 };
 
+/// As the only element of `columns`, it stands for all columns but the vector.
+pub const ALL_COLUMNS: &str = "*";
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 /// Selects the [`IdFormat`] of a response.
 pub const ID_FORMAT_HEADER: &str = "vlake-id-format";

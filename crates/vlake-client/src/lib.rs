@@ -216,6 +216,16 @@ impl Client {
         self.connection.fetch_json(self.create_post(table, "get").json(request)).await
     }
 
+    /// Has no deadline.
+    pub async fn count_rows(&self, table: &str, request: &CountRequest) -> Result<CountResponse> {
+        self.connection.fetch_json(self.create_post(table, "count").json(request)).await
+    }
+
+    /// Returns one page.
+    pub async fn scan_rows(&self, table: &str, request: &ScanRequest) -> Result<ScanResponse> {
+        self.connection.fetch_json(self.create_post(table, "scan").json(request)).await
+    }
+
     pub async fn request_rebuild(&self, table: &str) -> Result<RebuildResponse> {
         self.connection.write(self.create_post(table, "rebuild"), None).await
     }

@@ -20,6 +20,7 @@ mod options;
 mod peer_validation;
 mod purge;
 mod registration;
+mod rows;
 mod sample;
 mod search;
 mod tables;
@@ -41,6 +42,7 @@ use vlake_core::{
     SnapshotId,
 };
 use vlake_indexer::IndexGate;
+pub use vlake_query::FoundRows;
 use vlake_query::{QueryEngine, QueryOptions};
 use vlake_storage::{LimitedStore, MemoryStore, Store, StoreClass};
 use vlake_table::{ColumnBudgets, Reader, Writer};
@@ -50,6 +52,7 @@ use crate::evictions::Evictions;
 use crate::hints::CacheWarmer;
 use crate::index_role::{IndexRole, IndexServices};
 pub use crate::options::{MemoryPlan, NodeOptions, create_request_budget};
+pub use crate::rows::ScanPage;
 use crate::search::SearchCounters;
 pub use crate::tables::describe_source;
 

@@ -18,11 +18,11 @@ use crate::{Node, Shared, run_call};
 /// An estimate for one result, with its candidates and its JSON. Its columns are reserved as they are read.
 const RESULT_SIZE_BYTES: usize = 1 << 10;
 /// Each byte of a filter can be a token, and the parser holds all tokens and the syntax tree.
-const FILTER_EXPANSION_FACTOR: usize = 128;
+pub(crate) const FILTER_EXPANSION_FACTOR: usize = 128;
 /// Smaller searches never wait behind a large one. The limit on their number bounds their memory.
 const MIN_RESERVATION_BYTES: usize = 128 << 10;
 /// Leaves a search most of its time.
-const MAX_MEMORY_WAIT: Duration = Duration::from_secs(1);
+pub(crate) const MAX_MEMORY_WAIT: Duration = Duration::from_secs(1);
 
 /// A load balancer prefers the node with the fewest requests in flight. If a refusal took less time
 /// than an answer, a slow node would attract the load of the others. See journal/slow-nodes.md.

@@ -99,6 +99,16 @@ impl QueryEngine {
         Box::pin(search::get_rows(&self.searcher, table, request, deadline, reservations)).await
     }
 
+    /// The rows at `positions`, which are live in the snapshot of `request`. Its ids are ignored.
+    pub fn locate_rows(
+        &self,
+        table: &str,
+        request: GetRequest,
+        positions: Vec<(vlake_core::FileId, u32)>,
+    ) -> search::FoundRows {
+        search::FoundRows::new(&self.searcher, table, request, positions)
+    }
+
     /// Returns when this node has loaded its share of every table, as far as its memory allows.
     /// Queries are answered meanwhile. Does not return while the store is unavailable.
     pub async fn wait_for_own_shards(&self) {

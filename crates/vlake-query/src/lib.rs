@@ -22,4 +22,4 @@ mod search;
 pub use cache::MemoryUsage;
 pub use engine::QueryEngine;
 pub use options::QueryOptions;
-pub use search::{FoundRows, GetOutput, list_filter_attributes};
+pub use search::{FoundRows, GetOutput, bind_filter_text, list_filter_attributes};

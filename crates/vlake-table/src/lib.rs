@@ -9,6 +9,7 @@
 //!
 //! docs/format/table.md specifies the stored objects.
 
+mod arrow_rows;
 mod attributes;
 mod blocks;
 mod dataset;
@@ -17,6 +18,7 @@ mod ground_truth;
 mod id_run;
 mod ids;
 mod inspect;
+mod json_arrays;
 mod json_text;
 mod lake_file;
 mod lake_table;
@@ -30,6 +32,7 @@ mod scan;
 mod schema;
 mod write;
 
+pub use arrow_rows::ArrowRowEncoder;
 pub use attributes::{ConstantColumn, create_constant_columns};
 pub use dataset::{Partition, is_dataset_file, is_directory, parse_partitions};
 pub use ground_truth::{GroundTruth, NeighborScan, TestQuery};
@@ -47,7 +50,7 @@ pub use options::TableOptions;
 pub use positions::RowPositions;
 pub use read::{
     ColumnBudgets, ColumnRead, EncodedBatch, FileSearch, Reader, RowFilter, RowStream,
-    SurveyBudget, VectorBatch,
+    SurveyBudget, VectorBatch, expand_columns,
 };
 pub use scan::{
     DistanceFunction, ExactResult, ExactSearch, LoadedFile, Residency, Selection, merge_neighbors,

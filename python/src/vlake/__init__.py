@@ -17,8 +17,7 @@ from vlake._errors import (
     UnavailableError,
     VlakeError,
 )
-from vlake._sync import SourceStatus, SyncResult
-from vlake._table import (
+from vlake._records import (
     BackupResult,
     CalibrationResult,
     ClassRecall,
@@ -28,10 +27,11 @@ from vlake._table import (
     RebuildFailure,
     RebuildProgress,
     RecallStatus,
-    Table,
     TableStatus,
     WriteResult,
 )
+from vlake._sync import SourceStatus, SyncResult
+from vlake._table import Table
 
 __all__ = [
     "BackupResult",

@@ -7,7 +7,8 @@ from typing import Literal
 
 from vlake._errors import InvalidArgumentError
 from vlake._local_node import LocalNode
-from vlake._table import Table, describe_attributes, get_table_path, parse_status
+from vlake._records import parse_status
+from vlake._table import Table, describe_attributes, get_table_path
 from vlake._transport import Transport, encode_json
 
 _URL_SCHEMES = ("http://", "https://")

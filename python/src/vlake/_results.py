@@ -34,6 +34,10 @@ def convert_results(
         arrays["query_index"] = pa.array(np.repeat(np.arange(len(row_counts)), row_counts))
     for name, data_type in field_types.items():
         arrays[name] = pa.array([row[name] for row in rows], data_type)
+    if list(columns) == ["*"]:
+        names = rows[0]["columns"] if rows else responses[0].get("column_types", {})
+        has_other_ids = any(row["columns"].get("id") != row["id"] for row in rows)
+        columns = [name for name in names if name != "id" or has_other_ids]
     for name in dict.fromkeys(columns):
         values = [row["columns"][name] for row in rows]
         array = _convert_column(values, _select_description(name, responses))

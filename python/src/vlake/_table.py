@@ -1,21 +1,33 @@
 """The calls on one table."""
 
-import base64
 import logging
 import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field, fields
-from typing import Any, TypeVar
+from typing import Any
 from urllib.parse import quote
 
 import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
 
-from vlake._arrow import Rows, convert_rows, is_scalar
+from vlake._arguments import Paths, convert_list, convert_paths, convert_queries, encode_vector
+from vlake._arrow import Rows, convert_rows
 from vlake._errors import InvalidArgumentError, StaleMetadataError, TooLargeError, VlakeError
+from vlake._records import (
+    BackupResult,
+    CalibrationResult,
+    ClassRecall,
+    LoadStatus,
+    PurgeResult,
+    PurgeStatus,
+    TableStatus,
+    WriteResult,
+    parse_record,
+    parse_status,
+)
 from vlake._results import convert_results
+from vlake._rows import scan_rows
 from vlake._sync import (
     DeltaLocation,
     IcebergLocation,
@@ -35,186 +47,10 @@ _MAX_POLL_INTERVAL_SECONDS = 1.0
 
 _LOGGER = logging.getLogger("vlake")
 
-_Paths = str | os.PathLike[str] | Iterable[str | os.PathLike[str]]
-
-
-@dataclass(frozen=True)
-class WriteResult:
-    """A write is visible in `snapshot` and in every later one.
-
-    `row_count` rows were added. It is None after `delete` and `flush`, which count no rows.
-    """
-
-    snapshot: int
-    row_count: int | None = None
-
-
-@dataclass(frozen=True)
-class LoadStatus:
-    """A write in parts that has committed `next_row` of its `row_count` rows.
-
-    `state` is "open", "aborted", or "expired" if the load has been idle for 24 hours.
-    """
-
-    key: str
-    state: str
-    upsert: bool
-    next_row: int
-    row_count: int
-
-
-@dataclass(frozen=True)
-class PurgeResult:
-    """`registered_files` maps each file that its owner must rewrite to its deleted row count."""
-
-    snapshot: int
-    rewritten_file_count: int
-    erased_row_count: int
-    registered_files: dict[str, int]
-
-
-@dataclass(frozen=True)
-class PurgeStatus:
-    """The progress of the latest purge. `waiting_nodes` are those whose caches delay a purge."""
-
-    snapshot: int | None
-    phase: str
-    waiting_nodes: list[str]
-    completed_snapshot: int | None
-
-
-@dataclass(frozen=True)
-class BackupResult:
-    """The copy has `oldest_snapshot` to `snapshot`. The counts are of what it lacked before.
-
-    The table has lost the objects at `damaged_paths`, which those snapshots do not need.
-    """
-
-    snapshot: int
-    copied_object_count: int
-    copied_size_bytes: int
-    oldest_snapshot: int = 0
-    damaged_paths: Sequence[str] = ()
-
-
-@dataclass(frozen=True)
-class RebuildProgress:
-    """A requested or running rebuild. `progress` goes from 0 to 1."""
-
-    phase: str
-    progress: float
-    remaining_seconds: float | None
-
-
-@dataclass(frozen=True)
-class RebuildFailure:
-    """Why a rebuild failed, and the snapshot that recorded it. The index nodes keep trying."""
-
-    snapshot: int
-    message: str
-
-
-@dataclass(frozen=True)
-class ClassRecall:
-    """The mean recall of one class of queries.
-
-    A class on the calibrated path has `search_share`, its share of the node's recent searches.
-    """
-
-    name: str
-    query_count: int
-    recall: float
-    search_effort: float = 0.0
-    search_share: float | None = None
-
-
-@dataclass(frozen=True)
-class CalibrationResult:
-    """The classes on the calibrated path, and the number of queries that none admits yet."""
-
-    snapshot: int
-    classes: list[ClassRecall]
-    pending_query_count: int
-
-
-@dataclass(frozen=True)
-class RecallStatus:
-    """The recall of a generation against brute force, as measured on `snapshot`."""
-
-    snapshot: int
-    meets_target: bool
-    search_effort: float
-    precision: int
-    classes: list[ClassRecall]
-
-
-@dataclass(frozen=True)
-class TableStatus:
-    """A table's settings and its newest snapshot. `row_count` includes deleted rows."""
-
-    name: str
-    dimension: int
-    metric: str
-    id_type: str
-    id_column: str
-    vector_column: str
-    retention_seconds: int
-    snapshot: int
-    oldest_snapshot: int
-    file_count: int
-    row_count: int
-    uncovered_file_count: int
-    uncovered_row_count: int
-    tombstone_count: int
-    generation: int | None
-    index_size_bytes: int
-    rebuild: RebuildProgress | None
-    rebuild_error: RebuildFailure | None = None
-    pending_row_count: int = 0
-    recall: RecallStatus | None = None
-    source: SourceStatus | None = None
-    attributes: list[str] = field(default_factory=list)
-    attribute_types: dict[str, str] = field(default_factory=dict)
-    pending_attributes: list[str] = field(default_factory=list)
-
-
-_Record = TypeVar(
-    "_Record",
-    LoadStatus,
-    WriteResult,
-    BackupResult,
-    RebuildProgress,
-    RebuildFailure,
-    ClassRecall,
-    RecallStatus,
-    SourceStatus,
-    SyncResult,
-    TableStatus,
-)
-
-
-def _parse_record(record_type: type[_Record], response: dict[str, Any]) -> _Record:
-    """Ignore the fields that a newer server adds."""
-    names = {item.name for item in fields(record_type)}
-    return record_type(**{name: value for name, value in response.items() if name in names})
-
-
-def parse_status(response: dict[str, Any]) -> TableStatus:
-    """Convert the response of the create and status calls."""
-    rebuild = response["rebuild"] and _parse_record(RebuildProgress, response["rebuild"])
-    error = response.get("rebuild_error")
-    error = error and _parse_record(RebuildFailure, error)
-    if recall := response.get("recall"):
-        classes = [_parse_record(ClassRecall, item) for item in recall["classes"]]
-        recall = _parse_record(RecallStatus, recall | {"classes": classes})
-    source = response.get("source") and _parse_record(SourceStatus, response["source"])
-    records = {"rebuild": rebuild, "rebuild_error": error, "recall": recall, "source": source}
-    return _parse_record(TableStatus, response | records)
-
 
 def describe_attributes(names: Sequence[str], types: Mapping[str, str] | None) -> dict[str, Any]:
     """Return the fields of a request that set the attributes."""
-    return {"attributes": _convert_list("attributes", names), "attribute_types": dict(types or {})}
+    return {"attributes": convert_list("attributes", names), "attribute_types": dict(types or {})}
 
 
 def get_table_path(name: str) -> str:
@@ -274,9 +110,9 @@ class Table:
 
     def add_files(
         self,
-        paths: _Paths = (),
+        paths: Paths = (),
         *,
-        remove: _Paths = (),
+        remove: Paths = (),
         defer: bool = False,
         skip_null_vectors: bool = False,
         allow_field_ids: bool = False,
@@ -293,21 +129,21 @@ class Table:
         A file whose columns all have field ids may belong to an Iceberg table, and needs
         `allow_field_ids`. All its rows are then registered.
         """
-        added, removed = _convert_paths("paths", paths), _convert_paths("remove", remove)
+        added, removed = convert_paths("paths", paths), convert_paths("remove", remove)
         writer = TableWriter(
             self._transport, self._path, defer=defer, skip_null_vectors=skip_null_vectors
         )
         response = writer.add_files(added, removed, allow_field_ids, idempotency_key)
-        return _parse_record(WriteResult, response)
+        return parse_record(WriteResult, response)
 
     def flush(self) -> WriteResult:
         """Wait until the rows of all deferred writes are visible."""
-        return _parse_record(WriteResult, TableWriter(self._transport, self._path).flush())
+        return parse_record(WriteResult, TableWriter(self._transport, self._path).flush())
 
     def list_loads(self) -> list[LoadStatus]:
         """Return the writes in parts that are running or have stopped, oldest first."""
         loads = self._transport.read(f"{self._path}/loads")["loads"]
-        return [_parse_record(LoadStatus, load) for load in loads]
+        return [parse_record(LoadStatus, load) for load in loads]
 
     def abort_load(self, key: str) -> None:
         """End the load `key`, so that none of its parts commits later. Its committed rows stay."""
@@ -323,7 +159,7 @@ class Table:
         response = self._transport.run_job(
             f"{self._path}/backup", encode_json(request), "copied_object_count"
         )
-        return _parse_record(BackupResult, response)
+        return parse_record(BackupResult, response)
 
     def activate(self, *, force: bool = False) -> int:
         """Make a backup or a copy writable, after a check that it is complete.
@@ -374,8 +210,8 @@ class Table:
             seen_snapshot,
             replaced_epoch,
         )
-        source = _parse_record(SourceStatus, response["source"])
-        return _parse_record(SyncResult, response | {"source": source})
+        source = parse_record(SourceStatus, response["source"])
+        return parse_record(SyncResult, response | {"source": source})
 
     def follow(
         self,
@@ -419,11 +255,11 @@ class Table:
         self, ids: Iterable[int] | Iterable[str], *, idempotency_key: str | None = None
     ) -> WriteResult:
         """Hide every row with one of `ids`, of which there may be up to 1,000,000."""
-        body = encode_json({"ids": _convert_list("ids", ids)})
+        body = encode_json({"ids": convert_list("ids", ids)})
         response = self._transport.write(
             f"{self._path}/delete", body, idempotency_key=idempotency_key
         )
-        return _parse_record(WriteResult, response)
+        return parse_record(WriteResult, response)
 
     def search(
         self,
@@ -451,20 +287,20 @@ class Table:
         """
         if (vectors is None) == (id is None):
             raise InvalidArgumentError("search takes either vectors or id")
-        columns = _convert_list("columns", columns)
+        columns = convert_list("columns", columns)
         request: dict[str, Any] = {"k": k, "exact": exact, "rescore": rescore, "columns": columns}
         request |= {"snapshot": snapshot} | ({} if filter is None else {"filter": filter})
         request |= {"search_path": search_path, "recall_target": recall_target}
-        matrix = None if vectors is None else _convert_queries(vectors)
+        matrix = None if vectors is None else convert_queries(vectors)
         row_counts = None
         if matrix is None or matrix.ndim == 1:
-            request |= {"id": id} if matrix is None else {"vector": _encode_vector(matrix)}
+            request |= {"id": id} if matrix is None else {"vector": encode_vector(matrix)}
             responses = [self._transport.read(f"{self._path}/search", request)]
             rows = responses[0]["results"]
         else:
             limit = _MAX_BATCH_RESULT_COUNT_WITH_COLUMNS if columns else _MAX_BATCH_RESULT_COUNT
             batch_size = min(max(limit // max(k, 1), 1), _MAX_BATCH_VECTOR_COUNT)
-            request["vectors"] = list(map(_encode_vector, matrix))
+            request["vectors"] = list(map(encode_vector, matrix))
             responses = self._read_batches("search-batch", request, "vectors", batch_size)
             results = [rows for response in responses for rows in response["results"]]
             rows, row_counts = [row for rows in results for row in rows], list(map(len, results))
@@ -483,12 +319,12 @@ class Table:
 
         Give a few thousand distinct queries of each kind, with their `k` and `filter`.
         """
-        encoded = list(map(_encode_vector, np.atleast_2d(_convert_queries(vectors))))
+        encoded = list(map(encode_vector, np.atleast_2d(convert_queries(vectors))))
         for start in range(0, max(len(encoded), 1), _MAX_BATCH_VECTOR_COUNT):
             batch = encoded[start : start + _MAX_BATCH_VECTOR_COUNT]
             request = {"vectors": batch, "k": k, "filter": filter}
             response = self._transport.read(f"{self._path}/calibrate", request)
-        classes = [_parse_record(ClassRecall, item) for item in response["classes"]]
+        classes = [parse_record(ClassRecall, item) for item in response["classes"]]
         return CalibrationResult(response["snapshot"], classes, response["pending_query_count"])
 
     def get(
@@ -504,9 +340,9 @@ class Table:
         The result has the columns `id`, `file`, `row`, `vector` and `columns`. All of it is from
         one snapshot, which its schema metadata names.
         """
-        columns = _convert_list("columns", columns)
+        columns = convert_list("columns", columns)
         request = {
-            "ids": list(dict.fromkeys(_convert_list("ids", ids))),
+            "ids": list(dict.fromkeys(convert_list("ids", ids))),
             "columns": columns,
             "snapshot": snapshot,
             "include_vectors": include_vectors,
@@ -521,6 +357,29 @@ class Table:
             columns=columns,
             responses=responses,
         )
+
+    def count_rows(self, filter: str | None = None, *, snapshot: int | None = None) -> int:
+        """Return the exact number of live rows that match `filter`, or of all live rows."""
+        request = {"filter": filter, "snapshot": snapshot}
+        return int(self._transport.read(f"{self._path}/count", request)["row_count"])
+
+    def scan(
+        self,
+        filter: str | None = None,
+        *,
+        columns: Sequence[str] = (),
+        snapshot: int | None = None,
+        include_vectors: bool = True,
+        limit: int | None = None,
+    ) -> pa.RecordBatchReader:
+        """Return a reader of the live rows that match `filter`, at most `limit` of them.
+
+        It has the columns of `get`, and fetches its batches from one snapshot as they are read.
+        `columns=["*"]` stands for all columns. DuckDB and Polars take the reader as it is.
+        """
+        request = {"filter": filter, "columns": convert_list("columns", columns)}
+        options = {"snapshot": snapshot, "include_vectors": include_vectors}
+        return scan_rows(self._transport, self._path, request | options, limit)
 
     def _read_batches(
         self, call: str, request: dict[str, Any], list_name: str, batch_size: int
@@ -670,45 +529,4 @@ class Table:
     ) -> WriteResult:
         writer = TableWriter(self._transport, self._path, **flags)
         table = convert_rows(rows, self._vector_column)
-        return _parse_record(WriteResult, writer.write_rows(call, table, self._id_column, key))
-
-
-def _convert_queries(vectors: npt.ArrayLike) -> npt.NDArray[np.float32]:
-    rows = vectors if isinstance(vectors, list | tuple) else [vectors]
-    if any(isinstance(row, np.ma.MaskedArray) and np.ma.is_masked(row) for row in rows):
-        raise InvalidArgumentError("vectors has a masked value")
-    try:
-        matrix = np.asarray(vectors)
-        if matrix.dtype == object:
-            # A pandas, Polars or Arrow column of vectors.
-            matrix = np.array(matrix.tolist())
-        matrix = np.ascontiguousarray(matrix, dtype="<f4")
-    except (TypeError, ValueError) as error:
-        raise InvalidArgumentError(f"vectors is not a vector or matrix: {error}") from error
-    if matrix.ndim > 2:
-        raise InvalidArgumentError(f"vectors has shape {matrix.shape}, but must be 1-D or 2-D")
-    return matrix
-
-
-def _encode_vector(vector: npt.NDArray[np.float32]) -> str:
-    return base64.b64encode(vector.data).decode()
-
-
-def _convert_paths(name: str, paths: _Paths) -> list[str]:
-    paths = [paths] if isinstance(paths, str | os.PathLike) else _convert_list(name, paths)
-    return [os.fspath(path) for path in paths]
-
-
-def _convert_list(name: str, values: Iterable[Any]) -> list[Any]:
-    if is_scalar(values) or not isinstance(values, Iterable):
-        raise InvalidArgumentError(f"{name} is {values!r}, but must be a list")
-    # Iterating over a dict or a data frame yields its column names.
-    if isinstance(values, Mapping) or len(getattr(values, "shape", ())) > 1:
-        raise InvalidArgumentError(
-            f"{name} is a {type(values).__name__}, but must be a list or a single column"
-        )
-    # Arrow, NumPy and pandas columns convert themselves to Python values.
-    for method_name in ("to_pylist", "tolist"):
-        if convert := getattr(values, method_name, None):
-            values = convert()
-    return list(values)
+        return parse_record(WriteResult, writer.write_rows(call, table, self._id_column, key))

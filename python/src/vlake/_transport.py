@@ -16,6 +16,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import orjson
+import pyarrow as pa
 
 from vlake._errors import (
     InvalidArgumentError,
@@ -30,6 +31,8 @@ from vlake._upload_window import UploadWindow
 
 MAX_BODY_SIZE_BYTES = 256 << 20
 
+_ARROW_STREAM_TYPE = "application/vnd.apache.arrow.stream"
+_ARROW_STREAM_END = b"\xff\xff\xff\xff\0\0\0\0"
 _RETRYABLE_STATUSES = frozenset({429, 502, 503, 504})
 # A substring search after this mapping is several times as fast as a regular expression.
 _NUMERALS_TO_ZEROS = bytes.maketrans(b"-123456789", b"0" * 10)
@@ -105,6 +108,12 @@ class Transport:
         if request is None:
             return self._call("GET", path, None, {})
         return self._call("POST", path, encode_json(request), {"Content-Type": "application/json"})
+
+    def read_arrow(self, path: str, request: object) -> pa.Table:
+        """As `read`, for a call that answers with an Arrow stream."""
+        headers = {"Content-Type": "application/json", "Accept": _ARROW_STREAM_TYPE}
+        table: pa.Table = self._call("POST", path, encode_json(request), headers)
+        return table
 
     def write(
         self,
@@ -192,6 +201,8 @@ class Transport:
                     if status < 300:
                         # `http.client` takes the end of a connection for that of the response.
                         with contextlib.suppress(ValueError):
+                            if headers.get("Accept") == _ARROW_STREAM_TYPE:
+                                return _parse_arrow(content)
                             return _parse_json(content)
                         failure = VlakeError(f"the response is cut, or not JSON: {content[:200]!r}")
                     else:
@@ -224,6 +235,12 @@ def _parse_json(content: bytes) -> Any:
         _NUMERALS_TO_ZEROS
     )
     return json.loads(content) if has_long_integer else orjson.loads(content)
+
+
+def _parse_arrow(content: bytes) -> pa.Table:
+    if not content.endswith(_ARROW_STREAM_END):
+        raise ValueError("the Arrow stream has no end marker")
+    return pa.ipc.open_stream(content).read_all()
 
 
 def _parse_error(status: int, body: bytes) -> VlakeError:

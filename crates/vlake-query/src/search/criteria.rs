@@ -125,7 +125,7 @@ impl Criteria {
 }
 
 /// The selection of a search that has the filter `text` and no columns.
-pub(crate) fn bind_filter_text(snapshot: &Snapshot, text: Option<&str>) -> Result<Selection> {
+pub fn bind_filter_text(snapshot: &Snapshot, text: Option<&str>) -> Result<Selection> {
     bind_selection(snapshot, text.map(Filter::parse).transpose()?.as_ref(), false)
 }
 

@@ -36,6 +36,21 @@ pub struct FoundRows {
 }
 
 impl FoundRows {
+    /// `request` has a snapshot, in which the rows at `positions` are live.
+    pub(crate) fn new(
+        searcher: &Arc<Searcher>,
+        table_name: &str,
+        request: GetRequest,
+        positions: Vec<(FileId, u32)>,
+    ) -> Self {
+        Self { searcher: searcher.clone(), table_name: table_name.to_owned(), request, positions }
+    }
+
+    /// The file id and the number of each row.
+    pub fn get_positions(&self) -> &[(FileId, u32)] {
+        &self.positions
+    }
+
     pub fn get_row_count(&self) -> usize {
         self.positions.len()
     }
@@ -47,6 +62,14 @@ impl FoundRows {
 
     /// The rows `indexes` of the response. The caller accounts for their memory.
     pub async fn read_rows(&self, indexes: Range<usize>) -> Result<Vec<Row>> {
+        Ok(self.read_typed_rows(indexes).await?.0)
+    }
+
+    /// As [`Self::read_rows`], with the description of the columns' types.
+    pub async fn read_typed_rows(
+        &self,
+        indexes: Range<usize>,
+    ) -> Result<(Vec<Row>, Option<ColumnValues>)> {
         let Self { searcher, table_name, request, positions } = self;
         let _permit = searcher.resources.admission.admit_query()?;
         let deadline = searcher.resources.start_call();
@@ -58,7 +81,7 @@ impl FoundRows {
         let read = async {
             let ids = read_rows(view, positions[indexes.clone()].to_vec(), read_ids).await?;
             let budget = searcher.resources.options.column_budgets.overflow.clone();
-            Ok(create_rows(context, view, request, &positions[indexes], ids, budget).await?.0)
+            create_rows(context, view, request, &positions[indexes], ids, budget).await
         };
         context.run_until_deadline(read).await
     }
@@ -87,8 +110,7 @@ pub(crate) async fn get_rows(
             Ok((response, reservation, positions)) => {
                 let snapshot = Some(response.snapshot);
                 let request = GetRequest { ids: Vec::new(), snapshot, ..request };
-                let (searcher, table_name) = (searcher.clone(), table_name.to_owned());
-                let found_rows = FoundRows { searcher, table_name, request, positions };
+                let found_rows = FoundRows::new(searcher, table_name, request, positions);
                 return Ok(GetOutput { response, reservation, found_rows });
             }
             Err(error) => {

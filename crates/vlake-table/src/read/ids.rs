@@ -119,7 +119,7 @@ impl Reader {
         Ok(stream::iter(pieces).then(read_piece).boxed())
     }
 
-    async fn map_ids<T: Send + 'static>(
+    pub(super) async fn map_ids<T: Send + 'static>(
         &self,
         file: Arc<OpenFile>,
         rows: Range<u32>,

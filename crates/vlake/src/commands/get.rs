@@ -8,7 +8,7 @@ use super::Command;
 use super::bulk::get_error_code;
 use super::delete::IdArguments;
 use super::output::{Output, format_table};
-use super::search::format_columns;
+use super::search::{format_columns, list_column_names};
 use crate::input::format_id;
 
 #[derive(Args)]
@@ -59,13 +59,17 @@ impl Command for Get {
                 break total;
             }
         };
-        output.print(&total, |GetResponse { rows, .. }| {
-            let format_row = |Row { id, file, row, columns, .. }: &Row| {
-                let cells = [format_id(id), file.to_string(), row.to_string()];
-                [&cells[..], &format_columns(columns.as_ref(), &request.columns)].concat()
-            };
-            let header = ["ID", "FILE", "ROW"].map(String::from);
-            format_table([&header[..], &request.columns].concat(), rows.iter().map(format_row))
-        })
+        output.print(&total, |GetResponse { rows, .. }| format_rows(rows, &request.columns))
     }
+}
+
+/// `columns` are those of the request.
+pub fn format_rows(rows: &[Row], columns: &[String]) -> String {
+    let names = list_column_names(columns, rows.first().and_then(|row| row.columns.as_ref()));
+    let format_row = |Row { id, file, row, columns, .. }: &Row| {
+        let cells = [format_id(id), file.to_string(), row.to_string()];
+        [&cells[..], &format_columns(columns.as_ref(), &names)].concat()
+    };
+    let header = ["ID", "FILE", "ROW"].map(String::from);
+    format_table([&header[..], &names].concat(), rows.iter().map(format_row))
 }

@@ -16,6 +16,7 @@ mod output;
 mod purge;
 mod recall;
 mod rest_catalog;
+mod scan;
 mod search;
 mod status;
 mod sync;
@@ -57,6 +58,10 @@ pub enum ClientCommand {
     Search(Invocation<search::Search>),
     /// Print the live rows with the given ids
     Get(Invocation<get::Get>),
+    /// Count the live rows that match a filter
+    Count(Invocation<scan::Count>),
+    /// Print the live rows that match a filter
+    Scan(Invocation<scan::Scan>),
     /// Show the nodes, and each table's index coverage and rebuild progress
     Status(Invocation<status::Status>),
     /// List a table's readable snapshots, newest first
@@ -96,6 +101,8 @@ impl ClientCommand {
             Self::ReleaseNode(invocation) => invocation.run().await,
             Self::Search(invocation) => invocation.run().await,
             Self::Get(invocation) => invocation.run().await,
+            Self::Count(invocation) => invocation.run().await,
+            Self::Scan(invocation) => invocation.run().await,
             Self::Status(invocation) => invocation.run().await,
             Self::Snapshots(invocation) => invocation.run().await,
             Self::Files(invocation) => invocation.run().await,

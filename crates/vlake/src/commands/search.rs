@@ -71,7 +71,6 @@ impl Command for Search {
             recall_target,
         } = self;
         let header = ["ID", "DISTANCE", "FILE", "ROW"].map(String::from);
-        let header: Vec<String> = header.into_iter().chain(columns.iter().cloned()).collect();
         let Some(path) = queries else {
             let vector = vector.unwrap_or_default().into_vec().into();
             let id = match id {
@@ -93,9 +92,10 @@ impl Command for Search {
                 recall_target,
             };
             return output.print(&client.search(&table, &request).await?, |response| {
-                let rows =
-                    response.results.iter().map(|result| format_result(result, &request.columns));
-                format_table(header, rows)
+                let values = response.results.first().and_then(|result| result.columns.as_ref());
+                let names = list_column_names(&request.columns, values);
+                let rows = response.results.iter().map(|result| format_result(result, &names));
+                format_table([&header[..], &names].concat(), rows)
             });
         };
         let vector_column = client.get_table_status(&table).await?.vector_column;
@@ -112,11 +112,13 @@ impl Command for Search {
             recall_target,
         };
         output.print(&search_all(client, &table, &vectors, &request).await?, |response| {
+            let values = response.results.iter().flatten().find_map(|it| it.columns.as_ref());
+            let names = list_column_names(&request.columns, values);
             let rows = response.results.iter().enumerate().flat_map(|(index, results)| {
-                let rows = results.iter().map(|result| format_result(result, &request.columns));
+                let rows = results.iter().map(|result| format_result(result, &names));
                 rows.map(move |cells| [vec![index.to_string()], cells].concat())
             });
-            format_table([vec!["QUERY".to_owned()], header].concat(), rows)
+            format_table([&["QUERY".to_owned()], &header[..], &names].concat(), rows)
         })
     }
 }
@@ -171,4 +173,15 @@ pub fn format_columns(values: Option<&ColumnValues>, columns: &[String]) -> Vec<
     let values = values.and_then(parse_texts).unwrap_or_default();
     let texts = columns.iter().filter_map(|name| Some(values.get(name)?.get()));
     texts.map(|text| serde_json::from_str(text).unwrap_or_else(|_| text.to_owned())).collect()
+}
+
+/// The `columns` of a request, with `*` replaced by the names in the `values` of one of its rows.
+pub fn list_column_names(columns: &[String], values: Option<&ColumnValues>) -> Vec<String> {
+    if columns != [vlake_client::ALL_COLUMNS] {
+        return columns.to_vec();
+    }
+    let parse_object = |it: &ColumnValues| {
+        serde_json::from_str::<BTreeMap<String, Box<RawValue>>>(it.get_text()).ok()
+    };
+    values.and_then(parse_object).unwrap_or_default().into_keys().collect()
 }

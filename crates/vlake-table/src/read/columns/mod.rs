@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde_json::value::RawValue;
-use vlake_api::{ColumnValues, MAX_COLUMN_COUNT};
+use vlake_api::{ALL_COLUMNS, ColumnValues, MAX_COLUMN_COUNT};
 use vlake_catalog::{ArrowType, Snapshot};
 use vlake_core::{Compute, Deadline, Error, Priority, Result, RowIdRef};
 use vlake_filter::{ID_ATTRIBUTE, Value, read_row};
@@ -64,6 +64,19 @@ impl RequestedColumn {
     }
 }
 
+/// The distinct `names`, or all columns of `snapshot` but the vector if `names` is only [`ALL_COLUMNS`].
+pub fn expand_columns(snapshot: &Snapshot, names: &[String]) -> Vec<String> {
+    let (columns, mut seen_names) = (snapshot.get_columns(), BTreeSet::new());
+    if names != [ALL_COLUMNS] {
+        return names.iter().filter(|name| seen_names.insert(*name)).cloned().collect();
+    }
+    let is_stored = |name: &&str| {
+        *name != snapshot.get_settings().vector_column
+            && columns.get_column(name).is_some_and(|it| it.arrow_type != ArrowType::Absent)
+    };
+    columns.iterate_names().filter(is_stored).map(String::from).collect()
+}
+
 impl ColumnRead {
     /// Fails if no file of `snapshot` has one of `names`. The caller reserves the buffers of
     /// requests to the store up to `max_buffer_bytes`, and everything else draws on `budgets`.
@@ -78,6 +91,12 @@ impl ColumnRead {
             return Err(Error::invalid_argument(message));
         }
         let table_columns = snapshot.get_columns();
+        if names == [ALL_COLUMNS] && !table_columns.is_complete() {
+            let message =
+                "columns is [\"*\"], but the table has not recorded all its columns: name them";
+            return Err(Error::invalid_argument(message));
+        }
+        let names = &expand_columns(snapshot, names);
         // An application may search its table before the first write.
         if table_columns.is_complete()
             && snapshot.get_row_count() > 0

@@ -91,7 +91,7 @@ impl CallKind {
         let table_and_call = parts.uri.path().strip_prefix("/v1/tables/");
         let call = table_and_call.and_then(|path| path.split_once('/')).map(|(_, call)| call);
         match call.filter(|_| parts.method == Method::POST) {
-            Some("search" | "search-batch" | "get") => Self::Search,
+            Some("search" | "search-batch" | "get" | "count" | "scan") => Self::Search,
             Some("delete") => Self::Delete,
             Some("append" | "upsert") => Self::Rows,
             _ => Self::Other,

@@ -1,5 +1,6 @@
 //! The HTTP API. A request is authorized, admitted and read in full before it is routed.
 
+mod arrow_stream;
 mod authorization;
 mod body;
 mod body_budget;
@@ -7,11 +8,15 @@ mod extract;
 mod json_strings;
 mod listener;
 mod load_routes;
+mod node_routes;
 mod numbers;
+mod read_routes;
 mod response;
 mod routes;
 mod row_stream;
 mod search;
+mod table_routes;
+mod write_routes;
 
 use std::borrow::Cow;
 use std::panic::AssertUnwindSafe;

@@ -27,8 +27,8 @@ use super::Services;
 const CHUNK_SIZE_BYTES: usize = 32 << 10;
 const ROWS_KEY: &str = r#""rows":["#;
 /// A client gets this long, and the time of the bytes at the minimum rate. Then it is disconnected.
-const SEND_TIMEOUT: Duration = Duration::from_secs(30);
-const MIN_BYTES_PER_SECOND: f64 = 1e6;
+pub const SEND_TIMEOUT: Duration = Duration::from_secs(30);
+pub const MIN_BYTES_PER_SECOND: f64 = 1e6;
 /// A client is slow once the node has waited this long for it. Other requests wait 1 s for memory.
 const MAX_HOLDING_WAIT: Duration = Duration::from_millis(200);
 const WAITER_CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -71,6 +71,21 @@ pub fn stream_rows<T: Serialize + Send + 'static>(
     ([(CONTENT_TYPE, "application/json")], body).into_response()
 }
 
+/// For a page of a response that has begun, and so can have no error status.
+pub async fn retry_page_read<T, Read: Future<Output = Result<T>>>(
+    mut read_page: impl FnMut() -> Read,
+) -> io::Result<T> {
+    for _ in 1..MAX_ATTEMPT_COUNT {
+        match read_page().await {
+            Err(error)
+                if matches!(error.kind(), ErrorKind::Overloaded | ErrorKind::Unavailable) => {}
+            result => return result.map_err(io::Error::other),
+        }
+        sleep(RETRY_DELAY).await;
+    }
+    read_page().await.map_err(io::Error::other)
+}
+
 struct RowSender<T> {
     services: Arc<Services>,
     sender: mpsc::Sender<io::Result<Bytes>>,
@@ -91,7 +106,7 @@ impl<T: Serialize> RowSender<T> {
         mut chunk: Vec<u8>,
         tail: String,
         row_count: usize,
-        read_page: ReadPage<T>,
+        mut read_page: ReadPage<T>,
     ) -> io::Result<Bytes> {
         let reserved_row_count = self.rows.len();
         for index in 0..row_count {
@@ -101,21 +116,8 @@ impl<T: Serialize> RowSender<T> {
                     Some(_) => PAGE_SIZE_BYTES * index / self.sent_bytes,
                 };
                 let indexes = index..row_count.min(index + page_row_count.max(1));
-                let mut attempt_count = 1;
-                self.rows = loop {
-                    match read_page(indexes.clone()).await {
-                        Ok(rows) => break rows.into_iter(),
-                        Err(error)
-                            if attempt_count < MAX_ATTEMPT_COUNT
-                                && matches!(
-                                    error.kind(),
-                                    ErrorKind::Overloaded | ErrorKind::Unavailable
-                                ) => {}
-                        Err(error) => return Err(io::Error::other(error)),
-                    }
-                    attempt_count += 1;
-                    sleep(RETRY_DELAY).await;
-                };
+                let read_page = &mut read_page;
+                self.rows = retry_page_read(move || read_page(indexes.clone())).await?.into_iter();
             }
             let row = self.rows.next().ok_or_else(|| io::Error::other("a page has no row"))?;
             serde_json::to_writer(&mut chunk, &row).expect("a row serializes");

@@ -1,0 +1,173 @@
+//! Finds the live rows of a snapshot that match a filter. It reads only the ids and the filter's attributes
+//! from the data files, at background priority, and needs no index.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use roaring::RoaringBitmap;
+use vlake_catalog::{DataFile, RowPosition, Snapshot};
+use vlake_core::{Deadline, FileId, Priority, Result, SnapshotId};
+use vlake_filter::{Attribute, Predicate};
+use vlake_table::{Reader, RowFilter};
+
+use crate::Node;
+use crate::legacy::FilterCheck;
+use crate::search::{FILTER_EXPANSION_FACTOR, MAX_MEMORY_WAIT};
+
+/// The records and the deletion vectors of this many files are read at once.
+const FILE_PAGE_SIZE: usize = 256;
+/// A piece is shorter where the text of its ids and attributes would exceed this.
+const PIECE_TEXT_SIZE_BYTES: usize = 4 << 20;
+
+/// How a pass divides the files into pieces, and how many it reads at once.
+#[derive(Clone, Copy)]
+pub(super) struct PassOptions {
+    pub piece_row_count: u32,
+    pub concurrent_piece_count: usize,
+}
+
+impl PassOptions {
+    pub const WHOLE_TABLE: Self = Self { piece_row_count: 1 << 17, concurrent_piece_count: 32 };
+}
+
+/// The selected rows of a range of one file's rows, which ends at `end`.
+pub(super) struct SelectedPiece {
+    pub end: RowPosition,
+    pub rows: RoaringBitmap,
+}
+
+struct OpenedFile {
+    id: FileId,
+    record: DataFile,
+    reader: Reader,
+    deleted_rows: RoaringBitmap,
+}
+
+pub(super) struct RowSelector {
+    node: Node,
+    snapshot: Snapshot,
+    filter: Option<Arc<Predicate>>,
+    /// Those that `filter` names.
+    attributes: Vec<Attribute>,
+}
+
+impl RowSelector {
+    /// `pinned_snapshot` is the one that the client has named.
+    pub async fn new(
+        node: &Node,
+        snapshot: &Snapshot,
+        filter: &Option<String>,
+        pinned_snapshot: Option<SnapshotId>,
+    ) -> Result<Self> {
+        let size_bytes =
+            filter.as_ref().map_or(0, String::len).min(vlake_filter::MAX_FILTER_SIZE_BYTES);
+        let deadline = Deadline::expire_after(MAX_MEMORY_WAIT);
+        let _memory = node.reserve_rows(size_bytes * FILTER_EXPANSION_FACTOR, deadline).await?;
+        let (bound_snapshot, text) = (snapshot.clone(), filter.clone());
+        let bind = move || vlake_query::bind_filter_text(&bound_snapshot, text.as_deref());
+        let selection =
+            node.get_environment().get_compute().run(Priority::Foreground, bind).await?;
+        let check = FilterCheck::new(filter, pinned_snapshot, true, Deadline::NONE);
+        node.check_filter_attributes(snapshot.get_table_name(), check, snapshot.get_id()).await?;
+
+        let filter = selection.get_filter().cloned();
+        let ids = filter.as_deref().map(Predicate::list_attribute_ids).unwrap_or_default();
+        let attributes = snapshot.get_attributes().iter().filter(|it| ids.contains(&it.id));
+        let attributes = attributes.cloned().collect();
+        Ok(Self { node: node.clone(), snapshot: snapshot.clone(), filter, attributes })
+    }
+
+    /// Yields the pieces from `start` on, in order.
+    pub fn stream_pieces(
+        &self,
+        start: RowPosition,
+        options: PassOptions,
+    ) -> BoxStream<'_, Result<SelectedPiece>> {
+        let file_ids = start.file_id..self.snapshot.get_next_file_id();
+        let split_file = move |file: &OpenedFile| {
+            let first_row = if file.id == start.file_id { start.row } else { 0 };
+            split_rows(file, first_row..file.record.row_count, options)
+        };
+        self.stream_selections(self.snapshot.list_visible_ranges(file_ids), options, split_file)
+    }
+
+    /// Selects from the pieces that `split_file` returns for each of `file_ids`.
+    fn stream_selections<'a>(
+        &'a self,
+        file_ids: Vec<Range<FileId>>,
+        options: PassOptions,
+        split_file: impl Fn(&OpenedFile) -> Result<Vec<Range<u32>>> + Send + 'a,
+    ) -> BoxStream<'a, Result<SelectedPiece>> {
+        let list_pieces = move |file: Result<OpenedFile>| {
+            let file = Arc::new(file?);
+            let pieces = split_file(&file)?.into_iter();
+            Result::<_>::Ok(stream::iter(pieces.map(move |rows| Ok((file.clone(), rows)))))
+        };
+        let pieces = self.stream_files(file_ids).map(list_pieces).try_flatten();
+        let selections = pieces.map_ok(|(file, rows)| self.select_piece(file, rows));
+        selections.try_buffered(options.concurrent_piece_count).boxed()
+    }
+
+    fn stream_files(&self, file_ids: Vec<Range<FileId>>) -> BoxStream<'_, Result<OpenedFile>> {
+        let split_range = |Range { start, end }: Range<FileId>| {
+            let starts = (start..end).step_by(FILE_PAGE_SIZE);
+            starts.map(move |start| start..end.min(start.saturating_add(FILE_PAGE_SIZE as FileId)))
+        };
+        let pages = Vec::from_iter(file_ids.into_iter().flat_map(split_range));
+        let open_page = move |file_ids: Range<FileId>| async move {
+            let records = self.snapshot.get_files(file_ids.clone()).await?;
+            let mut vectors = self.snapshot.get_deletion_vectors(file_ids.clone()).await?;
+            let reader =
+                self.node.create_reader(&self.snapshot).with_priority(Priority::Background);
+            let open_file = move |(id, record)| {
+                // A reader keeps the footer of its last file.
+                let reader = reader.clone().with_attributes(&self.attributes);
+                let deleted_rows = vectors.remove(&id).unwrap_or_default();
+                Ok(OpenedFile { id, record, reader, deleted_rows })
+            };
+            Result::<_>::Ok(stream::iter(file_ids.zip(records).map(open_file)))
+        };
+        stream::iter(pages).then(open_page).try_flatten().boxed()
+    }
+
+    async fn select_piece(
+        &self,
+        file: Arc<OpenedFile>,
+        piece: Range<u32>,
+    ) -> Result<SelectedPiece> {
+        let OpenedFile { id, record, reader, deleted_rows } = &*file;
+        let end = RowPosition { file_id: *id, row: piece.end };
+        let mut rows = RoaringBitmap::new();
+        rows.insert_range(piece.clone());
+        rows -= deleted_rows;
+        let has_tombstones = self.snapshot.get_tombstone_count() > 0;
+        if rows.is_empty() || self.filter.is_none() && !has_tombstones {
+            return Ok(SelectedPiece { end, rows });
+        }
+        let row_count = piece.len() as u32;
+        let size_bytes = Reader::estimate_id_read_memory_bytes(record, &piece)
+            + Reader::estimate_attribute_memory_bytes(record, &self.attributes, row_count);
+        let _buffers = self.node.shared.write_budget.reserve_background(size_bytes).await;
+        if let Some(filter) = &self.filter {
+            rows &= reader.find_matching_rows(record, piece, filter.clone()).await?;
+        }
+        if has_tombstones {
+            rows = reader.remove_hidden_rows(record, rows, self.create_row_filter(*id)).await?;
+        }
+        Ok(SelectedPiece { end, rows })
+    }
+
+    fn create_row_filter(&self, file_id: FileId) -> RowFilter {
+        let snapshot = self.snapshot.clone();
+        Arc::new(move |id, row| snapshot.is_hidden_by_tombstone(id, file_id, row))
+    }
+}
+
+fn split_rows(
+    file: &OpenedFile,
+    rows: Range<u32>,
+    options: PassOptions,
+) -> Result<Vec<Range<u32>>> {
+    file.reader.split_rows(&file.record, rows, options.piece_row_count, PIECE_TEXT_SIZE_BYTES)
+}

@@ -1,0 +1,209 @@
+//! Encodes the pages of a scan as one Arrow IPC stream.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow_array::{
+    ArrayRef, FixedSizeListArray, Float32Array, Int64Array, RecordBatch, StringArray,
+};
+use arrow_ipc::writer::StreamWriter;
+use arrow_schema::extension::{EXTENSION_TYPE_METADATA_KEY, EXTENSION_TYPE_NAME_KEY, Json};
+use arrow_schema::{ArrowError, DataType, Field, Fields, Schema, SchemaRef, TimeUnit};
+use serde_json::Value;
+use vlake_api::{Row, ScanResponse};
+use vlake_catalog::TableSettings;
+use vlake_core::{Error, IdType, Result, RowId};
+
+use crate::json_arrays::{JsonValues, build_json_array, parse_members};
+
+/// The first page decides the schema. The steps are CPU work.
+pub struct ArrowRowEncoder {
+    id_type: IdType,
+    /// `None` without vectors.
+    dimension: Option<usize>,
+    /// The index in a row's `columns` and the name of each encoded column.
+    columns: Vec<(usize, String)>,
+    includes_cursor: bool,
+    stream: Option<(SchemaRef, StreamWriter<Vec<u8>>)>,
+}
+
+impl ArrowRowEncoder {
+    /// `columns` are the distinct names of each row's values. With `includes_cursor`, the schema's metadata
+    /// has the `next_cursor` of the first page.
+    pub fn new(
+        settings: &TableSettings,
+        columns: &[String],
+        includes_vectors: bool,
+        includes_cursor: bool,
+    ) -> Self {
+        let is_id = |name: &str| name == "id" && name == settings.id_column;
+        Self {
+            id_type: settings.id_type,
+            dimension: includes_vectors.then_some(settings.dimension),
+            columns: columns.iter().cloned().enumerate().filter(|(_, it)| !is_id(it)).collect(),
+            includes_cursor,
+            stream: None,
+        }
+    }
+
+    /// Returns the next bytes of the stream, which ends if `is_last`.
+    pub fn encode_page(&mut self, page: &ScanResponse, is_last: bool) -> Result<Vec<u8>> {
+        let (mut fields, mut arrays) = self.build_fixed_columns(&page.rows);
+        let texts = page.rows.iter().flat_map(|row| &row.columns).map(|it| it.get_text());
+        let members = Vec::from_iter(texts.map(|text| parse_members(text).unwrap_or_default()));
+        let descriptions = page.column_types.as_ref().and_then(|it| it.parse().ok());
+        for (index, name) in &self.columns {
+            let values = Vec::from_iter(members.iter().map(|row| row.get(*index)?.1));
+            let candidates = match &self.stream {
+                Some((schema, _)) => vec![schema.field(fields.len()).clone()],
+                None => list_candidate_fields(descriptions.as_ref().and_then(|it| it.get(name))),
+            };
+            let (field, array) = build_column(name, candidates, &values)?;
+            let mut name = name.clone();
+            while fields.iter().any(|field| *field.name() == name) {
+                name = format!("columns.{name}");
+            }
+            fields.push(field.with_name(name));
+            arrays.push(array);
+        }
+        self.write_batch(page, fields, arrays, is_last)
+            .map_err(|error| Error::internal("cannot encode the rows as Arrow").with_source(error))
+    }
+
+    fn build_fixed_columns(&self, rows: &[Row]) -> (Vec<Field>, Vec<ArrayRef>) {
+        let ids: ArrayRef = match self.id_type {
+            IdType::Int64 => Arc::new(Int64Array::from_iter(rows.iter().map(|row| match row.id {
+                RowId::Int64(id) => Some(id),
+                RowId::String(_) => None,
+            }))),
+            IdType::String => {
+                Arc::new(StringArray::from_iter(rows.iter().map(|row| match &row.id {
+                    RowId::Int64(_) => None,
+                    RowId::String(id) => Some(id),
+                })))
+            }
+        };
+        let mut columns: Vec<(_, ArrayRef)> = vec![
+            ("id", ids),
+            ("file", Arc::new(StringArray::from_iter_values(rows.iter().map(|row| &row.file)))),
+            ("row", Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row.row.into())))),
+        ];
+        if let Some(dimension) = self.dimension {
+            let vectors = Vec::from_iter(rows.iter().filter_map(|row| row.vector.as_deref()));
+            let values = Arc::new(Float32Array::from(vectors.concat()));
+            let element = Field::new_list_field(DataType::Float32, true).into();
+            let vectors = FixedSizeListArray::new(element, dimension as i32, values, None);
+            columns.push(("vector", Arc::new(vectors)));
+        }
+        let describe =
+            |(name, it): (_, ArrayRef)| (Field::new(name, it.data_type().clone(), true), it);
+        columns.into_iter().map(describe).unzip()
+    }
+
+    fn write_batch(
+        &mut self,
+        page: &ScanResponse,
+        fields: Vec<Field>,
+        arrays: Vec<ArrayRef>,
+        is_last: bool,
+    ) -> Result<Vec<u8>, ArrowError> {
+        let (schema, writer) = match &mut self.stream {
+            Some(stream) => stream,
+            stream => {
+                let mut metadata = HashMap::from([("snapshot".into(), page.snapshot.to_string())]);
+                let cursor = page.next_cursor.clone().filter(|_| self.includes_cursor);
+                metadata.extend(cursor.map(|cursor| ("next_cursor".to_owned(), cursor)));
+                let schema = Arc::new(Schema::new_with_metadata(fields, metadata));
+                stream.insert((schema.clone(), StreamWriter::try_new(Vec::new(), &schema)?))
+            }
+        };
+        if !page.rows.is_empty() {
+            writer.write(&RecordBatch::try_new(schema.clone(), arrays)?)?;
+        }
+        if is_last {
+            writer.finish()?;
+        }
+        Ok(std::mem::take(writer.get_mut()))
+    }
+}
+
+fn build_column(
+    name: &str,
+    candidates: Vec<Field>,
+    values: &JsonValues<'_>,
+) -> Result<(Field, ArrayRef)> {
+    let build = |field| build_json_array(&field, values).map(|array| (field, array));
+    candidates.into_iter().find_map(build).ok_or_else(|| {
+        Error::invalid_argument(format!(
+            "a value of column {name:?} does not fit the Arrow type of the scan's first page: scan it \
+             as JSON"
+        ))
+    })
+}
+
+/// The described type, a finer one for files that disagree on the unit, and JSON text.
+fn list_candidate_fields(description: Option<&Value>) -> Vec<Field> {
+    let mut fields = Vec::from_iter(description.and_then(|it| parse_field("", it)));
+    if let Some(DataType::Timestamp(_, zone)) = fields.first().map(Field::data_type) {
+        fields.push(Field::new("", DataType::Timestamp(TimeUnit::Nanosecond, zone.clone()), true));
+    }
+    fields.push(Field::new("", DataType::Utf8, true).with_extension_type(Json::default()));
+    fields
+}
+
+/// `description` is one of `column_types`.
+pub(crate) fn parse_field(name: &str, description: &Value) -> Option<Field> {
+    let parse_unit = |unit: &Value| {
+        let units =
+            [TimeUnit::Second, TimeUnit::Millisecond, TimeUnit::Microsecond, TimeUnit::Nanosecond];
+        Some(units[["s", "ms", "us", "ns"].iter().position(|name| unit == name)?])
+    };
+    let data_type = if let Some(text) = description.as_str() {
+        let text = match text {
+            "bool" => "Boolean".to_owned(),
+            "string" => "Utf8".to_owned(),
+            _ => text.get(..1)?.to_uppercase() + text.get(1..)?,
+        };
+        text.replace("Uint", "UInt").parse().ok()?
+    } else if let Some(unit) = description.get("timestamp") {
+        DataType::Timestamp(parse_unit(unit)?, description["zone"].as_str().map(Into::into))
+    } else if let Some(unit) = description.get("time") {
+        match parse_unit(unit)? {
+            unit @ (TimeUnit::Second | TimeUnit::Millisecond) => DataType::Time32(unit),
+            unit => DataType::Time64(unit),
+        }
+    } else if let Some(unit) = description.get("duration") {
+        DataType::Duration(parse_unit(unit)?)
+    } else if let Some(decimal) = description.get("decimal") {
+        match serde_json::from_value(decimal.clone()).ok()? {
+            (precision @ ..=38, scale) => DataType::Decimal128(precision, scale),
+            (precision, scale) => DataType::Decimal256(precision, scale),
+        }
+    } else if let Some(element) = description.get("list") {
+        DataType::List(parse_field("item", element)?.into())
+    } else if let Some(fields) = description.get("struct") {
+        let fields = fields.as_array()?.iter().map(|it| parse_field(it[0].as_str()?, &it[1]));
+        DataType::Struct(fields.collect::<Option<Fields>>()?)
+    } else if let Some(entry) = description.get("map") {
+        let key = parse_field("key", &entry[0])?.with_nullable(false);
+        let value = parse_field("value", &entry[1])?;
+        return Some(Field::new_map(name, "entries", key, value, false, true));
+    } else {
+        return parse_extension_field(name, description);
+    };
+    Some(Field::new(name, data_type, true))
+}
+
+fn parse_extension_field(name: &str, description: &Value) -> Option<Field> {
+    let mut field = parse_field(name, description.get("storage")?)?;
+    if let (DataType::List(element), Some(size)) =
+        (field.data_type(), description["list_size"].as_i64())
+    {
+        field.set_data_type(DataType::FixedSizeList(element.clone(), size.try_into().ok()?));
+    }
+    let entries =
+        [(EXTENSION_TYPE_NAME_KEY, "extension"), (EXTENSION_TYPE_METADATA_KEY, "metadata")];
+    let entries =
+        entries.map(|(key, it)| Some((key.to_owned(), description[it].as_str()?.to_owned())));
+    Some(field.with_metadata(entries.into_iter().collect::<Option<HashMap<_, _>>>()?))
+}

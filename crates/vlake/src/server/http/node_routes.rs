@@ -1,0 +1,122 @@
+//! The handlers of the calls on a node, its store and its cluster.
+
+use std::sync::Arc;
+
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use axum::{Extension, Json};
+use serde_json::{Value, json};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+use vlake_api::*;
+
+use super::Services;
+use super::authorization::MayCommit;
+use super::extract::{JsonBody, Parameters};
+use super::response::ApiResult;
+use super::routes::{Context, Errors};
+use crate::server::telemetry;
+
+pub fn create_router() -> OpenApiRouter<Arc<Services>> {
+    OpenApiRouter::new()
+        .routes(routes!(list_store_files))
+        .routes(routes!(get_cluster_status))
+        .routes(routes!(release_node))
+        .routes(routes!(set_store_latency))
+        .routes(routes!(set_faults))
+        .routes(routes!(check_health))
+        .routes(routes!(check_readiness))
+        .routes(routes!(get_metrics))
+}
+
+/// Lists the Parquet files under a prefix of the store.
+#[utoipa::path(
+    get, path = "/v1/store/files", params(ListStoreFilesRequest),
+    responses((status = 200, description = "OK", body = StoreFileList), Errors),
+)]
+async fn list_store_files(
+    services: Context,
+    Extension(MayCommit(may_commit)): Extension<MayCommit>,
+    Parameters(request): Parameters<ListStoreFilesRequest>,
+) -> ApiResult<Json<StoreFileList>> {
+    Ok(Json(services.node.list_store_files(request, may_commit).await?))
+}
+
+/// Lists the nodes of the cluster.
+#[utoipa::path(
+    get, path = "/v1/cluster",
+    responses((status = 200, description = "OK", body = ClusterStatus), Errors),
+)]
+async fn get_cluster_status(services: Context) -> Json<ClusterStatus> {
+    Json(services.node.get_cluster_status())
+}
+
+/// Declares that a node is gone for good, so that no purge waits for its cache lease.
+#[utoipa::path(
+    post, path = "/v1/cluster/release-node",
+    request_body = ReleasedNode,
+    responses((status = 200, description = "OK", body = ReleasedNode), Errors),
+)]
+async fn release_node(
+    services: Context,
+    JsonBody(request): JsonBody<ReleasedNode>,
+) -> ApiResult<Json<ReleasedNode>> {
+    services.node.release_node(&request.node).await?;
+    Ok(Json(request))
+}
+
+/// Sets the latency that this node adds to its store calls. Needs `--allow-fault-injection`.
+#[utoipa::path(
+    put, path = "/v1/node/latency",
+    request_body = StoreLatency,
+    responses((status = 200, description = "OK", body = StoreLatency), Errors),
+)]
+async fn set_store_latency(
+    services: Context,
+    JsonBody(request): JsonBody<StoreLatency>,
+) -> ApiResult<Json<StoreLatency>> {
+    services.injector.set_store_latency(request.profile)?;
+    Ok(Json(request))
+}
+
+/// Replaces this node's injected faults. Needs `--allow-fault-injection`.
+#[utoipa::path(
+    put, path = "/v1/node/faults",
+    request_body = Faults,
+    responses((status = 200, description = "OK", body = Faults), Errors),
+)]
+async fn set_faults(
+    services: Context,
+    JsonBody(request): JsonBody<Faults>,
+) -> ApiResult<Json<Faults>> {
+    services.injector.set_faults(&request)?;
+    Ok(Json(request))
+}
+
+/// Succeeds while the process is alive.
+#[utoipa::path(
+    get, path = "/healthz", security(()),
+    responses((status = 200, description = "OK", body = Object)),
+)]
+async fn check_health() -> Json<Value> {
+    Json(json!({"status": "ok"}))
+}
+
+/// Succeeds while the node should get traffic.
+#[utoipa::path(
+    get, path = "/readyz", security(()),
+    responses((status = 200, description = "OK", body = Object), Errors),
+)]
+async fn check_readiness(services: Context) -> ApiResult<Json<Value>> {
+    services.node.check_readiness()?;
+    Ok(check_health().await)
+}
+
+/// Returns this node's metrics as Prometheus text.
+#[utoipa::path(
+    get, path = "/metrics",
+    responses((status = 200, description = "OK", body = String), Errors),
+)]
+async fn get_metrics(services: Context) -> impl IntoResponse {
+    ([(CONTENT_TYPE, "text/plain; version=0.0.4")], telemetry::render_metrics(&services.metrics))
+}

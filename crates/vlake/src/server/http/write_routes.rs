@@ -1,0 +1,150 @@
+//! The handlers of the calls that add and delete rows.
+
+use std::sync::Arc;
+
+use axum::Json;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+use vlake_api::*;
+
+use super::Services;
+use super::extract::{EmptyBody, IdempotencyKey, JsonBody, Parameters, RowWrite, Rows, TableName};
+use super::load_routes::LoadPartHeaders;
+use super::response::ApiResult;
+use super::routes::{Context, Errors, KeyHeader, TablePath};
+
+pub fn create_router() -> OpenApiRouter<Arc<Services>> {
+    OpenApiRouter::new()
+        .routes(routes!(append))
+        .routes(routes!(upsert))
+        .routes(routes!(add_files, list_files))
+        .routes(routes!(flush_writes))
+        .routes(routes!(sync_table, detach_source))
+        .routes(routes!(delete))
+}
+
+/// Commits rows as one data file.
+#[utoipa::path(
+    post, path = "/v1/tables/{table}/append", params(TablePath, KeyHeader, LoadPartHeaders, WriteParameters),
+    request_body(content(
+        ("application/vnd.apache.parquet"),
+        ("application/vnd.apache.arrow.stream"),
+        (Object = "application/json"),
+    )),
+    responses((status = 200, description = "OK", body = WriteResponse), Errors),
+)]
+async fn append(
+    services: Context,
+    TableName(table): TableName,
+    RowWrite(options): RowWrite,
+    Rows(format, content): Rows,
+) -> ApiResult<Json<WriteResponse>> {
+    Ok(Json(services.node.append(&table, format, content, options).await?))
+}
+
+/// Commits rows as one data file, and hides every older row with one of their ids.
+#[utoipa::path(
+    post, path = "/v1/tables/{table}/upsert", params(TablePath, KeyHeader, LoadPartHeaders, WriteParameters),
+    request_body(content(
+        ("application/vnd.apache.parquet"),
+        ("application/vnd.apache.arrow.stream"),
+        (Object = "application/json"),
+    )),
+    responses((status = 200, description = "OK", body = WriteResponse), Errors),
+)]
+async fn upsert(
+    services: Context,
+    TableName(table): TableName,
+    RowWrite(options): RowWrite,
+    Rows(format, content): Rows,
+) -> ApiResult<Json<WriteResponse>> {
+    Ok(Json(services.node.upsert(&table, format, content, options).await?))
+}
+
+/// Registers Parquet files of the store in place, and removes files in the same commit.
+#[utoipa::path(
+    post, path = "/v1/tables/{table}/files", params(TablePath, KeyHeader, WriteParameters),
+    request_body = AddFilesRequest,
+    responses((status = 200, description = "OK", body = WriteResponse), Errors),
+)]
+async fn add_files(
+    services: Context,
+    TableName(table): TableName,
+    RowWrite(options): RowWrite,
+    JsonBody(request): JsonBody<AddFilesRequest>,
+) -> ApiResult<Json<WriteResponse>> {
+    let mut change = vlake_table::FileChange::from_paths(request.paths, request.remove);
+    change.allows_field_ids = request.allow_field_ids;
+    Ok(Json(services.node.change_files(&table, change, options).await?))
+}
+
+/// Waits until the rows that are pending now are visible.
+#[utoipa::path(
+    post, path = "/v1/tables/{table}/flush", params(TablePath, FlushParameters),
+    responses((status = 200, description = "OK", body = FlushResponse), Errors),
+)]
+async fn flush_writes(
+    services: Context,
+    TableName(table): TableName,
+    Parameters(parameters): Parameters<FlushParameters>,
+    _: EmptyBody,
+) -> ApiResult<Json<FlushResponse>> {
+    Ok(Json(services.node.flush_selected_writes(&table, parameters).await?))
+}
+
+/// Lists a snapshot's data files and their deleted rows.
+#[utoipa::path(
+    get, path = "/v1/tables/{table}/files", params(TablePath, ListFilesRequest),
+    responses((status = 200, description = "OK", body = FileList), Errors),
+)]
+async fn list_files(
+    services: Context,
+    TableName(table): TableName,
+    Parameters(request): Parameters<ListFilesRequest>,
+) -> ApiResult<Json<FileList>> {
+    Ok(Json(services.node.list_files(&table, request).await?))
+}
+
+/// Hides every earlier row with one of the ids.
+#[utoipa::path(
+    post, path = "/v1/tables/{table}/delete", params(TablePath, KeyHeader),
+    request_body = DeleteRequest,
+    responses((status = 200, description = "OK", body = DeleteResponse), Errors),
+)]
+async fn delete(
+    services: Context,
+    TableName(table): TableName,
+    IdempotencyKey(key): IdempotencyKey,
+    JsonBody(request): JsonBody<DeleteRequest>,
+) -> ApiResult<Json<DeleteResponse>> {
+    Ok(Json(services.node.delete(&table, request.ids, key).await?))
+}
+
+/// Makes the table equal to the newest version of a Delta or an Iceberg table, in one commit.
+#[utoipa::path(
+    post, path = "/v1/tables/{table}/sync", params(TablePath, KeyHeader),
+    request_body = SyncRequest,
+    responses((status = 200, description = "OK", body = SyncResponse), Errors),
+)]
+async fn sync_table(
+    services: Context,
+    TableName(table): TableName,
+    IdempotencyKey(key): IdempotencyKey,
+    JsonBody(request): JsonBody<SyncRequest>,
+) -> ApiResult<Json<SyncResponse>> {
+    Ok(Json(services.synchronizer.sync_table(&table, request, key).await?))
+}
+
+/// Ends the following of a Delta or an Iceberg table. The table keeps its rows, and accepts writes again.
+#[utoipa::path(
+    delete, path = "/v1/tables/{table}/sync", params(TablePath, KeyHeader),
+    responses((status = 200, description = "OK", body = TableStatus), Errors),
+)]
+async fn detach_source(
+    services: Context,
+    TableName(table): TableName,
+    IdempotencyKey(key): IdempotencyKey,
+    _: EmptyBody,
+) -> ApiResult<Json<TableStatus>> {
+    Ok(Json(services.synchronizer.detach_source(&table, key).await?))
+}
