@@ -14,8 +14,9 @@ use crate::search::query::Query;
 use crate::search::round::Round;
 
 /// Few of a stratum's samples lie among deleted or excluded rows, where the rows that earlier searches have missed stay
-/// behind. Such rows raise the effort up to this factor, on top of what the rank rule adds for them.
-const MAX_HIDDEN_EFFORT_FACTOR: f32 = 1.6;
+/// behind. The rank rule allows for many such rows. The first ones raise the work faster, up to this factor, because a
+/// calibrated search has no slack.
+const MAX_HIDDEN_WORK_FACTOR: f32 = 3.0;
 
 /// What a search needs to take the calibrated path.
 #[derive(Clone)]
@@ -84,8 +85,12 @@ impl Search<'_> {
 
     /// Gives the rank rule the base effort, raised for the hidden rows that the search has met so far.
     pub(super) fn update_effort(&mut self) {
-        let factor = (1.0 + self.estimate_hidden_ratio()).powf(HIDDEN_EXPONENT);
-        let effort = factor.min(MAX_HIDDEN_EFFORT_FACTOR) * self.base_effort;
+        let rule = &self.attempt.rule;
+        let work_factor = (1.0 + self.estimate_hidden_ratio()).powf(HIDDEN_EXPONENT);
+        let rule_factor =
+            rule.compute_hidden_factor(self.count_hidden_rows() as f32 / rule.k as f32);
+        let effort =
+            self.base_effort * (work_factor.min(MAX_HIDDEN_WORK_FACTOR) / rule_factor).max(1.0);
         self.attempt.rule.effort = ByDistribution(effort, effort);
     }
 
@@ -94,6 +99,10 @@ impl Search<'_> {
         let (pending, Membership { class, .. }) =
             (self.pending_admission.take()?, self.get_membership()?);
         let PendingAdmission { path, vector, vector_score, .. } = &pending;
+        // Deleted neighbors make any query look unusual, and have raised its effort already. A filter's features count.
+        if self.options.filter.is_none() && self.count_hidden_rows() >= self.attempt.rule.k {
+            return None;
+        }
         let score =
             path.classes.classes[class].score_features(&self.attempt.features).max(*vector_score);
         let Some(Admission { membership, effort }) =

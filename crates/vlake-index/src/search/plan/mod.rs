@@ -56,7 +56,7 @@ use crate::{ClusterId, IndexOptions, Membership, SearchFeatures};
 const NEGLIGIBLE_GROWTH: f32 = 0.12;
 /// A round reports this many to twice as many of its cells, from which ranks are estimated.
 const SAMPLED_CELL_COUNT: f32 = 128.0;
-/// For the targets, this many rows that a filter singles out count as one deleted row. The scan bound counts them
+/// For conservative targets, this many rows that a filter singles out count as one deleted row. The scan bound counts them
 /// all. See journal/bug-not-in-paging-loses-recall.md.
 const EXCLUDED_ROWS_PER_DELETED_ROW: usize = 5;
 /// The targets grow by this factor for each round that ends with fewer than `k` live rows.
@@ -297,8 +297,9 @@ impl<'a> Search<'a> {
 
     /// The rows that are nearer than the k-th, and that are deleted or that the filter singles out.
     fn count_hidden_rows(&self) -> usize {
-        self.attempt.findings.hidden_keys.len()
-            + self.filter_state.excluded_row_count / EXCLUDED_ROWS_PER_DELETED_ROW
+        let divisor =
+            if self.path == SearchPath::Conservative { EXCLUDED_ROWS_PER_DELETED_ROW } else { 1 };
+        self.attempt.findings.hidden_keys.len() + self.filter_state.excluded_row_count / divisor
     }
 
     /// An estimate of all rows that are nearer than the k-th and that are deleted or singled out, per `k`.

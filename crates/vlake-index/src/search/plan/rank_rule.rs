@@ -66,8 +66,7 @@ impl RankRule<'_> {
         let initial_count =
             self.interpolate(level.initial) * (self.cluster_count * node_share).powf(size_exponent);
         let flatness_weight = 1.0 - (1.0 - parameters.out_of_distribution_flatness_weight) * score;
-        let hidden_factor =
-            (1.0 + rows.hidden_ratio / parameters.hidden_rows_per_effort).powf(HIDDEN_EXPONENT);
+        let hidden_factor = self.compute_hidden_factor(rows.hidden_ratio);
         let FilterRule { rank_multiple, sparse_rank_multiple, .. } = parameters.filter;
         let min_multiple =
             f32::max(matches.skew * rank_multiple, matches.sparsity * sparse_rank_multiple);
@@ -79,6 +78,11 @@ impl RankRule<'_> {
             * rows.flatness.powf(level.flatness_exponent * flatness_weight)
             * self.probe_expansion_factor
             / node_share
+    }
+
+    /// The factor on the effort if `hidden_ratio` times k deleted rows are nearer than the k-th.
+    pub fn compute_hidden_factor(&self, hidden_ratio: f32) -> f32 {
+        (1.0 + hidden_ratio / self.parameters.hidden_rows_per_effort).powf(HIDDEN_EXPONENT)
     }
 
     /// The share by which a target must exceed the work so far for a further round. `hidden_count` includes the
