@@ -16,6 +16,6 @@ not extreme by their distance. So half of the extreme rows are those that score 
 At 512 dimensions they gave 0.69, because the offset lay outside the scan space. A row's bound now includes its gain there along its cluster's centroid, as it did under the other metrics.
 Runs that an earlier version has written keep their shorter list and their bounds until the next rebuild.
 
-**Cost.** A table whose norms vary by more than about a tenth has a full list. Every search of such a table opens all clusters, about 1 µs each at 64 dimensions, and calls every owner. If the long rows were deleted, a rebuild ends that.
+**Cost.** The list now has 256 clusters, for the [calibrated path](search-paths.md). A table whose norms vary by more than about a tenth has 16 or more. Every conservative search of such a table opens all clusters, about 1 µs each at 64 dimensions, and calls every owner. If the long rows were deleted, a rebuild ends that.
 
 **Tests.** `dot_search_finds_long_rows_in_more_clusters_than_the_generation_lists` and `dot_search_finds_slightly_longer_rows_among_rows_with_a_large_offset` in `vlake-index`.

@@ -9,4 +9,4 @@
 - **No fix was tried.** The curves could be measured again when the table has grown, or the audits could raise the effort before they disable a stratum.
 - **Test.** `queries_on_a_new_topic_keep_their_recall_when_its_rows_arrive` in `vlake-node`, an expected failure.
 
-**Fix.** The classes are measured again after 2% of growth, and searches are conservative from 5% until that is done. The audits also have a window of 1,024. Its test is no longer an expected failure.
+**Fix.** The classes are measured again after 2% of growth, and searches get more effort until that is done. At first they were conservative from 5% on, which is linear. The audits also have a window of 1,024. Its test is no longer an expected failure.

@@ -8,4 +8,4 @@
 - **No fix was tried.** A search that excludes ids could stay conservative, or get classes of its own.
 - **Test.** `pages_that_exclude_earlier_results_keep_their_recall` in `vlake-node`, an expected failure.
 
-**Fix.** A filter that excludes several single values takes the conservative path. Its test is no longer an expected failure.
+**Fix.** Excluded ids and values count as deleted rows, and raise a calibrated search's effort. At first such filters took the conservative path, which is linear. Its test is no longer an expected failure.

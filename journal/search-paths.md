@@ -103,16 +103,74 @@ From 60,000 to 600,000 rows, the scanned rows grow by 1.34 (stored-like) and 2.5
 - **`stats` now has fields that are not numbers.** The reproductions of [the emptied table's low recall](bug-low-recall-after-rebuild-of-emptied-table.md) and of the missing rebuild
   after all files were replaced average all of them, and so stop with a type error. Copies that skip those fields pass.
 
+## Step 3: the policy's share of the cost
+
+All figures of this section are single runs on 4 cores of a machine that was otherwise saturated, so counts are exact and times vary by about 15%.
+
+**Where the time went** (live job, 10M x 64, two cores for the query node). Searches had 76% of the node's CPU time, background threads 17% (the monitor, audits, measurements and the next generation), and wide rounds 7%.
+A search opened 184 clusters and scanned 54,000 rows, where the best effort needs about 29,000 on 16M rows. So the excess was in the effort, and not in the checks.
+
+**The common checks cost little.** In process, each class had the effort for a recall of 0.965. Cells are clusters/scanned rows/modeled µs, and the mix has a fifth cross-modal.
+
+| Change | 16M x 64, stored-like | Cross-modal | Mix | 1.5M x 768, stored-like | Cross-modal | Mix |
+| --- | --- | --- | --- | --- | --- | --- |
+| None (efforts 0.27, 0.55; 0.88, 0.50) | 64/12.5k/177 | 525/96k/1,212 | 384 | 92/40k/514 | 233/66k/1,056 | 622 |
+| No extreme rows | 66/12.7k/180 | 545/106k/1,283 | 401 | 92/40k/514 | 244/73k/1,116 | 634 |
+| No scan of the nearest cluster | 65/10.6k/167 | 534/98k/1,228 | 379 | 94/38k/493 | 240/67k/1,064 | 607 |
+| No check of the cell ranks | 67/12.5k/180 | 525/96k/1,214 | 387 | 90/38k/501 | 236/68k/1,076 | 616 |
+| None of these, and no cell means | 68/10.8k/171 | 552/106k/1,285 | 394 | 92/37k/485 | 251/74k/1,130 | 614 |
+| Clusters grow as effort^0.75, not 0.55 | 54/12.1k/169 | 471/92k/1,155 | 366 | 91/40k/514 | 223/72k/1,104 | 632 |
+| Bound of 2.0 and 1.6 deviations | 63/12.4k/170 | 535/101k/1,201 | 376 | 92/40k/504 | 239/69k/1,024 | 608 |
+| Bound of 2.7 and 2.2 | 65/12.5k/187 | 526/96k/1,302 | 410 | 93/40k/538 | 231/66k/1,160 | 663 |
+| Seed round scaled by effort^0.4 | 70/12.3k/179 | 530/96k/1,214 | 386 | 93/40k/512 | 242/68k/1,068 | 623 |
+| Further round from 1.6 times the work | 71/12.7k/182 | 612/96k/1,270 | 400 | 108/35k/484 | 260/67k/1,081 | 603 |
+| Targets proportional to the rank | 64/12.4k/178 | 569/103k/1,282 | 399 | 101/44k/552 | 256/70k/1,100 | 662 |
+
+I had expected the prototype's factor of 1.4 for the checks. That was at equal effort: at equal recall they return most of their work as recall. The model omits their own arithmetic, and the clock showed up to 15% for all of
+them, which is its noise. They stay. Twelve more variations were within 6%, so the optimum is flat, and `StopParameters::CALIBRATED` differs in three values.
+
+| Change | Gain by itself |
+| --- | --- |
+| Curves begin at an effort of 0.125, not 0.35 | Stored-like queries on 16M x 64 need 0.27, and less with better cells |
+| Deleted neighbors raise the work once, to at most three times or what the rank rule gives. Before, they doubled an effort of at least 1 on top of that, and moved the query to an outer stratum or out of all | Sixteen loops that delete their results scanned 89,000 rows a search with a first form of this rule, and 56,000 with the last, at a recall of 0.993. A limit of twice the work gave 0.961 on the fourth page of a paging client, and falling |
+| The monitor skips calibrated queries, gets no initial 8% on a table with classes, and has a wide reference above a million rows | Its reference searches refined most of the table. On a billion rows each would have read the whole disk cache |
+| The calibration of the conservative path is bounded by estimated CPU time on a table with classes | 11.8 to 1.5 s for loading and calibrating each generation of 10M rows |
+| A stratum is enabled on 80 queries, with two standard errors | At 1,400 searches a second, both classes had two strata after 23 s, not 56 s |
+| The whitening matrix is stored in triangular bands | 344 KB a search at 768 dimensions, not 590 KB |
+| All but the second, on the live job | 54,000 to 40,000 scanned rows, and 184 to 156 clusters, at a recall of 0.976 |
+
+**A covariance of fewer queries failed.** A class at 768 dimensions waits for 1,536 queries. With 768 of them, the Mahalanobis test at 99% admitted 67% of the real captions with a random concept of weight 0.35, with 512 it admitted 90%, and with
+1,536 none. So a minor kind of traffic is learned late: a fifth of the real images form a group of their own, which 4,500 sample queries did not fill.
+
+## Step 4: learning on a very large table
+
+| Option for the true neighbors of 224 cross-modal queries on 1 billion rows | Estimated CPU time | Verdict |
+| --- | --- | --- |
+| A conservative search for each, at twice the effort | 500 s | It was the design |
+| One shared pass over the scan codes | 430 s, at the prototype's 1.9 ns a row and query | The scan is compute-bound. It also needs a new protocol among the owners |
+| The rebuild's exact pass | None | It has only queries from before the build, and takes as long as a rebuild |
+| A wide reference for each, and a conservative search for 16 | 25 s and 18 s | Chosen. Only the 16 are linear |
+
+The miss rate falls about as effort^-1.33, so at 20 to 40 times a class's effort the reference misses under 0.1% of the neighbors that ranks can find. What ranks cannot find, the 16 conservative searches show if it is common, and the audits otherwise.
+
+Other changes: refused searches are sampled, because few complete in an overload. A measurement runs as many searches at once as a calibration does, up to 128, and the audits' budget grows with the nodes.
+
+## Step 5: searches that stayed linear
+
+| Kind | Now |
+| --- | --- |
+| A table that has grown by 5% | More effort until it is measured again. 15% rows of a new topic had 0.991 |
+| `id NOT IN` | Its ids count as deleted rows, in the classes without a filter |
+| Filters of over 2,048 bytes | All use the classes, and those up to 32,768 bytes teach them |
+| A far more selective filter than the class has seen | Its features lay beyond any stratum that could be added. A *detached* stratum now takes such a range, for usual vectors only |
+| `dot` with 16 or more outlying clusters | The list has 256 clusters, which a calibrated search opens. Their extreme rows and overlays have the long rows, so no list of rows had to pass through deltas, folds and shards. 60 appended rows of 2.5 times the norm had 0.979 |
+| A burst | Each coordinator tests a stratum's share after each 48 of its searches, and reports at once. Before, the calibrating node compared whole seconds, after three of them |
+
+With `VLAKE_RECALL_LEARNED=1`, the recall tests run on tables that have learned ordinary traffic. Of 513 sets of queries, 220 were mostly calibrated. One was below 0.95: 100 foreign queries under `dot` had 0.93.
+
 ## What remains
 
-1. The missing 29% of the speed. It is not profiled. Candidates: the 0.1 to 0.2% conservative searches of 40 ms, the common checks (1.4x in the prototype), measuring all samples for each
-   generation (35 s on a saturated node, which delays the publication), and the monitor, whose reference searches have 16 times the effort and measure only the conservative path.
-2. Not measured: 3M x 768, real embeddings, peaks held for 60 s, the cost of filters and of a large `k`, a sharded table's speed, and the others' p99 beside costly searches.
-3. The recall tests and scripts do not run in a second mode with all strata enabled. Only rare concepts at 192 dimensions have such a test.
-4. A burst that resembles a first stratum is found only by audits, in minutes, and not within 500 searches. The burst test has a unit test alone.
-5. Under `dot`, runs do not list their longest rows, so a table with a full list of outlying clusters stays linear. In the prototype, a list of 2,048 rows raised 0.854 to 0.997.
-6. Ground truth costs 224 conservative searches for each stratum, again after each 2% of growth. At billions of rows it needs one shared pass. A table that grows by 5% faster than it is measured stays conservative.
-7. A purge drops the classes. They could serve until new ones are learned. Classes are never retired, and an outer stratum's curve only falls from one measurement to the next.
-8. The CPU share counts searches on their coordinator, so it is too weak for a sharded table. Learning starts for a whole table, not for each stratum by its cost.
-9. Classes and their fit [reserve no memory](bug-query-classes-exceed-memory-limit.md).
-10. The conservative path still has all its constants, including the three checks that no test needs. A search near 200,000 copies of a vector is still slow.
+1. A burst whose outlier scores are those of the first stratum is found only by audits, in seconds to minutes, and not within 500 searches.
+2. A purge drops the classes. They could serve until new ones are learned. Classes are never retired, and an outer stratum's curve only falls from one measurement to the next.
+3. Learning starts for a whole table, not for each stratum by its cost.
+4. The conservative path still has most of its constants.
