@@ -91,6 +91,12 @@ impl IndexView {
         self.snapshot.get_build().map(|build| build.id)
     }
 
+    pub(super) fn is_pending_fold_of(&self, head: &Self) -> bool {
+        self.is_pending
+            && Arc::ptr_eq(&self.model, &head.model)
+            && self.generation.fold_round == head.generation.fold_round
+    }
+
     /// Makes queries see a change of residency, and frees the sections that it dropped.
     pub fn reset_resolved_shards(&self) {
         self.resolved.store(Arc::new(vec![OnceLock::new(); self.slots.len()]));

@@ -17,7 +17,15 @@ pub(super) async fn load_grant(cache: &Cache, context: &Context<'_>, load: &Load
     if grant.level >= Level::Overlays
         && (loaded.level < Level::Overlays || grant.has_entries && !loaded.has_entries)
     {
-        demand.index.load_resident_overlays(context, demand.shard, *overlay_bytes).await?;
+        // The view of a pending fold lacks the later deltas, whose entries must come out of this grant too.
+        let head = demand.table.get_head_view(cache).and_then(|view| view.index.clone());
+        let generation = &head
+            .as_ref()
+            .filter(|head| demand.index.is_pending_fold_of(head))
+            .unwrap_or(&demand.index)
+            .generation;
+        let deltas = generation.get_shard_deltas(demand.shard);
+        demand.index.load_resident_overlays(context, demand.shard, deltas, *overlay_bytes).await?;
         demand.table.reset_resolved_shards();
         // Deltas may have been published meanwhile.
         if let Some(index) = demand.table.get_head_view(cache).and_then(|view| view.index.clone()) {

@@ -207,6 +207,9 @@ async fn run_load(cache: &Cache, context: &Context<'_>, load: Load) -> usize {
         tracing::warn!(table, shard, %error, "could not load a shard");
         demand.get_slot().history.lock().failed_at = Some(Instant::now());
         demand.table.report_index_error(context.resources, &demand.index, &error);
+    } else if demand.get_slot().get().is_some_and(|shard| !shard.get_grant().includes(load.grant)) {
+        // It has run out of memory. Without the delay of a failure, the planner would repeat it without end.
+        demand.get_slot().history.lock().failed_at = Some(Instant::now());
     }
     get_slot_id(demand.get_slot())
 }

@@ -91,12 +91,13 @@ impl IndexView {
         Ok(Arc::new(Shard { overlays: load.await?, ..Shard::clone(&shard) }))
     }
 
-    /// Builds the overlays of a shard from all its deltas, and makes them resident. The entries stay
+    /// Builds the overlays of a shard from `deltas`, and makes them resident. The entries stay
     /// in memory if the planner has granted `size_bytes` for both.
     pub(in crate::cache) async fn load_resident_overlays(
         &self,
         context: &Context<'_>,
         index: usize,
+        deltas: &[DeltaRun],
         size_bytes: Option<u64>,
     ) -> Result<()> {
         let model = self.load_model(context).await?;
@@ -106,7 +107,6 @@ impl IndexView {
         if size_bytes.is_none() {
             overlays.entries.release_pages();
         }
-        let deltas = self.generation.get_shard_deltas(index);
         let destination = Destination::Slot { granted_bytes: size_bytes.unwrap_or(0) };
         let overlays = Arc::new(self.append_deltas(context, overlays, deltas, destination).await?);
         self.slots[index]
