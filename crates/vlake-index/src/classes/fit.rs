@@ -33,6 +33,9 @@ const MIN_FEATURE_UNIT: f32 = 0.05;
 
 /// Two means are far apart from this squared distance on, relative to the variance around them.
 const MIN_SEPARATION: f32 = 0.2;
+/// A group is split only at this multiple of it. Otherwise one part could become a class while the other, in a later
+/// test, is not far from it, and an outer stratum would hold far more than its share.
+const SPLIT_SEPARATION_FACTOR: f32 = 1.5;
 /// The mean of fewer queries is too uncertain for that test.
 const MIN_GROUP_SIZE: usize = 24;
 const SPLIT_ITERATION_COUNT: usize = 4;
@@ -78,7 +81,8 @@ impl Group {
             }
             let [first, second] = parts.map(|members| Self::new(observations, members));
             if iteration == SPLIT_ITERATION_COUNT {
-                if !are_far_apart(&first.mean, &second.mean, first.variance.max(second.variance)) {
+                let variance = SPLIT_SEPARATION_FACTOR * first.variance.max(second.variance);
+                if !are_far_apart(&first.mean, &second.mean, variance) {
                     break;
                 }
                 return [first, second].into_iter().flat_map(|it| it.split(observations)).collect();
