@@ -9,4 +9,4 @@
 
 **State.** No fix has been tried. A narrower scan bound would save reads, but costs recall.
 
-**Test.** `reads_of_entries_from_the_store_grow_by_a_factor_below_3` in `vlake-query` is the original limit, as an expected failure. The test with 3.5 stays, so that the factor cannot grow unnoticed.
+**Test.** `reads_of_entries_from_the_store_grow_by_a_factor_below_2` in `vlake-query` is an expected failure. It had the original limit of 3 until [other cells](cell-assignment.md) moved the factor to 2.99, which fixed nothing. The test with 3.5 stays, so that the factor cannot grow unnoticed.

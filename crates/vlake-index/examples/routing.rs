@@ -120,7 +120,7 @@ fn report_assignment(model: &Model, rows: &Vectors) {
     for row_count in ASSIGNED_ROW_COUNTS {
         let measure = |values: &[f32]| {
             let start = Instant::now();
-            let (entries, error_sum) = encode_rows(model, values, 0);
+            let (entries, error_sum) = encode_rows(model, None, values, 0);
             [entries.len() as f64, start.elapsed().as_secs_f64(), error_sum]
         };
         let batches = values.par_chunks(row_count * model.get_dimension()).take(4 * thread_count);

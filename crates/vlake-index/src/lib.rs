@@ -25,7 +25,10 @@ pub use classes::{
     MeasuredQuery, Membership, Observation, RecallCurve, SearchFeatures, SearchKind, Stratum,
     TrafficClass, TrafficClasses, normalize_query,
 };
-pub use model::{Branch, IndexOptions, MAX_PRECISION, Model, ShardMap, SourceRow, Transform};
+pub use model::{
+    Branch, CellMap, CellMapPart, IndexOptions, MAX_PRECISION, Model, ShardMap, SourceRow,
+    Transform,
+};
 pub use run::{
     AttributeTable, BlockDirectory, BlockInfo, BlockWriter, ColumnInfo, Entries, Entry,
     EntryReader, GroupInfo, Overlay, RefineSection, ScanSection, SectionKind, Segment,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use tokio::sync::{Mutex, Semaphore, watch};
 use tokio::time::{sleep, timeout};
-use vlake_catalog::{Catalog, ObjectRef, Operation, Snapshot, Table};
+use vlake_catalog::{Catalog, Generation, ObjectRef, Operation, Snapshot, Table};
 use vlake_cluster::{Address, Cluster, Role, View};
 use vlake_core::{Environment, Error, ErrorKind, Result};
 use vlake_index::Model;
@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::models::ModelCache;
 use crate::rebuild::request_repair;
 use crate::resources::ResourcePool;
-use crate::run::read_model;
+use crate::run::{Encoder, read_cell_map, read_model};
 use crate::{IndexObserver, IndexerOptions};
 
 /// Conditions that depend on time, such as a tombstone's age, are checked this often.
@@ -171,6 +171,28 @@ impl Context {
         Ok(model)
     }
 
+    /// Returns the model and the cell map of `generation`, which is the current one. A damaged cell map
+    /// requests a rebuild, and rows go to their nearest clusters until then.
+    pub async fn get_encoder(&self, generation: &Generation) -> Result<Encoder> {
+        let (node, model) = (&self.node, self.get_model(&generation.model).await?);
+        let Some(object) = &generation.cell_map else {
+            return Ok(Encoder { model, cell_map: None });
+        };
+        if let Some(cell_map) = node.models.get_cell_map(&generation.model) {
+            return Ok(Encoder { model, cell_map });
+        }
+        let cell_map = read_cell_map(&node.environment, &*node.store, &model, object).await;
+        let cell_map = match self.check_damage(cell_map, std::slice::from_ref(&object.path)).await {
+            Err(error) if is_damaged_or_unreadable(&error) => {
+                tracing::warn!(table = self.table.get_name(), %error, "cannot read the cell map");
+                None
+            }
+            outcome => Some(outcome?),
+        };
+        node.models.insert_cell_map(&generation.model, cell_map.clone());
+        Ok(Encoder { model, cell_map })
+    }
+
     pub async fn read_model(&self, object: &ObjectRef) -> Result<Arc<Model>> {
         read_model(&self.node.environment, &*self.node.store, object).await
     }
@@ -186,7 +208,8 @@ impl Context {
         let generation = head.get_generation().filter(|generation| {
             let bases = generation.bases.iter().map(|base| &base.object.path);
             let deltas = generation.deltas.iter().map(|delta| &delta.object.path);
-            let current: Vec<_> = bases.chain(deltas).chain([&generation.model.path]).collect();
+            let models = generation.cell_map.iter().chain([&generation.model]);
+            let current: Vec<_> = bases.chain(deltas).chain(models.map(|it| &it.path)).collect();
             paths.iter().all(|path| current.contains(&path))
         });
         let Some(generation) = generation else {

@@ -8,13 +8,12 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tokio::time::{Instant, sleep_until};
 use vlake_catalog::{DeltaRun, Generation, ObjectKind, Operation, Snapshot};
 use vlake_core::{FileId, Result};
-use vlake_index::Model;
 
 use crate::backlog::is_delta_due;
 use crate::context::{Backoff, Context};
 use crate::resources::Resources;
-use crate::rows::{Boundary, Deletes, RowRange, split_rows};
-use crate::run::{encode_rows, get_all_clusters, merge_block_runs};
+use crate::rows::{Boundary, RowRange, split_rows};
+use crate::run::{Encoder, EntryUse, encode_rows, get_all_clusters, merge_block_runs};
 
 /// A query node that loads a delta more slowly than this gets it after its commit.
 const MIN_WARM_BYTES_PER_SECOND: f64 = 20e6;
@@ -44,12 +43,12 @@ async fn cover_files(context: &Arc<Context>) -> Result<()> {
     let head = context.get_head()?;
     let Some(generation) = head.get_generation() else { return Ok(()) };
     let _lease = context.table.hold_fence(&head);
-    let model = context.get_model(&generation.model).await?;
+    let encoder = context.get_encoder(generation).await?;
     let (file_ids, pending) =
         (head.get_covered_end()..head.get_next_file_id(), head.get_pending_writes());
     let create_path = |head: &Snapshot| head.create_staged_path(ObjectKind::DeltaRun);
     let row_count = head.get_uncovered_row_count() + pending.get_queued_row_count();
-    let mut built = build_deltas(context, &model, file_ids, row_count, create_path).await?;
+    let mut built = build_deltas(context, &encoder, file_ids, row_count, create_path).await?;
     let mut deltas = Vec::new();
     while let Some(delta) = built.try_next().await? {
         let head = context.get_head()?;
@@ -98,24 +97,24 @@ pub async fn announce_delta(
 /// deltas, which are built in parallel and yielded in file order.
 pub async fn build_deltas(
     context: &Arc<Context>,
-    model: &Arc<Model>,
+    encoder: &Encoder,
     file_ids: Range<FileId>,
     row_count: u64,
     create_path: impl CreatePath,
 ) -> Result<BoxStream<'static, Result<DeltaRun>>> {
-    let entry_size_bytes = model.get_entry_size_bytes() as u64;
+    let entry_size_bytes = encoder.model.get_entry_size_bytes() as u64;
     let backlog_size_bytes = row_count * entry_size_bytes;
     let pool = context.node.select_pool(backlog_size_bytes);
     let max_row_count = pool.get_task_memory().get_spill_row_count(entry_size_bytes);
     let ranges = split_rows(context, file_ids, max_row_count, Boundary::File).await?;
     let concurrency = pool.get_task_concurrency();
-    let (context, model) = (context.clone(), model.clone());
+    let (context, encoder) = (context.clone(), encoder.clone());
     let tasks = stream::iter(ranges).map(move |range| {
-        let (owner, model) = (context.clone(), model.clone());
+        let (owner, encoder) = (context.clone(), encoder.clone());
         context.node.environment.spawn_scoped(async move {
             let pool = owner.node.select_pool(backlog_size_bytes);
             let resources = pool.reserve(range.row_count * entry_size_bytes).await;
-            build_delta(&owner, &resources, &model, range, create_path).await
+            build_delta(&owner, &resources, &encoder, range, create_path).await
         })
     });
     Ok(tasks.buffered(concurrency).boxed())
@@ -124,7 +123,7 @@ pub async fn build_deltas(
 pub async fn build_delta(
     context: &Arc<Context>,
     resources: &Arc<Resources>,
-    model: &Arc<Model>,
+    encoder: &Encoder,
     range: RowRange,
     create_path: impl CreatePath,
 ) -> Result<DeltaRun> {
@@ -133,8 +132,7 @@ pub async fn build_delta(
     let omitted_files = head.get_removed_files().intersect(&file_ids);
     let range = range.skip_files(&omitted_files);
     let create_run_path = || create_path(&head);
-    let encoded =
-        encode_rows(context, resources, model, range, Deletes::Ignore, None, create_run_path);
+    let encoded = encode_rows(context, resources, encoder, range, EntryUse::Delta, create_run_path);
     let encoded = encoded.await?;
 
     // A delta holds whole files, so a file that exceeds the buffer needs an external sort.
@@ -148,9 +146,9 @@ pub async fn build_delta(
             merged_runs.push(
                 merge_block_runs(
                     resources,
-                    model,
+                    &encoder.model,
                     inputs,
-                    get_all_clusters(model),
+                    get_all_clusters(&encoder.model),
                     path,
                     block_size_bytes,
                 )

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use vlake_catalog::ObjectRef;
-use vlake_index::Model;
+use vlake_index::{CellMap, Model};
 
 /// Evicts the least recently used, but keeps the latest one whatever its size.
 pub struct ModelCache {
@@ -18,6 +18,15 @@ struct Entry {
     table_uuid: u128,
     object: ObjectRef,
     model: Arc<Model>,
+    /// `None` until it is read, and `Some(None)` if it is damaged.
+    cell_map: Option<Option<Arc<CellMap>>>,
+}
+
+impl Entry {
+    fn get_size_bytes(&self) -> u64 {
+        let cell_map = self.cell_map.iter().flatten().map(|it| it.get_size_bytes() as u64);
+        self.object.size_bytes + cell_map.sum::<u64>()
+    }
 }
 
 impl ModelCache {
@@ -37,10 +46,28 @@ impl ModelCache {
     pub fn insert_model(&self, table_uuid: u128, object: ObjectRef, model: Arc<Model>) {
         self.remove_table(table_uuid);
         let mut entries = self.entries.lock();
-        entries.push_back(Entry { table_uuid, object, model });
-        let mut size_bytes = sum_sizes(&entries);
+        entries.push_back(Entry { table_uuid, object, model, cell_map: None });
+        self.evict_entries(&mut entries);
+    }
+
+    /// Returns what [`Self::insert_cell_map`] has stored with the model `object`.
+    pub fn get_cell_map(&self, object: &ObjectRef) -> Option<Option<Arc<CellMap>>> {
+        self.entries.lock().iter().rfind(|entry| entry.object == *object)?.cell_map.clone()
+    }
+
+    /// Does nothing unless the model `object` is cached.
+    pub fn insert_cell_map(&self, object: &ObjectRef, cell_map: Option<Arc<CellMap>>) {
+        let mut entries = self.entries.lock();
+        if let Some(entry) = entries.iter_mut().rfind(|entry| entry.object == *object) {
+            entry.cell_map = Some(cell_map);
+        }
+        self.evict_entries(&mut entries);
+    }
+
+    fn evict_entries(&self, entries: &mut VecDeque<Entry>) {
+        let mut size_bytes: u64 = entries.iter().map(Entry::get_size_bytes).sum();
         while size_bytes > self.capacity_bytes && entries.len() > 1 {
-            size_bytes -= entries.pop_front().map_or(0, |entry| entry.object.size_bytes);
+            size_bytes -= entries.pop_front().map_or(0, |entry| entry.get_size_bytes());
         }
     }
 
@@ -55,13 +82,9 @@ impl ModelCache {
             .retain(|entry| entry.table_uuid != table_uuid || entry.object == *current);
     }
 
-    /// 0 if the table's model is not cached.
+    /// With its cell map. 0 if the table's model is not cached.
     pub fn get_model_size_bytes(&self, table_uuid: u128) -> u64 {
         let entries = self.entries.lock();
-        entries.iter().rfind(|it| it.table_uuid == table_uuid).map_or(0, |it| it.object.size_bytes)
+        entries.iter().rfind(|it| it.table_uuid == table_uuid).map_or(0, Entry::get_size_bytes)
     }
-}
-
-fn sum_sizes(entries: &VecDeque<Entry>) -> u64 {
-    entries.iter().map(|entry| entry.object.size_bytes).sum()
 }

@@ -102,6 +102,9 @@ pub struct BuildOptions {
     /// How often the sample is divided among the branches again, by nearest cluster, to retrain them.
     /// See journal/cluster-quality.md.
     pub refinement_round_count: usize,
+    /// The passes over all rows that train the cell map. At 0, each row is assigned to its nearest cluster. See
+    /// journal/cell-assignment.md.
+    pub cell_pass_count: usize,
     /// The ground truth has up to this many stored rows as queries, and as many live queries.
     pub sample_query_count: usize,
     /// The most clusters that are trained as a single branch.
@@ -170,6 +173,7 @@ impl Default for BuildOptions {
             centroid_sample_count: 128,
             refinement_round_count: 2,
             max_sample_stride: 4,
+            cell_pass_count: 1,
             sample_query_count: 512,
             max_flat_cluster_count: 256,
             min_shard_row_count: 32_768,
@@ -183,6 +187,11 @@ impl Default for BuildOptions {
 }
 
 impl IndexerOptions {
+    /// The leader holds two cell maps during a rebuild. A table whose map would be larger gets one of coarser cells.
+    pub(crate) fn get_max_cell_map_size_bytes(&self) -> usize {
+        self.memory_bytes / 6
+    }
+
     /// Thresholds at which a table of about `row_count` rows has several branches, shards, tasks
     /// and merge passes, and folds often. For fault tests, which must reach every code path.
     pub fn with_small_thresholds(self, row_count: u64, dimension: usize) -> Self {

@@ -6,7 +6,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
+use vlake_catalog::ObjectRef;
 use vlake_core::{Environment, MemoryBudget, Priority, Reservation, Result};
 use vlake_storage::{Store, Upload};
 
@@ -246,6 +248,21 @@ pub struct Job<F> {
 impl Resources {
     pub fn create_upload(&self, store: &Arc<dyn Store>, path: &str) -> Upload {
         Upload::new(&self.environment, store.clone(), path, self.memory.upload_size_bytes)
+    }
+
+    /// Stores the concatenation of `pieces`, which may exceed what one request to S3 can carry.
+    pub async fn write_object(
+        &self,
+        path: Arc<str>,
+        pieces: impl IntoIterator<Item = Bytes>,
+    ) -> Result<ObjectRef> {
+        let (mut upload, mut size_bytes) = (self.create_upload(&self.store, &path), 0);
+        for piece in pieces {
+            size_bytes += piece.len() as u64;
+            upload.write(piece).await?;
+        }
+        upload.finish().await?;
+        Ok(ObjectRef { path, size_bytes })
     }
 
     /// For a job of milliseconds. Background work yields to every other thread of the machine.

@@ -159,7 +159,10 @@ async fn count_held_memory(context: Arc<Context>) {
             let training_size_bytes = head.get_build().map_or(0, |build| {
                 let (options, dimension) =
                     (&context.node.options.build.index, head.get_settings().dimension);
+                let cell_map_size_bytes =
+                    options.estimate_cell_map_size_bytes(build.row_count, dimension);
                 2 * options.estimate_model_size_bytes(build.row_count, dimension)
+                    + cell_map_size_bytes.min(context.node.options.get_max_cell_map_size_bytes())
             });
             // A commit can rebuild the tombstones' hash table, and GC can decode their ids again.
             // Each is half of their size.

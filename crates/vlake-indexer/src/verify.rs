@@ -12,7 +12,7 @@ use vlake_table::GroundTruth;
 
 use crate::rebuild::request_repair;
 use crate::resources::ResourcePool;
-use crate::run::{Merger, get_all_clusters, read_model};
+use crate::run::{Merger, get_all_clusters, read_cell_map, read_model};
 
 const MEMORY_SIZE_BYTES: usize = 32 << 20;
 const RUN_CONCURRENCY: usize = 4;
@@ -74,7 +74,13 @@ pub async fn verify_runs(
                     (&object.path, verify_run(pool, model, kind, object, row_count).await)
                 })
                 .collect();
-            stream::iter(checks).buffered(RUN_CONCURRENCY).collect().await
+            let mut outcomes: Vec<_> =
+                stream::iter(checks).buffered(RUN_CONCURRENCY).collect().await;
+            if let (Some(object), None) = (&generation.cell_map, next_cursor) {
+                let cell_map = read_cell_map(environment, &**store, model, object).await;
+                outcomes.push((&object.path, cell_map.map(drop)));
+            }
+            outcomes
         }
     };
     if let (Some(object), None) = (&generation.calibration.ground_truth, next_cursor) {

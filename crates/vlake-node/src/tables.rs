@@ -287,5 +287,6 @@ fn describe_recall(
 fn sum_object_sizes(generation: &Generation) -> u64 {
     let bases = generation.bases.iter().map(|base| base.object.size_bytes);
     let deltas = generation.deltas.iter().map(|delta| delta.object.size_bytes);
-    generation.model.size_bytes + bases.chain(deltas).sum::<u64>()
+    let cell_map = generation.cell_map.iter().map(|object| object.size_bytes);
+    generation.model.size_bytes + bases.chain(deltas).chain(cell_map).sum::<u64>()
 }

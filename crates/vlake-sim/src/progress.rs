@@ -97,6 +97,7 @@ impl Simulation {
                 files.iter().map(|(_, file)| &*file.path).collect();
             for generation in head.get_generation().into_iter() {
                 referenced.insert(&generation.model.path);
+                referenced.extend(generation.cell_map.iter().map(|it| &*it.path));
                 referenced.extend(generation.calibration.list_objects().map(|it| &*it.path));
                 referenced.extend(generation.bases.iter().map(|base| &*base.object.path));
                 referenced.extend(generation.deltas.iter().map(|delta| &*delta.object.path));

@@ -7,10 +7,14 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use crate::matrix::{add_point, compute_row_mean};
-use crate::{CodeMatrix, Panels, compute_dot, get_sort_key, vectorize};
+use crate::{CodeMatrix, Match, Panels, compute_dot, get_sort_key, vectorize};
 
 /// A cluster is dissolved to split another when that one is this many times larger.
 const MAX_SIZE_RATIO: usize = 4;
+/// The last iterations split no cluster.
+const SETTLING_ITERATION_COUNT: usize = 2;
+/// Hartigan's rule chooses among this many nearest centroids.
+const HARTIGAN_CHOICE_COUNT: usize = 2;
 
 /// At most the requested number of clusters, none of them empty.
 pub struct Clustering {
@@ -48,8 +52,7 @@ pub fn refine_kmeans(
     let panels = Panels::quantize(points, dimension);
     let mut members = Members::new(points, dimension, centroids.len() / dimension);
     for remaining_count in (1..=iteration_count.max(1)).rev() {
-        // The last iterations only let the split clusters settle.
-        if remaining_count > 2 {
+        if remaining_count > SETTLING_ITERATION_COUNT {
             split_large_clusters(
                 points,
                 &members.assignments,
@@ -62,6 +65,55 @@ pub fn refine_kmeans(
         members.write_means(&mut centroids);
     }
     remove_empty_clusters(&centroids, members.assignments, &members.sizes)
+}
+
+/// As [`refine_kmeans`], for clusters of a few dozen points. Such a cluster's mean is biased toward each of its own
+/// points, which would therefore never move, so a point goes where it adds the least squared error (Hartigan's rule).
+/// `labels` are the initial clusters, below `cluster_count`. Points with a higher label start in the nearest one.
+pub fn train_small_clusters(
+    points: &[f32],
+    dimension: usize,
+    labels: &[u32],
+    cluster_count: usize,
+    iteration_count: usize,
+    seed: u64,
+) -> Clustering {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let panels = Panels::quantize(points, dimension);
+    let mut members = Members::new(points, dimension, cluster_count + 1);
+    members.reassign(labels.iter().map(|&label| label.min(cluster_count as u32)).collect());
+    let mut centroids = Vec::with_capacity(cluster_count * dimension);
+    for index in rand::seq::index::sample(&mut rng, labels.len(), cluster_count) {
+        centroids.extend_from_slice(&points[index * dimension..][..dimension]);
+    }
+    members.write_means(&mut centroids);
+    let half_squared_norms: Vec<f32> =
+        points.chunks_exact(dimension).map(|point| compute_dot(point, point) / 2.0).collect();
+    let mut choices: Vec<[Match; HARTIGAN_CHOICE_COUNT]> = Vec::new();
+    for remaining_count in (1..=iteration_count.max(1)).rev() {
+        let sizes = &members.sizes[..cluster_count];
+        if remaining_count > SETTLING_ITERATION_COUNT {
+            split_large_clusters(points, &members.assignments, sizes, &mut centroids, &mut rng);
+        }
+        let codes = CodeMatrix::quantize(&centroids, dimension);
+        panels.find_nearest(&codes, &codes.compute_half_squared_norms(), &mut choices);
+        let compute_weights = |&size: &usize| {
+            let size = size.max(2) as f32;
+            [size / (size + 1.0), size / (size - 1.0)]
+        };
+        let weights: Vec<[f32; 2]> = sizes.iter().map(compute_weights).collect();
+        let select_cluster = |((choices, &own), half_squared_norm): ((&[Match; _], &u32), &f32)| {
+            let [first, second] = choices.map(|Match { index, score }| {
+                (half_squared_norm - score) * weights[index as usize][usize::from(index == own)]
+            });
+            // Rounding can make a squared distance negative.
+            choices[usize::from(second.max(0.0) < first)].index
+        };
+        let rows = choices.iter().zip(&members.assignments).zip(&half_squared_norms);
+        members.reassign(rows.map(select_cluster).collect());
+        members.write_means(&mut centroids);
+    }
+    remove_empty_clusters(&centroids, members.assignments, &members.sizes[..cluster_count])
 }
 
 /// Returns the index of the nearest centroid for each point.
@@ -201,6 +253,21 @@ mod tests {
         let mut sizes = vec![0; clustering.centroids.len() / 8];
         clustering.assignments.iter().for_each(|&cluster| sizes[cluster as usize] += 1);
         assert!(sizes.iter().all(|size| (1..=500).contains(size)), "{sizes:?}");
+    }
+
+    /// In 256 dimensions, each point is nearest to any mean of 8 points that includes it.
+    #[test]
+    fn points_leave_small_clusters_that_mix_two_groups() {
+        let (dimension, mut rng) = (256, Xoshiro256PlusPlus::seed_from_u64(5));
+        let get_group = |index: usize| (index % 2) as u32;
+        let points: Vec<f32> = (0..16 * dimension)
+            .map(|index| rng.random_range(-1.0..1.0) + 0.4 * get_group(index / dimension) as f32)
+            .collect();
+        // Each cluster starts with six points of one group and two of the other.
+        let labels: Vec<u32> =
+            (0..16).map(|index| get_group(index) ^ u32::from(index < 4)).collect();
+        let clustering = train_small_clusters(&points, dimension, &labels, 2, 2, 0);
+        assert_eq!(clustering.assignments, Vec::from_iter((0..16).map(get_group)));
     }
 
     #[test]

@@ -25,7 +25,7 @@ pub use float::{
     compute_squared_distance_f64, get_sort_key, sum_lanes,
 };
 pub use kernels::{InstructionSet, prefetch, prefetch_ends, prefetch_line, vectorize};
-pub use kmeans::{Clustering, assign_points, refine_kmeans, train_kmeans};
+pub use kmeans::{Clustering, assign_points, refine_kmeans, train_kmeans, train_small_clusters};
 pub use matrix::{CodeMatrix, compute_mean};
 pub use panel::{Match, Panels, ProductBound};
 pub use principal::{compute_principal_axes, measure_axis_variances, orthonormalize};

@@ -36,6 +36,11 @@ pub struct Match {
     pub score: f32,
 }
 
+impl Match {
+    /// Fills a list that has too few centroids.
+    pub const ABSENT: Self = Self { index: 0, score: f32::NEG_INFINITY };
+}
+
 /// What [`Panels::find_large_products`] needs to know about a vector besides its code.
 #[derive(Clone, Copy)]
 pub struct ProductBound {

@@ -54,7 +54,7 @@ impl<'a> Layout<'a> {
             let rows: Vec<_> = rows.zip(values.chunks(vectors.ncols())).map(create_row).collect();
             let mut entries = Entries::default();
             for batch in rows.chunks(model.get_batch_row_count()) {
-                model.encode_rows(batch, &mut entries);
+                model.encode_rows(batch, None, &mut entries);
             }
             encode_object(model, entries)
         };

@@ -93,6 +93,7 @@ impl Command {
                 }
                 Operation::PublishGeneration { output, .. } => {
                     objects.push((&output.model).into());
+                    objects.extend(output.cell_map.iter().map(Into::into));
                     objects.extend(output.calibration.list_objects().map(Into::into));
                     objects.extend(output.bases.iter().map(|(object, _)| object.into()));
                     objects.extend(output.deltas.iter().map(|delta| (&delta.object).into()));

@@ -294,6 +294,7 @@ impl State {
         objects.extend(self.id_runs.0.iter().map(|run| (&run.object).into()));
         if let Some(generation) = &self.generation {
             objects.push((&generation.model).into());
+            objects.extend(generation.cell_map.iter().map(Into::into));
             objects.extend(generation.calibration.list_objects().map(Into::into));
             objects.extend(generation.bases.iter().map(|base| (&base.object).into()));
             objects.extend(generation.deltas.iter().map(|delta| (&delta.object).into()));

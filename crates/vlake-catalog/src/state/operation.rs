@@ -19,6 +19,7 @@ use crate::{
 /// that adds a staged object from below the fence fails with `Fenced`. Writes never conflict with
 /// index operations. `generation` must be the current generation's number.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "operations are few, and are moved rarely")]
 pub enum Operation {
     /// Adds staged data files, which get the next file ids.
     Append { files: Vec<DataFile> },

@@ -171,6 +171,9 @@ pub struct Generation {
     /// use `model.path`.
     pub number: u64,
     pub model: ObjectRef,
+    /// By which index nodes assign rows to the model's clusters. No search reads it.
+    #[serde(default)]
+    pub cell_map: Option<ObjectRef>,
     pub search_effort: f32,
     pub calibration: Calibration,
     /// One for each shard.
@@ -263,6 +266,7 @@ impl Build {
         Generation {
             number: self.generation,
             model: output.model.clone(),
+            cell_map: output.cell_map.clone(),
             search_effort: output.search_effort,
             calibration: output.calibration.clone(),
             bases: output.bases.iter().map(create_base).collect(),
@@ -313,6 +317,8 @@ pub struct BaseExtension {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BuildOutput {
     pub model: ObjectRef,
+    #[serde(default)]
+    pub cell_map: Option<ObjectRef>,
     pub search_effort: f32,
     pub calibration: Calibration,
     /// Each shard's base run and its number of entries.

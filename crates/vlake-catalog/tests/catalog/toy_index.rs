@@ -218,6 +218,7 @@ impl ToyIndex {
         let extension = BaseExtension::default();
         let output = BuildOutput {
             model,
+            cell_map: None,
             search_effort: 1.0,
             outlying_clusters: Default::default(),
             calibration: Default::default(),

@@ -8,13 +8,15 @@ use rayon::prelude::*;
 use serde_json::Value;
 use vlake_core::{FileId, Metric, RowIdRef};
 use vlake_index::{
-    Branch, Entries, Entry, IndexOptions, Model, Overlay, Part, Refine, RefineSection, Round, Rows,
-    ScanSection, Segment, SegmentDirectory, ShardMap, SourceRow, Transform,
+    Branch, CellMap, CellMapPart, Entries, Entry, IndexOptions, Model, Overlay, Part, Refine,
+    RefineSection, Round, Rows, ScanSection, Segment, SegmentDirectory, ShardMap, SourceRow,
+    Transform,
 };
 use vlake_vector::{CodeMatrix, ScaledCode, assign_points, train_kmeans};
 use vlake_workload::{Dataset, RowSource};
 
 const CHUNK_ROW_COUNT: usize = 4000;
+const CELL_PASS_COUNT: usize = 1;
 const CENTROID_SAMPLE_COUNT: usize = 128;
 /// What the buffer of a large index node holds at 768 dimensions.
 const MAX_ROOT_ROW_COUNT: usize = 112_000;
@@ -32,13 +34,26 @@ type Segments = Vec<(ScanSection, RefineSection)>;
 impl Index {
     /// A row's id is its number.
     pub fn build(rows: &impl RowSource, model: Model) -> Self {
-        let mut shards = Vec::new();
-        shards.resize_with(model.get_shard_count(), Mutex::<Entries>::default);
-        (0..rows.get_row_count()).into_par_iter().step_by(CHUNK_ROW_COUNT).for_each(|start| {
-            for entry in encode_rows(&model, &read_chunk(rows, start), start).0.iter() {
-                shards[model.get_shard(entry.cluster) as usize].lock().unwrap().push(entry);
-            }
-        });
+        Self::build_with_passes(rows, model, CELL_PASS_COUNT)
+    }
+
+    pub fn build_with_passes(rows: &impl RowSource, model: Model, cell_pass_count: usize) -> Self {
+        let (mut cell_map, cell_row_count) = (None, model.get_options().cell_row_count);
+        for _ in 0..cell_pass_count {
+            let shards = assign_rows(rows, &model, cell_map.as_ref());
+            let train_part = |(shard, mut entries): (usize, Entries)| {
+                entries.sort();
+                let (mut part, entries) = (CellMapPart::default(), Vec::from_iter(entries.iter()));
+                for members in entries.chunk_by(|left, right| left.cluster == right.cluster) {
+                    let members = members.iter().copied().collect();
+                    part.append(CellMapPart::train(&model, &members, cell_row_count));
+                }
+                part.encode(&model, shard as u32)
+            };
+            let parts = shards.into_par_iter().enumerate().map(train_part).collect();
+            cell_map = Some(CellMap::from_parts(&model, parts).unwrap());
+        }
+        let shards = assign_rows(rows, &model, cell_map.as_ref());
         let build_cluster = |entries: &[Entry<'_>]| {
             let (base, delta): (Vec<_>, Vec<_>) = entries.iter().partition(|row| row.file_id == 0);
             let mut delta_entries = Entries::default();
@@ -48,7 +63,6 @@ impl Index {
         };
         let mut clusters = Vec::with_capacity(model.get_cluster_count());
         for (shard, entries) in (0..).zip(shards) {
-            let entries = entries.into_inner().unwrap();
             let mut entries: Vec<_> = entries.iter().collect();
             entries.sort_by_key(|entry| (entry.cluster, entry.row));
             let find_start = |cluster| entries.partition_point(|entry| entry.cluster < cluster);
@@ -96,8 +110,25 @@ pub fn vary_parameters(mut parameters: Value, change: &str) -> Result<Value> {
     Ok(parameters)
 }
 
+/// Returns each shard's entries.
+fn assign_rows(rows: &impl RowSource, model: &Model, cell_map: Option<&CellMap>) -> Vec<Entries> {
+    let mut shards = Vec::new();
+    shards.resize_with(model.get_shard_count(), Mutex::<Entries>::default);
+    (0..rows.get_row_count()).into_par_iter().step_by(CHUNK_ROW_COUNT).for_each(|start| {
+        for entry in encode_rows(model, cell_map, &read_chunk(rows, start), start).0.iter() {
+            shards[model.get_shard(entry.cluster) as usize].lock().unwrap().push(entry);
+        }
+    });
+    shards.into_iter().map(|entries| entries.into_inner().unwrap()).collect()
+}
+
 /// The row-major `values` are the rows from `first_row` on. Also returns the sum of their squared errors.
-pub fn encode_rows(model: &Model, values: &[f32], first_row: usize) -> (Entries, f64) {
+pub fn encode_rows(
+    model: &Model,
+    cell_map: Option<&CellMap>,
+    values: &[f32],
+    first_row: usize,
+) -> (Entries, f64) {
     let create_row = |(row, vector)| SourceRow {
         attributes: &[],
         id: RowIdRef::Int64(i64::from(row)),
@@ -109,7 +140,8 @@ pub fn encode_rows(model: &Model, values: &[f32], first_row: usize) -> (Entries,
     let rows: Vec<_> = (first_row as u32..).zip(vectors).map(create_row).collect();
     let mut entries = Entries::with_capacity(rows.len() * model.get_entry_size_bytes());
     let batches = rows.chunks(model.get_batch_row_count());
-    let squared_error_sum = batches.map(|batch| model.encode_rows(batch, &mut entries)).sum();
+    let squared_error_sum =
+        batches.map(|batch| model.encode_rows(batch, cell_map, &mut entries)).sum();
     (entries, squared_error_sum)
 }
 
@@ -121,9 +153,7 @@ fn read_chunk(rows: &impl RowSource, start: usize) -> Vec<f32> {
 fn build_segments(model: &Model, entries: &[Entry<'_>]) -> Segments {
     let mut directory = SegmentDirectory::default();
     let build_segment = |members: &[Entry<'_>]| {
-        let mut buffer = Entries::default();
-        members.iter().for_each(|&entry| buffer.push(entry));
-        let segment = Segment::build(model, &buffer);
+        let segment = Segment::build(model, &members.iter().copied().collect());
         directory.push(&segment);
         let info = directory.get_segments().last().unwrap();
         let scan = ScanSection::open(model, info, segment.scan).unwrap();

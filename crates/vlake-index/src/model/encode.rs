@@ -3,11 +3,13 @@
 use bytemuck::cast_slice;
 use vlake_core::{FileId, Metric, OutlyingClusters, RowIdRef};
 use vlake_vector::{
-    CodeMatrix, Match, Panels, ScaledCode, compute_decoded_dot, compute_dot, quantize_two_levels,
+    CodeMatrix, Match, Panels, ScaledCode, compute_decoded_dot, compute_dot, quantize_i8,
+    quantize_two_levels,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Model;
+use super::cell_map::Placement;
+use super::{CANDIDATE_COUNT, Candidates, CellMap, Model};
 use crate::run::{Detail, DetailKind};
 use crate::search::find_nearest_clusters;
 use crate::{ClusterId, Entries, Entry};
@@ -64,25 +66,33 @@ impl Model {
     pub fn get_encoding_size_bytes(&self) -> usize {
         let scan_dimension = self.transform.get_scan_codec().get_dimension();
         self.transform.get_point_dimension() * (size_of::<f32>() + 2)
-            + usize::from(self.has_large_branches()) * scan_dimension * size_of::<f32>()
+            + scan_dimension * size_of::<f32>()
+            + CANDIDATE_COUNT * size_of::<Match>()
             + 32 * BEAM_WIDTH
     }
 
-    /// Assigns each of `rows` to a cluster and appends its entry. Returns the sum of the squared
-    /// distances to the centroids; a mean above [`Self::get_training_error`] indicates drift.
-    pub fn encode_rows(&self, rows: &[SourceRow<'_>], entries: &mut Entries) -> f64 {
+    /// Assigns each of `rows` to a cluster and appends its entry. Without `cell_map`, that is the nearest cluster. Returns
+    /// the sum of the squared distances to the nearest centroids; a mean above [`Self::get_training_error`] indicates drift.
+    pub fn encode_rows(
+        &self,
+        rows: &[SourceRow<'_>],
+        cell_map: Option<&CellMap>,
+        entries: &mut Entries,
+    ) -> f64 {
         let dimension = self.transform.get_point_dimension();
         let mut points = self.transform.apply_to_rows(rows.iter().map(|row| row.vector));
-        let clusters = self.assign_clusters(&points);
+        let placements = self.place_rows(&points, cell_map);
         let mut codes = vec![0; 2 * dimension];
         let (code, fine_code) = codes.split_at_mut(dimension);
         let (mut squared_error_sum, mut padded_vector) = (0.0, vec![0.0; dimension]);
-        for ((&SourceRow { id, file_id, row, vector, attributes }, cluster), residual) in
-            rows.iter().zip(clusters).zip(points.chunks_exact_mut(dimension))
+        for ((&SourceRow { id, file_id, row, vector, attributes }, placement), residual) in
+            rows.iter().zip(placements).zip(points.chunks_exact_mut(dimension))
         {
+            let Placement { cluster, cell_label, squared_distance_excess } = placement;
             self.get_centroid(cluster).negate().add_to(residual);
             let scale = quantize_two_levels(residual, code, fine_code);
-            squared_error_sum += f64::from(compute_dot(residual, residual));
+            let squared_error = compute_dot(residual, residual) - squared_distance_excess;
+            squared_error_sum += f64::from(squared_error.max(0.0));
             let residual = ScaledCode { scale, code };
             let detail = if self.get_detail_kind(cluster) == DetailKind::Vector {
                 padded_vector[..vector.len()].copy_from_slice(vector);
@@ -101,9 +111,39 @@ impl Model {
                 residual,
                 detail,
                 is_outlier,
+                cell_label,
             });
         }
         squared_error_sum
+    }
+
+    /// As [`Self::encode_rows`], but the entries have only what [`crate::CellMapPart::train`] reads.
+    pub fn encode_training_rows(
+        &self,
+        rows: &[SourceRow<'_>],
+        cell_map: Option<&CellMap>,
+        entries: &mut Entries,
+    ) {
+        let dimension = self.transform.get_point_dimension();
+        let mut points = self.transform.apply_to_rows(rows.iter().map(|row| row.vector));
+        let (placements, mut code) = (self.place_rows(&points, cell_map), vec![0; dimension]);
+        for (Placement { cluster, cell_label, .. }, residual) in
+            placements.into_iter().zip(points.chunks_exact_mut(dimension))
+        {
+            self.get_centroid(cluster).negate().add_to(residual);
+            let scale = quantize_i8(residual, &mut code);
+            entries.push(Entry {
+                cluster,
+                file_id: 0,
+                row: 0,
+                id: RowIdRef::Int64(0),
+                attributes: &[],
+                residual: ScaledCode { scale, code: &code },
+                detail: Detail::None,
+                is_outlier: false,
+                cell_label,
+            });
+        }
     }
 
     /// Lists the clusters of `entries` that lie more than a typical radius beyond their cluster's, or that are
@@ -140,39 +180,86 @@ impl Model {
 
     /// Returns the branch of the nearest cluster of each of the row-major `points`.
     pub fn assign_branches(&self, points: &[f32]) -> Vec<u32> {
-        let batch_length = self.get_batch_row_count() * self.transform.get_point_dimension();
-        let clusters = points.chunks(batch_length).flat_map(|batch| self.assign_clusters(batch));
-        clusters.map(|cluster| self.locations[cluster as usize].0).collect()
+        let dimension = self.transform.get_point_dimension();
+        let find_nearest = |batch| {
+            let codes = CodeMatrix::quantize(batch, dimension);
+            self.find_candidates::<1>(batch, &codes, &self.project_if(false, &codes))
+        };
+        let nearest = points.chunks(self.get_batch_row_count() * dimension).flat_map(find_nearest);
+        nearest.map(|[cluster]| self.locations[cluster.index as usize].0).collect()
     }
 
-    /// Rows are clustered by Euclidean distance under every metric.
-    fn assign_clusters(&self, points: &[f32]) -> Vec<ClusterId> {
-        let dimension = self.transform.get_point_dimension();
-        let codes = CodeMatrix::quantize(points, dimension);
+    fn place_rows(&self, points: &[f32], cell_map: Option<&CellMap>) -> Vec<Placement> {
+        let codes = CodeMatrix::quantize(points, self.transform.get_point_dimension());
+        let mut coordinates = self.project_if(cell_map.is_some(), &codes);
+        let Some(cell_map) = cell_map else {
+            let nearest = self.find_candidates(points, &codes, &coordinates).into_iter();
+            return nearest
+                .map(|[cluster]| Placement::from_nearest_cluster(cluster.index))
+                .collect();
+        };
+        let candidates: Vec<Candidates> = self.find_candidates(points, &codes, &coordinates);
+        cell_map.place_rows(self, &mut coordinates, &candidates)
+    }
+
+    /// The coordinates of `codes` in the scan space, if `is_needed` or if [`Self::find_candidates`] reads them.
+    fn project_if(&self, is_needed: bool, codes: &CodeMatrix) -> Vec<f32> {
+        let row_count =
+            if is_needed || self.has_large_branches() { codes.get_row_count() } else { 0 };
+        self.transform.scan_space.project_codes((0..row_count).map(|row| codes.get_row(row)))
+    }
+
+    /// Returns the `N` nearest clusters of each of `points`, as in [`Candidates`]. Rows are clustered by Euclidean
+    /// distance under every metric.
+    fn find_candidates<const N: usize>(
+        &self,
+        points: &[f32],
+        codes: &CodeMatrix,
+        coordinates: &[f32],
+    ) -> Vec<[Match; N]> {
         if self.has_large_branches() {
-            return find_nearest_clusters(self, points, &codes);
+            return find_nearest_clusters(self, points, coordinates);
         }
-        let mut panels = Panels::new(dimension);
+        let mut panels = Panels::new(self.transform.get_point_dimension());
         (0..codes.get_row_count()).for_each(|row| panels.push(codes.get_row(row)));
         let mut beams: Vec<[Match; BEAM_WIDTH]> = Vec::new();
         self.root.centroids.find_nearest(&panels, &mut beams);
 
-        let mut nearest = vec![(f32::NEG_INFINITY, 0); beams.len()];
-        let mut matches = Vec::new();
+        let mut nearest = vec![[Match::ABSENT; N]; beams.len()];
+        let mut matches: Vec<[Match; N]> = Vec::new();
         let visits = sort_visits(&beams, self.branches.len());
         for visits in visits.chunk_by(|left, right| left.0 == right.0) {
             let branch = visits[0].0 as usize;
             panels.clear();
             visits.iter().for_each(|&(_, row)| panels.push(codes.get_row(row as usize)));
             self.branches[branch].clusters.centroids.find_nearest(&panels, &mut matches);
-            for (&(_, row), &[Match { index, score }]) in visits.iter().zip(&matches) {
-                let (current, candidate) =
-                    (nearest[row as usize], (score, self.cluster_ids[branch][index as usize]));
-                nearest[row as usize] =
-                    std::hint::select_unpredictable(score > current.0, candidate, current);
+            for (&(_, row), matches) in visits.iter().zip(&matches) {
+                merge_matches(&mut nearest[row as usize], matches, &self.cluster_ids[branch]);
             }
         }
-        nearest.into_iter().map(|(_, cluster)| cluster).collect()
+        for (row, nearest) in nearest.iter_mut().enumerate() {
+            let half_squared_norm = codes.get_row(row).compute_squared_norm() / 2.0;
+            nearest.iter_mut().for_each(|cluster| cluster.score -= half_squared_norm);
+        }
+        nearest
+    }
+}
+
+/// Keeps in `nearest` the best of it and of `matches`, which are of one branch with `cluster_ids`. Both are sorted.
+#[inline]
+fn merge_matches<const N: usize>(
+    nearest: &mut [Match; N],
+    matches: &[Match; N],
+    cluster_ids: &[ClusterId],
+) {
+    let (previous, mut previous_index) = (*nearest, 0);
+    for (rank, slot) in nearest.iter_mut().enumerate() {
+        let (old, Match { index, score }) =
+            (previous[previous_index], matches[rank - previous_index]);
+        let is_new = score > old.score;
+        let new = Match { index: cluster_ids[index as usize], score };
+        *slot = std::hint::select_unpredictable(is_new, new, old);
+        previous_index += usize::from(!is_new);
     }
 }
 

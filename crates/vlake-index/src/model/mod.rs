@@ -1,5 +1,6 @@
 //! Everything that a generation fixes at training time.
 
+mod cell_map;
 mod encode;
 mod level;
 mod query_axes;
@@ -19,6 +20,8 @@ use vlake_core::envelope::{Format, read_version};
 use vlake_core::{Error, Result};
 use vlake_vector::{CodeMatrix, DIMENSION_ALIGNMENT, ScaledCode};
 
+pub(crate) use self::cell_map::{CANDIDATE_COUNT, Candidates, compute_min_candidate_score};
+pub use self::cell_map::{CellMap, CellMapPart};
 pub use self::encode::SourceRow;
 pub(crate) use self::level::Level;
 pub(crate) use self::scan_space::{Projection, RETAINED_VARIANCE, ScanSpace};
@@ -206,6 +209,10 @@ impl Model {
             + self.root.get_size_bytes()
             + self.get_cluster_count() * size_of::<(ClusterId, u32, u32)>()
             + axis_count * (self.transform.get_point_dimension() + 24)
+    }
+
+    pub fn get_options(&self) -> &IndexOptions {
+        &self.options
     }
 
     pub fn get_branches(&self) -> &[Branch] {

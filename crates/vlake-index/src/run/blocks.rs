@@ -8,7 +8,7 @@ use vlake_core::{Error, Result};
 
 use crate::{BlockDirectory, BlockInfo, ClusterId, Entries, Entry, Model};
 
-const BLOCK_FORMAT: Format = Format { name: "entry block", magic: *b"VLEB", version: 2 };
+const BLOCK_FORMAT: Format = Format { name: "entry block", magic: *b"VLEB", version: 3 };
 
 pub struct BlockWriter {
     block_size_bytes: usize,

@@ -64,7 +64,7 @@ impl<'a> CellEncoder<'a> {
         Self::from_centroid(&model.transform.scan_space, centroid, is_dot)
     }
 
-    fn from_centroid(space: &'a ScanSpace, centroid: Vec<f32>, is_dot: bool) -> Self {
+    pub fn from_centroid(space: &'a ScanSpace, centroid: Vec<f32>, is_dot: bool) -> Self {
         let mut cluster_centroid = space.project(&centroid);
         space.convert_to_query(&mut cluster_centroid);
         let mut cell_centroid = cluster_centroid.clone();

@@ -17,6 +17,9 @@ use crate::ClusterId;
 const STRING_ID_FLAG: u16 = 1 << 15;
 /// Only in a buffer or block.
 const ATTRIBUTES_FLAG: u16 = 1 << 14;
+/// In a buffer or block, the cell's label follows the detail's kind.
+const CELL_LABEL_SHIFT: u16 = 2;
+pub(super) const MAX_CELL_LABEL: u16 = (ATTRIBUTES_FLAG >> CELL_LABEL_SHIFT) - 1;
 /// The processor itself prefetches the rest of a longer entry.
 const MAX_PREFETCH_SIZE_BYTES: usize = 256;
 const PREFIX_SIZE_BYTES: usize = size_of::<ClusterId>() + size_of::<Header>();
@@ -35,6 +38,8 @@ pub struct Entry<'a> {
     pub(crate) detail: Detail<'a>,
     /// Whether the residual lies far outside the scan space. Only a segment's builder sets it.
     pub(crate) is_outlier: bool,
+    /// The entries of a cluster with one label start in one cell when a segment is built. 0 is no label.
+    pub(crate) cell_label: u16,
 }
 
 /// The fixed-size fields of a stored entry.
@@ -48,7 +53,7 @@ pub(super) struct Header {
     /// Negative for an outlier.
     scale: Bf16,
     /// [`STRING_ID_FLAG`], plus a number that is 0 without a detail. In a buffer or block it is the
-    /// detail's kind, with [`ATTRIBUTES_FLAG`]; in a refine section, its position counted from 1.
+    /// detail's kind, with the cell's label and [`ATTRIBUTES_FLAG`]; in a refine section, its position counted from 1.
     flags: u16,
 }
 
@@ -107,6 +112,7 @@ impl Header {
             residual,
             detail,
             is_outlier,
+            cell_label: 0,
         })
     }
 }
@@ -123,7 +129,8 @@ impl<'a> Entry<'a> {
     pub fn write(&self, bytes: &mut Vec<u8>) {
         let (detail_kind, detail) = self.detail.split();
         let attributes_flag = if self.attributes.is_empty() { 0 } else { ATTRIBUTES_FLAG };
-        let header = Header::new(self, detail_kind as u16 | attributes_flag, 0);
+        let flags = detail_kind as u16 | self.cell_label << CELL_LABEL_SHIFT | attributes_flag;
+        let header = Header::new(self, flags, 0);
         bytes.extend_from_slice(&self.cluster.to_le_bytes());
         bytes.extend_from_slice(bytemuck::bytes_of(&header));
         bytes.extend_from_slice(cast_slice(self.residual.code));
@@ -147,11 +154,12 @@ impl<'a> Entry<'a> {
         let (cluster, rest) = bytes.split_first_chunk()?;
         let (header, rest) = Header::split(rest)?;
         let (code, rest) = rest.split_at_checked(dimension)?;
-        let detail_kind = DetailKind::from_number(header.get_detail_number() & !ATTRIBUTES_FLAG)?;
+        let detail_kind = DetailKind::from_number(header.flags % (1 << CELL_LABEL_SHIFT))?;
         let (detail, rest) = rest.split_at_checked(detail_kind.get_size_bytes(dimension))?;
         let (string, rest) = rest.split_at_checked(header.get_string_span().1)?;
         let (cluster, detail) = (u32::from_le_bytes(*cluster), detail_kind.create_detail(detail));
-        let entry = header.create_entry(cluster, code, detail, string)?;
+        let cell_label = header.flags >> CELL_LABEL_SHIFT & MAX_CELL_LABEL;
+        let entry = Entry { cell_label, ..header.create_entry(cluster, code, detail, string)? };
         if header.flags & ATTRIBUTES_FLAG == 0 {
             return Some((entry, rest));
         }
@@ -167,6 +175,14 @@ pub struct Entries {
     bytes: Vec<u8>,
     offsets: Vec<usize>,
     dimension: usize,
+}
+
+impl<'a> FromIterator<Entry<'a>> for Entries {
+    fn from_iter<I: IntoIterator<Item = Entry<'a>>>(entries: I) -> Self {
+        let mut buffer = Self::default();
+        entries.into_iter().for_each(|entry| buffer.push(entry));
+        buffer
+    }
 }
 
 impl Entries {

@@ -3,6 +3,7 @@
 
 mod block_directory;
 mod blocks;
+mod cell_training;
 mod cells;
 mod detail;
 mod directory;
@@ -20,6 +21,7 @@ use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 
 pub use self::block_directory::{BlockDirectory, BlockInfo};
 pub use self::blocks::BlockWriter;
+pub(crate) use self::cell_training::{FIRST_SEGMENT_LABEL, encode_cell_means};
 pub(crate) use self::cells::{MAX_CELL_ROW_COUNT, encode_residuals, get_centroid_share};
 pub(crate) use self::detail::{Detail, DetailKind};
 pub use self::directory::{ColumnInfo, GroupInfo, SegmentDirectory, SegmentInfo};

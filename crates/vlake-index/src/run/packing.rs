@@ -3,11 +3,8 @@
 //! A partly used block costs as much memory and scan time as a full one, and plain k-means leaves a
 //! fifth of the blocks' capacity unused. See journal/small-cells.md.
 
-use vlake_vector::{
-    BLOCK_ROW_COUNT, CodeMatrix, Match, Panels, compute_dot, get_sort_key, train_kmeans,
-};
+use vlake_vector::{BLOCK_ROW_COUNT, CodeMatrix, Match, Panels, compute_dot, get_sort_key};
 
-const KMEANS_ITERATION_COUNT: usize = 6;
 /// A row may move to one of this many nearest cells.
 const CHOICE_COUNT: usize = 4;
 /// A cell gives up its last block if that holds at most this many rows.
@@ -15,16 +12,9 @@ const MAX_MOVED_ROW_COUNT: isize = 6;
 /// A row moves only if its squared distance from its centroid grows by at most this factor.
 const MAX_DISTANCE_RATIO: f32 = 1.5;
 
-/// Returns the cell of each of the row-major `points`. Some cell numbers may be unused.
-pub(super) fn assign_cells(
-    points: &[f32],
-    dimension: usize,
-    cell_count: usize,
-    seed: u64,
-) -> Vec<u32> {
-    let centroids =
-        train_kmeans(points, dimension, cell_count, KMEANS_ITERATION_COUNT, seed).centroids;
-    let centroids = CodeMatrix::quantize(&centroids, dimension);
+/// Returns the cell of each of the row-major `points`, given the cells' `centroids`. Some cell numbers may be unused.
+pub(super) fn assign_cells(points: &[f32], dimension: usize, centroids: &[f32]) -> Vec<u32> {
+    let centroids = CodeMatrix::quantize(centroids, dimension);
     let mut choices: Vec<[Match; CHOICE_COUNT]> = Vec::new();
     Panels::quantize(points, dimension).find_nearest(
         &centroids,

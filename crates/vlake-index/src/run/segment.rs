@@ -4,6 +4,7 @@ use bytes::Bytes;
 use vlake_core::Metric;
 use vlake_vector::{ScaledCode, compute_squared_distance, get_sort_key, vectorize};
 
+use super::cell_training::train_cells;
 use super::cells::CellEncoder;
 use super::packing::assign_cells;
 use super::scan_section::Cell;
@@ -47,7 +48,8 @@ impl Segment {
         let residuals = entries.iter().map(|entry| entry.residual);
         let coordinates = model.transform.scan_space.project_codes(residuals);
         let cell_count = entries.len().div_ceil(model.options.cell_row_count);
-        let cells = assign_cells(&coordinates, dimension, cell_count, cluster.into());
+        let centroids = train_cells(entries, &coordinates, cell_count);
+        let cells = assign_cells(&coordinates, dimension, &centroids);
         let get_coordinates = |index: usize| &coordinates[index * dimension..][..dimension];
         // The order along one axis brings near-duplicates together.
         let mut keys: Vec<u64> = (cells.iter().enumerate())

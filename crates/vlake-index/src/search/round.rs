@@ -36,7 +36,7 @@ pub struct Round {
     /// each shard.
     pub(crate) min_priority: f32,
     pub(crate) max_shard_cell_count: usize,
-    /// A row that equals the query is in this cluster, so the round scans it whole. `None` under dot.
+    /// A row that equals the query is in this cluster unless a cell of another is nearer, so the round scans it whole. `None` under dot.
     pub(crate) nearest_cluster: Option<ClusterId>,
     /// The round scans all segments of these, whatever the priorities of their cells.
     pub(crate) dense_clusters: Vec<ClusterId>,

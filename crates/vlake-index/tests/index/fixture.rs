@@ -5,9 +5,9 @@ use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 use vlake_core::{FileId, Metric, OutlyingClusters, RowIdRef};
 use vlake_filter::{AttributeType, List, Value, encode_row};
 use vlake_index::{
-    AttributeGroup, Branch, Entries, Entry, GroupInfo, IndexOptions, IndexedColumn, Model, Overlay,
-    OverlayAttributes, RefineSection, ScanSection, Segment, SegmentDirectory, SegmentInfo,
-    ShardMap, SourceRow, Transform, ValueRows,
+    AttributeGroup, Branch, CellMap, CellMapPart, Entries, Entry, GroupInfo, IndexOptions,
+    IndexedColumn, Model, Overlay, OverlayAttributes, RefineSection, ScanSection, Segment,
+    SegmentDirectory, SegmentInfo, ShardMap, SourceRow, Transform, ValueRows,
 };
 use vlake_vector::train_kmeans;
 
@@ -129,8 +129,35 @@ pub fn encode_attributes(number: usize) -> Vec<u8> {
     bytes
 }
 
-/// A row's id is its number as a string. The entries are sorted.
+/// Encodes `rows` as a rebuild does, with a cell map that is trained on them.
 pub fn encode_rows(model: &Model, rows: &[f32], dimension: usize) -> Entries {
+    let cell_map = train_cell_map(model, &encode_rows_with(model, None, rows, dimension));
+    encode_rows_with(model, cell_map.as_ref(), rows, dimension)
+}
+
+/// `entries` are sorted. Returns `None` for a model with few clusters.
+pub fn train_cell_map(model: &Model, entries: &Entries) -> Option<CellMap> {
+    let cell_row_count = CellMap::choose_cell_row_count(model, 1 << 30)?;
+    let mut parts = Vec::new();
+    parts.resize_with(model.get_shard_count(), CellMapPart::default);
+    for members in
+        Vec::from_iter(entries.iter()).chunk_by(|left, right| left.cluster == right.cluster)
+    {
+        let members = members.iter().copied().take(model.get_max_segment_row_count()).collect();
+        let part = CellMapPart::train(model, &members, cell_row_count);
+        parts[model.get_shard(members.get_cluster(0)) as usize].append(part);
+    }
+    let parts = (0..).zip(parts).map(|(shard, part)| part.encode(model, shard));
+    Some(CellMap::from_parts(model, parts.collect()).unwrap())
+}
+
+/// A row's id is its number as a string. The entries are sorted.
+pub fn encode_rows_with(
+    model: &Model,
+    cell_map: Option<&CellMap>,
+    rows: &[f32],
+    dimension: usize,
+) -> Entries {
     let ids: Vec<String> = (0..rows.len() / dimension).map(|number| number.to_string()).collect();
     let attributes: Vec<_> = (0..ids.len()).map(encode_attributes).collect();
     let create_row = |(number, vector): (usize, _)| SourceRow {
@@ -142,7 +169,7 @@ pub fn encode_rows(model: &Model, rows: &[f32], dimension: usize) -> Entries {
     };
     let rows: Vec<_> = rows.chunks(dimension).enumerate().map(create_row).collect();
     let mut entries = Entries::default();
-    model.encode_rows(&rows, &mut entries);
+    model.encode_rows(&rows, cell_map, &mut entries);
     entries.sort();
     entries
 }
@@ -195,9 +222,7 @@ impl Index {
             for group in segments.collect::<Vec<_>>().chunks(GROUP_SEGMENT_COUNT) {
                 let mut values = Vec::new();
                 for members in group {
-                    let mut buffer = Entries::default();
-                    members.iter().for_each(|&entry| buffer.push(entry));
-                    let segment = Segment::build(&model, &buffer);
+                    let segment = Segment::build(&model, &members.iter().copied().collect());
                     directory.push(&segment);
                     object.extend(segment.scan.iter().chain(&segment.refine));
                     values.push(segment.values);

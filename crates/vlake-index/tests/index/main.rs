@@ -1,5 +1,6 @@
 //! Tests of the index through its public interface, on a small index in memory.
 
+mod cell_map;
 mod extreme_values;
 mod filters;
 mod fixture;

@@ -5,7 +5,9 @@ use rand::{RngExt, SeedableRng};
 use vlake_core::{FileId, Metric};
 use vlake_index::{IndexOptions, Model, Query, Search, ShardMap};
 
-use crate::fixture::{Index, Training, encode_rows, generate_rows, train_model_with};
+use crate::fixture::{
+    Index, Training, encode_rows, encode_rows_with, generate_rows, train_model_with,
+};
 use crate::formats::check_decoder;
 use crate::search::{REQUEST, Request, build_index_with, measure_searches, run_search};
 
@@ -74,7 +76,7 @@ fn rows_are_assigned_to_their_nearest_cluster_in_any_batch() {
     for metric in [Metric::L2, Metric::Dot] {
         let training = Training { cluster_row_count: 1, ..DEEP };
         let model = train_model_with(metric, &rows, DIMENSION, ShardMap::Neighboring, training);
-        let entries = encode_rows(&model, &rows, DIMENSION);
+        let entries = encode_rows_with(&model, None, &rows, DIMENSION);
         let mut clusters: Vec<_> = entries.iter().map(|entry| entry.cluster).collect();
         clusters.dedup();
         let expected_count = model.get_cluster_count();
@@ -85,7 +87,8 @@ fn rows_are_assigned_to_their_nearest_cluster_in_any_batch() {
         );
         for entry in entries.iter().step_by(200) {
             let number = crate::search::parse_number(entry.id);
-            let alone = encode_rows(&model, &rows[number * DIMENSION..][..DIMENSION], DIMENSION);
+            let alone =
+                encode_rows_with(&model, None, &rows[number * DIMENSION..][..DIMENSION], DIMENSION);
             assert_eq!(alone.get_cluster(0), entry.cluster);
         }
     }

@@ -16,7 +16,8 @@ use vlake_workload::{Generator, GroundTruth, Stream};
 
 use crate::filters::find_matches;
 use crate::fixture::{
-    FILE_ROW_COUNT, Index, Training, encode_rows, generate_rows, train_model, train_model_with,
+    FILE_ROW_COUNT, Index, Training, encode_rows, encode_rows_with, generate_rows, train_cell_map,
+    train_model, train_model_with,
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -302,7 +303,9 @@ fn overlay_rows_beyond_covered_end_have_no_effect() {
     let rows = generate_rows(5000, 40, 1);
     let index = build_index(Metric::L2, &rows, 40, 20);
     let model = train_model(Metric::L2, &rows, 40, ShardMap::Hashed);
-    let entries = encode_rows(&model, &rows[..33 * FILE_ROW_COUNT * 40], 40);
+    let cell_map = train_cell_map(&model, &encode_rows_with(&model, None, &rows, 40));
+    let entries =
+        encode_rows_with(&model, cell_map.as_ref(), &rows[..33 * FILE_ROW_COUNT * 40], 40);
     let older_index = Index::build(model, &entries, 20);
     for query in rows.chunks(40).step_by(97) {
         let request = Request { covered_end: 33, ..REQUEST };

@@ -8,7 +8,6 @@ use tokio::sync::MutexGuard;
 use tokio::time::Instant;
 use vlake_catalog::{BuildOutput, DeltaRun, ObjectKind, Snapshot};
 use vlake_core::Result;
-use vlake_index::Model;
 
 use super::tasks::Step;
 use super::{Phase, Rebuild};
@@ -17,6 +16,7 @@ use crate::backlog::{
 };
 use crate::delta::{CreatePath, announce_delta, build_delta, build_deltas};
 use crate::rows::{Boundary, estimate_cost, split_rows};
+use crate::run::Encoder;
 
 /// The files that arrive during the last round are uncovered after the publication, so rounds
 /// repeat until one is this short.
@@ -70,7 +70,7 @@ impl Rebuild {
     /// Adds deltas on all index nodes, up to `files` at first, until few files remain.
     pub(super) async fn catch_up_on_all_nodes(
         self: &Arc<Self>,
-        model: &Arc<Model>,
+        encoder: &Encoder,
         output: &mut BuildOutput,
         mut files: FilePrefix,
     ) -> Result<()> {
@@ -90,9 +90,9 @@ impl Rebuild {
             let ranges =
                 split_rows(&self.context, file_ids, task_row_count, Boundary::File).await?;
             let build = |index: usize, resources| {
-                let (context, model) = (self.context.clone(), model.clone());
+                let (context, encoder) = (self.context.clone(), encoder.clone());
                 let (range, create_path) = (ranges[index].clone(), self.get_delta_path_factory());
-                async move { build_delta(&context, &resources, &model, range, create_path).await }
+                async move { build_delta(&context, &resources, &encoder, range, create_path).await }
             };
             let select_files = move |rebuild: &Self, head: &Snapshot| {
                 rebuild.select_catch_up_files(head, base_files, files)
@@ -110,14 +110,14 @@ impl Rebuild {
     /// one round, because further files arrive while they load.
     pub(super) async fn catch_up_locally(
         &self,
-        model: &Arc<Model>,
+        encoder: &Encoder,
         output: &mut BuildOutput,
         owners: Owners,
     ) -> Result<()> {
         let mut max_row_count = f64::INFINITY;
         loop {
             let started_at = Instant::now();
-            let row_count = self.add_deltas(model, output, owners).await? as f64;
+            let row_count = self.add_deltas(encoder, output, owners).await? as f64;
             let is_short = started_at.elapsed() <= MAX_LAST_ROUND_DURATION;
             if owners == Owners::Cold || is_short || row_count >= max_row_count {
                 return Ok(());
@@ -129,17 +129,17 @@ impl Rebuild {
     /// The last rounds, for owners that hold the new generation. Publish it before dropping the guard.
     pub(super) async fn finish_catch_up(
         &self,
-        model: &Arc<Model>,
+        encoder: &Encoder,
         output: &mut BuildOutput,
     ) -> Result<MutexGuard<'_, ()>> {
-        self.catch_up_locally(model, output, Owners::Warm).await?;
+        self.catch_up_locally(encoder, output, Owners::Warm).await?;
         let guard = self.context.swap_lock.lock().await;
         let (head, covered) = (self.context.get_head()?, self.get_covered_files(output));
         let files =
             self.select_catch_up_files(&head, self.get_base_files(&output.extension), covered);
         let limits = compute_backlog_limits(&self.context.node.options, &head);
         if files.row_count.saturating_sub(covered.row_count) > limits.max_uncovered_row_count {
-            self.add_deltas(model, output, Owners::Warm).await?;
+            self.add_deltas(encoder, output, Owners::Warm).await?;
         }
         Ok(guard)
     }
@@ -147,7 +147,7 @@ impl Rebuild {
     /// Runs one round, and returns its number of rows.
     async fn add_deltas(
         &self,
-        model: &Arc<Model>,
+        encoder: &Encoder,
         output: &mut BuildOutput,
         owners: Owners,
     ) -> Result<u64> {
@@ -157,7 +157,7 @@ impl Rebuild {
         let file_ids = covered.file_id_end..files.file_id_end;
         let row_count = files.row_count.saturating_sub(covered.row_count);
         let mut deltas =
-            build_deltas(context, model, file_ids, row_count, self.get_delta_path_factory())
+            build_deltas(context, encoder, file_ids, row_count, self.get_delta_path_factory())
                 .await?;
         while let Some(delta) = deltas.try_next().await? {
             if owners == Owners::Warm {

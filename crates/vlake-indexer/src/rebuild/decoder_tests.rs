@@ -76,6 +76,7 @@ fn plan_is_usable_or_rejected() {
         buffer_size_bytes: 100 << 20,
         max_fan_in: 100,
         max_local_size_bytes: 1 << 30,
+        max_cell_map_size_bytes: 1 << 30,
         options: BuildOptions::default(),
     });
     for row_count in [1, 4_000_000_000] {

@@ -1,7 +1,7 @@
 //! Builds a new generation while the table keeps changing.
 //!
 //! ```text
-//! BeginBuild -> sample -> train -> assign -> extend -> finish -> catch up -> warm, publish
+//! BeginBuild -> sample -> train -> train cells -> assign -> extend -> finish -> catch up -> warm, publish
 //! ```
 //!
 //! Each step but the last is a set of [`tasks`] that all index nodes share. A node that joins late
@@ -9,6 +9,7 @@
 
 mod activity;
 mod catch_up;
+mod cell_map;
 mod claims;
 #[cfg(test)]
 mod decoder_tests;
@@ -206,30 +207,34 @@ impl Rebuild {
             self.release_samples(&samples).await?;
             let model = self.context.read_model(&model_object).await?;
             self.spills.fit_next_step(self.measure_spills(&model, self.build.row_count)).await;
+            let (encoder, cell_map) = self.train_cell_map(model, &ranges).await?;
             let (name, task_count) = ("assign".into(), ranges.len());
-            let step = Step { name, phase: Phase::Assign, fractions: 0.2..0.55, task_count };
+            let step = Step { name, phase: Phase::Assign, fractions: 0.42..0.68, task_count };
             Result::<_>::Ok((
-                self.assign_rows(step, &model, &scan, &ranges).await?,
-                model_object,
-                model,
+                self.assign_rows(step, &encoder, &scan, &ranges).await?,
+                (model_object, cell_map),
+                encoder,
                 scan,
             ))
         };
-        let ((mut assignment, files), model_object, model, scan) = tokio::select! {
+        let ((mut assignment, files), (model_object, cell_map), encoder, scan) = tokio::select! {
             biased;
             () = self.wait_until_outgrown(restart_deadline) => return self.abandon_outgrown_build().await,
             outcome = train_and_assign => outcome?,
         };
-        let extension = self.extend_assignment(&model, &scan, &mut assignment, files).await?;
+        let extension = self.extend_assignment(&encoder, &scan, &mut assignment, files).await?;
         let truth = scan.create_ground_truth(
             assignment.found_rows,
             self.get_base_files(&extension).file_id_end,
         );
-        let partitions = self.merge_spills(&model, assignment.spills).await?;
+        let model = &encoder.model;
+        let partitions =
+            self.merge_spills(("merge", Phase::Assign, 0.68), model, assignment.spills).await?;
         let (bases, files) =
-            self.finish_shards(&model, partitions, self.get_base_files(&extension)).await?;
+            self.finish_shards(model, partitions, self.get_base_files(&extension)).await?;
         let mut output = BuildOutput {
             model: model_object,
+            cell_map,
             search_effort: 1.0,
             calibration: Calibration {
                 precision: self.plan.parameters.options.index.precision,
@@ -241,8 +246,8 @@ impl Rebuild {
             deltas: Vec::new(),
             deletion_vectors: assignment.deletion_vectors,
         };
-        self.catch_up_on_all_nodes(&model, &mut output, files).await?;
-        self.publish_generation(&model, output, truth).await
+        self.catch_up_on_all_nodes(&encoder, &mut output, files).await?;
+        self.publish_generation(&encoder, output, truth).await
     }
 
     /// Never returns after `deadline`, so a build is published even under endless ingest.

@@ -12,7 +12,7 @@ use crate::backlog::estimate_entry_size_bytes;
 use crate::context::NodeContext;
 
 pub(super) const PARAMETERS_FORMAT: Format =
-    Format { name: "build parameters", magic: *b"VLBP", version: 2 };
+    Format { name: "build parameters", magic: *b"VLBP", version: 3 };
 /// The transform is trained on at least this many rows, if the table has them.
 const MIN_SAMPLE_ROW_COUNT: usize = 8192;
 /// Neighboring rows are often alike, so the sample takes at most this share of those it reads.
@@ -31,6 +31,7 @@ pub struct Parameters {
     pub max_merge_size_bytes: u64,
     /// A build whose spills are no larger runs on the leader alone.
     pub max_local_size_bytes: u64,
+    pub max_cell_map_size_bytes: usize,
     pub options: BuildOptions,
 }
 
@@ -53,6 +54,7 @@ impl Parameters {
             buffer_size_bytes,
             max_fan_in: node.get_max_fan_in().min(options.max_fan_in),
             max_merge_size_bytes: node.options.max_merge_size_bytes,
+            max_cell_map_size_bytes: node.options.get_max_cell_map_size_bytes(),
             options,
         })
     }
@@ -71,6 +73,7 @@ impl Parameters {
             ("cell_row_count", options.index.cell_row_count as u64, 1),
             ("centroid_sample_count", options.centroid_sample_count as u64, 1),
             ("refinement_round_count", options.refinement_round_count as u64, 0),
+            ("cell_pass_count", options.cell_pass_count as u64, 0),
             ("max_sample_stride", options.max_sample_stride.into(), 1),
             ("min_shard_row_count", options.min_shard_row_count, 1),
             ("max_shard_row_count", options.max_shard_row_count, 1),

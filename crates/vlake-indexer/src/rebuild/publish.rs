@@ -1,22 +1,21 @@
 //! The last step of a rebuild: catch up, warm, calibrate and commit.
 
-use std::sync::Arc;
-
 use tokio::time::Instant;
 use vlake_catalog::{BuildOutput, Generation, MeasuredRecall, ObjectKind, ObjectRef, Operation};
 use vlake_core::{Error, Result};
-use vlake_index::{MAX_PRECISION, Model};
+use vlake_index::MAX_PRECISION;
 use vlake_table::GroundTruth;
 
 use super::catch_up::Owners;
 use super::{Phase, Rebuild};
+use crate::run::Encoder;
 
 impl Rebuild {
     /// Runs on the leader. A new leader repeats the step. Abandons the build for one with more precise
     /// codes if it misses the recall target.
     pub(super) async fn publish_generation(
         &self,
-        model: &Arc<Model>,
+        encoder: &Encoder,
         mut output: BuildOutput,
         truth: GroundTruth,
     ) -> Result<()> {
@@ -26,7 +25,7 @@ impl Rebuild {
         let (path, bytes) = (self.create_output_path(ObjectKind::GroundTruth), truth.encode());
         let size_bytes = bytes.len() as u64;
         let write_truth = context.node.background.store.put(&path, bytes);
-        futures::try_join!(write_truth, self.catch_up_locally(model, &mut output, Owners::Cold))?;
+        futures::try_join!(write_truth, self.catch_up_locally(encoder, &mut output, Owners::Cold))?;
         output.calibration.ground_truth = Some(ObjectRef { path, size_bytes });
 
         let started_at = Instant::now();
@@ -54,7 +53,7 @@ impl Rebuild {
                 self.activity.run_wait(observer.prepare_swap(&head, &generation)).await;
             }
         }
-        let _guard = self.finish_catch_up(model, &mut output).await?;
+        let _guard = self.finish_catch_up(encoder, &mut output).await?;
         context.commit(Operation::PublishGeneration { build_id: self.build.id, output }).await
     }
 

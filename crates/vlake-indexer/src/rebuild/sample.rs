@@ -95,14 +95,10 @@ impl Rebuild {
         Ok([samples, self.run_step(step, write_placeholder).await?].concat())
     }
 
-    /// Frees samples that are in memory. In the store, a late attempt of a task may still read them.
     pub(super) async fn release_samples(&self, samples: &[Sample]) -> Result<()> {
-        if self.spills.is_in_memory() {
-            for sample in samples {
-                self.spills.get_store().delete(&sample.path).await?;
-            }
-        }
-        Ok(())
+        self.spills
+            .release_objects(samples.iter().map(|sample| sample.path.clone()).collect())
+            .await
     }
 
     async fn sample_range(

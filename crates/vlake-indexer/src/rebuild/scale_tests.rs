@@ -27,6 +27,7 @@ fn create_plan(row_count: u64, buffer_size_bytes: usize, max_fan_in: usize) -> P
         max_fan_in,
         max_merge_size_bytes: options.max_merge_size_bytes,
         max_local_size_bytes: 0,
+        max_cell_map_size_bytes: 1 << 30,
         options: options.build,
     });
     let file_id_end = (row_count / 1000) as u32;

@@ -5,16 +5,16 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use vlake_catalog::{BaseExtension, ObjectKind, ObjectRef, RunObject, Snapshot};
 use vlake_core::{FileId, OutlyingClusters, Result};
-use vlake_index::{Model, ShardId};
+use vlake_index::Model;
 
 use super::ground_truth::{FoundRows, QueryScan, TaskScan};
-use super::spill_merge::Partition;
+use super::spill_merge::{Partition, open_shard};
 use super::tasks::Step;
 use super::{Phase, Rebuild};
 use crate::backlog::{FilePrefix, estimate_entry_size_bytes};
 use crate::resources::Resources;
-use crate::rows::{Boundary, Deletes, RowRange, estimate_cost, split_rows};
-use crate::run::{EncodedRows, Merger, encode_rows, write_base_run};
+use crate::rows::{Boundary, RowRange, estimate_cost, split_rows};
+use crate::run::{EncodedRows, Encoder, EntryUse, encode_rows, write_base_run};
 
 /// The result of assigning consecutive rows.
 #[derive(Default, Serialize, Deserialize)]
@@ -43,14 +43,14 @@ impl Rebuild {
     pub(super) async fn assign_rows(
         self: &Arc<Self>,
         step: Step,
-        model: &Arc<Model>,
+        encoder: &Encoder,
         scan: &QueryScan,
         ranges: &[RowRange],
     ) -> Result<(Assignment, FilePrefix)> {
         let assign = |index: usize, resources| {
             self.clone().assign_range(
                 resources,
-                model.clone(),
+                encoder.clone(),
                 scan.start_task(),
                 ranges[index].clone(),
             )
@@ -66,14 +66,14 @@ impl Rebuild {
     /// the base runs. Fewer rows than one task's are left to the catch-up.
     pub(super) async fn extend_assignment(
         self: &Arc<Self>,
-        model: &Arc<Model>,
+        encoder: &Encoder,
         scan: &QueryScan,
         assignment: &mut Assignment,
         files: FilePrefix,
     ) -> Result<BaseExtension> {
         let row_count = files.row_count - self.build.row_count;
         if row_count < self.plan.min_task_row_count.max(1)
-            || !self.spills.grow_to(self.measure_spills(model, files.row_count)).await
+            || !self.spills.grow_to(self.measure_spills(&encoder.model, files.row_count)).await
         {
             return Ok(BaseExtension::default());
         }
@@ -82,8 +82,8 @@ impl Rebuild {
         let task_row_count = self.plan.compute_task_row_count(estimate_cost(&file_ids, row_count));
         let ranges = split_rows(&self.context, file_ids, task_row_count, Boundary::Row).await?;
         let (name, task_count) = ("extend".into(), ranges.len());
-        let step = Step { name, phase: Phase::Assign, fractions: 0.55..0.55, task_count };
-        let (added, _) = self.assign_rows(step, model, scan, &ranges).await?;
+        let step = Step { name, phase: Phase::Assign, fractions: 0.68..0.68, task_count };
+        let (added, _) = self.assign_rows(step, encoder, scan, &ranges).await?;
         let squared_error_sum = added.squared_error_sum;
         assignment.append(added);
         Ok(BaseExtension { file_count, row_count, squared_error_sum })
@@ -98,7 +98,7 @@ impl Rebuild {
     async fn assign_range(
         self: Arc<Self>,
         resources: Arc<Resources>,
-        model: Arc<Model>,
+        encoder: Encoder,
         scan: Arc<TaskScan>,
         range: RowRange,
     ) -> Result<Assignment> {
@@ -106,10 +106,9 @@ impl Rebuild {
         let EncodedRows { runs, hidden_rows, squared_error_sum, outlying_clusters } = encode_rows(
             &self.context,
             &resources,
-            &model,
+            &encoder,
             range,
-            Deletes::Apply,
-            Some(scan.clone()),
+            EntryUse::Base(scan.clone()),
             create_path,
         )
         .await?;
@@ -135,20 +134,19 @@ impl Rebuild {
         partitions: Vec<Partition>,
         base_files: FilePrefix,
     ) -> Result<(Vec<(RunObject, u64)>, FilePrefix)> {
+        let partitions: Arc<[Partition]> = partitions.into();
         let finish = |shard: usize, resources| {
-            let index = partitions.partition_point(|partition| partition.shards.end <= shard);
-            let (model, spills) = (model.clone(), partitions[index].spills.clone());
+            let (model, partitions) = (model.clone(), partitions.clone());
             let path = self.create_output_path(ObjectKind::BaseRun);
             async move {
-                let clusters = model.get_shard_clusters(shard as ShardId);
-                let merger = Merger::open(&resources, &model, None, &spills, clusters).await?;
+                let merger = open_shard(&resources, &model, &partitions, shard).await?;
                 let base = write_base_run(&resources, &model, merger, None, path).await?;
                 Ok((base.object, base.row_count))
             }
         };
         let task_count = model.get_shard_count();
         let step =
-            Step { name: "finish".into(), phase: Phase::Finish, fractions: 0.55..0.97, task_count };
+            Step { name: "finish".into(), phase: Phase::Finish, fractions: 0.68..0.97, task_count };
         let select_files = move |rebuild: &Self, head: &Snapshot| {
             rebuild.select_catch_up_files(head, base_files, base_files)
         };

@@ -13,7 +13,8 @@ use vlake_index::{Model, ShardId};
 use super::plan::Parameters;
 use super::tasks::Step;
 use super::{Phase, Rebuild};
-use crate::run::merge_block_runs;
+use crate::resources::Resources;
+use crate::run::{Merger, merge_block_runs};
 
 /// A pass leaves this many times fewer spills than one task can merge. That makes room for larger
 /// blocks, which keep their directories small and their reads large.
@@ -25,6 +26,18 @@ const PARTIAL_GROUP_SIZE: usize = 8;
 pub(super) struct Partition {
     pub shards: Range<usize>,
     pub spills: Arc<[RunObject]>,
+}
+
+/// Opens the entries of `shard`, which lies in one of `partitions`.
+pub(super) async fn open_shard(
+    resources: &Arc<Resources>,
+    model: &Arc<Model>,
+    partitions: &[Partition],
+    shard: usize,
+) -> Result<Merger> {
+    let index = partitions.partition_point(|partition| partition.shards.end <= shard);
+    let clusters = model.get_shard_clusters(shard as ShardId);
+    Merger::open(resources, model, None, &partitions[index].spills, clusters).await
 }
 
 /// With one input it needs no work.
@@ -92,8 +105,10 @@ pub(super) fn collect_partitions(tasks: &[MergeTask], outputs: Vec<RunObject>) -
 }
 
 impl Rebuild {
+    /// The names of its steps start with `step_name`, and they begin at `fraction` of the rebuild.
     pub(super) async fn merge_spills(
         self: &Arc<Self>,
+        (step_name, phase, fraction): (&str, Phase, f64),
         model: &Arc<Model>,
         spills: Vec<RunObject>,
     ) -> Result<Vec<Partition>> {
@@ -118,10 +133,10 @@ impl Rebuild {
                         .await
                 }
             };
-            let (name, task_count) = (format!("merge-{pass}"), merges.len());
+            let (name, task_count) = (format!("{step_name}-{pass}"), merges.len());
             let size_bytes: u64 = merges.iter().map(|task| task.output_size_bytes).sum();
             tracing::debug!(step = name, task_count, size_bytes, "merging spills");
-            let step = Step { name, phase: Phase::Assign, fractions: 0.55..0.56, task_count };
+            let step = Step { name, phase, fractions: fraction..fraction + 0.01, task_count };
             partitions = collect_partitions(&tasks, self.run_step(step, merge).await?);
         }
         Ok(partitions)

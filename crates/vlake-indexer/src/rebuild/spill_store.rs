@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use vlake_core::Result;
 use vlake_storage::{MemoryStore, Store};
 
 use crate::context::NodeContext;
@@ -35,8 +36,18 @@ impl SpillStore {
         }
     }
 
-    pub fn is_in_memory(&self) -> bool {
+    fn is_in_memory(&self) -> bool {
         self.memory.lock().is_some()
+    }
+
+    /// Frees the objects at `paths` if they are in memory. In the store, a late attempt of a task may still read them.
+    pub async fn release_objects(&self, paths: Vec<Arc<str>>) -> Result<()> {
+        if self.is_in_memory() {
+            for path in paths {
+                self.get_store().delete(&path).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether `total_size_bytes` fit. In the store they always do.

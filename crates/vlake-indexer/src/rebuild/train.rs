@@ -305,12 +305,7 @@ impl Rebuild {
     ) -> Result<ObjectRef> {
         let path = self.create_output_path(ObjectKind::Model);
         let bytes = resources.compute_long(move || model.encode()).await;
-        let size_bytes = bytes.len() as u64;
-        // The model of 12 billion rows of 768 dimensions exceeds what one request to S3 can carry.
-        let mut upload = resources.create_upload(&resources.store, &path);
-        upload.write(bytes).await?;
-        upload.finish().await?;
-        Ok(ObjectRef { path, size_bytes })
+        resources.write_object(path, [bytes]).await
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::stream::{self, TryStreamExt};
 use vlake_catalog::{DeletionVectors, RunObject, Snapshot};
 use vlake_core::{IdType, OutlyingClusters, Result, RowIdRef};
-use vlake_index::{Entries, Model, SourceRow};
+use vlake_index::{CellMap, Entries, Model, SourceRow};
 
 use super::Slice;
 use super::writer::write_block_run;
@@ -15,6 +15,30 @@ use crate::resources::Resources;
 use crate::rows::{
     BatchSizes, Deletes, File, FileRows, RowRange, Subsample, iterate_rows, map_batches,
 };
+
+/// What assigns rows to clusters and encodes them.
+#[derive(Clone)]
+pub struct Encoder {
+    pub model: Arc<Model>,
+    pub cell_map: Option<Arc<CellMap>>,
+}
+
+/// What the entries are for.
+#[derive(Clone)]
+pub enum EntryUse {
+    /// They include deleted rows.
+    Delta,
+    /// The scan gets the encoded rows too.
+    Base(Arc<TaskScan>),
+    /// They train cells, and have no ids, attribute values or details.
+    Training,
+}
+
+impl EntryUse {
+    fn get_deletes(&self) -> Deletes {
+        if matches!(self, Self::Delta) { Deletes::Ignore } else { Deletes::Apply }
+    }
+}
 
 #[derive(Default)]
 pub struct EncodedRows {
@@ -35,16 +59,16 @@ struct EncodedBatch {
 }
 
 /// Encodes the rows of `range`, and writes a run to `create_path()` whenever the buffer is full.
-/// `scan` gets the encoded rows too.
 pub async fn encode_rows(
     context: &Arc<Context>,
     resources: &Arc<Resources>,
-    model: &Arc<Model>,
+    encoder: &Encoder,
     range: RowRange,
-    deletes: Deletes,
-    scan: Option<Arc<TaskScan>>,
+    entry_use: EntryUse,
     create_path: impl Fn() -> Arc<str>,
 ) -> Result<EncodedRows> {
+    let (model, deletes) = (&encoder.model, entry_use.get_deletes());
+    let has_attributes = !matches!(entry_use, EntryUse::Training);
     let entry_size_bytes = model.get_entry_size_bytes();
     let buffer_size_bytes = resources.memory.get_buffer_size_bytes();
     let mut remaining_row_count = range.row_count as usize;
@@ -58,15 +82,13 @@ pub async fn encode_rows(
     };
     let write_run = |buffer| write_buffer(context, resources, model, buffer, create_path());
 
-    let shared_model = model.clone();
-    let encode = move |batch: &[FileRows]| {
-        encode_batch(&shared_model, &head, deletes, scan.as_deref(), batch)
-    };
+    let encoder = encoder.clone();
+    let encode = move |batch: &[FileRows]| encode_batch(&encoder, &head, &entry_use, batch);
     let sizes = BatchSizes {
         row_count: model.get_batch_row_count(),
         scratch_row_size_bytes: model.get_encoding_size_bytes(),
         output_row_size_bytes: entry_size_bytes + size_of::<usize>(),
-        has_attributes: true,
+        has_attributes,
     };
     let mut jobs =
         map_batches(context, resources, range, deletes, Subsample::ALL_ROWS, sizes, encode)?;
@@ -93,10 +115,9 @@ pub async fn encode_rows(
 }
 
 fn encode_batch(
-    model: &Model,
+    Encoder { model, cell_map }: &Encoder,
     head: &Snapshot,
-    deletes: Deletes,
-    scan: Option<&TaskScan>,
+    entry_use: &EntryUse,
     batch: &[FileRows],
 ) -> EncodedBatch {
     let mut hidden_rows = DeletionVectors::new();
@@ -115,7 +136,7 @@ fn encode_batch(
         if file.deleted_rows.contains(row) {
             continue;
         }
-        if deletes == Deletes::Apply && head.is_hidden(id, file.id, row) {
+        if entry_use.get_deletes() == Deletes::Apply && head.is_hidden(id, file.id, row) {
             hidden_rows.entry(file.id).or_default().insert(row);
             continue;
         }
@@ -130,11 +151,16 @@ fn encode_batch(
             size_bytes += text.len();
         }
     }
-    if let Some(scan) = scan {
-        scan.scan_rows(&rows);
+    let (mut entries, cell_map) = (Entries::with_capacity(size_bytes), cell_map.as_deref());
+    match entry_use {
+        EntryUse::Delta => {}
+        EntryUse::Base(scan) => scan.scan_rows(&rows),
+        EntryUse::Training => {
+            model.encode_training_rows(&rows, cell_map, &mut entries);
+            return EncodedBatch { entries, ..EncodedBatch::default() };
+        }
     }
-    let mut entries = Entries::with_capacity(size_bytes);
-    let squared_error_sum = model.encode_rows(&rows, &mut entries);
+    let squared_error_sum = model.encode_rows(&rows, cell_map, &mut entries);
     let outlying_clusters = model.find_outlying_clusters(&entries);
     EncodedBatch { entries, hidden_rows, squared_error_sum, outlying_clusters }
 }

@@ -14,11 +14,11 @@ mod writer;
 use std::ops::Range;
 use std::sync::Arc;
 
-pub use encoder::{EncodedRows, encode_rows};
+pub use encoder::{EncodedRows, Encoder, EntryUse, encode_rows};
 pub use merger::{Merger, get_all_clusters, merge_block_runs};
-pub use reader::{read_model, read_segment_directory};
+pub use reader::{read_cell_map, read_model, read_segment_directory};
 use vlake_index::{ClusterId, Entries, Entry};
-pub use writer::write_base_run;
+pub use writer::{train_cell_map_part, write_base_run};
 
 /// Consecutive entries of a sorted buffer.
 #[derive(Clone)]

@@ -8,7 +8,7 @@ use futures::stream::{self, BoxStream, StreamExt};
 use vlake_catalog::{ObjectRef, RunObject};
 use vlake_core::{Environment, Priority, Result};
 use vlake_index::{
-    BlockDirectory, ClusterId, Entries, IndexedColumn, Model, RefineSection, ScanSection,
+    BlockDirectory, CellMap, ClusterId, Entries, IndexedColumn, Model, RefineSection, ScanSection,
     SegmentDirectory, SegmentInfo,
 };
 use vlake_storage::Store;
@@ -28,6 +28,18 @@ pub async fn read_model(
     let model =
         environment.get_compute().run(Priority::Foreground, move || Model::decode(&bytes)).await;
     Ok(Arc::new(model.map_err(|error| error.with_context(&object.path))?))
+}
+
+pub async fn read_cell_map(
+    environment: &Environment,
+    store: &dyn Store,
+    model: &Arc<Model>,
+    object: &ObjectRef,
+) -> Result<Arc<CellMap>> {
+    let (model, bytes) = (model.clone(), store.get(&object.path).await?);
+    let decode = move || CellMap::decode(&model, bytes);
+    let cell_map = environment.get_compute().run(Priority::Foreground, decode).await;
+    Ok(Arc::new(cell_map.map_err(|error| error.with_context(&object.path))?))
 }
 
 pub async fn read_segment_directory(
@@ -88,9 +100,10 @@ pub(super) async fn open_base_run(
             }
         };
         let scan_size_bytes = (segment.scan.end - segment.scan.start) as usize;
-        ScanSection::open(&model, segment, bytes.split_to(scan_size_bytes))?;
+        let scan = ScanSection::open(&model, segment, bytes.split_to(scan_size_bytes))?;
         let mut entries = Entries::with_capacity(bytes.len());
-        RefineSection::open(&model, segment, bytes)?.iter().for_each(|entry| entries.push(entry));
+        let refine = RefineSection::open(&model, segment, bytes)?;
+        scan.label_entries(refine.iter()).for_each(|entry| entries.push(entry));
         Ok(entries)
     };
     Ok(stream_sections(resources, store, run, sections, read_size_bytes, decode))

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use vlake_catalog::{DeletionVectors, RunObject, Snapshot};
-use vlake_core::{FileId, Result};
-use vlake_index::{BlockWriter, Entries, Model, Segment, SegmentDirectory};
+use vlake_core::{FileId, Reservation, Result};
+use vlake_index::{BlockWriter, CellMapPart, Entries, Model, Segment, SegmentDirectory};
 use vlake_storage::Upload;
 
 use super::groups::{EncodedGroup, GroupEncoder};
@@ -142,19 +142,9 @@ pub async fn write_base_run(
     let capacity_bytes = resources.memory.get_segment_job_size_bytes(merger.get_source_count());
     let mut groups = GroupEncoder::new(resources.clone(), capacity_bytes / GROUP_MEMORY_DIVISOR);
     let capacity_bytes = capacity_bytes - capacity_bytes / GROUP_MEMORY_DIVISOR;
-    // A fold reads whole segments, so long string ids must not make them much larger.
-    let max_segment_size_bytes = (model.get_max_segment_row_count() * model.get_entry_size_bytes())
-        .saturating_add(MAX_SEGMENT_ID_SIZE_BYTES)
-        .min(capacity_bytes / SEGMENT_MEMORY_FACTOR);
-    let batches = merger.into_batches(model.get_max_segment_row_count(), max_segment_size_bytes);
-    let jobs = batches.map_ok(|batch| {
-        let size_bytes = batch.iter().map(Slice::get_size_bytes).sum::<usize>();
-        let (resources, model, tombstones) = (resources.clone(), model.clone(), tombstones.clone());
-        let build = move || build_segments(&model, batch, tombstones.as_ref());
-        let future = async move { Ok(resources.compute(build).await) };
-        Job { size_bytes: SEGMENT_MEMORY_FACTOR * size_bytes, future }
-    });
-    let mut outputs = pin!(resources.run_jobs(capacity_bytes, jobs));
+    let shared_model = model.clone();
+    let build = move |batch| build_segments(&shared_model, batch, tombstones.as_ref());
+    let mut outputs = pin!(map_clusters(resources, model, merger, capacity_bytes, build));
 
     let mut upload = RunUpload::new(resources.create_upload(&resources.store, &path));
     let mut directory = SegmentDirectory::default();
@@ -182,6 +172,50 @@ pub async fn write_base_run(
     Ok(WrittenBase { object, row_count, hidden_rows })
 }
 
+/// Trains the cells of the entries of `merger`. Each cell gets about `cell_row_count` of them.
+pub async fn train_cell_map_part(
+    resources: &Arc<Resources>,
+    model: &Arc<Model>,
+    merger: Merger,
+    cell_row_count: usize,
+) -> Result<CellMapPart> {
+    let capacity_bytes = resources.memory.get_segment_job_size_bytes(merger.get_source_count());
+    let shared_model = model.clone();
+    let train = move |batch| {
+        let train_cluster = |entries| CellMapPart::train(&shared_model, &entries, cell_row_count);
+        gather_clusters(batch, None).0.into_iter().map(train_cluster).collect::<Vec<_>>()
+    };
+    let mut outputs = pin!(map_clusters(resources, model, merger, capacity_bytes, train));
+    let mut part = CellMapPart::default();
+    while let Some((clusters, _reservation)) = outputs.try_next().await? {
+        clusters.into_iter().for_each(|cluster| part.append(cluster));
+    }
+    Ok(part)
+}
+
+/// Calls `process` on the batches of `merger`, in parallel, and yields its outputs in order. A cluster in a batch
+/// fits in one segment.
+fn map_clusters<T: Send + 'static>(
+    resources: &Arc<Resources>,
+    model: &Model,
+    merger: Merger,
+    capacity_bytes: usize,
+    process: impl FnOnce(Vec<Slice>) -> T + Clone + Send + 'static,
+) -> impl Stream<Item = Result<(T, Reservation)>> + Send {
+    // A fold reads whole segments, so long string ids must not make them much larger.
+    let max_segment_size_bytes = (model.get_max_segment_row_count() * model.get_entry_size_bytes())
+        .saturating_add(MAX_SEGMENT_ID_SIZE_BYTES)
+        .min(capacity_bytes / SEGMENT_MEMORY_FACTOR);
+    let batches = merger.into_batches(model.get_max_segment_row_count(), max_segment_size_bytes);
+    let jobs = batches.map_ok(move |batch| {
+        let size_bytes = batch.iter().map(Slice::get_size_bytes).sum::<usize>();
+        let (resources, process) = (resources.clone(), process.clone());
+        let future = async move { Ok(resources.compute(move || process(batch)).await) };
+        Job { size_bytes: SEGMENT_MEMORY_FACTOR * size_bytes, future }
+    });
+    resources.run_jobs(capacity_bytes, jobs)
+}
+
 async fn write_group(
     upload: &mut RunUpload,
     directory: &mut SegmentDirectory,
@@ -200,6 +234,16 @@ fn build_segments(
     batch: Vec<Slice>,
     tombstones: Option<&Snapshot>,
 ) -> (Vec<Segment>, Vec<(FileId, u32)>) {
+    let (clusters, hidden_positions) = gather_clusters(batch, tombstones);
+    let segments = clusters.into_iter().map(|entries| Segment::build(model, &entries)).collect();
+    (segments, hidden_positions)
+}
+
+/// Returns the live entries of each cluster of `batch` that has some, and the hidden positions.
+fn gather_clusters(
+    batch: Vec<Slice>,
+    tombstones: Option<&Snapshot>,
+) -> (Vec<Entries>, Vec<(FileId, u32)>) {
     let mut hidden_positions = Vec::new();
     let mut clusters = Vec::new();
     for slices in batch.chunk_by(|left, right| left.first_cluster == right.first_cluster) {
@@ -215,7 +259,5 @@ fn build_segments(
         }
         clusters.extend((!entries.is_empty()).then_some(entries));
     }
-    drop(batch);
-    let segments = clusters.into_iter().map(|entries| Segment::build(model, &entries)).collect();
-    (segments, hidden_positions)
+    (clusters, hidden_positions)
 }

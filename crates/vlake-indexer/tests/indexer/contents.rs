@@ -20,26 +20,20 @@ pub async fn read_model(store: &dyn Store, snapshot: &Snapshot) -> Model {
         .unwrap()
 }
 
-/// Asserts that the index reaches each live covered row exactly once and no other row, and that a
-/// reader of the data files finds the same rows.
-pub async fn check_snapshot(
+/// Calls `visit` on each entry that a search can reach, hidden or not.
+pub async fn visit_entries(
     store: &dyn Store,
     snapshot: &Snapshot,
-    live_rows: &Rows,
-    deleted_rows: &Rows,
+    mut visit: impl FnMut(Entry<'_>),
 ) {
     let generation = snapshot.get_generation().unwrap();
     let model = read_model(store, snapshot).await;
-    let mut indexed_rows = Rows::new();
     for (shard, base) in generation.bases.iter().enumerate() {
         let clusters = model.get_shard_clusters(shard as ShardId);
         let mut add_entry = |entry: Entry<'_>| {
             let position = (entry.file_id, entry.row);
             assert!(clusters.contains(&entry.cluster), "{position:?} is in the wrong shard");
-            if !snapshot.is_hidden(entry.id, entry.file_id, entry.row) {
-                let previous = indexed_rows.insert(position, entry.id.into());
-                assert_eq!(previous, None, "{position:?} is indexed twice");
-            }
+            visit(entry);
         };
         let bytes = store.get(&base.object.path).await.unwrap();
         let directory_start = bytes.len() - base.object.directory_size_bytes as usize;
@@ -63,6 +57,25 @@ pub async fn check_snapshot(
             }
         }
     }
+}
+
+/// Asserts that the index reaches each live covered row exactly once and no other row, and that a
+/// reader of the data files finds the same rows.
+pub async fn check_snapshot(
+    store: &dyn Store,
+    snapshot: &Snapshot,
+    live_rows: &Rows,
+    deleted_rows: &Rows,
+) {
+    let mut indexed_rows = Rows::new();
+    let add_entry = |entry: Entry<'_>| {
+        let position = (entry.file_id, entry.row);
+        if !snapshot.is_hidden(entry.id, entry.file_id, entry.row) {
+            let previous = indexed_rows.insert(position, entry.id.into());
+            assert_eq!(previous, None, "{position:?} is indexed twice");
+        }
+    };
+    visit_entries(store, snapshot, add_entry).await;
     let covered_end = snapshot.get_covered_end();
     let expected: Vec<_> = live_rows.range(..(covered_end, 0)).collect();
     assert_eq!(indexed_rows.len(), expected.len());

@@ -322,7 +322,7 @@ async fn node_that_takes_over_a_damaged_build_publishes_a_correct_index() {
 
 #[tokio::test(start_paused = true)]
 async fn damaged_artifact_is_found_and_rebuilt() {
-    for (target, is_verified) in (0..3).flat_map(|target| [(target, false), (target, true)]) {
+    for (target, is_verified) in (0..4).flat_map(|target| [(target, false), (target, true)]) {
         let mut harness = Harness::new(4).await;
         harness.append(1000).await;
         let node = harness.start_node(create_manual_options()).await;
@@ -349,6 +349,7 @@ async fn damaged_artifact_is_found_and_rebuilt() {
             &generation.model.path,
             &generation.bases[1].object.path,
             &generation.deltas[0].object.path,
+            &generation.cell_map.as_ref().unwrap().path,
         ][target];
         damage_object(&harness, path).await;
         if is_verified {

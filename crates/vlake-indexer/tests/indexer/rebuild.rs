@@ -7,13 +7,14 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use vlake_catalog::TableSettings;
 use vlake_core::Metric;
+use vlake_index::Entry;
 use vlake_indexer::{IndexerOptions, Phase, read_progress};
 use vlake_storage::{Fault, LatencyProfile, RequestKind};
-use vlake_workload::Stream;
+use vlake_workload::{Generator, Stream};
 
-use crate::contents::read_model;
+use crate::contents::{read_model, visit_entries};
 use crate::harness::{
-    DIMENSION, Harness, create_manual_options, create_options, get_generation_number,
+    DIMENSION, Harness, create_manual_options, create_options, get_generation_number, is_covered,
 };
 
 #[tokio::test(start_paused = true)]
@@ -78,6 +79,38 @@ async fn rebuild_in_little_memory_keeps_every_row_of_a_skewed_table() {
     let model = read_model(&*harness.store, &harness.get_head()).await;
     assert!((70..=110).contains(&model.get_cluster_count()), "{}", model.get_cluster_count());
     assert!(model.get_shard_count() > 1);
+}
+
+/// The second file has copies of the rows of the first. Returns the cluster of each row, by file.
+async fn list_clusters_of_copies(cell_pass_count: usize) -> [Vec<u32>; 2] {
+    let mut harness = Harness::new(8).await;
+    let rows = Generator::new(8, DIMENSION).generate_rows(Stream::Base, 0..2000);
+    let vectors: Vec<Vec<f32>> = rows.outer_iter().map(|row| row.to_vec()).collect();
+    harness.append_vectors(vectors.clone()).await;
+    let mut options = create_manual_options();
+    options.build.cell_pass_count = cell_pass_count;
+    let _node = harness.start_node(options).await;
+    harness.wait_for_generation(1).await;
+    assert_eq!(harness.get_generation().cell_map.is_some(), cell_pass_count > 0);
+    harness.append_vectors(vectors[..400].to_vec()).await;
+    harness
+        .wait_until(|head| is_covered(head) && head.get_generation().unwrap().deltas.is_empty())
+        .await;
+    let mut clusters = [vec![u32::MAX; 2000], vec![u32::MAX; 400]];
+    let record_cluster =
+        |entry: Entry<'_>| clusters[entry.file_id as usize][entry.row as usize] = entry.cluster;
+    visit_entries(&*harness.store, &harness.get_head(), record_cluster).await;
+    clusters
+}
+
+#[tokio::test(start_paused = true)]
+async fn deltas_assign_rows_by_the_cell_map_of_the_rebuild() {
+    let [nearest_clusters, _] = list_clusters_of_copies(0).await;
+    let [base_clusters, delta_clusters] = list_clusters_of_copies(2).await;
+    assert_eq!(delta_clusters, base_clusters[..400]);
+    let moved_count =
+        base_clusters.iter().zip(&nearest_clusters).filter(|(left, right)| left != right).count();
+    assert!((100..1000).contains(&moved_count), "{moved_count} rows moved");
 }
 
 #[tokio::test(start_paused = true)]
@@ -185,7 +218,10 @@ async fn request_during_a_rebuild_starts_another_and_progress_rises() {
 async fn rebuild_keeps_few_reads_in_flight_while_the_store_is_congested() {
     let mut harness = Harness::new(8).await;
     harness.append_files(200, 5).await;
-    let node = harness.start_node(create_manual_options()).await;
+    // With a third pass over the files, the delay would last until the limiter takes it for the idle latency.
+    let mut options = create_manual_options();
+    options.build.cell_pass_count = 0;
+    let node = harness.start_node(options).await;
     harness.wait_for_generation(1).await;
     let mut max_counts = Vec::new();
     for (generation, head_latency) in [(2, Duration::ZERO), (3, Duration::from_millis(200))] {
@@ -243,6 +279,7 @@ async fn strided_sample_skips_rows_and_keeps_the_cluster_count() {
     let mut options = IndexerOptions::default();
     options.build.index.cluster_row_count = 3000;
     options.build.centroid_sample_count = 32;
+    let cell_pass_count = options.build.cell_pass_count as f64;
     let node = harness.start_node(options).await;
     harness.wait_for_generation(1).await;
     let cluster_count = read_model(&*harness.store, &harness.get_head()).await.get_cluster_count();
@@ -251,5 +288,5 @@ async fn strided_sample_skips_rows_and_keeps_the_cluster_count() {
     let data_size_bytes: u64 = files.iter().map(|file| file.size_bytes).sum();
     let pass_count =
         node.store.get_totals(RequestKind::Get).size_bytes as f64 / data_size_bytes as f64;
-    assert!(pass_count < 1.95, "{pass_count}");
+    assert!(pass_count - cell_pass_count < 1.95, "{pass_count}");
 }

@@ -156,12 +156,12 @@ async fn reads_of_entries_from_the_store_do_not_grow_with_the_number_of_deltas()
 
 /// An open bug: see journal/bug-entry-reads-grow-with-delta-count.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the reads grow by a factor of 3 or more")]
-async fn reads_of_entries_from_the_store_grow_by_a_factor_below_3() {
+#[should_panic(expected = "the reads grow by a factor of 2 or more")]
+async fn reads_of_entries_from_the_store_grow_by_a_factor_below_2() {
     let entry_read_counts = count_entry_reads().await;
     assert!(
-        entry_read_counts[1] < 3 * entry_read_counts[0],
-        "the reads grow by a factor of 3 or more: {entry_read_counts:?}"
+        entry_read_counts[1] < 2 * entry_read_counts[0],
+        "the reads grow by a factor of 2 or more: {entry_read_counts:?}"
     );
 }
 

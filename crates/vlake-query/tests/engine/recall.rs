@@ -81,6 +81,7 @@ pub async fn publish_index_that_lacks_rows(cluster: &mut TestCluster) {
     let ground_truth = Some(copy_object(truth, ObjectKind::GroundTruth).await);
     let output = BuildOutput {
         model: copy_object(&generation.model.path, ObjectKind::Model).await,
+        cell_map: None,
         search_effort: 1.0,
         outlying_clusters: Default::default(),
         calibration: Calibration { ground_truth, ..Calibration::default() },

@@ -4,13 +4,14 @@
 //! | --- | --- | --- |
 //! | Extreme rows | Long or short rows, which their cell does not describe | Each round with a k-th key |
 //! | Cell means | Narrow cells of near-duplicates | [`MEAN_DEVIATION_COUNT`] |
-//! | Nearest cluster | The row that equals the query | [`find_nearest_cluster`] |
+//! | Nearest clusters | The row that equals the query | [`list_nearest_clusters`] |
 //! | Dense clusters | Near-duplicates that fill many cells | [`add_dense_clusters`] |
 //! | Cell ranks | Cells with wrong scores or heavy tails | [`super::cell_ranks`] |
 
-use vlake_vector::{measure_values, select_greater, visit_bits};
+use vlake_vector::{get_sort_key, select_largest, visit_bits};
 
 use super::findings::Findings;
+use crate::model::{CANDIDATE_COUNT, compute_min_candidate_score};
 use crate::search::calibration::PROMISED_K;
 use crate::search::query::Query;
 use crate::search::route::Routes;
@@ -22,14 +23,18 @@ pub(super) const MEAN_DEVIATION_COUNT: f32 = 3.5;
 /// A cell is far narrower than its cluster below this ratio of their radii.
 const DENSE_RADIUS_RATIO: f32 = 0.25;
 
-/// The scored cluster with the nearest centroid, or `None` under dot. The ranking may put it far behind wider
-/// clusters, or behind those of a scaled query.
-pub(super) fn find_nearest_cluster(query: &Query<'_>, routes: &Routes) -> Option<ClusterId> {
-    let scores = &routes.get_clusters().scores;
-    let mut nearest = None;
-    let masks = select_greater(scores, measure_values(scores).max.next_down());
-    visit_bits(masks, |node| nearest = Some(node));
-    nearest.filter(|_| !query.is_dot()).map(|node| routes.get_cluster_id(query.model, node as u32))
+/// The scored clusters to which a row that equals the query can be assigned, nearest first, or none under dot. The
+/// ranking may put them far behind wider clusters, or behind those of a scaled query.
+pub(super) fn list_nearest_clusters(query: &Query<'_>, routes: &Routes) -> Vec<ClusterId> {
+    let (scores, mut nodes) = (&routes.get_clusters().scores, Vec::new());
+    if !query.is_dot() {
+        visit_bits(select_largest(scores, CANDIDATE_COUNT), |node| nodes.push(node));
+    }
+    nodes.sort_by_key(|&node| !get_sort_key(scores[node]));
+    let min_score = nodes.first().map_or(0.0, |&node| compute_min_candidate_score(scores[node]));
+    let candidates =
+        nodes.into_iter().take(CANDIDATE_COUNT).filter(|&node| scores[node] >= min_score);
+    candidates.map(|node| routes.get_cluster_id(query.model, node as u32)).collect()
 }
 
 /// A cluster is *dense* if a result lies in a cell that is far narrower than it. The codes of such cells cannot

@@ -95,8 +95,8 @@ pub struct Search<'a> {
     options: RowOptions,
     index_options: IndexOptions,
     outlying_clusters: OutlyingClusters,
-    /// See [`Round::nearest_cluster`].
-    nearest_cluster: Option<ClusterId>,
+    /// A row that equals the query is in one of these, so the search opens them. The nearest is first.
+    nearest_clusters: Vec<ClusterId>,
     /// Measured once, on the first clusters of the search.
     residual: Option<QueryResidual>,
     filter_state: FilterState,
@@ -196,7 +196,7 @@ impl<'a> Search<'a> {
             options: RowOptions::default(),
             index_options: query.model.options.clone(),
             outlying_clusters: OutlyingClusters::default(),
-            nearest_cluster: None,
+            nearest_clusters: Vec::new(),
             residual: None,
             filter_state: FilterState::default(),
             min_deviation_count: 0.0,
@@ -374,7 +374,7 @@ impl<'a> Search<'a> {
             ranking,
             min_priority,
             max_shard_cell_count: max_shard_cell_count.ceil() as usize,
-            nearest_cluster: self.nearest_cluster,
+            nearest_cluster: self.nearest_clusters.first().copied(),
             dense_clusters: attempt.dense_clusters.clone(),
             mean_deviation_count: MEAN_DEVIATION_COUNT,
             cell_sample_stride: 1 << stride.ilog2(),

@@ -4,7 +4,7 @@
 use vlake_vector::{get_sort_key, sort_by_integer};
 
 use super::Search;
-use super::common_checks::find_nearest_cluster;
+use super::common_checks::list_nearest_clusters;
 use super::query_scale::choose_query_scale;
 use super::residual::QueryResidual;
 use crate::search::calibration::PROMISED_K;
@@ -21,7 +21,7 @@ impl Search<'_> {
         let routes = &self.attempt.routes;
         let clusters = nodes.iter().map(|&node| routes.get_cluster_id(query.model, node));
         self.residual.get_or_insert_with(|| QueryResidual::measure(query, clusters));
-        self.nearest_cluster = find_nearest_cluster(query, routes);
+        self.nearest_clusters = list_nearest_clusters(query, routes);
         match choose_query_scale(query.model, routes.get_clusters(), &nodes) {
             Some(query_scale) => self.restart_search(query, query_scale),
             None => self.plan_seed_round(query, nodes),

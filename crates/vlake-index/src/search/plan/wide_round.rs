@@ -107,7 +107,8 @@ impl Search<'_> {
         }
         let targets = TreeTargets { model: query.model, rule, opening: *opening };
         let mut outlying_clusters = self.outlying_clusters.clone();
-        outlying_clusters.extend(self.nearest_cluster.map(|cluster| (cluster, f32::INFINITY)));
+        outlying_clusters
+            .extend(self.nearest_clusters.iter().map(|&cluster| (cluster, f32::INFINITY)));
         let outlying_nodes =
             routes.find_outlying_nodes(query, &targets, &outlying_clusters, threshold);
         let mut new_nodes = routes.find_pending_clusters(query, &targets, samples);

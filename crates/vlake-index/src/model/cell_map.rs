@@ -1,0 +1,251 @@
+//! The scan codes of all cells, by which a row is assigned to the cluster that has its nearest cell.
+//!
+//! ```text
+//! map  = | size: u64 | part | size: u64 | part | ... |                         one part for each shard
+//! part = | blocks of each cluster | block count of each cluster: u16 | trailer |
+//! ```
+//!
+//! Only index nodes hold it. No search depends on it: a row in any cluster is a valid entry. See
+//! journal/cell-assignment.md.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use vlake_core::envelope::Format;
+use vlake_core::{Error, Result};
+use vlake_vector::{BLOCK_ROW_COUNT, DIMENSION_ALIGNMENT, Match, ScanJob, prefetch, vectorize};
+
+use super::Model;
+use crate::run::{FIRST_SEGMENT_LABEL, encode_cell_means};
+use crate::{ClusterId, Entries, IndexOptions, ShardId};
+
+const FORMAT: Format = Format { name: "cell map", magic: *b"VLCM", version: 1 };
+
+/// A row is compared with the cells of this many nearest clusters.
+pub(crate) const CANDIDATE_COUNT: usize = 8;
+/// A row's squared distance from its centroid is at most this times that from the nearest one, so the
+/// clusters' radii and the ranks of a search's clusters remain valid.
+const MAX_SQUARED_DISTANCE_RATIO: f32 = 1.5;
+/// A search reaches a cell only through its cluster, so this share of the cluster's score is added to the cell's.
+const CLUSTER_SCORE_WEIGHT: f32 = 0.1;
+/// A search opens all clusters of a smaller table, and scans most of their cells.
+const MIN_CLUSTER_COUNT: usize = 16;
+/// The cells of a cluster have the labels from 1 to this many blocks' worth.
+const MAX_BLOCK_COUNT: usize = FIRST_SEGMENT_LABEL as usize / BLOCK_ROW_COUNT - 1;
+
+/// The nearest clusters of a row, nearest first, with scores of `-squared_distance / 2`. Absent ones have a score
+/// of minus infinity.
+pub(crate) type Candidates = [Match; CANDIDATE_COUNT];
+
+/// The lowest score of a cluster that can get a row whose nearest cluster has `nearest_score`.
+pub(crate) fn compute_min_candidate_score(nearest_score: f32) -> f32 {
+    // Rounding can make a score positive.
+    nearest_score.min(MAX_SQUARED_DISTANCE_RATIO * nearest_score)
+}
+
+/// Where a row is stored.
+#[derive(Clone, Copy)]
+pub(super) struct Placement {
+    pub cluster: ClusterId,
+    /// See [`crate::Entry::cell_label`].
+    pub cell_label: u16,
+    /// The row's squared distance from the centroid of `cluster`, minus that from the nearest centroid.
+    pub squared_distance_excess: f32,
+}
+
+impl Placement {
+    pub fn from_nearest_cluster(cluster: ClusterId) -> Self {
+        Self { cluster, cell_label: 0, squared_distance_excess: 0.0 }
+    }
+}
+
+impl IndexOptions {
+    /// What the cell map of `row_count` rows takes at most with cells of the target size.
+    pub fn estimate_cell_map_size_bytes(&self, row_count: u64, dimension: usize) -> usize {
+        let code_size_bytes = dimension.next_multiple_of(DIMENSION_ALIGNMENT) / 4 + 4;
+        (row_count as usize).div_ceil(self.cell_row_count) * code_size_bytes
+    }
+}
+
+pub struct CellMap {
+    /// The sealed part of each shard.
+    parts: Vec<Bytes>,
+    /// For each cluster, the bytes of its blocks in its shard's part.
+    block_ranges: Vec<Range<u32>>,
+}
+
+/// The blocks of some clusters of one shard, in cluster order.
+#[derive(Default)]
+pub struct CellMapPart {
+    blocks: Vec<u8>,
+    block_counts: Vec<(ClusterId, u16)>,
+}
+
+impl CellMapPart {
+    /// Trains the cells of one cluster on `entries`, with about `cell_row_count` of them in each.
+    pub fn train(model: &Model, entries: &Entries, cell_row_count: usize) -> Self {
+        let cell_count = entries.len().div_ceil(cell_row_count);
+        let blocks =
+            encode_cell_means(model, entries, cell_count.min(MAX_BLOCK_COUNT * BLOCK_ROW_COUNT));
+        let block_count = blocks.len() / model.transform.get_scan_codec().get_block_size_bytes();
+        Self { blocks, block_counts: vec![(entries.get_cluster(0), block_count as u16)] }
+    }
+
+    /// Ignores `other` if it has further cells of the last cluster.
+    pub fn append(&mut self, other: Self) {
+        let get_cluster = |item: Option<&(ClusterId, u16)>| item.map(|(cluster, _)| *cluster);
+        if get_cluster(self.block_counts.last()) < get_cluster(other.block_counts.first()) {
+            self.blocks.extend(other.blocks);
+            self.block_counts.extend(other.block_counts);
+        }
+    }
+
+    pub fn encode(mut self, model: &Model, shard: ShardId) -> Bytes {
+        let mut block_counts = self.block_counts.into_iter().peekable();
+        for cluster in model.get_shard_clusters(shard) {
+            let count = block_counts.next_if(|item| item.0 == cluster).map_or(0, |item| item.1);
+            self.blocks.extend(count.to_le_bytes());
+        }
+        FORMAT.seal(self.blocks)
+    }
+}
+
+impl CellMap {
+    /// The smallest size of a cell, from the model's on, at which a map takes at most about `max_size_bytes`. `None` if
+    /// the model has too few clusters to gain from a map, or if no useful one fits.
+    pub fn choose_cell_row_count(model: &Model, max_size_bytes: usize) -> Option<usize> {
+        let IndexOptions { cluster_row_count, cell_row_count, .. } = model.options;
+        let block_size_bytes = model.transform.get_scan_codec().get_block_size_bytes();
+        let cluster_size_bytes = max_size_bytes / model.get_cluster_count();
+        // A cluster's last block is half empty on average.
+        let padding_size_bytes = block_size_bytes / 2 + size_of::<Range<u32>>();
+        let max_cell_count = cluster_size_bytes.saturating_sub(padding_size_bytes)
+            * BLOCK_ROW_COUNT
+            / block_size_bytes;
+        (model.get_cluster_count() >= MIN_CLUSTER_COUNT && max_cell_count >= BLOCK_ROW_COUNT)
+            .then(|| cluster_row_count.div_ceil(max_cell_count).max(cell_row_count))
+    }
+
+    /// `parts` are the results of [`CellMapPart::encode`] for all shards.
+    pub fn from_parts(model: &Model, parts: Vec<Bytes>) -> Result<Self> {
+        let create_error = || Error::corrupt("cell map does not match the index model");
+        if parts.len() != model.get_shard_count() {
+            return Err(create_error());
+        }
+        let block_size_bytes = model.transform.get_scan_codec().get_block_size_bytes();
+        let mut block_ranges = Vec::with_capacity(model.get_cluster_count());
+        for (shard, part) in (0..).zip(&parts) {
+            let payload = FORMAT.open(part)?;
+            let table_size_bytes = model.get_shard_clusters(shard).len() * size_of::<u16>();
+            let blocks_end =
+                payload.len().checked_sub(table_size_bytes).ok_or_else(create_error)?;
+            let mut start = 0;
+            for &count in payload[blocks_end..].as_chunks().0 {
+                let block_count = usize::from(u16::from_le_bytes(count));
+                let end = start + block_count * block_size_bytes;
+                if block_count > MAX_BLOCK_COUNT || end > blocks_end.min(u32::MAX as usize) {
+                    return Err(create_error());
+                }
+                block_ranges.push(start as u32..end as u32);
+                start = end;
+            }
+        }
+        Ok(Self { parts, block_ranges })
+    }
+
+    /// The consecutive pieces of the stored object.
+    pub fn encode(&self) -> impl Iterator<Item = Bytes> {
+        let encode_size = |part: &Bytes| Bytes::copy_from_slice(&(part.len() as u64).to_le_bytes());
+        self.parts.iter().flat_map(move |part| [encode_size(part), part.clone()])
+    }
+
+    pub fn decode(model: &Model, mut bytes: Bytes) -> Result<Self> {
+        let mut parts = Vec::new();
+        while !bytes.is_empty() {
+            let size_bytes = bytes.split_first_chunk().and_then(|(size, rest)| {
+                usize::try_from(u64::from_le_bytes(*size)).ok().filter(|size| *size <= rest.len())
+            });
+            let size_bytes = size_bytes.ok_or_else(|| Error::corrupt("cell map is truncated"))?;
+            parts.push(bytes.split_to(size_of::<u64>() + size_bytes).slice(size_of::<u64>()..));
+        }
+        Self::from_parts(model, parts)
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.parts.iter().map(Bytes::len).sum::<usize>() + size_of_val(&*self.block_ranges)
+    }
+
+    #[inline]
+    fn get_blocks(&self, model: &Model, cluster: ClusterId) -> &[u8] {
+        let Range { start, end } = self.block_ranges[cluster as usize];
+        &self.parts[model.get_shard(cluster) as usize][start as usize..end as usize]
+    }
+
+    /// Places each row in its nearest cell among those of its `candidates`. `coordinates` are the rows' in the scan
+    /// space, row-major.
+    pub(super) fn place_rows(
+        &self,
+        model: &Model,
+        coordinates: &mut [f32],
+        candidates: &[Candidates],
+    ) -> Vec<Placement> {
+        let (space, codec) = (&model.transform.scan_space, model.transform.get_scan_codec());
+        let list_blocks = |candidates: &Candidates| {
+            let min_score = compute_min_candidate_score(candidates[0].score);
+            let candidates = (*candidates).into_iter().take_while(move |it| it.score >= min_score);
+            candidates.map(|candidate| (candidate, self.get_blocks(model, candidate.index)))
+        };
+        let mut scores = [[0.0; BLOCK_ROW_COUNT]; MAX_BLOCK_COUNT];
+        let place_row = |(row, coordinates): (usize, &mut [f32])| {
+            let mut next_blocks = candidates.get(row + 1).into_iter().flat_map(list_blocks);
+            let mut placement = Placement::from_nearest_cluster(candidates[row][0].index);
+            // No training row was there, so its centroid is all that is known.
+            if self.get_blocks(model, placement.cluster).is_empty() {
+                return placement;
+            }
+            space.convert_to_query(coordinates);
+            let (tables, mut best_score) = (codec.create_tables(coordinates), f32::NEG_INFINITY);
+            for (Match { index: cluster, score }, blocks) in list_blocks(&candidates[row]) {
+                next_blocks.next().inspect(|(_, blocks)| prefetch(blocks));
+                let scores = &mut scores[..blocks.len() / codec.get_block_size_bytes()];
+                tables.score_rows(
+                    &ScanJob {
+                        blocks,
+                        base_score: (1.0 + CLUSTER_SCORE_WEIGHT) * score,
+                        ..ScanJob::default()
+                    },
+                    scores,
+                );
+                let max_score = find_max(scores);
+                if max_score > best_score {
+                    let cell = scores.as_flattened().iter().position(|other| *other == max_score);
+                    best_score = max_score;
+                    placement = Placement {
+                        cluster,
+                        cell_label: cell.map_or(0, |it| it as u16 + 1),
+                        squared_distance_excess: 2.0 * (candidates[row][0].score - score),
+                    };
+                }
+            }
+            placement
+        };
+        coordinates.chunks_exact_mut(codec.get_dimension()).enumerate().map(place_row).collect()
+    }
+}
+
+#[inline]
+fn find_max(scores: &[[f32; BLOCK_ROW_COUNT]]) -> f32 {
+    let select = |left: f32, right: f32| if right > left { right } else { left };
+    vectorize(
+        #[inline(always)]
+        || {
+            let mut lanes = [f32::NEG_INFINITY; BLOCK_ROW_COUNT];
+            for block in scores {
+                lanes = std::array::from_fn(|lane| select(lanes[lane], block[lane]));
+            }
+            let lanes: [f32; 8] = std::array::from_fn(|i| select(lanes[i], lanes[i + 8]));
+            let lanes: [f32; 4] = std::array::from_fn(|i| select(lanes[i], lanes[i + 4]));
+            select(select(lanes[0], lanes[2]), select(lanes[1], lanes[3]))
+        },
+    )
+}

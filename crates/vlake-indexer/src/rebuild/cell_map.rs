@@ -1,0 +1,98 @@
+//! Trains the cell map: k-means with one centroid for each cell of the table, as passes of an external sort.
+//!
+//! A pass assigns all rows by the previous pass's map, and spills them. Each shard then
+//! trains the cells of its clusters, and returns their codes. See journal/cell-assignment.md.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use vlake_catalog::{ObjectKind, ObjectRef, RunObject};
+use vlake_core::{Priority, Result};
+use vlake_index::{CellMap, Model, ShardId};
+
+use super::spill_merge::{Partition, open_shard};
+use super::tasks::Step;
+use super::{Phase, Rebuild};
+use crate::resources::Resources;
+use crate::rows::RowRange;
+use crate::run::{Encoder, EntryUse, encode_rows, train_cell_map_part};
+
+/// The part of the rebuild's duration that all passes take.
+const FRACTIONS: Range<f64> = 0.2..0.42;
+
+fn create_step(name: String, fractions: Range<f64>, task_count: usize) -> Step {
+    Step { name, phase: Phase::Train, fractions, task_count }
+}
+
+impl Rebuild {
+    /// Returns the encoder of the new generation, and the object of its cell map if it has one.
+    pub(super) async fn train_cell_map(
+        self: &Arc<Self>,
+        model: Arc<Model>,
+        ranges: &[RowRange],
+    ) -> Result<(Encoder, Option<ObjectRef>)> {
+        let parameters = &self.plan.parameters;
+        let mut encoder = Encoder { model: model.clone(), cell_map: None };
+        let max_size_bytes = parameters.max_cell_map_size_bytes;
+        let Some(cell_row_count) = CellMap::choose_cell_row_count(&model, max_size_bytes) else {
+            return Ok((encoder, None));
+        };
+        let pass_count = parameters.options.cell_pass_count;
+        let get_fraction = |position: f64| {
+            FRACTIONS.start + (FRACTIONS.end - FRACTIONS.start) * position / pass_count as f64
+        };
+        for pass in 0..pass_count {
+            let [start, middle, end] = [0.0, 0.6, 1.0].map(|it| get_fraction(pass as f64 + it));
+            let step = create_step(format!("cell-assign-{pass}"), start..middle, ranges.len());
+            let spills = self.spill_rows(step, encoder, ranges).await?;
+            let mut paths: Vec<_> = spills.iter().map(|spill| spill.path.clone()).collect();
+            let merge = (&*format!("cell-merge-{pass}"), Phase::Train, middle);
+            let partitions: Arc<[Partition]> =
+                self.merge_spills(merge, &model, spills).await?.into();
+            let train = |shard: usize, resources| {
+                let (model, partitions) = (model.clone(), partitions.clone());
+                async move {
+                    let merger = open_shard(&resources, &model, &partitions, shard).await?;
+                    let part = train_cell_map_part(&resources, &model, merger, cell_row_count);
+                    Ok(part.await?.encode(&model, shard as ShardId))
+                }
+            };
+            let step = create_step(format!("cells-{pass}"), middle..end, model.get_shard_count());
+            let parts: Vec<Bytes> = self.run_step(step, train).await?;
+            paths.extend(partitions.iter().flat_map(|it| &*it.spills).map(|it| it.path.clone()));
+            self.spills.release_objects(paths).await?;
+            let (compute, shared_model) =
+                (self.context.node.environment.get_compute(), model.clone());
+            let join = move || CellMap::from_parts(&shared_model, parts);
+            let cell_map = Arc::new(compute.run(Priority::Background, join).await?);
+            encoder = Encoder { model: model.clone(), cell_map: Some(cell_map) };
+        }
+        let Some(cell_map) = encoder.cell_map.clone() else { return Ok((encoder, None)) };
+        let write = |_, resources: Arc<Resources>| {
+            let (cell_map, path) = (cell_map.clone(), self.create_output_path(ObjectKind::CellMap));
+            async move { resources.write_object(path, cell_map.encode()).await }
+        };
+        let step = create_step("cell-map".into(), FRACTIONS.end..FRACTIONS.end, 1);
+        Ok((encoder, self.run_step(step, write).await?.pop()))
+    }
+
+    async fn spill_rows(
+        self: &Arc<Self>,
+        step: Step,
+        encoder: Encoder,
+        ranges: &[RowRange],
+    ) -> Result<Vec<RunObject>> {
+        let assign = |index: usize, resources| {
+            let (rebuild, encoder, range) = (self.clone(), encoder.clone(), ranges[index].clone());
+            async move {
+                let (context, entry_use) = (&rebuild.context, EntryUse::Training);
+                let create_path = || rebuild.create_scratch_path("spill");
+                let rows =
+                    encode_rows(context, &resources, &encoder, range, entry_use, create_path);
+                Ok(rows.await?.runs)
+            }
+        };
+        Ok(self.run_step(step, assign).await?.concat())
+    }
+}
