@@ -14,7 +14,7 @@ float16 data files, and its build needs an estimated 1.4 TB more.
 | Whole objects on the host of their key's hash | The plan of the study. A merged spill has up to 8 GiB, so three on one host fill its disk. A listing would also call every host, and index nodes list their claims at each poll |
 | Records on a few hosts, and the parts of large objects as chunks on many | Chosen. Chunks of 8 MiB fill the disks evenly, a listing calls only the record hosts, and bulk traffic does not delay the log. A read of a large object takes two round trips |
 
-Records are in redb, whose commit syncs, so put-if-absent is one transaction. A chunk is synced before its record is written. A part's ETag is its MD5,
+Records are in redb, whose commit syncs. Concurrent changes share one transaction. A chunk is synced before its record is written. A part's ETag is its MD5,
 because vlake hedges parts only then. An abort after an attempted completion deletes no chunk: that completion may have failed after its record was stored.
 
 ## Generated files
@@ -53,5 +53,29 @@ All ran as 12 hosts on 3 cores of a busy machine, so their latencies say nothing
 | --- | --- |
 | 1M rows; a query host, the log's host and a chunk host are killed and restarted; a query and an index host are killed for good | No wrong answer and no lost write. 14 of 4,531 searches failed; the first errors name the log, whose host was down for 2 s. Recall 0.97 to 0.98 |
 | 2M rows that grow by 1,000 a second, with a rebuild, on saturated cores | **Stopped after 8 minutes without a publication.** The new generation was loaded and calibrated after 166 s, and the rest of the time went into measuring the query classes on it. The table had meanwhile grown by 5%, so all searches were conservative, and took the CPU from that measurement |
+| The same table as in the first, in a second run with a rebuild | Published after about 30 s, with nothing refused or failed. Recall 0.97 to 0.99 |
 
 A killed process keeps its page cache, so no rehearsal has tested the syncs.
+
+## 200 nodes as processes
+
+`vlake-bench live` with one `--query-node` for each, `VLAKE_THREADS=1`, `VLAKE_MEMORY_LIMIT=256MiB`, 2M x 64 in a directory store, and 10 searches a second. All nodes shared 3 cores
+and started at once.
+
+| Nodes | Result |
+| --- | --- |
+| 25 | It serves. A node gets 22 pings and 3 announcements a second, and a conservative search takes 41 peer calls. The nodes take 2.3 cores, and in five that were profiled, the allocator's thread took 36% |
+| 75 | The cores are saturated, and 33 searches of the warm-up got no answer |
+| 200 | Not all nodes were ready after 200 s. No search was sent |
+
+So these cores cannot judge 200 nodes. The failed runs did show two costs that grow with the square of the nodes. Neither is fixed.
+
+- **Each pair of nodes runs its own proof of the shared store,** which takes five requests, three of them writes. A proof that times out leaves its object, and is repeated. After these runs
+  the store had 30,697 such objects. A simultaneous start of 120 nodes can need 14,280 proofs, so the benchmark starts its nodes 200 ms apart. One challenge for each process, with one response for each peer, would still be quadratic. Accepting
+  a peer that a proven peer has proven would not.
+- **Every node deletes every leftover.** 25 new nodes on that store sent 418 deletes and 102 listings a second, where they send none and 9 on a clean one.
+
+## The question that is left for more machines
+
+One machine can show counts, but not whether a search that waits for the slowest of 16 to 36 owners, on uneven machines with real disks and links, stays under 100 ms at p99. Three
+sizes are unmeasured too: the clusters that a calibrated cross-modal search opens among 2 million, the time that `calibrate` takes there, and the peak size of a build's scratch objects.

@@ -5,7 +5,7 @@ use std::io::{ErrorKind, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use anyhow::{Context, Result};
 use axum::Router;
@@ -13,7 +13,8 @@ use axum::extract::{self, Query, State};
 use axum::http::StatusCode;
 use axum::routing::{MethodRouter, get, post};
 use bytes::Bytes;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use parking_lot::Mutex;
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
@@ -34,6 +35,9 @@ type Response<T> = Result<T, (StatusCode, String)>;
 pub struct StoreNode {
     database: Database,
     chunk_directory: PathBuf,
+    /// Each with its key.
+    queued_changes: Mutex<Vec<(String, Change, mpsc::Sender<ChangeOutcome>)>>,
+    commit_lock: Mutex<()>,
 }
 
 impl StoreNode {
@@ -51,7 +55,8 @@ impl StoreNode {
         for ancestor in directory.canonicalize()?.ancestors() {
             File::open(ancestor)?.sync_all()?;
         }
-        Ok(Self { database, chunk_directory })
+        let (queued_changes, commit_lock) = Default::default();
+        Ok(Self { database, chunk_directory, queued_changes, commit_lock })
     }
 
     pub async fn serve(self, listener: TcpListener) -> Result<()> {
@@ -85,29 +90,22 @@ impl StoreNode {
         }))
     }
 
+    /// The first caller that gets `commit_lock` commits the changes of all callers with one sync.
     fn change_record(&self, (key, change): (String, Change)) -> Result<ChangeOutcome> {
-        let (key, transaction) = (&*key, self.database.begin_write()?);
-        let mut metadata = transaction.open_table(METADATA)?;
-        let mut contents = transaction.open_table(CONTENTS)?;
-        let old_content: Option<Content> =
-            contents.get(key)?.map(|it| postcard::from_bytes(it.value())).transpose()?;
-        let mut unused_chunks = old_content.as_ref().map_or(&[][..], Content::get_chunks).to_vec();
-        match change {
-            Change::PutIfAbsent(_) if old_content.is_some() => return Ok(ChangeOutcome::Rejected),
-            Change::Put(record) | Change::PutIfAbsent(record) => {
-                metadata.insert(key, &*postcard::to_stdvec(&record.metadata)?)?;
-                contents.insert(key, &*postcard::to_stdvec(&record.content)?)?;
-                // The repeated completion of an upload has the chunks of the first one.
-                unused_chunks.retain(|chunk| !record.content.get_chunks().contains(chunk));
-            }
-            Change::Delete => {
-                metadata.remove(key)?;
-                contents.remove(key)?;
-            }
+        let (sender, outcome) = mpsc::channel();
+        self.queued_changes.lock().push((key, change, sender));
+        let _guard = self.commit_lock.lock();
+        if let Ok(outcome) = outcome.try_recv() {
+            return Ok(outcome);
         }
-        drop((metadata, contents));
+        let changes = std::mem::take(&mut *self.queued_changes.lock());
+        let (transaction, mut responses) = (self.database.begin_write()?, Vec::new());
+        for (key, change, sender) in changes {
+            responses.push((sender, apply_change(&transaction, &key, change)?));
+        }
         transaction.commit()?;
-        Ok(ChangeOutcome::Applied { unused_chunks })
+        responses.into_iter().for_each(|(sender, outcome)| drop(sender.send(outcome)));
+        outcome.try_recv().context("the transaction with this change has failed")
     }
 
     fn list_records(&self, request: ListRequest) -> Result<Vec<ListEntry>> {
@@ -144,6 +142,32 @@ impl StoreNode {
             result => Ok(result?),
         }
     }
+}
+
+fn apply_change(
+    transaction: &WriteTransaction,
+    key: &str,
+    change: Change,
+) -> Result<ChangeOutcome> {
+    let mut metadata = transaction.open_table(METADATA)?;
+    let mut contents = transaction.open_table(CONTENTS)?;
+    let old_content: Option<Content> =
+        contents.get(key)?.map(|it| postcard::from_bytes(it.value())).transpose()?;
+    let mut unused_chunks = old_content.as_ref().map_or(&[][..], Content::get_chunks).to_vec();
+    match change {
+        Change::PutIfAbsent(_) if old_content.is_some() => return Ok(ChangeOutcome::Rejected),
+        Change::Put(record) | Change::PutIfAbsent(record) => {
+            metadata.insert(key, &*postcard::to_stdvec(&record.metadata)?)?;
+            contents.insert(key, &*postcard::to_stdvec(&record.content)?)?;
+            // The repeated completion of an upload has the chunks of the first one.
+            unused_chunks.retain(|chunk| !record.content.get_chunks().contains(chunk));
+        }
+        Change::Delete => {
+            metadata.remove(key)?;
+            contents.remove(key)?;
+        }
+    }
+    Ok(ChangeOutcome::Applied { unused_chunks })
 }
 
 fn create_route<Input: DeserializeOwned + 'static, Output: Serialize + 'static>(
