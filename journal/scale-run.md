@@ -55,6 +55,8 @@ All ran as 12 hosts on 3 cores of a busy machine, so their latencies say nothing
 | 2M rows that grow by 1,000 a second, with a rebuild, on saturated cores | **Stopped after 8 minutes without a publication.** The new generation was loaded and calibrated after 166 s, and the rest of the time went into measuring the query classes on it. The table had meanwhile grown by 5%, so all searches were conservative, and took the CPU from that measurement |
 | The same table as in the first, in a second run with a rebuild | Published after about 30 s, with nothing refused or failed. Recall 0.97 to 0.99 |
 
+A first build of 8M x 64 held at most 350 bytes a row on the chunk hosts, 2.8 times its index. Three hosts were within 2% of their mean.
+
 A killed process keeps its page cache, so no rehearsal has tested the syncs.
 
 ## 200 nodes as processes
@@ -78,4 +80,4 @@ So these cores cannot judge 200 nodes. The failed runs did show two costs that g
 ## The question that is left for more machines
 
 One machine can show counts, but not whether a search that waits for the slowest of 16 to 36 owners, on uneven machines with real disks and links, stays under 100 ms at p99. Three
-sizes are unmeasured too: the clusters that a calibrated cross-modal search opens among 2 million, the time that `calibrate` takes there, and the peak size of a build's scratch objects.
+sizes are unmeasured too: the clusters that a calibrated cross-modal search opens among 2 million, the time that `calibrate` takes there, and the peak size of a large build's scratch objects.
