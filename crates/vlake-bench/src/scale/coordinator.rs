@@ -24,7 +24,7 @@ const END_TIMEOUT: Duration = Duration::from_secs(30);
 struct Results {
     /// Why the run has stopped before its last step.
     error: Option<String>,
-    /// Wrong answers, lost writes and low recall. Latency and refusals are in `phases`.
+    /// Wrong answers, lost writes, low recall, or a rebuild that was not published.
     violations: Vec<String>,
     /// The Unix time at which each step began.
     steps: Vec<(String, f64)>,
@@ -137,6 +137,11 @@ impl Coordinator<'_> {
         for number in 1.. {
             self.run_phase(&format!("rebuild-{number}"), arguments.rate, arguments.seconds).await?;
             if table.get_status().await?.generation != generation {
+                break;
+            }
+            let seconds = number * arguments.seconds.get();
+            if seconds >= arguments.max_rebuild_seconds.get() {
+                self.results.violations.push(format!("no rebuild was published in {seconds} s"));
                 break;
             }
             self.results.phases.last_mut().expect("a phase was added").samples.clear();

@@ -31,6 +31,9 @@ pub struct PhaseArguments {
     /// Then requests a rebuild, and adds phases until it is published.
     #[arg(long)]
     pub rebuild: bool,
+    /// If the rebuild takes longer, that is a violation, and the run goes on beside it.
+    #[arg(long, default_value = "1200")]
+    pub max_rebuild_seconds: NonZeroU64,
     /// The length of the last phase, in which hosts may be stopped from outside. Host 0 must not be.
     #[arg(long)]
     pub fault_seconds: Option<NonZeroU64>,
