@@ -24,7 +24,7 @@ use super::loader::Loader;
 use super::residency::Swap;
 use super::uncovered_files::{self, FileSlot, UncoveredFile};
 use crate::admission::{Context, Resources};
-use crate::fan_out::ShardOwners;
+use crate::fan_out::PlacementCache;
 
 /// After a swap, the searches in flight have this long before the memory of their generation may go
 /// to the shards of the new one that did not fit beside it.
@@ -56,7 +56,7 @@ pub(crate) struct TableState {
     pub handle: Table,
     head: ArcSwapOption<View>,
     retained: Mutex<Retained>,
-    pub shard_owners: ShardOwners,
+    pub placement_cache: PlacementCache,
     is_repair_in_progress: AtomicBool,
     /// Whether the table was searched since the last plan.
     is_used: AtomicBool,
@@ -104,7 +104,7 @@ impl TableState {
             handle,
             head: ArcSwapOption::empty(),
             retained: Mutex::default(),
-            shard_owners: ShardOwners::default(),
+            placement_cache: PlacementCache::default(),
             is_repair_in_progress: AtomicBool::new(false),
             is_used: AtomicBool::new(false),
         }

@@ -1,13 +1,14 @@
 //! Sends the items of one step of a query to their owners, and routes around slow or dead ones.
 //!
-//! Each chosen peer gets one request, and the first complete answer for its items wins:
+//! One loop starts a call for each item that has none, and waits for the next reply or for a late call. The first
+//! answer for an item wins, and cancels the other calls that contain it.
 //!
 //! | The owner | Its items also go to | From the retry budget |
 //! | --- | --- | --- |
 //! | is late | a replica that has them loaded | yes |
 //! | refuses the call | a replica | yes |
 //! | answers later calls for `fallback_delay` | a replica, or else this node and the store | yes |
-//! | fails, or answers nothing for that long | the same | no |
+//! | fails, is unreachable, or answers nothing for that long | the same | no |
 //!
 //! So busy owners get little additional load, and failed ones cost no refusal.
 //!
@@ -17,32 +18,23 @@
 #[cfg(test)]
 mod tests;
 
+use std::future::poll_fn;
 use std::pin::pin;
+use std::task::Poll;
 use std::time::Duration;
 
-use futures::future::{self, BoxFuture, Either};
+use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
-use parking_lot::Mutex;
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 use vlake_cluster::Address;
-use vlake_core::{ErrorKind, Priority, Result};
+use vlake_core::{Error, ErrorKind, Priority, Result};
 
 use super::Peers;
+use super::hedge_policy::{CallStatus, HedgePolicy, Verdict};
 use super::peer_loads::Call;
+use super::replica_selection::ReplicaSelector;
 use crate::admission::{Context, RoundPermit, Stage};
-
-/// Ends calls that hang. Their callers have given up long before.
-pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(1800);
-
-/// A request is hedged when it has taken this many times the median, which a slow peer cannot raise.
-const HEDGE_LATENCY_FACTOR: u32 = 4;
-
-/// A late call is examined this many times in each `fallback_delay`.
-const CHECKS_PER_FALLBACK_DELAY: u32 = 8;
-
-/// Background work waits this many times `fallback_delay` for an owner that answers later calls.
-const BACKGROUND_WAIT_FACTOR: u32 = 10;
 
 /// Work that any node can do for any subset of its items.
 pub(crate) trait Work: Sync {
@@ -71,66 +63,24 @@ pub(crate) trait Work: Sync {
         self.run_on_peer(peer, items).map_ok(|output| (output, Vec::new()))
     }
 
-    /// Whether `peer` is expected to decline `item`.
-    fn is_cold(&self, _peer: &Address, _item: Self::Item) -> bool {
-        false
+    /// The key under which a decline of `item` is remembered. `None` if no peer declines it.
+    fn get_placement_key(&self, _item: Self::Item) -> Option<u64> {
+        None
     }
 }
 
-/// An item with the peers that own it.
-type OwnedItem<'a, W> = (<W as Work>::Item, &'a [Address]);
+/// The output, and the items that the owner has declined.
+type Reply<W> = Result<(<W as Work>::Output, Vec<<W as Work>::Item>)>;
 
-type Outputs<W> = Result<Vec<<W as Work>::Output>>;
-
-/// The items that each chosen peer gets, and those that have no owner left.
-type Assignment<'a, W> = (Vec<(&'a Address, Vec<OwnedItem<'a, W>>)>, Vec<<W as Work>::Item>);
-
-fn assign_items<'a, W: Work>(
-    peers: &Peers,
-    work: &W,
-    items: Vec<OwnedItem<'a, W>>,
-    tried_peers: &[&'a Address],
-) -> Assignment<'a, W> {
-    let mut local_items = Vec::new();
-    let mut groups: Vec<(&Address, Vec<OwnedItem<'a, W>>)> = Vec::new();
-    let view = peers.cluster.get_view();
-    let (state, now) = (peers.loads.lock_state(), Instant::now());
-    for (item, owners) in items {
-        let compute_cost = |peer: &&Address| {
-            let needs_call = groups.iter().all(|(chosen, _)| chosen != peer);
-            let member = view.find_member(peer);
-            let is_degraded = member.is_some_and(|member| member.is_degraded);
-            let is_distant = member.is_some_and(|it| it.zone != *peers.cluster.get_zone());
-            let is_remote = *peer != peers.cluster.get_address();
-            let (is_cold, is_penalized) = (work.is_cold(peer, item), state.is_penalized(peer, now));
-            let load_cost = state.estimate_cost(peer, needs_call, now);
-            (is_cold, is_degraded, is_penalized, is_distant, is_remote, load_cost)
-        };
-        let untried_owners = owners.iter().filter(|peer| !tried_peers.contains(peer));
-        let first_owner = untried_owners.clone().next();
-        let has_choice = untried_owners.clone().nth(1).is_some();
-        let peer = if has_choice { untried_owners.min_by_key(compute_cost) } else { first_owner };
-        let Some(peer) = peer else {
-            local_items.push(item);
-            continue;
-        };
-        match groups.iter_mut().find(|(chosen, _)| *chosen == peer) {
-            Some((_, group)) => group.push((item, owners)),
-            None => groups.push((peer, vec![(item, owners)])),
-        }
-    }
-    (groups, local_items)
-}
-
-/// Returns outputs that together cover each of `items` exactly once.
+/// Returns outputs that together cover each of `items` exactly once. Each item comes with its owners.
 pub(crate) async fn distribute_work<'a, W: Work>(
     peers: &'a Peers,
     context: &'a Context<'a>,
     work: &'a W,
-    items: Vec<OwnedItem<'a, W>>,
-) -> Outputs<W> {
+    items: Vec<(W::Item, &'a [Address])>,
+) -> Result<Vec<W::Output>> {
     if items.iter().all(|(_, owners)| owners.is_empty()) {
-        return Ok(vec![work.run_locally(list_items::<W>(&items)).await?]);
+        return Ok(vec![work.run_locally(items.iter().map(|(item, _)| *item).collect()).await?]);
     }
     let stage = context.stages.start_stage(Stage::Queue);
     let permit = match context.priority {
@@ -138,258 +88,395 @@ pub(crate) async fn distribute_work<'a, W: Work>(
         Priority::Background => None,
     };
     context.stages.start_stage(stage);
-    let distribution = Distribution { peers, context, work, permit: Mutex::new(permit) };
-    distribution.call_owners(items, Vec::new(), Attempt::First).await
+    let create_state =
+        |(item, owners)| ItemState { item, owners, tried_owner_mask: 0, is_answered: false };
+    let items = items.into_iter().map(create_state).collect();
+    let (attempts, outputs) = Default::default();
+    Dispatch { peers, context, work, permit, items, attempts, outputs, deferred_error: None }
+        .run_loop()
+        .await
 }
 
-fn list_items<W: Work>(items: &[OwnedItem<'_, W>]) -> Vec<W::Item> {
-    items.iter().map(|(item, _)| *item).collect()
+struct ItemState<'a, Item> {
+    item: Item,
+    owners: &'a [Address],
+    /// A bit for each of `owners` that has a call for the item, or has failed, refused or declined one.
+    tried_owner_mask: u64,
+    is_answered: bool,
+}
+
+impl<'a, Item> ItemState<'a, Item> {
+    fn list_untried_owners(&self) -> impl Iterator<Item = (usize, &'a Address)> {
+        let owners = self.owners.iter().take(u64::BITS as usize).enumerate();
+        owners.filter(|(index, _)| self.tried_owner_mask & (1 << index) == 0)
+    }
+
+    fn has_untried_owner(&self) -> bool {
+        self.list_untried_owners().next().is_some()
+    }
+
+    /// Lets `owner` get the item again.
+    fn reset_owner(&mut self, owner: &Address) {
+        let index = self.owners.iter().position(|other| other == owner);
+        self.tried_owner_mask &= !index.map_or(0, |index| 1 << index);
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Attempt {
+enum Purpose {
     First,
-    /// Never returns if an owner fails, or has not loaded one of its items.
-    WarmHedge,
+    /// The owner may decline every item, and its errors are ignored.
+    Hedge,
     Failover,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Progress {
+    OnTime,
+    /// The owner has its penalty, and the hedge waits for the retry budget.
+    Late,
+    Hedged,
+    /// Its items have failed over. Its answer still counts if it comes first.
+    Abandoned,
+}
+
+/// A running call to one owner, or the local execution of the items that have no owner left.
+struct Attempt<'a, W: Work> {
+    call: Option<Call<'a>>,
+    /// Indexes into [`Dispatch::items`].
+    item_indexes: Vec<usize>,
+    purpose: Purpose,
+    progress: Progress,
+    /// The call's share of its round, for the limit on rounds.
+    weight: f64,
+    /// The store reads of the search before the call.
+    initial_read_count: u64,
+    reply: BoxFuture<'a, Reply<W>>,
+}
+
 /// One call of [`distribute_work`].
-struct Distribution<'a, W> {
+struct Dispatch<'a, W: Work> {
     peers: &'a Peers,
     context: &'a Context<'a>,
     work: &'a W,
     /// Released early if an owner is silent or fails: that wait puts no load on the network.
-    permit: Mutex<Option<RoundPermit<'a>>>,
+    permit: Option<RoundPermit<'a>>,
+    items: Vec<ItemState<'a, W::Item>>,
+    attempts: Vec<Attempt<'a, W>>,
+    outputs: Vec<W::Output>,
+    deferred_error: Option<DeferredError>,
 }
 
-impl<'a, W: Work> Distribution<'a, W> {
-    fn call_owners(
-        &self,
-        items: Vec<OwnedItem<'a, W>>,
-        tried_peers: Vec<&'a Address>,
-        attempt: Attempt,
-    ) -> BoxFuture<'_, Outputs<W>> {
-        let (groups, local_items) = assign_items(self.peers, self.work, items, &tried_peers);
-        let weight = if attempt == Attempt::First { 1.0 / groups.len() as f64 } else { 0.0 };
-        let call_owner = |(peer, group)| {
-            let tried_peers = tried_peers.iter().copied().chain([peer]).collect();
-            match attempt {
-                Attempt::WarmHedge => self.call_warm_owner(peer, group).left_future(),
-                _ => self.call_with_hedging(peer, group, tried_peers, weight).right_future(),
-            }
-        };
-        let calls = future::try_join_all(groups.into_iter().map(call_owner));
-        let run_local_items = async move {
-            if local_items.is_empty() {
-                Ok(None)
-            } else {
-                self.work.run_locally(local_items).await.map(Some)
-            }
-        };
-        // The requests are sent first, so that the peers work while this node does.
-        future::try_join(calls, run_local_items)
-            .map_ok(|(remote, local)| remote.into_iter().flatten().chain(local).collect())
-            .boxed()
-    }
+/// The last option of some items has failed, while an earlier call for them may still be answered.
+struct DeferredError {
+    error: Error,
+    item_indexes: Vec<usize>,
+    expires_at: Instant,
+}
 
-    fn start_call(&self, peer: &'a Address) -> Call<'a> {
-        let peers = self.peers;
-        peers.loads.start_call(peer, peer == peers.cluster.get_address())
-    }
-
-    async fn offer_items(
-        &self,
-        call: &Call<'_>,
-        group: &[OwnedItem<'a, W>],
-        required_items: Vec<W::Item>,
-    ) -> Result<(W::Output, Vec<W::Item>)> {
-        let items = list_items::<W>(group);
-        match call.is_local {
-            true => Ok((Box::pin(self.work.run_locally(items)).await?, Vec::new())),
-            false => self.work.offer_to_peer(call.peer, items, required_items).await,
-        }
-    }
-
-    async fn call_warm_owner(&self, peer: &'a Address, group: Vec<OwnedItem<'a, W>>) -> Outputs<W> {
-        let call = self.start_call(peer);
-        match self.offer_items(&call, &group, Vec::new()).await {
-            Ok((output, declined_items)) if declined_items.is_empty() => {
-                call.record_answer(Priority::Foreground);
-                Ok(vec![output])
-            }
-            _ => {
-                drop(call);
-                future::pending().await
-            }
-        }
-    }
-
-    /// `weight` is the call's share of its round. `tried_peers` includes `peer`.
-    async fn call_with_hedging(
-        &self,
-        peer: &'a Address,
-        group: Vec<OwnedItem<'a, W>>,
-        tried_peers: Vec<&'a Address>,
-        weight: f64,
-    ) -> Outputs<W> {
-        let context = self.context;
-        let (options, limit) =
-            (&context.resources.options, &context.resources.admission.peer_limit);
-        let is_foreground = context.priority == Priority::Foreground;
-        let lacks_replica = |(_, owners): &&OwnedItem<'a, W>| {
-            owners.iter().all(|owner| tried_peers.contains(&owner))
-        };
-        let required_items: Vec<_> =
-            group.iter().filter(lacks_replica).map(|(item, _)| *item).collect();
-        let has_replica = required_items.is_empty();
-        let call_next_owners =
-            |items, attempt| self.call_owners(items, tried_peers.clone(), attempt);
-
-        let call = self.start_call(peer);
-        let mut primary = pin!(async {
-            let read_count = context.get_read_count();
-            let reply = self.offer_items(&call, &group, required_items).await;
-            if reply.is_err() {
-                call.record_error();
-            }
-            let queue_delay = match &reply {
-                Err(error) if error.kind() == ErrorKind::Overloaded => Duration::MAX,
-                Err(error) => return Err(error.clone()),
-                Ok(_) => call.record_answer(context.priority),
+impl<'a, W: Work> Dispatch<'a, W> {
+    async fn run_loop(mut self) -> Result<Vec<W::Output>> {
+        self.start_attempts((0..self.items.len()).collect(), Purpose::First);
+        // The calls of a round share one timer.
+        let mut timer = pin!(sleep_until(Instant::now() + self.create_policy().get_first_delay()));
+        while !self.items.iter().all(|item| item.is_answered) {
+            let next_check = async {
+                timer.as_mut().await;
+                // After a stall of this node, an answer may be in the socket already.
+                yield_now().await;
             };
-            if is_foreground && !call.is_local {
-                limit.record_call(queue_delay, weight, context.get_read_count() > read_count);
+            let needs_check = tokio::select! {
+                biased;
+                (index, reply) = wait_for_reply(&mut self.attempts) => {
+                    let attempt = self.attempts.remove(index);
+                    !self.handle_reply(attempt, reply)? && self.start_failover()?
+                }
+                () = next_check => true,
+            };
+            if needs_check {
+                let delay = self.check_attempts()?;
+                timer.as_mut().reset(Instant::now() + delay);
             }
-            let (output, declined_items) = reply?;
-            if declined_items.is_empty() {
-                return Ok(vec![output]);
-            }
-            let declined_group = group.iter().filter(|(item, _)| declined_items.contains(item));
-            let mut outputs =
-                call_next_owners(declined_group.copied().collect(), Attempt::Failover).await?;
-            outputs.push(output);
-            Result::<_>::Ok(outputs)
-        });
+        }
+        Ok(self.outputs)
+    }
 
-        let call_warm_owners = || call_next_owners(group.clone(), Attempt::WarmHedge);
-        let outcome = tokio::select! {
-            biased;
-            result = &mut primary => Some(result),
-            outputs = self.hedge_call(&call, has_replica, call_warm_owners) => outputs?.map(Ok),
-        };
-        match outcome {
-            Some(Ok(outputs)) => Ok(outputs),
-            // Reading the store instead would add load to a cluster that has too much.
-            Some(Err(error))
-                if error.kind() == ErrorKind::Overloaded
-                    && !(has_replica && self.peers.loads.try_retry()) =>
-            {
-                Err(error)
-            }
-            Some(Err(error)) => {
-                tracing::debug!(%peer, %error, "owner failed");
-                metrics::counter!("vlake_query_failovers_total").increment(1);
-                call.penalize_peer(options.peer_penalty);
-                self.permit.lock().take();
-                call_next_owners(group.clone(), Attempt::Failover).await
-            }
-            None => {
-                let failover = call_next_owners(group.clone(), Attempt::Failover);
-                match future::select(primary, failover).await {
-                    Either::Left((Ok(outputs), _)) => Ok(outputs),
-                    Either::Left((Err(_), failover)) => failover.await,
-                    // A replica that refuses or fails says nothing about the first owner, whose
-                    // answer may also never come. Any other error is about the snapshot, and is final.
-                    Either::Right((Err(error), primary))
-                        if has_replica
-                            && matches!(
-                                error.kind(),
-                                ErrorKind::Overloaded | ErrorKind::Unavailable
-                            ) =>
-                    {
-                        let outputs = timeout(options.fallback_delay, primary).await;
-                        outputs.ok().and_then(Result::ok).ok_or(error)
-                    }
-                    Either::Right((outputs, _)) => outputs,
+    fn create_policy(&self) -> HedgePolicy {
+        HedgePolicy::new(
+            &self.context.resources.options,
+            self.context.priority,
+            &self.peers.loads.lock_state(),
+        )
+    }
+
+    /// Gives each of `item_indexes` to its best untried owner. Unless `purpose` is a hedge, this node executes those that have none.
+    fn start_attempts(&mut self, item_indexes: Vec<usize>, purpose: Purpose) {
+        let (cluster, mut groups) = (&self.peers.cluster, Vec::<(_, Vec<usize>)>::new());
+        {
+            let (view, loads) = (cluster.get_view(), self.peers.loads.lock_state());
+            let mut selector = ReplicaSelector::new(cluster, &view, &loads);
+            for index in item_indexes {
+                let state = &mut self.items[index];
+                let key = self.work.get_placement_key(state.item);
+                let replica = selector.select_replica(state.list_untried_owners(), key);
+                state.tried_owner_mask |= replica.map_or(0, |(owner_index, _)| 1 << owner_index);
+                let owner = replica.map(|(_, owner)| owner);
+                match groups.iter_mut().find(|(other, _)| *other == owner) {
+                    Some((_, group)) => group.push(index),
+                    None if owner.is_none() && purpose == Purpose::Hedge => {}
+                    None => groups.push((owner, vec![index])),
                 }
             }
         }
-    }
-
-    /// The delay grows with the median, so calls that queue together are not hedged.
-    fn get_hedge_delay(&self) -> Duration {
-        let delay = self.peers.loads.lock_state().median_latency * HEDGE_LATENCY_FACTOR;
-        let options = &self.context.resources.options;
-        delay.min(options.fallback_delay).max(options.min_hedge_delay)
-    }
-
-    /// Runs beside `call`. Returns the outputs of the warm owners, or `None` when the items should
-    /// go to their next owners or the store.
-    async fn hedge_call<'s>(
-        &self,
-        call: &Call<'_>,
-        has_replica: bool,
-        call_warm_owners: impl FnOnce() -> BoxFuture<'s, Outputs<W>>,
-    ) -> Result<Option<Vec<W::Output>>> {
-        let count_hedge = || metrics::counter!("vlake_query_hedges_total").increment(1);
-        while call.started_at.elapsed() < self.get_hedge_delay() {
-            sleep_until(call.started_at + self.get_hedge_delay()).await;
-            // After a stall of this node, the answer may be in the socket already.
-            yield_now().await;
-        }
-        let options = &self.context.resources.options;
-        let hedge = async {
-            if !has_replica || self.context.priority == Priority::Background {
-                return future::pending().await;
-            }
-            call.penalize_late_peer(options.peer_penalty);
-            while !self.peers.loads.try_retry() {
-                sleep(options.fallback_delay / CHECKS_PER_FALLBACK_DELAY).await;
-            }
-            count_hedge();
-            call_warm_owners().await
-        };
-        tokio::select! {
-            biased;
-            outputs = hedge => outputs.map(Some),
-            () = self.wait_until_stalled(call) => {
-                count_hedge();
-                Ok(None)
-            }
-        }
-    }
-
-    /// Returns when `call` is not just waiting in a queue that advances.
-    async fn wait_until_stalled(&self, call: &Call<'_>) {
-        let options = &self.context.resources.options;
-        let check_interval = options.fallback_delay / CHECKS_PER_FALLBACK_DELAY;
-        let (max_wait, max_silence) = match self.context.priority {
-            // All calls of a search share one `fallback_delay`, which leaves it time to read the store.
-            Priority::Foreground => {
-                let age = call.started_at - self.context.started_at;
-                (options.fallback_delay, options.fallback_delay.saturating_sub(age))
-            }
-            Priority::Background => {
-                (options.fallback_delay * BACKGROUND_WAIT_FACTOR, options.fallback_delay)
-            }
-        };
-        loop {
-            let (silence, usual_silence) =
-                (call.get_peer_silence(), check_interval.max(self.get_hedge_delay()));
-            if silence >= usual_silence {
-                self.permit.lock().take();
-            }
-            let Some(remaining_time) =
-                max_silence.max(usual_silence).checked_sub(silence).filter(|time| !time.is_zero())
-            else {
-                return call.penalize_peer(options.peer_penalty);
+        // The requests are sent first, so that the peers work while this node does.
+        groups.sort_by_key(|(owner, _)| owner.is_none_or(|it| it == cluster.get_address()));
+        let call_count = groups.iter().filter(|(owner, _)| owner.is_some()).count();
+        let weight = if purpose == Purpose::First { 1.0 / call_count as f64 } else { 0.0 };
+        for (owner, item_indexes) in groups {
+            let call = owner.map(|it| self.peers.loads.start_call(it, it == cluster.get_address()));
+            let states = item_indexes.iter().map(|&index| &self.items[index]);
+            let (work, items) = (self.work, states.clone().map(|it| it.item).collect());
+            let reply = match &call {
+                Some(call) if !call.is_local => {
+                    let required_states =
+                        states.filter(|it| purpose != Purpose::Hedge && !it.has_untried_owner());
+                    let required_items = required_states.map(|it| it.item).collect();
+                    work.offer_to_peer(call.peer, items, required_items).boxed()
+                }
+                _ => work.run_locally(items).map_ok(|output| (output, Vec::new())).boxed(),
             };
-            let is_lost = call.started_at.elapsed() >= max_wait && call.is_overtaken();
-            if is_lost && self.peers.loads.try_retry() {
-                return;
-            }
-            sleep(check_interval.min(remaining_time)).await;
+            self.attempts.push(Attempt {
+                call,
+                item_indexes,
+                purpose,
+                progress: if purpose == Purpose::Hedge {
+                    Progress::Hedged
+                } else {
+                    Progress::OnTime
+                },
+                weight,
+                initial_read_count: self.context.get_read_count(),
+                reply,
+            });
         }
     }
+
+    /// Starts an attempt for each item without an answer whose attempts have all ended or been abandoned. Returns
+    /// whether there was such an item.
+    fn start_failover(&mut self) -> Result<bool> {
+        let mut is_served: Vec<_> = self.items.iter().map(|item| item.is_answered).collect();
+        for attempt in self.attempts.iter().filter(|it| it.progress != Progress::Abandoned) {
+            attempt.item_indexes.iter().for_each(|&index| is_served[index] = true);
+        }
+        if let Some(mut deferred) = self.deferred_error.take() {
+            deferred.item_indexes.retain(|&index| !self.items[index].is_answered);
+            if !deferred.item_indexes.is_empty() {
+                if deferred.expires_at <= Instant::now()
+                    || !self.has_attempts(&deferred.item_indexes)
+                {
+                    return Err(deferred.error);
+                }
+                deferred.item_indexes.iter().for_each(|&index| is_served[index] = true);
+                self.deferred_error = Some(deferred);
+            }
+        }
+        let item_indexes: Vec<_> =
+            (0..self.items.len()).filter(|&index| !is_served[index]).collect();
+        if item_indexes.is_empty() {
+            return Ok(false);
+        }
+        self.start_attempts(item_indexes, Purpose::Failover);
+        Ok(true)
+    }
+
+    /// Whether each of `item_indexes` is in a running attempt.
+    fn has_attempts(&self, item_indexes: &[usize]) -> bool {
+        item_indexes
+            .iter()
+            .all(|index| self.attempts.iter().any(|it| it.item_indexes.contains(index)))
+    }
+
+    /// Returns true if no item can need a failover: `attempt` has answered all its items, and no other was cancelled.
+    fn handle_reply(&mut self, attempt: Attempt<'a, W>, reply: Reply<W>) -> Result<bool> {
+        self.record_reply(&attempt, &reply);
+        let Attempt { call, item_indexes, purpose, .. } = attempt;
+        match (reply, call) {
+            (Ok((output, declined_items)), _)
+                if declined_items.is_empty() || purpose != Purpose::Hedge =>
+            {
+                for index in item_indexes {
+                    let state = &mut self.items[index];
+                    state.is_answered = !declined_items.contains(&state.item);
+                }
+                self.outputs.push(output);
+                return Ok(!self.cancel_overlapping_attempts() && declined_items.is_empty());
+            }
+            (_, Some(call)) if purpose == Purpose::Hedge => {
+                item_indexes.iter().for_each(|&index| self.items[index].reset_owner(call.peer));
+            }
+            (Err(error), Some(call))
+                if error.kind() != ErrorKind::Overloaded || self.may_retry(&item_indexes) =>
+            {
+                tracing::debug!(peer = %call.peer, %error, "owner failed");
+                metrics::counter!("vlake_query_failovers_total").increment(1);
+                call.penalize_peer(self.context.resources.options.peer_penalty);
+                self.permit = None;
+            }
+            // After a refusal, reading the store would add load to a cluster that has too much.
+            (Err(error), _) => self.defer_error(error, item_indexes)?,
+            (Ok(_), _) => {
+                unreachable!("only a hedge's output is discarded, and a hedge has a call")
+            }
+        }
+        Ok(false)
+    }
+
+    /// Updates what this node knows about the owner, and the limit on rounds.
+    fn record_reply(&self, attempt: &Attempt<'a, W>, reply: &Reply<W>) {
+        let (Some(call), context) = (&attempt.call, self.context) else { return };
+        let queue_delay = match reply {
+            Ok((_, declined_items)) => {
+                if !declined_items.is_empty() {
+                    let keys = declined_items.iter().map(|&item| self.work.get_placement_key(item));
+                    call.record_declines(keys.flatten());
+                }
+                call.record_answer(context.priority)
+            }
+            Err(error) => {
+                call.record_error();
+                if error.kind() != ErrorKind::Overloaded {
+                    return;
+                }
+                Duration::MAX
+            }
+        };
+        if context.priority == Priority::Foreground
+            && !call.is_local
+            && attempt.purpose != Purpose::Hedge
+        {
+            let has_read_store = context.get_read_count() > attempt.initial_read_count;
+            context.resources.admission.peer_limit.record_call(
+                queue_delay,
+                attempt.weight,
+                has_read_store,
+            );
+        }
+    }
+
+    /// Whether each of `item_indexes` has another owner, and the retry budget allows a call to it.
+    fn may_retry(&self, item_indexes: &[usize]) -> bool {
+        self.has_replicas(item_indexes) && self.peers.loads.try_retry()
+    }
+
+    fn has_replicas(&self, item_indexes: &[usize]) -> bool {
+        item_indexes.iter().all(|&index| self.items[index].has_untried_owner())
+    }
+
+    /// An output cannot be split, so an attempt that has an answered item is useless. Returns whether there was one.
+    fn cancel_overlapping_attempts(&mut self) -> bool {
+        let (items, attempt_count) = (&mut self.items, self.attempts.len());
+        self.attempts.retain(|attempt| {
+            let is_useful = attempt.item_indexes.iter().all(|&index| !items[index].is_answered);
+            if !is_useful
+                && attempt.progress != Progress::Abandoned
+                && let Some(call) = &attempt.call
+            {
+                attempt.item_indexes.iter().for_each(|&index| items[index].reset_owner(call.peer));
+            }
+            is_useful
+        });
+        self.attempts.len() < attempt_count
+    }
+
+    /// A refusal, or a failure of the store, says nothing about the other running calls for `item_indexes`, which get one
+    /// more `fallback_delay`. Any other error is about the snapshot, and is final.
+    fn defer_error(&mut self, error: Error, item_indexes: Vec<usize>) -> Result<()> {
+        let is_transient = matches!(error.kind(), ErrorKind::Overloaded | ErrorKind::Unavailable);
+        if !is_transient || !self.has_attempts(&item_indexes) {
+            return Err(error);
+        }
+        let expires_at = Instant::now() + self.context.resources.options.fallback_delay;
+        let deferred = DeferredError { error, item_indexes: Vec::new(), expires_at };
+        self.deferred_error.get_or_insert(deferred).item_indexes.extend(item_indexes);
+        Ok(())
+    }
+
+    /// Applies the [`HedgePolicy`] to each running call. Returns the time until the next check.
+    fn check_attempts(&mut self) -> Result<Duration> {
+        let (policy, view, context) =
+            (self.create_policy(), self.peers.cluster.get_view(), self.context);
+        let (peer_penalty, attempt_count) =
+            (context.resources.options.peer_penalty, self.attempts.len());
+        let mut next_delay = policy.get_check_interval();
+        for index in 0..attempt_count {
+            let Attempt { call: Some(call), item_indexes, progress, .. } = &self.attempts[index]
+            else {
+                continue;
+            };
+            if *progress == Progress::Abandoned {
+                continue;
+            }
+            let elapsed_time = call.started_at.elapsed();
+            let status = CallStatus {
+                elapsed_time,
+                search_age: call.started_at - context.started_at,
+                time_to_deadline: context
+                    .get_deadline()
+                    .get_remaining_time()
+                    .saturating_add(elapsed_time),
+                peer_silence: call.get_peer_silence(),
+                is_overtaken: call.is_overtaken(),
+                is_peer_reachable: view.find_member(call.peer).is_none_or(|it| it.is_reachable),
+            };
+            let (verdict, delay) = policy.judge_call(status);
+            if verdict == Verdict::Stalled || policy.is_silent(status) {
+                self.permit = None;
+            }
+            let may_hedge = *progress != Progress::Hedged
+                && context.priority == Priority::Foreground
+                && self.has_replicas(item_indexes);
+            let new_progress = match verdict {
+                Verdict::OnTime => *progress,
+                Verdict::Stalled => {
+                    call.penalize_peer(peer_penalty);
+                    Progress::Abandoned
+                }
+                Verdict::Lost if self.peers.loads.try_retry() => Progress::Abandoned,
+                Verdict::Late | Verdict::Lost if may_hedge => {
+                    if *progress == Progress::OnTime {
+                        call.penalize_late_peer(peer_penalty);
+                    }
+                    if self.peers.loads.try_retry() { Progress::Hedged } else { Progress::Late }
+                }
+                Verdict::Late | Verdict::Lost => *progress,
+            };
+            if new_progress != Progress::Abandoned {
+                next_delay = next_delay.min(delay);
+            }
+            let is_changed =
+                std::mem::replace(&mut self.attempts[index].progress, new_progress) != new_progress;
+            if is_changed && new_progress != Progress::Late {
+                metrics::counter!("vlake_query_hedges_total").increment(1);
+            }
+            if is_changed && new_progress == Progress::Hedged {
+                self.start_attempts(self.attempts[index].item_indexes.clone(), Purpose::Hedge);
+            }
+        }
+        self.start_failover()?;
+        let has_new_attempts = self.attempts.len() > attempt_count;
+        Ok(if has_new_attempts { next_delay.min(policy.get_first_delay()) } else { next_delay })
+    }
+}
+
+/// Polls `attempts` in order. Returns the first reply, with the index of its attempt.
+async fn wait_for_reply<W: Work>(attempts: &mut [Attempt<'_, W>]) -> (usize, Reply<W>) {
+    poll_fn(|task| {
+        for (index, attempt) in attempts.iter_mut().enumerate() {
+            if let Poll::Ready(reply) = attempt.reply.poll_unpin(task) {
+                return Poll::Ready((index, reply));
+            }
+        }
+        Poll::Pending
+    })
+    .await
 }

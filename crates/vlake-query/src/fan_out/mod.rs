@@ -1,9 +1,11 @@
 //! Decides which nodes own each shard and file, and sends them their parts of a query.
 
 mod distribution;
+mod hedge_policy;
 mod long_calls;
 mod peer_loads;
 mod placement;
+mod replica_selection;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,12 +15,15 @@ use serde::de::DeserializeOwned;
 use vlake_cluster::{Address, Cluster, Role, Service};
 use vlake_core::Result;
 
-pub(crate) use self::distribution::{CALL_TIMEOUT, Work, distribute_work};
+pub(crate) use self::distribution::{Work, distribute_work};
 use self::long_calls::LongCalls;
 pub(crate) use self::long_calls::LongService;
 use self::peer_loads::PeerLoads;
-pub(crate) use self::placement::{Placement, ShardOwners, is_holder, select_remote_owners};
+pub(crate) use self::placement::{Placement, PlacementCache, is_holder, select_remote_owners};
 use crate::QueryOptions;
+
+/// Ends calls that hang. Their callers have given up long before.
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(1800);
 
 /// This node's view of the query nodes.
 pub(crate) struct Peers {

@@ -23,6 +23,9 @@ const OBSERVATION_LIFETIME: Duration = Duration::from_secs(1);
 /// A late peer is the last choice for this many times as long as it has been silent.
 const PENALTY_FACTOR: u32 = 4;
 
+/// An owner that has declined a shard, because it is still loading it, is not asked for this long.
+const DECLINE_DURATION: Duration = Duration::from_millis(250);
+
 /// The retry budget allows a burst of this many repeated calls, and then one for so many answers.
 const MAX_RETRY_COUNT: u32 = 128;
 const ANSWERS_PER_RETRY: u32 = 20;
@@ -35,6 +38,8 @@ pub(crate) struct LoadState {
     peers: FxHashMap<Address, PeerLoad>,
     /// Of foreground calls to all peers. One slow peer cannot raise it.
     pub median_latency: Duration,
+    /// Of the last foreground call to any peer.
+    pub last_latency: Duration,
     /// The answers that must arrive before the retry budget is full again.
     retry_debt: u32,
 }
@@ -50,6 +55,8 @@ struct PeerLoad {
     answered_start: Option<Instant>,
     min_latency: Duration,
     cost_factor: f64,
+    /// When the peer last declined the item with each placement key.
+    declines: FxHashMap<u64, Instant>,
 }
 
 impl PeerLoad {
@@ -62,6 +69,7 @@ impl PeerLoad {
             answered_start: None,
             min_latency: Duration::MAX,
             cost_factor: 1.0,
+            declines: FxHashMap::default(),
         }
     }
 
@@ -75,18 +83,40 @@ impl PeerLoad {
     }
 }
 
+/// What [`LoadState`] knows of one peer, for the choice between replicas.
+pub(super) struct PeerStatus<'a> {
+    pub is_penalized: bool,
+    call_count: usize,
+    cost_factor: f64,
+    declines: Option<&'a FxHashMap<u64, Instant>>,
+    now: Instant,
+}
+
 impl LoadState {
-    pub fn is_penalized(&self, peer: &Address, now: Instant) -> bool {
-        self.peers.get(peer).is_some_and(|load| load.penalized_until > Some(now))
+    pub(super) fn get_status(&self, peer: &Address, now: Instant) -> PeerStatus<'_> {
+        let load = self.peers.get(peer);
+        PeerStatus {
+            is_penalized: load.is_some_and(|load| load.penalized_until > Some(now)),
+            call_count: load.map_or(0, |load| load.call_count),
+            cost_factor: load.map_or(1.0, |load| load.get_cost_factor(now)),
+            declines: load.map(|load| &load.declines),
+            now,
+        }
+    }
+}
+
+impl PeerStatus<'_> {
+    /// Whether the peer is expected to decline the item with the placement key `key`.
+    pub fn is_cold(&self, key: u64) -> bool {
+        let declined_at = self.declines.and_then(|declines| declines.get(&key));
+        declined_at.is_some_and(|time| self.now - *time < DECLINE_DURATION)
     }
 
-    /// The relative cost of one more item for `peer`. It is doubled if the item `needs_call` of its
+    /// The relative cost of one more item for the peer. It is doubled if the item `needs_call` of its
     /// own, which keeps the fan-out small.
-    pub fn estimate_cost(&self, peer: &Address, needs_call: bool, now: Instant) -> u64 {
-        let (call_count, factor) =
-            self.peers.get(peer).map_or((0, 1.0), |it| (it.call_count, it.get_cost_factor(now)));
-        let cost = if needs_call { 2 * call_count + 4 } else { call_count + 1 };
-        (1024.0 * factor * cost as f64) as u64
+    pub fn estimate_cost(&self, needs_call: bool) -> u64 {
+        let cost = if needs_call { 2 * self.call_count + 4 } else { self.call_count + 1 };
+        (1024.0 * self.cost_factor * cost as f64) as u64
     }
 }
 
@@ -139,6 +169,7 @@ impl Call<'_> {
         load.record_reply(self.started_at, now);
         // Most local scans run inline, and say nothing about the latency of a call.
         if priority == Priority::Foreground && (is_slow || !self.is_local) {
+            state.last_latency = latency;
             let step = MIN_LATENCY_STEP.max(*median / LATENCY_STEP_DIVISOR);
             *median = latency.clamp(median.saturating_sub(step), *median + step);
             load.cost_factor *= if is_slow { COST_FACTOR_STEP } else { COST_FACTOR_STEP.recip() };
@@ -152,6 +183,15 @@ impl Call<'_> {
     /// An error ends the peer's silence, but says nothing about its latency.
     pub fn record_error(&self) {
         self.update_load(|load| load.record_reply(self.started_at, Instant::now()));
+    }
+
+    /// Records that the peer has not loaded the items with the placement keys `keys`.
+    pub fn record_declines(&self, keys: impl Iterator<Item = u64>) {
+        let now = Instant::now();
+        self.update_load(|load| {
+            load.declines.retain(|_, time| now - *time < DECLINE_DURATION);
+            load.declines.extend(keys.map(|key| (key, now)));
+        });
     }
 
     /// How long this node has waited for any answer from the peer.

@@ -87,10 +87,10 @@ pub(super) async fn distribute_round(
     round: Round,
 ) -> Result<RoundResult> {
     let index = &executor.index;
-    let owners = table.shard_owners.get(peers, index.snapshot.get_uuid(), index.slots.len());
+    let map = table.placement_cache.get_map(peers, index.snapshot.get_uuid(), index.slots.len());
     let has_disk = index.loader.disk.is_some();
     let locate_shard = |shard: ShardId| {
-        let (slot, placement) = (&index.slots[shard as usize], &owners.placements[shard as usize]);
+        let (slot, placement) = (&index.slots[shard as usize], &map.placements[shard as usize]);
         let remote_owners = placement.get_remote_owners();
         let is_warm_owner = placement.is_owner && slot.is_warm();
         let is_hedged = has_disk && !remote_owners.is_empty();
@@ -103,7 +103,7 @@ pub(super) async fn distribute_round(
         }
     };
     let shards = round.list_shards(&executor.model).map(locate_shard).collect();
-    let placements = &owners.placements;
+    let placements = &map.placements;
     let header = QueryHeader::new(context, &index.snapshot, &executor.vector);
     let work = RoundWork { peers, placements, context, executor, header, round };
     let mut results = distribute_work(peers, context, &work, shards).await?.into_iter();
@@ -162,14 +162,11 @@ impl Work for RoundWork<'_> {
             .await?;
         self.context.count_reads(reply.read_count);
         self.context.add_cpu_time(cpu_time);
-        for &shard in &reply.output.1 {
-            self.placements[shard as usize].record_decline(peer);
-        }
         Ok(reply.output)
     }
 
-    fn is_cold(&self, peer: &Address, shard: ShardId) -> bool {
-        self.placements[shard as usize].has_declined(peer)
+    fn get_placement_key(&self, shard: ShardId) -> Option<u64> {
+        Some(self.placements[shard as usize].key)
     }
 }
 

@@ -121,7 +121,7 @@ impl Table {
             ),
         };
         let (table_uuid, shard_count) = (index.snapshot.get_uuid(), index.slots.len());
-        let owners = self.state.shard_owners.get(&cache.peers, table_uuid, shard_count);
+        let owners = self.state.placement_cache.get_map(&cache.peers, table_uuid, shard_count);
         let select_tier = |(primary, placement): (&Option<_>, &Placement)| {
             tiers[usize::from(primary.as_ref().is_some_and(|it| placement.owners.contains(it)))]
         };
@@ -244,7 +244,7 @@ fn list_demands(cache: &Cache, tables: &[Table], capacity_bytes: u64) -> Vec<Dem
     for (table, index) in current.iter().chain(&pending) {
         let holds_all = current_bytes.max(index.estimate_whole_bytes()) <= capacity_bytes;
         let (table_uuid, shard_count) = (index.snapshot.get_uuid(), index.slots.len());
-        let owners = table.state.shard_owners.get(&cache.peers, table_uuid, shard_count);
+        let owners = table.state.placement_cache.get_map(&cache.peers, table_uuid, shard_count);
         let tiers = table.list_tiers(cache, index);
         for (shard, (slot, placement)) in index.slots.iter().zip(&owners.placements).enumerate() {
             let is_owned = placement.is_assignee || placement.is_owner && slot.is_warm();

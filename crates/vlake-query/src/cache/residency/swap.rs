@@ -53,7 +53,7 @@ impl Swap {
 /// its shards. The next generation begins with the next owner, which evens out the remainders.
 pub(super) fn select_primaries(cache: &Cache, table: &TableState, index: &IndexView) -> Primaries {
     let (peers, mut shard_counts) = (&cache.peers, FxHashMap::default());
-    let owners = table.shard_owners.get(peers, index.snapshot.get_uuid(), index.slots.len());
+    let owners = table.placement_cache.get_map(peers, index.snapshot.get_uuid(), index.slots.len());
     let select_primary = |placement: &Placement| {
         let mut owners = placement.owners.clone();
         owners.sort_unstable();

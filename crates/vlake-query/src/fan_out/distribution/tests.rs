@@ -1,10 +1,12 @@
 //! Scripted owners, in simulated time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use futures::future;
 use parking_lot::Mutex;
+use tokio::time::sleep;
 use tokio_util::sync::DropGuard;
 use vlake_cluster::{Cluster, ClusterOptions, LocalNetwork, Role};
 use vlake_core::{Deadline, Environment};
@@ -374,4 +376,121 @@ async fn replica_scans_the_items_of_a_coordinator_only_while_its_disk_is_slow() 
     scanners.take_scan_count("coordinator");
     scanners.run_rounds(node, &owners, 100, ROUND_INTERVAL).await;
     assert_eq!(scanners.take_scan_count("coordinator"), 0);
+}
+
+/// Owners that answer no round.
+struct HangingOwners;
+
+impl Work for HangingOwners {
+    type Item = ();
+    type Output = ();
+
+    async fn run_locally(&self, _: Vec<()>) -> Result<()> {
+        Ok(())
+    }
+
+    async fn run_on_peer(&self, _: &Address, _: Vec<()>) -> Result<()> {
+        future::pending().await
+    }
+}
+
+impl HangingOwners {
+    /// Runs a round for each list of `owners`, within the deadline of one search.
+    async fn run_search(&self, node: &Coordinator, owners: &[Vec<Address>]) -> Result<()> {
+        let context = Context::for_search(&node.resources, Deadline::start_call(), true);
+        let run_rounds = async {
+            for owners in owners {
+                distribute_work(&node.peers, &context, self, vec![((), &owners[..])]).await?;
+            }
+            Ok(())
+        };
+        context.run_until_deadline(run_rounds).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn silent_owners_leave_time_for_the_store_after_late_answers_have_raised_the_median() {
+    let node = &start_coordinator();
+    node.peers.loads.lock_state().median_latency = Duration::from_secs(6);
+    let owners =
+        [["a", "b"], ["c", "d"], ["e", "f"]].map(|names| names.map(Address::from).to_vec());
+    HangingOwners.run_search(node, &owners).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_that_hangs_in_each_round_and_answers_other_calls_leaves_time_for_the_store() {
+    let (node, owner) = (&start_coordinator(), Address::from("owner"));
+    let answer_other_calls = async {
+        loop {
+            sleep(Duration::from_millis(10)).await;
+            node.peers.loads.start_call(&owner, false).record_answer(Priority::Foreground);
+        }
+    };
+    let owners = vec![vec![owner.clone()]; 4];
+    tokio::select! {
+        result = HangingOwners.run_search(node, &owners) => result.unwrap(),
+        never = answer_other_calls => never,
+    }
+}
+
+/// Each item is its own output. A peer takes the time that its address names, in milliseconds.
+struct EchoOwners;
+
+impl Work for EchoOwners {
+    type Item = u32;
+    type Output = Vec<u32>;
+
+    async fn run_locally(&self, items: Vec<u32>) -> Result<Vec<u32>> {
+        sleep(Duration::from_millis(50)).await;
+        Ok(items)
+    }
+
+    async fn run_on_peer(&self, _: &Address, _: Vec<u32>) -> Result<Vec<u32>> {
+        unreachable!("the dispatch offers items")
+    }
+
+    /// A peer with an odd time declines the odd items, and one with a multiple of 7 fails.
+    async fn offer_to_peer(
+        &self,
+        peer: &Address,
+        items: Vec<u32>,
+        required_items: Vec<u32>,
+    ) -> Result<(Vec<u32>, Vec<u32>)> {
+        let millis: u32 = peer.parse().unwrap();
+        sleep(Duration::from_millis(millis.into())).await;
+        if millis.is_multiple_of(7) {
+            return Err(Error::unavailable("injected failure"));
+        }
+        Ok(items
+            .iter()
+            .partition(|&item| (millis * item).is_multiple_of(2) || required_items.contains(item)))
+    }
+
+    fn get_placement_key(&self, item: u32) -> Option<u64> {
+        Some(item.into())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_item_is_answered_once_whichever_owners_are_late_fail_or_decline() {
+    const LATENCY_MILLIS: [u32; 12] = [1, 2, 7, 11, 12, 13, 14, 30, 31, 1002, 1003, 60_000];
+    let environment = Environment::for_test(1);
+    let draw_index = |count: usize| environment.generate_u64() as usize % count;
+    for _ in 0..500 {
+        let node = &start_coordinator();
+        let draw_owners = |_| {
+            let indexes =
+                BTreeSet::from_iter((0..draw_index(4)).map(|_| draw_index(LATENCY_MILLIS.len())));
+            Vec::from_iter(
+                indexes.iter().map(|&index| Address::from(LATENCY_MILLIS[index].to_string())),
+            )
+        };
+        let owners: Vec<_> = (0..16).map(draw_owners).collect();
+        let items = (0..).zip(owners.iter().map(Vec::as_slice)).collect();
+        let context = Context::for_search(&node.resources, Deadline::start_call(), true);
+        let round = distribute_work(&node.peers, &context, &EchoOwners, items);
+        let mut answered_items = context.run_until_deadline(round).await.unwrap().concat();
+        answered_items.sort_unstable();
+        assert_eq!(answered_items, Vec::from_iter(0..16), "{owners:?}");
+    }
 }
