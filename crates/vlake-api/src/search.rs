@@ -236,6 +236,10 @@ pub struct SearchStats {
     /// The time in the HTTP server, from the parsed request to the complete answer.
     #[serde(default)]
     pub elapsed_ms: f64,
+    /// Present only if the answer was computed on this earlier snapshot, and then checked against `snapshot`. It is a valid
+    /// answer for `snapshot`, but a repeat on `snapshot` may return other approximate results.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub searched_snapshot: Option<u64>,
 }
 
 impl SearchStats {
@@ -249,6 +253,7 @@ impl SearchStats {
             search_path: self.search_path.max(other.search_path),
             query_class: self.query_class.filter(|name| Some(name) == other.query_class.as_ref()),
             elapsed_ms: self.elapsed_ms + other.elapsed_ms,
+            searched_snapshot: self.searched_snapshot.or(other.searched_snapshot),
         }
     }
 }

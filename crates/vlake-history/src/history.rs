@@ -302,6 +302,9 @@ pub struct Answer {
     pub snapshot: u64,
     pub generation: Option<u64>,
     pub results: Vec<Neighbor>,
+    /// `stats.searched_snapshot`.
+    #[serde(default)]
+    pub searched_snapshot: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

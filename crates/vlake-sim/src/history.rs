@@ -208,9 +208,18 @@ impl Simulation {
                 ensure!(generation == known, "another answer named generation {known:?}");
                 let (key, results) =
                     ((snapshot, k, exact, rescore, vector_bits), &search.response.results);
-                let first = *first_results.entry(key).or_insert(results);
-                let difference = first.iter().zip(results).find(|(first, result)| first != result);
-                ensure!(difference.is_none(), "a repeat has another result: {difference:?}");
+                if let Some(searched_snapshot) = search.response.stats.searched_snapshot {
+                    let is_speculative = search.request.snapshot.is_none() && !exact;
+                    ensure!(
+                        is_speculative && searched_snapshot < snapshot,
+                        "the answer must not have searched_snapshot {searched_snapshot}"
+                    );
+                } else {
+                    let first = *first_results.entry(key).or_insert(results);
+                    let difference =
+                        first.iter().zip(results).find(|(first, result)| first != result);
+                    ensure!(difference.is_none(), "a repeat has another result: {difference:?}");
+                }
                 history.check_search(
                     search,
                     &Model::replay(&history, snapshot, table.metric),
@@ -224,7 +233,9 @@ impl Simulation {
         }
         history.check_selections(table.metric, &mut files);
         metrics::counter!("checked_searches").increment(history.searches.len() as u64);
-        let repeat_count = history.searches.len().saturating_sub(first_results.len());
+        let repeatable_searches =
+            history.searches.iter().filter(|it| it.response.stats.searched_snapshot.is_none());
+        let repeat_count = repeatable_searches.count().saturating_sub(first_results.len());
         metrics::counter!("repeated_searches").increment(repeat_count as u64);
         metrics::counter!("checked_writes").increment(history.writes.len() as u64);
         let retention = Duration::from_secs(table.retention_seconds);

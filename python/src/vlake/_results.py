@@ -45,6 +45,8 @@ def convert_results(
             name = f"columns.{name}"
         arrays[name] = array
     metadata = {b"snapshot": b"%d" % responses[0]["snapshot"]}
+    if (searched_snapshot := responses[0].get("stats", {}).get("searched_snapshot")) is not None:
+        metadata[b"searched_snapshot"] = b"%d" % searched_snapshot
     return pa.Table.from_arrays(list(arrays.values()), list(arrays), metadata=metadata)
 
 

@@ -38,7 +38,7 @@ pub enum Guarantee {
     Generation,
     /// Results are in order, with correct distances, files and columns.
     ResultValues,
-    /// A search returns the same results whenever it reads the same snapshot.
+    /// A search returns the same results whenever it reads the same snapshot, unless it reports `searched_snapshot`.
     RepeatableSearch,
     /// Mean recall@10 is at least 0.95 for each class of queries.
     Recall,

@@ -92,6 +92,7 @@ pub fn check_commits(table: &TableHistory, report: &mut Report) {
     }
 }
 
+/// Only an answer with `searched_snapshot` is exempt, and only a single approximate search of the newest snapshot may have it.
 pub fn check_repeated_searches(table: &TableHistory, report: &mut Report) {
     let mut first_answers = FxHashMap::default();
     for &call in &table.calls {
@@ -99,6 +100,18 @@ pub fn check_repeated_searches(table: &TableHistory, report: &mut Report) {
         else {
             continue;
         };
+        if let Some(searched_snapshot) = answer.searched_snapshot {
+            report.add_count("answers, kept across commits", 1);
+            let is_speculative = search.snapshot.is_none()
+                && !(search.exact || search.is_batched)
+                && !matches!(search.selection, Selection::Get(_) | Selection::SimilarTo(_));
+            if !is_speculative || searched_snapshot >= answer.snapshot {
+                let problem =
+                    format!("the answer must not have searched_snapshot {searched_snapshot}");
+                report.add_call_violation(Guarantee::RepeatableSearch, call, problem);
+            }
+            continue;
+        }
         let key = Search { snapshot: Some(answer.snapshot), is_batched: false, ..search };
         let (first_call, first_answer) = *first_answers.entry(key).or_insert((call, answer));
         report.add_count("answers, repeated", usize::from(!std::ptr::eq(call, first_call)));

@@ -598,6 +598,30 @@ fn repeated_search_with_other_results_is_detected() {
 }
 
 #[test]
+fn kept_answer_is_exempt_only_from_being_repeatable() {
+    let mut script = Script::new();
+    script.add_search(Search { snapshot: Some(script.snapshot), ..Search::new(Query::Similar(0)) });
+    script.add_search(Search::new(Query::Similar(0)));
+    let answer = script.get_last_answer();
+    answer.results[9].distance += 1e-4;
+    answer.searched_snapshot = Some(answer.snapshot - 1);
+    assert_detects(Guarantee::RepeatableSearch, &script, |script| {
+        script.get_last_answer().searched_snapshot = None;
+    });
+    assert_detects(Guarantee::RepeatableSearch, &script, |script| {
+        script.get_last_answer().searched_snapshot = Some(script.snapshot);
+    });
+    assert_detects(Guarantee::RepeatableSearch, &script, |script| {
+        let search = Search { snapshot: Some(script.snapshot), ..Search::new(Query::Similar(0)) };
+        script.get_last_call().request = Request::Search(search);
+    });
+    assert_detects(Guarantee::SnapshotIsolation, &script, |script| {
+        let results = &mut script.get_last_answer().results;
+        results[1] = results[0].clone();
+    });
+}
+
+#[test]
 fn unclear_or_permanent_error_after_damage_is_detected() {
     let mut script = Script::new();
     let (description, path) = (String::new(), "table/objects/1.base".to_owned());

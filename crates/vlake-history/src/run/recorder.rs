@@ -290,6 +290,12 @@ fn decode_answer(table: &Table, search: Search, body: &[u8]) -> Result<Answer> {
         generation: Option<u64>,
         #[serde(alias = "rows")]
         results: Value,
+        #[serde(default)]
+        stats: JsonStats,
+    }
+    #[derive(Default, Deserialize)]
+    struct JsonStats {
+        searched_snapshot: Option<u64>,
     }
     #[derive(Deserialize)]
     struct JsonResult {
@@ -301,7 +307,7 @@ fn decode_answer(table: &Table, search: Search, body: &[u8]) -> Result<Answer> {
         #[serde(default)]
         columns: Value,
     }
-    let JsonAnswer { snapshot, generation, results } = serde_json::from_slice(body)?;
+    let JsonAnswer { snapshot, generation, results, stats } = serde_json::from_slice(body)?;
     let results = Vec::deserialize(if search.is_batched { &results[1] } else { &results })?;
     let results =
         results.into_iter().map(|JsonResult { id, distance, vector, file, row, columns }| {
@@ -321,7 +327,7 @@ fn decode_answer(table: &Table, search: Search, body: &[u8]) -> Result<Answer> {
     if matches!(search.selection, Selection::Get(_)) {
         results.sort_by(|left, right| left.distance.total_cmp(&right.distance));
     }
-    Ok(Answer { snapshot, generation, results })
+    Ok(Answer { snapshot, generation, results, searched_snapshot: stats.searched_snapshot })
 }
 
 fn decode_error(status: u16, has_retry_after: bool, body: &[u8]) -> Result<Response> {

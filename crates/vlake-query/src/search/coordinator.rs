@@ -23,7 +23,7 @@ use super::get::read_query_row;
 use super::id_memory::{IdMemory, SHORT_ATTRIBUTES_SIZE_BYTES};
 use super::index_search::Answer;
 use super::sampler::precedes_purge;
-use super::speculation::search_fresh_head;
+use super::speculation::{FreshAnswer, search_fresh_head};
 use super::view_search::search_view;
 use crate::admission::Context;
 use crate::cache::uncovered_files::count_uncovered_values;
@@ -125,7 +125,7 @@ async fn search_newest_snapshot(
         id_memory = Some(Box::pin(IdMemory::reserve(context, &view, 1, criteria)).await?);
     }
     searcher.sampler.sample_query(table, &[vector], &parameters.criteria, false);
-    let (view, answer) =
+    let FreshAnswer { view, answer, searched_snapshot } =
         search_fresh_head(searcher, context, table, vector, &parameters.criteria).await?;
     let outcome = async {
         let mut outcomes = [complete_answer(context, &view, vector, parameters, answer?).await?];
@@ -139,7 +139,11 @@ async fn search_newest_snapshot(
     };
     match outcome.await {
         Ok(([Outcome { results, stats, .. }], column_types)) => {
-            let stats = SearchStats { storage_read_count: context.get_read_count(), ..stats };
+            let stats = SearchStats {
+                storage_read_count: context.get_read_count(),
+                searched_snapshot,
+                ..stats
+            };
             let (snapshot, generation) = describe_snapshot(&view.snapshot);
             Ok(SearchResponse { snapshot, generation, results, column_types, stats })
         }

@@ -26,6 +26,7 @@ mod rescore;
 mod sample_queries;
 pub(crate) mod sampler;
 mod shared_scan;
+mod snapshot_change;
 mod speculation;
 pub(crate) mod traffic;
 mod uncovered_scan;

@@ -5,25 +5,33 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::{FutureExt, future};
-use vlake_catalog::{Generation, Snapshot, Table};
-use vlake_core::Result;
+use vlake_catalog::{Snapshot, Table};
+use vlake_core::{Result, SnapshotId};
 
 use super::Searcher;
 use super::criteria::Criteria;
 use super::index_search::Answer;
-use super::view_search::{find_candidates, search_view};
+use super::snapshot_change::{SnapshotChange, has_hidden_row};
+use super::view_search::{Candidates, find_candidates, search_view};
 use crate::admission::{Context, Stage};
 use crate::cache::{TableState, View};
 
-/// Searches a snapshot that includes every commit that returned before the call. The outer error is
-/// the probe's, and the inner one belongs to the view.
-pub(crate) async fn search_fresh_head(
+pub(super) struct FreshAnswer {
+    /// Includes every commit that returned before the call.
+    pub view: Arc<View>,
+    pub answer: Result<Answer>,
+    /// See [`vlake_api::SearchStats::searched_snapshot`].
+    pub searched_snapshot: Option<SnapshotId>,
+}
+
+/// The error is the probe's. Any other belongs to the view, and is in the [`FreshAnswer`].
+pub(super) async fn search_fresh_head(
     searcher: &Arc<Searcher>,
     context: &Context<'_>,
     table: &Arc<TableState>,
     vector: &[f32],
     criteria: &Criteria,
-) -> Result<(Arc<View>, Result<Answer>)> {
+) -> Result<FreshAnswer> {
     let mut refresh = pin!(table.handle.refresh_head());
     // The first poll requests the probe.
     let immediate_result = refresh.as_mut().now_or_never();
@@ -57,69 +65,81 @@ pub(crate) async fn search_fresh_head(
         };
         let search = search.inspect(|_| _ = context.stages.start_stage(Stage::Probe));
         let mut speculation = pin!(future::maybe_done(search));
+        let wait_for_restart = async {
+            let (handle, snapshot) = (&table.handle, &cached.snapshot);
+            tokio::select! {
+                biased;
+                () = wait_until_outdated(handle, snapshot, None), if may_restart => return,
+                () = speculation.as_mut() => {}
+            }
+            let candidates = speculation.as_mut().output_mut().and_then(|it| it.as_ref().ok());
+            match may_restart {
+                true => wait_until_outdated(handle, snapshot, candidates).await,
+                false => future::pending().await,
+            }
+        };
         let head = tokio::select! {
             biased;
             head = &mut probe => head?,
-            () = wait_until_outdated(&table.handle, &cached.snapshot), if may_restart => {
+            () = wait_for_restart => {
                 may_restart = false;
                 continue;
             }
-            head = speculation.as_mut().then(|()| future::pending()) => head,
         };
         let view = match cached.snapshot.get_id() == head.get_id() {
             true => cached.clone(),
             false => table.get_view(&searcher.cache, &head),
         };
-        if !differs_by_appends(&cached.snapshot, &head) {
+        let change = SnapshotChange::classify(&cached.snapshot, &head);
+        if change == SnapshotChange::Incompatible {
             break (view, None);
         }
         speculation.as_mut().await;
-        break (view, speculation.take_output().map(|found| (cached.clone(), spec.clone(), found)));
+        let candidates = speculation.take_output().expect("the search has ended");
+        break (view, Some((cached.clone(), change, spec.clone(), candidates)));
     };
-    let is_repeated = !may_restart || reusable.is_none();
     context.stages.start_stage(Stage::UncoveredFiles);
-    let answer = match reusable {
-        Some((scanned, Ok(spec), Ok(mut candidates))) => {
-            let new_files = scanned.snapshot.get_next_file_id()..view.snapshot.get_next_file_id();
-            match candidates.scan_files(searcher, context, &view, new_files, vector, &spec).await {
-                Ok(()) => candidates.select_results(searcher, context, &view, vector, &spec).await,
-                Err(error) => Err(error),
+    if let Some((searched, change, spec, candidates)) = reusable {
+        let select_results = async {
+            candidates?.select_results(searcher, context, (&searched, &view), vector, &spec?).await
+        };
+        let (answer, is_checked) = (select_results.await, change == SnapshotChange::Checkable);
+        let is_valid = match &answer {
+            Ok(answer) => !(is_checked && has_hidden_row(&view.snapshot, answer.neighbors.iter())),
+            // An error on an older snapshot may mean only that it has expired.
+            Err(_) => Arc::ptr_eq(&searched, &view),
+        };
+        if is_valid {
+            context.stages.record_metrics(!may_restart);
+            if is_checked {
+                metrics::counter!("vlake_query_kept_answers_total").increment(1);
             }
+            let searched_snapshot = is_checked.then(|| searched.snapshot.get_id());
+            return Ok(FreshAnswer { view, answer, searched_snapshot });
         }
-        Some((scanned, _, Err(error))) if Arc::ptr_eq(&scanned, &view) => Err(error),
-        // An error on an older snapshot may mean only that it has expired.
-        _ => match criteria.bind(&view.snapshot) {
-            Ok(spec) => Box::pin(search_view(searcher, context, table, &view, vector, &spec)).await,
-            Err(error) => Err(error),
-        },
+    }
+    let answer = match criteria.bind(&view.snapshot) {
+        Ok(spec) => Box::pin(search_view(searcher, context, table, &view, vector, &spec)).await,
+        Err(error) => Err(error),
     };
-    context.stages.record_metrics(is_repeated);
-    Ok((view, answer))
+    context.stages.record_metrics(true);
+    Ok(FreshAnswer { view, answer, searched_snapshot: None })
 }
 
-/// Returns when the cached head has changed so that an answer on `snapshot` cannot be reused.
-async fn wait_until_outdated(table: &Table, snapshot: &Snapshot) {
-    while let Ok(head) = table.get_cached_head()
-        && differs_by_appends(snapshot, &head)
-    {
+/// Returns when the cached head has changed so that the search of `snapshot` must be repeated. `candidates` are those
+/// that it has found, if it has ended.
+async fn wait_until_outdated(table: &Table, snapshot: &Snapshot, candidates: Option<&Candidates>) {
+    while let Ok(head) = table.get_cached_head() {
+        let is_outdated = match SnapshotChange::classify(snapshot, &head) {
+            SnapshotChange::Appends => false,
+            SnapshotChange::Checkable => {
+                candidates.is_some_and(|it| has_hidden_row(&head, it.iterate_rows()))
+            }
+            SnapshotChange::Incompatible => true,
+        };
+        if is_outdated {
+            return;
+        }
         table.wait_for_newer_head(head.get_id()).await;
     }
-}
-
-/// Whether the answer on `newer` is the answer on `older`, merged with a scan of the new files.
-fn differs_by_appends(older: &Snapshot, newer: &Snapshot) -> bool {
-    // A merge of deltas changes none of these.
-    fn describe_index(snapshot: &Snapshot) -> Option<impl PartialEq> {
-        let Generation { model, search_effort, bases, calibration, .. } =
-            &**snapshot.get_generation()?;
-        Some((model, search_effort, bases, &calibration.classes, snapshot.get_covered_end()))
-    }
-    older.get_id() == newer.get_id()
-        || older.get_id() < newer.get_id()
-            && older.get_uuid() == newer.get_uuid()
-            && older.get_last_delete_snapshot() == newer.get_last_delete_snapshot()
-            && older.get_attributes() == newer.get_attributes()
-            // The first rows can make a filter invalid, if they lack one of its attributes.
-            && (older.get_row_count() > 0 || newer.get_row_count() == 0)
-            && describe_index(older) == describe_index(newer)
 }

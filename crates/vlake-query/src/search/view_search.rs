@@ -14,7 +14,7 @@ use super::covered_search::search_covered_files;
 use super::criteria::SearchSpec;
 use super::index_search::Answer;
 use super::rescore::rescore_unresolved;
-use super::uncovered_scan::find_uncovered_rows;
+use super::uncovered_scan::{find_uncovered_rows, scan_uncovered_files};
 use crate::admission::Context;
 use crate::cache::uncovered_files::is_short_remote_scan;
 use crate::cache::{TableState, View};
@@ -35,7 +35,7 @@ pub(crate) async fn search_view(
     spec: &SearchSpec,
 ) -> Result<Answer> {
     let candidates = find_candidates(searcher, context, table, view, vector, spec).await?;
-    candidates.select_results(searcher, context, view, vector, spec).await
+    candidates.select_results(searcher, context, (view, view), vector, spec).await
 }
 
 pub(super) async fn find_candidates(
@@ -79,6 +79,11 @@ fn get_last_distance(rows: &[Neighbor], k: usize) -> f64 {
 }
 
 impl Candidates {
+    /// The results are usually among these.
+    pub fn iterate_rows(&self) -> impl Iterator<Item = &Neighbor> {
+        self.index_answer.neighbors.iter().chain(&self.uncovered_rows)
+    }
+
     /// The distance up to which the results depend on the uncovered rows.
     fn compute_max_distance(&self, k: usize) -> f64 {
         let Answer { neighbors, estimates, .. } = &self.index_answer;
@@ -86,7 +91,7 @@ impl Candidates {
     }
 
     /// Adds the rows of the uncovered files `file_ids`.
-    pub async fn scan_files(
+    async fn scan_files(
         &mut self,
         searcher: &Arc<Searcher>,
         context: &Context<'_>,
@@ -103,15 +108,18 @@ impl Candidates {
         Ok(())
     }
 
-    /// The candidates must include those of all uncovered files of `view`.
+    /// The candidates are those of `view`. The results also have the rows of the files that `newer_view` has added, which
+    /// must be uncovered in it.
     pub async fn select_results(
-        self,
+        mut self,
         searcher: &Arc<Searcher>,
         context: &Context<'_>,
-        view: &Arc<View>,
+        (view, newer_view): (&Arc<View>, &Arc<View>),
         vector: &[f32],
         spec: &SearchSpec,
     ) -> Result<Answer> {
+        let new_files = view.snapshot.get_next_file_id()..newer_view.snapshot.get_next_file_id();
+        self.scan_files(searcher, context, newer_view, new_files.clone(), vector, spec).await?;
         let max_distance = self.compute_max_distance(spec.k);
         let Self { index_answer: mut answer, mut uncovered_rows } = self;
         // Only some scans return farther rows, so those must not decide whether the search rescores.
@@ -130,6 +138,11 @@ impl Candidates {
                 unresolved_rows,
             ))
             .await?;
+            // The rescoring has replaced the uncovered rows by those of `view`.
+            let scan = scan_uncovered_files(
+                searcher, context, newer_view, new_files, vector, spec, neighbors,
+            );
+            Box::pin(scan).await?;
         }
         Ok(answer)
     }

@@ -9,6 +9,7 @@ mod commit_deadline;
 mod corruption;
 mod index_races;
 mod inspection_races;
+mod kept_answer_races;
 mod overload;
 mod query_races;
 mod removal_races;

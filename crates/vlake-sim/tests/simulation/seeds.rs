@@ -11,7 +11,7 @@ use crate::support::{RECALL_PHASES, assert_recall, count_recall_results};
 const MIN_RECALL_RESULT_COUNT: u64 = 100;
 
 /// Each must be above zero, or the runs have stopped reaching what they are meant to test.
-const REQUIRED_COUNTERS: [&str; 31] = [
+const REQUIRED_COUNTERS: [&str; 32] = [
     "committed_keys",
     "compactions",
     "deferred_writes",
@@ -42,6 +42,7 @@ const REQUIRED_COUNTERS: [&str; 31] = [
     "vlake_indexer_commits_total/merge_deltas",
     "vlake_query_failovers_total",
     "vlake_query_hedges_total",
+    "vlake_query_kept_answers_total",
     "vlake_query_peer_scans_total",
 ];
 

@@ -50,6 +50,10 @@ pub const DESCRIPTIONS: &[(&str, &str)] = &[
     ("vlake_query_peer_scans_total", "Scans that were sent to other nodes."),
     ("vlake_query_recalibrations_total", "Changes of the search effort by the recall monitor."),
     ("vlake_query_refusals_total", "Searches that got 429."),
+    (
+        "vlake_query_kept_answers_total",
+        "Answers that were checked against a newer snapshot, and kept.",
+    ),
     ("vlake_query_repeated_searches_total", "Timed searches that ran again on a newer snapshot."),
     ("vlake_query_stage_microseconds_total", "Time that timed searches spent in each stage."),
     ("vlake_query_traced_searches_total", "Searches whose stages were timed."),

@@ -142,7 +142,12 @@ impl Script {
         }
         results.sort_by(|left, right| left.distance.total_cmp(&right.distance));
         results.truncate(search.k);
-        let answer = Answer { snapshot: self.snapshot, generation: self.generation, results };
+        let answer = Answer {
+            snapshot: self.snapshot,
+            generation: self.generation,
+            results,
+            searched_snapshot: None,
+        };
         self.add_call(Request::Search(search), Response::Answer(answer));
     }
 
