@@ -232,7 +232,7 @@ impl Node {
         } else if self.shared.limited_store.is_failing() {
             "fails to reach the store"
         } else if cluster.get_view().is_outlier(Role::Query, cluster.get_address()) {
-            "is degraded: its process stalls, or its cache disk is slow"
+            "is degraded: its process stalls, or its cache disk is slow or rejects writes"
         } else {
             return Ok(());
         };

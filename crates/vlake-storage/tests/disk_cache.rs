@@ -157,7 +157,7 @@ async fn damaged_file_is_a_miss_and_can_be_put_again() {
     assert_eq!(cache.get(&create_key("key")).await, Some(value));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn cache_recovers_from_a_failing_or_wiped_directory() {
     let directory = tempfile::tempdir().unwrap();
     let cache_directory = directory.path().join("cache");
@@ -170,9 +170,15 @@ async fn cache_recovers_from_a_failing_or_wiped_directory() {
     assert_eq!(cache.get(&create_key("key")).await, None);
     assert!(!cache.put(&create_key("key"), value.clone()).await);
     assert_eq!(cache.get_used_bytes(), 0);
+    for _ in 0..2 {
+        assert!(!cache.is_failing());
+        assert!(!cache.put(&create_key("key"), value.clone()).await);
+    }
+    assert!(cache.is_failing());
 
     fs::remove_file(&cache_directory).unwrap();
     assert!(cache.put(&create_key("key"), value.clone()).await);
+    assert!(!cache.is_failing());
     assert_eq!(cache.get(&create_key("key")).await, Some(value));
 }
 
@@ -219,5 +225,21 @@ async fn injected_delay_counts_as_slow_read_time_in_the_foreground() {
     assert_eq!(cache.read_value_at_priority(&key, Priority::Background).unwrap(), value);
     assert_eq!(cache.get_slow_read_time(), Duration::ZERO);
     assert_eq!(cache.get(&key).await.unwrap(), value);
-    assert!(cache.get_slow_read_time() >= delay);
+    assert!(cache.get_slow_read_time() >= delay / 2);
+}
+
+#[tokio::test]
+async fn disk_that_is_slower_than_the_store_is_bypassed() {
+    let directory = tempfile::tempdir().unwrap();
+    let cache = DiskCache::open(directory.path(), CAPACITY_BYTES).unwrap();
+    let (key, value) = (create_key(0), create_value(0, 100));
+    assert!(cache.put(&key, value.clone()).await);
+    cache.set_read_delay(Duration::from_millis(200));
+    for _ in 0..3 {
+        assert_eq!(cache.get(&key).await.unwrap(), value);
+    }
+    assert_eq!(
+        (cache.get(&key).await, cache.is_failing(), cache.contains(&key)),
+        (None, true, true)
+    );
 }

@@ -98,6 +98,8 @@ impl Node {
             .args(["--memory-limit", &format!("{}MiB", options.local.memory_limit_mib)])
             .args(["--allow-fault-injection", "--exit-on-stdin-close", "--cache-dir"])
             .arg(&cache_directory)
+            // The earliest exit after SIGTERM leaves the other nodes the least time.
+            .env("VLAKE_MIN_DRAIN_SECONDS", "0")
             .args(&options.local.serve_arguments)
             .stdin(Stdio::piped())
             .stdout(log.try_clone()?)

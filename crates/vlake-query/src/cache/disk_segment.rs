@@ -44,7 +44,7 @@ impl SegmentReader for DiskSegment<'_> {
         if (mode, access.mode) == (ReadMode::Blocking, ReadMode::NonBlocking) {
             access.is_abandoned.set(true);
         }
-        if access.is_abandoned.get() {
+        if access.is_abandoned.get() || access.disk.is_stalled() {
             return false;
         }
         let SegmentInfo { scan, refine, .. } =

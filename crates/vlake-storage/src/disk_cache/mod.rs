@@ -4,6 +4,7 @@
 //! blocks, so a torn, stale or misplaced block is a miss.
 
 mod file;
+mod health;
 
 use std::collections::HashSet;
 use std::fs::{self, File};
@@ -19,11 +20,11 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use rustix::process::{Resource, getrlimit};
-use tokio::time::Instant;
 use vlake_core::{Error, Priority, ReadMode, Result};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use self::file::{Entry, ValueFile};
+use self::health::Health;
 use crate::run_blocking;
 
 /// The cache removes files only in this subdirectory. A new file layout takes a new name.
@@ -32,8 +33,6 @@ const SUBDIRECTORY: &str = "vlake-blocks-v1";
 const MAX_OPEN_FILE_COUNT: u64 = 1 << 18;
 /// A large value is read in pieces of this size, so that none counts as slow.
 const MAX_READ_SIZE_BYTES: usize = 256 << 10;
-/// A healthy SSD reads several times as fast.
-const MIN_SLOW_READ_TIME: Duration = Duration::from_millis(2);
 
 /// Names the part of an immutable object that starts at an offset.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,7 +60,7 @@ pub struct DiskCache {
 struct Shared {
     directory: PathBuf,
     index: Mutex<Index>,
-    slow_read_micros: AtomicU64,
+    health: Health,
     injected_delay_micros: AtomicU64,
     /// The files of recent readers, by the hash of their key: opening one costs several reads.
     /// Changed only under the lock of `index`, so that no evicted file stays open.
@@ -107,7 +106,17 @@ impl DiskCache {
 
     /// The total time of all reads that were slower than a healthy disk.
     pub fn get_slow_read_time(&self) -> Duration {
-        Duration::from_micros(self.shared.slow_read_micros.load(Ordering::Relaxed))
+        self.shared.health.get_slow_read_time()
+    }
+
+    /// Whether the latest reads took longer than reads from the store. A search should then not wait for the disk.
+    pub fn is_stalled(&self) -> bool {
+        self.shared.health.stalled_reads.has_fault()
+    }
+
+    /// Whether the disk is stalled, or has rejected the latest writes.
+    pub fn is_failing(&self) -> bool {
+        self.is_stalled() || self.shared.health.failed_writes.has_fault()
     }
 
     /// The fault hook of benchmarks and tests: each read takes `delay` longer.
@@ -132,9 +141,10 @@ impl DiskCache {
         self.contains(key) || self.shared.insert(entry, value)
     }
 
+    /// Every value is a miss while the disk [is stalled](Self::is_stalled).
     pub async fn get(&self, key: &CacheKey) -> Option<Bytes> {
         let (cache, key) = (self.clone(), *key);
-        self.shared.find(&key)?;
+        self.shared.find(&key).filter(|_| !self.is_stalled())?;
         run_blocking(move || cache.read_value(&key)).await
     }
 
@@ -216,29 +226,23 @@ impl Shared {
         // The other half of the descriptors is for connections and the store.
         let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let open_files = Cache::new((descriptor_limit / 2).min(MAX_OPEN_FILE_COUNT) as usize);
-        let (index, (slow_read_micros, injected_delay_micros)) = (index.into(), Default::default());
-        Ok(Self {
-            directory,
-            index,
-            open_files,
-            slow_read_micros,
-            injected_delay_micros,
-            _lock: lock,
-        })
+        let (index, (health, injected_delay_micros)) = (index.into(), Default::default());
+        Ok(Self { directory, index, open_files, health, injected_delay_micros, _lock: lock })
     }
 
     /// Runs one read, after the injected delay.
     fn time_read<T>(&self, priority: Priority, read: impl FnOnce() -> T) -> T {
-        let started_at = Instant::now();
-        let delay_micros = self.injected_delay_micros.load(Ordering::Relaxed);
-        if delay_micros > 0 {
-            std::thread::sleep(Duration::from_micros(delay_micros));
+        let read_after_delay = || {
+            let delay_micros = self.injected_delay_micros.load(Ordering::Relaxed);
+            if delay_micros > 0 {
+                std::thread::sleep(Duration::from_micros(delay_micros));
+            }
+            read()
+        };
+        match priority {
+            Priority::Foreground => self.health.time_read(read_after_delay),
+            Priority::Background => read_after_delay(),
         }
-        let (result, duration) = (read(), started_at.elapsed());
-        if duration >= MIN_SLOW_READ_TIME && priority == Priority::Foreground {
-            self.slow_read_micros.fetch_add(duration.as_micros() as u64, Ordering::Relaxed);
-        }
-        result
     }
 
     fn get_path(&self, entry: Entry) -> PathBuf {
@@ -336,6 +340,7 @@ impl Shared {
             return false;
         }
         let result = self.write_file(entry, value);
+        self.health.record_write(&result);
         let mut index = self.index.lock();
         // A concurrent put of the same key has written the same file.
         if result.is_err() || index.sizes.put(entry.key_hash, entry.size_bytes).is_some() {

@@ -48,6 +48,10 @@ pub struct ServeArguments {
     /// After SIGTERM, how long to wait for other nodes to load this node's shards
     #[arg(long, env = "VLAKE_DRAIN_SECONDS", default_value_t = 20)]
     pub drain_seconds: u32,
+    /// After SIGTERM, how long to keep answering at least, so that a load balancer sees /readyz fail. It applies only if
+    /// another node can take the requests, and never exceeds --drain-seconds
+    #[arg(long, env = "VLAKE_MIN_DRAIN_SECONDS", default_value_t = 2)]
+    pub min_drain_seconds: u32,
     /// Stop when standard input closes, so that the node never outlives its parent process
     #[arg(long, env = "VLAKE_EXIT_ON_STDIN_CLOSE", value_parser = BoolishValueParser::new())]
     pub exit_on_stdin_close: bool,

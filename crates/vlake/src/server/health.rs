@@ -2,7 +2,7 @@
 //!
 //! Both signals are independent of the load, so an overloaded cluster degrades no node. A thread that
 //! only sleeps gets a core promptly however busy the node is, unless the process is stopped, throttled
-//! or swapped out. And a healthy disk has no slow reads.
+//! or swapped out. And a healthy disk has no slow reads, and accepts writes.
 
 use std::time::Duration;
 
@@ -23,8 +23,9 @@ const RECOVERY_DELAY: Duration = Duration::from_secs(5);
 
 pub fn start_health_monitor(cluster: Cluster, disk_cache: Option<DiskCache>, thread_count: usize) {
     let runtime = Handle::current();
+    let monitored_cache = disk_cache.clone();
     let get_disk_time = move || {
-        disk_cache.as_ref().map_or(Duration::ZERO, DiskCache::get_slow_read_time)
+        monitored_cache.as_ref().map_or(Duration::ZERO, DiskCache::get_slow_read_time)
             / thread_count as u32
     };
     let run_monitor = move || {
@@ -40,9 +41,18 @@ pub fn start_health_monitor(cluster: Cluster, disk_cache: Option<DiskCache>, thr
                 }
             }
             let (duration, disk_time) = (started_at.elapsed(), get_disk_time() - initial_disk_time);
-            let is_degraded = detector.record_window(duration, stall_time.max(disk_time));
+            let is_disk_failing = disk_cache.as_ref().is_some_and(DiskCache::is_failing);
+            let is_degraded =
+                detector.record_window(duration, stall_time.max(disk_time)) || is_disk_failing;
             if is_degraded != std::mem::replace(&mut was_degraded, is_degraded) {
-                tracing::warn!(is_degraded, ?duration, ?stall_time, ?disk_time, "health changed");
+                tracing::warn!(
+                    is_degraded,
+                    ?duration,
+                    ?stall_time,
+                    ?disk_time,
+                    is_disk_failing,
+                    "health changed"
+                );
                 metrics::gauge!("vlake_node_degraded").set(u8::from(is_degraded));
                 runtime.block_on(cluster.set_degraded(is_degraded));
             }

@@ -21,9 +21,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
-use vlake_cluster::{TcpTransport, get_api_address};
+use vlake_cluster::{Member, MemberState, Role, TcpTransport, get_api_address};
 use vlake_core::{Compute, Environment};
 use vlake_node::{MemoryPlan, Node, NodeOptions};
 use vlake_storage::{
@@ -114,7 +114,7 @@ async fn serve(arguments: ServeArguments, limits: Limits) -> Result<()> {
         tokio::select! {
             biased;
             _ = stop_listener.wait_for_request() => {}
-            () = node.drain(Duration::from_secs(arguments.drain_seconds.into())) => {}
+            () = drain_node(&node, &arguments) => {}
         }
     }
     shutdown.cancel();
@@ -122,6 +122,20 @@ async fn serve(arguments: ServeArguments, limits: Limits) -> Result<()> {
     node.stop().await;
     tracing::info!(address, "stopped");
     Ok(())
+}
+
+/// Returns when the node's shards have other owners, and a load balancer has had the time to avoid the node.
+async fn drain_node(node: &Node, arguments: &ServeArguments) {
+    let (timeout, started_at) =
+        (Duration::from_secs(arguments.drain_seconds.into()), Instant::now());
+    node.drain(timeout).await;
+    let is_ready_peer = |it: &Member| it.is_reachable && it.state == MemberState::Ready;
+    let view = node.get_cluster().get_view();
+    let mut client_roles = arguments.roles.iter().filter(|role| **role != Role::Index);
+    if client_roles.any(|role| view.filter_members(*role).any(is_ready_peer)) {
+        let min_duration = Duration::from_secs(arguments.min_drain_seconds.into());
+        sleep_until(started_at + min_duration.min(timeout)).await;
+    }
 }
 
 async fn start_services(

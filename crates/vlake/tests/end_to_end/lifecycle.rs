@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
+use reqwest::Method;
 use rustix::process::{Pid, Signal, test_kill_process};
 use serde_json::json;
 use tempfile::TempDir;
@@ -41,6 +42,25 @@ fn sigterm_hands_the_shards_over_and_leaves_the_cluster() {
     });
     assert!(leaver.child.wait().unwrap().success());
     assert_eq!(count_nodes(), 1);
+}
+
+#[test]
+fn draining_node_keeps_answering_for_the_minimum_drain_time_unless_it_is_the_last() {
+    let flags = ["--min-drain-seconds", "3600", "--drain-seconds", "3600"];
+    let mut survivor = Server::start(&flags);
+    let mut leaver = survivor.start_peer(&flags);
+    survivor.create_table(2);
+    send_signal(leaver.child.id(), Signal::TERM);
+    let get_readiness = || leaver.create_request(Method::GET, "/readyz").send().unwrap().status();
+    wait_until("the node is draining", || get_readiness() == 503);
+    // The hand-over of an empty table ends long before these requests do.
+    for _ in 0..500 {
+        assert!(leaver.search_ids(json!({"vector": [1, 0]})).is_empty());
+    }
+    send_signal(leaver.child.id(), Signal::TERM);
+    assert!(leaver.child.wait().unwrap().success());
+    send_signal(survivor.child.id(), Signal::TERM);
+    wait_until("the last node has exited", || survivor.child.try_wait().unwrap().is_some());
 }
 
 #[test]
