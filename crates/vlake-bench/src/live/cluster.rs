@@ -1,5 +1,6 @@
 //! A cluster of `vlake serve` processes on this machine, each pinned to its cores. Linux only.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::Stdio;
 
@@ -22,6 +23,9 @@ pub struct ClusterArguments {
     /// Gives the query nodes the index role too.
     #[arg(long)]
     all_roles: bool,
+    /// Deals the query nodes to this many zones.
+    #[arg(long)]
+    zones: Option<NonZeroUsize>,
     /// The cluster's store. If it is a directory, the data files are compared after the run.
     #[arg(long)]
     pub store: Option<PathBuf>,
@@ -122,6 +126,9 @@ impl<'a> LocalCluster<'a> {
         command.args(["--roles", roles, "--store"]).args(&self.arguments.store);
         if let Some(root) = self.arguments.cache_root.as_ref().filter(|_| node.is_query_node) {
             command.arg("--cache-dir").arg(root.join(index.to_string()));
+        }
+        if let Some(zone_count) = self.arguments.zones.filter(|_| node.is_query_node) {
+            command.args(["--zone", &format!("zone-{}", index % zone_count)]);
         }
         if self.store_latency == LatencyProfile::S3 {
             command.args(["--store-latency", "s3"]);

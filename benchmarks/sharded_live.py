@@ -1,0 +1,177 @@
+#!/usr/bin/env python3
+"""Measure a live table that is sharded over query processes of this machine, in two zones.
+
+    benchmarks/sharded_live.py target/release DIRECTORY --rows 100000000 --dimension 64 \\
+        --steps peak faults costly
+
+The first argument has the programs vlake and vlake-bench. The first run creates the table in
+DIRECTORY, and later ones continue with it. The store has S3 latency. Each node has a disk cache,
+and memory for 1.3 times the scan codes of its shards. `vlake-bench live` sends the load, and checks
+every answer. Each line of output is one run.
+
+  peak    Finds the highest rate with no refusal and a p99 under --max-p99-ms, then holds it.
+  faults  Offers 70% of that rate, while one node is killed and restarted, and another is paused.
+  costly  Offers 70% of that rate, without and then with 2% of each kind of costly search.
+"""
+
+import argparse
+import json
+import os
+import re
+import subprocess
+import time
+from pathlib import Path
+from typing import Any
+from urllib.request import urlopen
+
+from local_nodes import start_node
+
+ZONE_COUNT = 2
+GENERATIONS_IN_MEMORY = 1.3
+# The section cache takes this share of --index-cache-limit.
+SECTION_CACHE_SHARE = 1 / 12
+LOAD_FACTOR = 0.7
+FAULT_EVENTS = "5:kill:1,20:start:1,35:pause:2,40:resume:2"
+FAULT_SECONDS = 50
+COSTLY_KINDS = ["conservative", "large-k", "id-filter"]
+FILE_VALUE_COUNT = 16_000_000
+
+
+def run_live(options: argparse.Namespace, cores: str, *flags: object, **variables: str) -> Any:
+    command = ["taskset", "--cpu-list", cores, options.programs / "vlake-bench", "live"]
+    command += ["--store", options.directory / "store", "--history", options.directory / "history"]
+    command += ["--rows", options.rows, "--dimension", options.dimension, "--seed", options.seed]
+    command += ["--report", options.directory / "report.json", "--no-final-checks", *flags]
+    environment = {"VLAKE_LOG_LEVEL": "warn", **os.environ, **variables}
+    subprocess.run(list(map(str, command)), env=environment, stdout=subprocess.DEVNULL, check=True)
+    return json.loads((options.directory / "report.json").read_text())
+
+
+def create_table(options: argparse.Namespace) -> None:
+    (options.directory / "store").mkdir(parents=True)
+    cores = ",".join([*options.query_cores, options.index_cores, options.client_cores])
+    flags = ["--query-node", cores, "--index-node", cores, "--adopt", "float16", "--no-rebuilds"]
+    flags += ["--file-rows", FILE_VALUE_COUNT // options.dimension, "--recall-samples", 0]
+    flags += ["--rate", 10, "--seconds", 1]
+    run_live(options, cores, *flags, VLAKE_MEMORY_LIMIT=options.setup_memory_limit)
+
+
+def measure_index_bytes(options: argparse.Namespace) -> dict[str, float]:
+    """Return the memory of each part of the index, on a single node that owns all shards."""
+    flags = ["--roles", "query", "--memory-limit", options.setup_memory_limit]
+    binary, store = str(options.programs / "vlake"), str(options.directory / "store")
+    with start_node(binary, store, len(os.sched_getaffinity(0)), *flags) as node:
+        # The node updates these gauges in the background.
+        time.sleep(2)
+        with urlopen(f"{node.url}/metrics") as response:
+            metrics = response.read().decode()
+    pattern = r'vlake_query_index_memory_bytes\{kind="(\w+)"\} (\S+)'
+    return {kind: float(size) for kind, size in re.findall(pattern, metrics)}
+
+
+def compute_index_limit_bytes(options: argparse.Namespace) -> int:
+    path = options.directory / "index-bytes.json"
+    if not path.exists():
+        path.write_text(json.dumps(measure_index_bytes(options)))
+    sizes = json.loads(path.read_text())
+    zone_node_count = len(options.query_cores) // ZONE_COUNT
+    share_bytes = sizes["routing"] + (sizes["scan"] + sizes["attribute"]) / zone_node_count
+    return round(GENERATIONS_IN_MEMORY * share_bytes / (1 - SECTION_CACHE_SHARE))
+
+
+def run_cluster(options: argparse.Namespace, name: str, *flags: object) -> Any:
+    """Run the load on the sharded cluster, and print its summary."""
+    cluster_flags = [flag for cores in options.query_cores for flag in ["--query-node", cores]]
+    cluster_flags += ["--index-node", options.index_cores, "--zones", ZONE_COUNT, "--s3-latency"]
+    cluster_flags += ["--cache-root", options.cache_root or options.directory / "caches"]
+    cluster_flags += ["--client-threads", options.client_threads, *options.live_flags.split()]
+    report = run_live(
+        options,
+        options.client_cores,
+        *cluster_flags,
+        *flags,
+        VLAKE_MEMORY_LIMIT=options.memory_limit,
+        VLAKE_INDEX_CACHE_LIMIT=f"{compute_index_limit_bytes(options)}B",
+    )
+    print(json.dumps({"run": name, **summarize_report(report)}), flush=True)
+    return report
+
+
+def summarize_report(report: Any) -> dict[str, Any]:
+    searches, peer_calls = report["searches"], report["traffic"]["peer_calls"]
+    cpu_seconds = sum(node["cpu_seconds"] for node in report["usage"] if node["is_query_node"])
+    call_rate = sum(rate["total"] for name, rate in peer_calls.items() if "round" in name)
+    summary = {
+        "peak_qps": report["peak_qps"],
+        "offered_qps": report["offered_qps"],
+        **{name: searches[name] for name in ["p50_ms", "p99_ms", "refused_count", "failed_count"]},
+        "worst_5_s_p99_ms": report["worst_window_p99_ms"],
+        "recall": report["recall"],
+        "cross_modal_recall": report["cross_modal_recall"],
+        "calibrated_share": report["calibrated_answer_fraction"],
+        "swap_count": len(report["publication_times"]),
+        "costly_p99_ms": (report.get("costly_searches") or {}).get("p99_ms"),
+    }
+    if report["events"]:
+        summary["errors_by_node"] = [node["error_count"] for node in report["nodes"]]
+    else:
+        summary["cpu_ms_a_search"] = 1000 * cpu_seconds / searches["answered_count"]
+        summary["calls_a_search"] = call_rate / report["qps"]
+    return {
+        name: round(value, 3) if isinstance(value, float) else value
+        for name, value in summary.items()
+        if value is not None
+    }
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("programs", type=Path)
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("--steps", nargs="*", choices=["peak", "faults", "costly"], default=[])
+    parser.add_argument("--rows", type=int, default=100_000_000)
+    parser.add_argument("--dimension", type=int, default=64)
+    parser.add_argument("--seed", type=int, default=4102)
+    query_cores = [f"{first}-{first + 3}" for first in range(0, 24, 4)]
+    parser.add_argument("--query-cores", nargs="+", default=query_cores, help="one list a node")
+    parser.add_argument("--index-cores", default="24-27")
+    parser.add_argument("--client-cores", default="28-31")
+    parser.add_argument("--client-threads", type=int, default=4)
+    parser.add_argument("--memory-limit", default="8GiB", help="of each node")
+    parser.add_argument("--setup-memory-limit", default="24GiB", help="holds all scan codes")
+    parser.add_argument("--cache-root", type=Path, help="by default in DIRECTORY")
+    parser.add_argument("--rate", type=int, default=4000, help="the peak, without the peak step")
+    parser.add_argument("--max-p99-ms", type=float, default=70)
+    parser.add_argument("--warmup-seconds", type=int, default=60, help="of the peak step")
+    parser.add_argument("--seconds", type=int, default=60, help="for which the peak is held")
+    parser.add_argument("--costly-seconds", type=int, default=15)
+    parser.add_argument("--recall-samples", type=int, default=300)
+    parser.add_argument("--live-flags", default="", help="further flags of vlake-bench live")
+    return parser.parse_args()
+
+
+def main() -> None:
+    options = parse_options()
+    if not (options.directory / "store").exists():
+        create_table(options)
+    compute_index_limit_bytes(options)
+    rate, recall_flags = options.rate, ["--recall-samples", options.recall_samples]
+    if "peak" in options.steps:
+        flags = ["--rate", rate, "--warmup-seconds", options.warmup_seconds, "--trial-seconds", 3]
+        flags += ["--find-peak", options.max_p99_ms, "--seconds", options.seconds]
+        rate = run_cluster(options, "peak", *flags, *recall_flags)["offered_qps"]
+    flags = ["--rate", round(LOAD_FACTOR * rate), "--warmup-seconds", 5, "--no-rebuilds"]
+    if "faults" in options.steps:
+        fault_flags = ["--event", FAULT_EVENTS, "--seconds", FAULT_SECONDS]
+        run_cluster(options, "faults", *flags, *fault_flags, *recall_flags)
+    if "costly" in options.steps:
+        flags += ["--seconds", options.costly_seconds, "--recall-samples", 0]
+        run_cluster(options, "no costly searches", *flags)
+        for kind in COSTLY_KINDS:
+            run_cluster(options, kind, *flags, "--costly", kind)
+
+
+if __name__ == "__main__":
+    main()
