@@ -51,3 +51,22 @@ late in turn. The first hedge may now be declined, and a cold owner is asked onl
 
 A second guess was that hedges multiply the load of a busy cluster. With the cores 90% busy, 0.5% of the calls were hedged, so no
 budget for hedges was built.
+
+## A cache disk that fails, and one that only seems slow
+
+A study of faults left three leads.
+
+| Lead | Cause | Change |
+| --- | --- | --- |
+| A disk that rejects writes raised the p99 from 100 ms to 250 to 540 ms, and the node logged nothing | Only a counter recorded the failures | Three failed writes in a row log a warning, and degrade the node until a write succeeds or none has failed for 5 s |
+| Healthy nodes reported a slow disk on tmpfs, nine times in one run on shared cores | A read was timed by the wall clock, which includes its thread's wait for a core | That wait is subtracted. Linux reports it in `/proc/thread-self/schedstat` |
+| With 100 ms for each read and no replica, a search took up to 2.1 s | It read its rows one after another, and never asked the store | After three reads of over 50 ms in a row, searches bypass the disk for 5 s |
+
+Reading the scheduler's statistics takes a system call, as long as a read from the page cache. So a thread samples them at most once a millisecond, and again after a slow read.
+The count of voluntary context switches would have been cheaper, but it cannot separate a real disk read from the wait for a core after it. A timeout on each read was rejected: on a busy
+node it would send healthy reads to the store. None of the three was measured again on real processes by itself; the history check runs with a slow disk.
+
+## A drain that ends within one health check
+
+Where the other nodes already held the index, a node exited within 0.8 s of SIGTERM, and a load balancer that polled `/readyz` every 250 ms got 33 refused connections over three
+restarts. A node now keeps answering for `--min-drain-seconds`. The last node of a role exits at once, because no other could take its requests, and a single local node should stop quickly.
