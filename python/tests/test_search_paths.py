@@ -5,10 +5,12 @@ import subprocess
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
 import pytest
 from conftest import BINARY, CreateTable
 
 import vlake
+from vlake._results import convert_results
 
 
 def run_command(url: str, *arguments: str) -> dict:
@@ -48,3 +50,14 @@ def test_sample_queries_make_later_searches_calibrated(
         table.search(queries, recall_target=0.5)
     with pytest.raises(vlake.InvalidArgumentError, match="conservative"):
         table.search(queries, search_path="fast")
+
+
+def test_kept_answer_names_the_searched_snapshot_in_its_metadata():
+    def get_metadata(stats):
+        responses = [{"snapshot": 9, "results": [], "stats": stats}]
+        return convert_results(
+            [], {"id": pa.int64()}, columns=[], responses=responses
+        ).schema.metadata
+
+    assert get_metadata({"searched_snapshot": 7}) == {b"snapshot": b"9", b"searched_snapshot": b"7"}
+    assert get_metadata({}) == {b"snapshot": b"9"}
