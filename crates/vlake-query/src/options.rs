@@ -48,11 +48,14 @@ pub struct QueryOptions {
     /// The time from a query's arrival to its deadline, unless its work is larger by itself.
     pub call_timeout: Duration,
     pub max_concurrent_query_count: usize,
-    /// Searches with a long scan of uncovered files are refused while those in flight scan this many
-    /// vector components for each thread, which take about a second. See journal/shared-scan.md.
-    pub max_scanned_value_count: u64,
-    /// A search that opens this many clusters is *wide*: it waits for the memory of its state, is planned on the
-    /// compute pool, and gets a later deadline.
+    /// A search is *costly* if its predicted CPU time exceeds this and is several times the mean. Its rounds run in
+    /// slices of a tenth of this, behind ordinary searches. See journal/search-scheduling.md.
+    pub min_costly_cpu_time: Duration,
+    /// Costly searches and long scans of uncovered files are refused while those in flight have this predicted CPU
+    /// time for each thread.
+    pub max_admitted_cpu_time: Duration,
+    /// A search that opens this many clusters is *wide*: it is costly, waits for the memory of its state, is
+    /// planned on the compute pool, and gets a later deadline.
     pub min_wide_cluster_count: usize,
     /// A calibration adds no further query to a class once its searches have read the store this often.
     pub max_calibration_read_count: u64,
@@ -97,7 +100,8 @@ impl Default for QueryOptions {
             overload_interval: Duration::from_millis(120),
             call_timeout: Deadline::CALL_TIMEOUT,
             max_concurrent_query_count: 16_384,
-            max_scanned_value_count: 1 << 33,
+            min_costly_cpu_time: Duration::from_millis(5),
+            max_admitted_cpu_time: Duration::from_secs(1),
             min_wide_cluster_count: 8192,
             max_calibration_read_count: 1024,
             calibration_interval: Duration::from_secs(300),
@@ -118,6 +122,7 @@ impl QueryOptions {
             max_broadcast_node_count: 2,
             max_cached_file_count: 16,
             max_inline_value_count: 1 << 18,
+            min_costly_cpu_time: Duration::from_micros(50),
             read_size_bytes: 64 << 10,
             release_delay: Duration::from_secs(1),
             max_calibration_read_count: 64,
@@ -130,6 +135,10 @@ impl QueryOptions {
 
     pub(crate) fn create_delay_detector(&self) -> StandingDelay {
         StandingDelay::new(self.max_queue_delay, self.overload_interval)
+    }
+
+    pub(crate) fn get_slice_time(&self) -> Duration {
+        self.min_costly_cpu_time / 10
     }
 
     pub(crate) fn get_read_size_bytes(&self) -> u64 {

@@ -14,6 +14,7 @@
 mod bound;
 mod calibration;
 mod cell_moments;
+mod cost;
 mod execute;
 mod plan;
 mod query;

@@ -1,15 +1,16 @@
 //! The priority, deadline, counters and compute pool of one query or background task.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use tokio::time::Instant;
-use vlake_core::{CallTimer, Deadline, Priority, Result};
+use tokio::time::{Instant, timeout};
+use vlake_core::{CallTimer, Deadline, Error, Priority, Reservation, Resource, Result};
 
 use super::Resources;
-use super::cpu_queue::CostPermit;
+use super::cost_budget::{CostPermit, estimate_scan_time};
 use super::read_budget::ReadTurn;
+use super::slice_queue::Turn;
 use super::stages::StageTimer;
 
 /// What a search's own work may take before it counts as larger by itself: the 99th percentile of a
@@ -20,6 +21,11 @@ const READ_BYTES_PER_SECOND: f64 = 64e6;
 const INDEX_VALUES_PER_SECOND: f64 = 5e8;
 /// A search without competition keeps about this many reads in flight, if their buffers fit.
 const OVERLAPPING_READ_COUNT: u32 = 16;
+/// A costly search is due this many times its CPU time after its arrival. So the search with the least CPU time runs
+/// first, equal ones run in arrival order, and none starves.
+const DUE_TIME_FACTOR: u32 = 4;
+/// A costly search that has no turn after this long is refused, while it has cost little.
+const MAX_FIRST_TURN_DELAY: Duration = Duration::from_secs(1);
 
 /// One query's, or one background task's, access to the node's resources.
 pub(crate) struct Context<'a> {
@@ -31,9 +37,8 @@ pub(crate) struct Context<'a> {
     /// Whether a queue may refuse the query. False for work that has started elsewhere.
     may_shed: bool,
     is_client_search: bool,
-    /// Whether its wait for admission showed that the node has no idle cores.
-    has_waited: AtomicBool,
-    is_long_scan: AtomicBool,
+    /// The predicted CPU time of a costly search, and zero for any other.
+    costly_nanos: AtomicU64,
     read_turn: ReadTurn,
     read_count: AtomicU64,
     cpu_nanos: AtomicU64,
@@ -42,7 +47,7 @@ pub(crate) struct Context<'a> {
 impl<'a> Context<'a> {
     /// For work that has no deadline, and that no queue refuses.
     pub fn new(resources: &'a Arc<Resources>, priority: Priority) -> Self {
-        let (is_long_scan, read_count, cpu_nanos) = Default::default();
+        let (costly_nanos, read_count, cpu_nanos) = Default::default();
         let started_at = Instant::now();
         Self {
             resources,
@@ -52,8 +57,7 @@ impl<'a> Context<'a> {
             timer: CallTimer::new(Deadline::NONE),
             may_shed: false,
             is_client_search: false,
-            has_waited: AtomicBool::new(false),
-            is_long_scan,
+            costly_nanos,
             read_turn: ReadTurn::default(),
             read_count,
             cpu_nanos,
@@ -66,6 +70,17 @@ impl<'a> Context<'a> {
         Self { timer: CallTimer::new(deadline), may_shed, is_client_search: true, ..context }
     }
 
+    /// For the part of a search that a peer coordinates, with the peer's [`Self::get_costly_cpu_time`].
+    pub fn for_peer(
+        resources: &'a Arc<Resources>,
+        deadline: Deadline,
+        costly_cpu_time: Option<Duration>,
+    ) -> Self {
+        let context = Self::for_search(resources, deadline, false);
+        costly_cpu_time.inspect(|cpu_time| context.mark_costly(*cpu_time));
+        context
+    }
+
     pub fn get_deadline(&self) -> Deadline {
         self.timer.get_deadline()
     }
@@ -73,7 +88,9 @@ impl<'a> Context<'a> {
     /// Drops `work` at the deadline.
     pub async fn run_until_deadline<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let result = self.timer.wait_for(work).await;
-        result.unwrap_or_else(|| Err(self.resources.create_timeout_error(self.started_at)))
+        result.unwrap_or_else(|| {
+            Err(self.resources.create_timeout_error(self.started_at, self.stages.get_stage()))
+        })
     }
 
     /// See [`CallTimer::run_as_work`].
@@ -83,9 +100,7 @@ impl<'a> Context<'a> {
 
     /// Waits behind the work that has started on this node.
     pub async fn wait_for_admission(&self) -> Result<()> {
-        let has_waited = self.resources.admission.wait_for_admission(self.may_shed).await?;
-        self.has_waited.store(has_waited, Ordering::Relaxed);
-        Ok(())
+        self.resources.admission.wait_for_admission(self.may_shed).await
     }
 
     /// Declares that the query will wait for a transfer of `size_bytes`, which may extend its deadline.
@@ -97,8 +112,10 @@ impl<'a> Context<'a> {
     /// whether that is a long scan.
     pub fn expect_scan(&self, value_count: u64) -> bool {
         self.expect_transfer(value_count * size_of::<f32>() as u64);
-        let is_long_scan = self.resources.admission.cpu_queue.is_long_scan(value_count);
-        self.is_long_scan.store(is_long_scan, Ordering::Relaxed);
+        let is_long_scan = self.resources.admission.cost_budget.is_long_scan(value_count);
+        if is_long_scan {
+            self.mark_costly(estimate_scan_time(value_count));
+        }
         is_long_scan
     }
 
@@ -109,32 +126,82 @@ impl<'a> Context<'a> {
         search_count: usize,
     ) -> Result<Option<CostPermit<'a>>> {
         let admit =
-            || self.resources.admission.cpu_queue.admit_cost(value_count * search_count as u64);
+            || self.resources.admission.cost_budget.admit_scan(value_count * search_count as u64);
         self.expect_scan(value_count).then(admit).transpose()
     }
 
     /// See [`super::wide_searches`]. The wait does not count against the deadline, because each search before this one
     /// may take longer than that.
-    pub async fn admit_wide_search(&self, cluster_count: usize) -> Result<impl Sized> {
+    pub async fn reserve_wide_state(&self, cluster_count: usize) -> Reservation {
         let searches = &self.resources.wide_searches;
-        self.run_as_work(searches.admit_search(self.priority, self.may_shed, cluster_count)).await
+        self.run_as_work(searches.reserve_state(self.priority, cluster_count)).await
     }
 
-    /// For a client's search that has taken the calibrated path.
-    pub fn record_calibrated_search(&self) {
+    /// Whether the search's work runs in slices, behind that of ordinary searches. See [`super::slice_queue`].
+    pub fn is_costly(&self) -> bool {
+        self.get_costly_cpu_time().is_some()
+    }
+
+    /// The predicted CPU time of a costly search.
+    pub fn get_costly_cpu_time(&self) -> Option<Duration> {
+        let nanos = self.costly_nanos.load(Ordering::Relaxed);
+        (nanos > 0).then(|| Duration::from_nanos(nanos))
+    }
+
+    /// Background work has its own threads.
+    pub fn mark_costly(&self, cpu_time: Duration) {
+        if self.priority == Priority::Foreground {
+            self.costly_nanos.fetch_max((cpu_time.as_nanos() as u64).max(1), Ordering::Relaxed);
+        }
+    }
+
+    /// Declares that the index search will have taken `cpu_time` after its next round. Returns whether it is costly.
+    /// The node's own measurements never are: they have their own limits.
+    pub fn expect_cpu_time(&self, cpu_time: Duration, is_wide: bool) -> bool {
+        let is_costly = self.is_client_search
+            && (is_wide || self.resources.admission.cost_budget.is_costly(cpu_time));
+        if is_costly {
+            self.mark_costly(cpu_time);
+        }
+        is_costly
+    }
+
+    /// Admits rounds of `cpu_time` of a costly search.
+    pub async fn admit_costly_rounds(&self, cpu_time: Duration) -> Result<CostPermit<'a>> {
+        let permit = self.resources.admission.cost_budget.admit_rounds(cpu_time, self.may_shed)?;
+        if self.may_shed
+            && timeout(MAX_FIRST_TURN_DELAY, self.wait_for_turn(Duration::ZERO)).await.is_err()
+        {
+            let message = format!("costly searches wait {MAX_FIRST_TURN_DELAY:?} for this node");
+            return Err(Error::overloaded(Resource::Cpu, message));
+        }
+        Ok(permit)
+    }
+
+    /// Admits a peer's round of `cpu_time`. Only that of a costly search can be refused.
+    pub fn admit_peer_round(&self, cpu_time: Duration) -> Result<Option<CostPermit<'a>>> {
+        let budget = &self.resources.admission.cost_budget;
+        self.is_costly().then(|| budget.admit_peer_round(cpu_time)).transpose()
+    }
+
+    /// Records the predicted CPU time of an index search that has ended.
+    pub fn record_search_cost(&self, cpu_time: Duration) {
         if self.is_client_search {
-            self.resources
-                .costly_searches
-                .record_calibrated_search(self.has_waited.load(Ordering::Relaxed));
+            self.resources.admission.cost_budget.record_search(cpu_time);
         }
     }
 
-    /// See [`super::costly_searches`]. The node's own measurements have their own limits.
-    pub async fn admit_costly_search(&self) -> Result<Option<impl Sized>> {
-        match self.is_client_search {
-            true => self.resources.costly_searches.admit_search(self.may_shed).await.map(Some),
-            false => Ok(None),
+    /// Records that this node starts a round of `cpu_time` for a search that is not costly.
+    pub fn record_ordinary_round(&self, cpu_time: Duration) {
+        if self.priority == Priority::Foreground {
+            self.resources.admission.cpu_queue.slices.record_ordinary_work(cpu_time);
         }
+    }
+
+    /// Call it before work of `cpu_time` in the calling task, and drop the result after it. Only a costly search waits.
+    pub async fn wait_for_turn(&self, cpu_time: Duration) -> Option<Turn<'a>> {
+        let due_at = self.started_at + DUE_TIME_FACTOR * self.get_costly_cpu_time()?;
+        Some(Box::pin(self.resources.admission.cpu_queue.wait_for_slice(due_at, cpu_time)).await)
     }
 
     /// Declares that the query will open clusters with `value_count` vector components.
@@ -179,11 +246,13 @@ impl<'a> Context<'a> {
     }
 
     pub async fn compute<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        if self.priority == Priority::Foreground {
-            let is_long_scan = self.is_long_scan.load(Ordering::Relaxed);
-            return self.resources.admission.cpu_queue.run_job(is_long_scan, job).await;
-        }
         let compute = self.resources.environment.get_compute();
+        if self.priority == Priority::Foreground {
+            return match self.wait_for_turn(self.resources.options.get_slice_time()).await {
+                Some(_turn) => compute.run(Priority::Foreground, job).await,
+                None => self.resources.admission.cpu_queue.run_job(job).await,
+            };
+        }
         let (output, cpu_time) = compute.run_when_idle(compute.add_timer(job)).await;
         self.add_cpu_time(cpu_time);
         output

@@ -2,15 +2,17 @@
 //!
 //! A count of searches in flight cannot show whether the CPU has room, because most of them wait for
 //! the freshness probe or for a peer. So a search starts when the runtime has run its other ready
-//! tasks and few jobs of other searches wait for the compute pool. That feedback comes too late for a
-//! scan of seconds, whose predicted cost is therefore counted from its start.
+//! tasks and few jobs of ordinary searches wait for the compute pool. The work of costly searches does not count: it
+//! waits in the slice queue.
 
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tokio::task::yield_now;
-use vlake_core::{Backlog, Compute, Error, Priority, Resource, Result, StartQueue};
+use tokio::time::Instant;
+use vlake_core::{Backlog, Compute, Priority, Resource, Result, StartQueue};
 
+use super::slice_queue::{SliceQueue, Turn};
 use crate::QueryOptions;
 
 /// For each thread: the searches that start at once, and the jobs that close the compute pool to them.
@@ -24,9 +26,6 @@ const PASS_COUNT: usize = 2;
 /// out whether the runtime lags.
 const SAMPLE_INTERVAL: usize = 16;
 
-/// A search that scans more than one part in this many of `max_scanned_value_count` is long.
-const LONG_SCAN_DIVISOR: u64 = 64;
-
 pub(crate) struct CpuQueue {
     compute: Compute,
     queue: StartQueue,
@@ -35,22 +34,7 @@ pub(crate) struct CpuQueue {
     /// The searches that have bypassed the queue, and how many make one sample.
     bypass_count: AtomicUsize,
     sample_interval: usize,
-    /// The vector components of the long scans in flight, and their limit.
-    scanned_value_count: AtomicU64,
-    max_scanned_value_count: u64,
-    max_short_value_count: u64,
-}
-
-/// Counts the predicted cost of a long scan until it is dropped.
-pub(crate) struct CostPermit<'a> {
-    queue: &'a CpuQueue,
-    value_count: u64,
-}
-
-impl Drop for CostPermit<'_> {
-    fn drop(&mut self) {
-        self.queue.scanned_value_count.fetch_sub(self.value_count, Ordering::Relaxed);
-    }
+    pub slices: SliceQueue,
 }
 
 impl CpuQueue {
@@ -64,9 +48,7 @@ impl CpuQueue {
             pool_jobs: Backlog::new(TURNS_PER_THREAD * thread_count),
             bypass_count: AtomicUsize::new(0),
             sample_interval: SAMPLE_INTERVAL * thread_count,
-            scanned_value_count: AtomicU64::new(0),
-            max_scanned_value_count: options.max_scanned_value_count * thread_count as u64,
-            max_short_value_count: options.max_scanned_value_count / LONG_SCAN_DIVISOR,
+            slices: SliceQueue::new(thread_count),
         }
     }
 
@@ -75,18 +57,22 @@ impl CpuQueue {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.queue.is_empty()
+        self.queue.is_empty() && self.slices.is_empty()
     }
 
-    /// Returns whether the wait was so long that the CPU is saturated.
-    pub async fn wait_for_admission(&self, may_shed: bool) -> Result<bool> {
+    /// Unlike [`Self::is_empty`], it ignores the short queue that an idle node has at times.
+    pub fn has_backlog(&self) -> bool {
+        self.queue.is_late() || self.queue.is_shedding() || !self.slices.is_empty()
+    }
+
+    pub async fn wait_for_admission(&self, may_shed: bool) -> Result<()> {
         let is_sample = || {
             let count = self.bypass_count.fetch_add(1, Ordering::Relaxed) + 1;
             count.is_multiple_of(self.sample_interval)
         };
         if self.queue.is_empty() && !self.pool_jobs.is_full() && !is_sample() {
             self.queue.record_bypass();
-            return Ok(false);
+            return Ok(());
         }
         let has_capacity = async {
             self.pool_jobs.wait_for_room().await;
@@ -95,42 +81,52 @@ impl CpuQueue {
                 yield_now().await;
             }
         };
+        let delay = self.queue.wait_for_turn(may_shed, has_capacity).await?;
         // A short queue also forms on a node that has idle time.
-        let is_saturated =
-            self.queue.wait_for_turn(may_shed, has_capacity).await? > self.target_delay / 4;
-        if is_saturated {
+        if delay > self.target_delay / 4 {
             self.compute.report_saturation();
         }
-        Ok(is_saturated)
+        // In an overload, a pause would prevent no refusal, and delay each publication.
+        if delay > self.target_delay / 2 && !self.queue.is_shedding() {
+            self.compute.pause_background_jobs();
+        }
+        Ok(())
     }
 
-    /// Runs a job of a search on the compute pool. Jobs of a long scan are counted by its
-    /// [`CostPermit`] instead, so that one such scan does not stop all other searches.
-    pub async fn run_job<T: Send + 'static>(
-        &self,
-        is_long_scan: bool,
-        job: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        let job = self.compute.run(Priority::Foreground, job);
-        if is_long_scan { job.await } else { self.pool_jobs.count_work(job).await }
+    /// Runs a job of an ordinary search on the compute pool.
+    pub async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        self.pool_jobs.count_work(self.compute.run(Priority::Foreground, job)).await
     }
 
-    pub fn is_long_scan(&self, value_count: u64) -> bool {
-        value_count > self.max_short_value_count
+    /// Waits until a costly search may run a slice of `cpu_time`.
+    pub async fn wait_for_slice(&self, due_at: Instant, cpu_time: Duration) -> Turn<'_> {
+        let turn = self.slices.acquire_turn(due_at).await;
+        // A queued search starts its first round only after its own passes.
+        let idle_pass_count = if self.queue.is_empty() { 1 } else { PASS_COUNT + 1 };
+        self.slices.yield_to_ordinary_work(cpu_time, idle_pass_count).await;
+        turn
     }
+}
 
-    /// Admits a long scan of `value_count` vector components unless those in flight exceed the limit.
-    /// An idle node admits one of any size.
-    pub fn admit_cost(&self, value_count: u64) -> Result<CostPermit<'_>> {
-        let add_values = |sum: u64| (sum < self.max_scanned_value_count).then(|| sum + value_count);
-        let sum =
-            self.scanned_value_count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_values);
-        sum.map(|_| CostPermit { queue: self, value_count }).map_err(|sum| {
-            let message = format!(
-                "search must scan {value_count} vector components that the index does not cover \
-                 yet, and the searches in flight on this node already scan {sum}"
-            );
-            Error::overloaded(Resource::Cpu, message)
-        })
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn stalls_between_which_searches_bypass_the_queue_shed_nothing() {
+        let options = QueryOptions::default();
+        let queue = CpuQueue::new(Compute::inline(), &options);
+        for _ in 0..30 {
+            let stall_job = |_| queue.pool_jobs.count_work(sleep(3 * options.max_queue_delay));
+            let stall_pool = join_all((0..TURNS_PER_THREAD).map(stall_job));
+            let wait_behind = join_all((0..16).map(|_| queue.wait_for_admission(true)));
+            let (_, results) = tokio::join!(biased; stall_pool, wait_behind);
+            assert!(results.iter().all(Result::is_ok), "{results:?}");
+            sleep(options.max_queue_delay).await;
+            queue.wait_for_admission(true).await.unwrap();
+        }
     }
 }

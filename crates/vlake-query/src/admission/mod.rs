@@ -1,11 +1,12 @@
 //! The lowest layer: decides which work a node accepts, and shares its CPU and read buffers.
 
 mod context;
-mod costly_searches;
+mod cost_budget;
 mod cpu_queue;
 mod gate;
 mod peer_limit;
 mod read_budget;
+mod slice_queue;
 mod stages;
 mod wide_searches;
 
@@ -16,7 +17,6 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use vlake_core::{Deadline, Environment, Error, Resource};
 
 pub(crate) use self::context::Context;
-use self::costly_searches::CostlySearches;
 use self::gate::Admission;
 pub(crate) use self::peer_limit::RoundPermit;
 use self::read_budget::ReadBudget;
@@ -30,7 +30,6 @@ pub(crate) struct Resources {
     pub options: QueryOptions,
     pub admission: Admission,
     pub read_budget: ReadBudget,
-    costly_searches: CostlySearches,
     wide_searches: WideSearches,
     shutdown: CancellationToken,
 }
@@ -41,11 +40,7 @@ impl Resources {
         let resources = Arc::new(Self {
             admission: Admission::new(&environment, &options),
             read_budget: ReadBudget::new(options.split_memory().read_buffer_bytes),
-            costly_searches: CostlySearches::new(environment.get_compute().get_thread_count()),
-            wide_searches: WideSearches::new(
-                options.split_memory().read_buffer_bytes,
-                environment.get_compute().get_thread_count(),
-            ),
+            wide_searches: WideSearches::new(options.split_memory().read_buffer_bytes),
             shutdown: CancellationToken::new(),
             environment,
             options,
@@ -64,15 +59,13 @@ impl Resources {
     }
 
     /// The error of a search that has missed its deadline: 429 if a resource is short, and else 503.
-    fn create_timeout_error(&self, started_at: Instant) -> Error {
+    fn create_timeout_error(&self, started_at: Instant, stage: Stage) -> Error {
         const MESSAGE: &str = "search did not complete before its deadline";
-        let shortages = [
-            (Resource::Store, self.read_budget.has_backlog_since(started_at)),
-            (Resource::Peers, self.admission.are_peers_overloaded()),
-            (Resource::Cpu, !self.admission.cpu_queue.is_empty()),
-        ];
-        match shortages.into_iter().find(|(_, is_short)| *is_short) {
-            Some((resource, _)) => Error::overloaded(resource, MESSAGE),
+        let lacks_store = self.read_budget.has_backlog_since(started_at);
+        let lacks_cpu = !matches!(stage, Stage::Probe) && !self.admission.cpu_queue.is_empty();
+        let shortage = lacks_store.then_some(Resource::Store).or(self.admission.find_shortage());
+        match shortage.or(lacks_cpu.then_some(Resource::Cpu)) {
+            Some(resource) => Error::overloaded(resource, MESSAGE),
             None => Error::unavailable(MESSAGE),
         }
     }

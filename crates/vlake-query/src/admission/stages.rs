@@ -63,6 +63,10 @@ impl StageTimer {
         Self(Mutex::new(State { stage: Stage::Queue, stage_started_at: started_at, durations }))
     }
 
+    pub fn get_stage(&self) -> Stage {
+        self.0.lock().stage
+    }
+
     /// Ends the current stage, and returns it.
     pub fn start_stage(&self, stage: Stage) -> Stage {
         let (now, state) = (Instant::now(), &mut *self.0.lock());

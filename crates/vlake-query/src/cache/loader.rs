@@ -3,9 +3,10 @@
 use std::any::Any;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use vlake_catalog::{ObjectRef, RunObject};
 use vlake_core::{ErrorKind, Priority, Result};
 use vlake_index::{Model, RefineSection, ScanSection, SegmentInfo};
@@ -34,6 +35,11 @@ pub(crate) trait Section: Any + Send + Sync + Sized {
 
     fn get_memory_bytes(info: &Self::Info) -> u64 {
         get_range_size(&Self::get_range(info))
+    }
+
+    /// The CPU time of a load that yields to ordinary searches.
+    fn get_costly_load_time(_info: &Self::Info) -> Option<Duration> {
+        None
     }
 }
 
@@ -236,6 +242,7 @@ impl Loader {
         let (loader, model, info) = (self.clone(), model.clone(), info.clone());
         let load = self.loads.run(context, key.clone(), size_bytes, move |context| {
             async move {
+                S::get_costly_load_time(&info).inspect(|cpu_time| context.mark_costly(*cpu_time));
                 let section: Arc<S> =
                     Arc::new(loader.read_section(context, &model, &key.0, &info).await?);
                 loader.sections.insert(key, section.clone(), size_bytes);
@@ -255,16 +262,18 @@ impl Loader {
     ) -> Result<S> {
         let range = S::get_range(info);
         let disk_key = format_disk_key(key, &range);
+        let open = |bytes: Bytes| async move {
+            let _turn =
+                context.wait_for_turn(S::get_costly_load_time(info).unwrap_or_default()).await;
+            S::open(model, info, bytes.clone()).map(|section| (section, bytes))
+        };
         if let Some(disk) = &self.disk
             && let Some(bytes) = disk.get(&disk_key).await
-            && let Ok(section) = S::open(model, info, bytes)
+            && let Ok((section, _)) = open(bytes).await
         {
             return Ok(section);
         }
         context.count_reads(1);
-        let open = |bytes: Bytes| {
-            future::ready(S::open(model, info, bytes.clone()).map(|open| (open, bytes)))
-        };
         let (section, bytes) = self.read(context, &key.path, range, open).await?;
         self.write_to_disk(context, model, vec![(disk_key, bytes)]).await;
         Ok(section)

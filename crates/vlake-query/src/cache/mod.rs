@@ -42,7 +42,7 @@ pub(crate) use self::memory_usage::measure_memory;
 use self::residency::Planner;
 pub(crate) use self::residency::ResidencyPriority;
 use self::shard::ShardSlot;
-pub(crate) use self::shard::{Overlays, Shard};
+pub(crate) use self::shard::{Overlays, Shard, estimate_column_load_time};
 pub(crate) use self::table::{TableState, View};
 use self::uncovered_files::FileSlot;
 pub(crate) use self::weak_map::{ObjectKey, WeakMap};

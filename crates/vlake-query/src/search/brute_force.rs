@@ -58,7 +58,7 @@ pub(super) async fn admit_and_search_all_files(
     let query_value_count = vectors.len() * view.snapshot.get_settings().dimension;
     let value_count = view.snapshot.get_row_count() * query_value_count as u64;
     let _scan_permit = searcher.resources.admission.admit_full_scan()?;
-    let _cost_permit = searcher.resources.admission.cpu_queue.admit_cost(value_count)?;
+    let _cost_permit = searcher.resources.admission.cost_budget.admit_scan(value_count)?;
     metrics::counter!("vlake_query_exact_fallbacks_total").increment(vectors.len() as u64);
     search_all_files(searcher, context, view, vectors, spec).await
 }

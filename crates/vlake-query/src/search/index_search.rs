@@ -17,16 +17,6 @@ use crate::admission::{Context, Stage};
 use crate::cache::{IndexView, TableState};
 use crate::fan_out::Peers;
 
-/// What an opened cluster, a scanned row and a refined row cost, and a further dimension of the last. They were
-/// measured on AMD Zen 5 cores. A count, unlike a clock, includes the work of peers and is the same in a simulation.
-const CLUSTER_NANOS: f64 = 1500.0;
-const SCANNED_ROW_NANOS: f64 = 3.0;
-const REFINED_ROW_NANOS: f64 = 50.0;
-const REFINED_DIMENSION_NANOS: f64 = 0.15;
-
-/// A conservative search of this many clusters takes milliseconds, and needs a part of the CPU share of such searches.
-const MIN_COSTLY_CLUSTER_COUNT: usize = 1024;
-
 pub(crate) enum PathChoice {
     Conservative,
     /// The calibrated path if its classes admit the query.
@@ -89,6 +79,7 @@ pub(crate) async fn search_index(
     };
     context.stages.start_stage(Stage::Local);
     let (mut wide_permit, mut costly_permit) = (None, None);
+    let (mut used_cpu_time, mut max_cpu_time) = (Duration::ZERO, Duration::ZERO);
     for stage in iter::once(Stage::SeedRound).chain(iter::repeat(Stage::LaterRounds)) {
         let next_round;
         if context.priority == Priority::Foreground && wide_permit.is_none() {
@@ -100,18 +91,23 @@ pub(crate) async fn search_index(
             (next_round, search) = context.compute(plan).await;
         }
         let Some(round) = next_round else { break };
-        let is_costly = search.get_membership().is_none()
-            && search.get_probed_cluster_count() >= MIN_COSTLY_CLUSTER_COUNT;
-        if is_costly && costly_permit.is_none() {
-            costly_permit = Some(Box::pin(context.admit_costly_search()).await?);
+        let is_wide =
+            search.get_probed_cluster_count() >= context.resources.options.min_wide_cluster_count;
+        let cpu_time = used_cpu_time + executor.predict_cpu_time(&round);
+        max_cpu_time = max_cpu_time.max(cpu_time);
+        if context.expect_cpu_time(cpu_time, is_wide) && costly_permit.is_none() {
+            // A wide search also waits for memory, so it counts like one of any size.
+            let admit = context.admit_costly_rounds(if is_wide { Duration::MAX } else { cpu_time });
+            let permit = Box::pin(admit).await;
+            costly_permit = Some(permit.inspect_err(|_| context.record_search_cost(cpu_time))?);
         }
-        if search.get_probed_cluster_count() >= context.resources.options.min_wide_cluster_count {
+        if is_wide {
             let cluster_count = executor.model.get_cluster_count();
             let cluster_row_count = index.snapshot.get_row_count() / cluster_count as u64;
             context
                 .expect_index_scan(cluster_row_count * (round.probes.len() * vector.len()) as u64);
             if wide_permit.is_none() {
-                wide_permit = Some(Box::pin(context.admit_wide_search(cluster_count)).await?);
+                wide_permit = Some(Box::pin(context.reserve_wide_state(cluster_count)).await);
             }
         }
         let result = match executor.execute_in_memory(context, &mut query, &round) {
@@ -125,17 +121,13 @@ pub(crate) async fn search_index(
             }
         };
         search.add_result(result);
+        used_cpu_time =
+            search.get_work().estimate_cpu_time(&executor.model, search.get_probed_cluster_count());
     }
     let probed_cluster_count = search.get_probed_cluster_count() as u64;
     let (work, membership, features) =
         (search.get_work(), search.get_membership(), search.get_features());
-    if membership.is_some() {
-        context.record_calibrated_search();
-    }
-    let cpu_nanos = CLUSTER_NANOS * probed_cluster_count as f64
-        + SCANNED_ROW_NANOS * work.scanned_row_count as f64
-        + (REFINED_ROW_NANOS + REFINED_DIMENSION_NANOS * vector.len() as f64)
-            * work.refined_row_count as f64;
+    context.record_search_cost(max_cpu_time);
     let is_out_of_range = search.is_out_of_range(&query);
     let imprecise_rows = search.list_imprecise_rows(&query);
     let estimates = search.list_estimates(&query);
@@ -147,7 +139,7 @@ pub(crate) async fn search_index(
         neighbors,
         probed_cluster_count,
         scanned_row_count: work.scanned_row_count,
-        estimated_cpu_time: Duration::from_nanos(cpu_nanos as u64),
+        estimated_cpu_time: used_cpu_time,
         membership,
         is_exact: false,
         features,

@@ -28,6 +28,8 @@ pub(crate) struct QueryHeader {
     vector: Bytes,
     /// `None` for background work.
     deadline: Option<Deadline>,
+    /// See [`Context::get_costly_cpu_time`].
+    costly_cpu_time: Option<Duration>,
 }
 
 impl QueryHeader {
@@ -38,6 +40,7 @@ impl QueryHeader {
             snapshot: snapshot.get_id(),
             vector: bytes.into_flattened().into(),
             deadline: (context.priority == Priority::Foreground).then(|| context.get_deadline()),
+            costly_cpu_time: context.get_costly_cpu_time(),
         }
     }
 
@@ -47,7 +50,7 @@ impl QueryHeader {
             return Context::new(resources, Priority::Background);
         };
         resources.admission.activity.record_arrival();
-        Context::for_search(resources, deadline, false)
+        Context::for_peer(resources, deadline, self.costly_cpu_time)
     }
 
     pub fn decode_vector(&self) -> Vec<f32> {
@@ -199,6 +202,7 @@ async fn serve_round(searcher: Arc<Searcher>, request: RoundRequest) -> Result<R
             declined_shards.extend((!is_accepted).then_some(shard));
             is_accepted
         });
+        let _permit = context.admit_peer_round(executor.predict_cpu_time(&round))?;
         let sample_count = round.sample_count;
         let mut result = executor.execute_round(&context, round).await?;
         result.prune_samples(sample_count);

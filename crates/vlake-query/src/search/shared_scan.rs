@@ -89,7 +89,7 @@ pub(crate) async fn search_files(
     let value_count = row_count * view.snapshot.get_settings().dimension as u64;
     // A bulk backlog must leave the CPU and the read buffers to other searches, and to the load of
     // the generation that ends it.
-    let is_backlog = searcher.resources.admission.cpu_queue.is_long_scan(value_count);
+    let is_backlog = searcher.resources.admission.cost_budget.is_long_scan(value_count);
     let priority = if is_backlog { Priority::Background } else { context.priority };
     let deletion_vectors = view.snapshot.get_deletion_vectors(first_id..last_id + 1).await?;
     let (sender, mut receiver) = mpsc::unbounded_channel();

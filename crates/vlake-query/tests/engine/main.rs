@@ -11,6 +11,7 @@ mod overlays;
 mod recall;
 mod results;
 mod scans;
+mod scheduling;
 mod search_paths;
 mod snapshots;
 mod swap_memory;

@@ -42,8 +42,9 @@ async fn create_backlog() -> (TestCluster, TestNode, SnapshotId) {
     let configure = |options: &mut NodeOptions| {
         options.query.memory_bytes = 64 << 10;
         options.query.max_inline_value_count = 1 << 16;
-        options.query.max_scanned_value_count =
-            (ADMITTED_COUNT * BASE_ROW_COUNT * DIMENSION) as u64;
+        // A scan is predicted to take a nanosecond for 8 vector components.
+        options.query.max_admitted_cpu_time =
+            Duration::from_nanos((ADMITTED_COUNT * BASE_ROW_COUNT * DIMENSION / 8) as u64);
     };
     let node = cluster.start_node("query", Role::Query, configure).await;
     (cluster, node, small_snapshot)

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -17,6 +18,16 @@ use crate::admission::Context;
 use crate::cache::Item;
 use crate::cache::loader::{CONCURRENT_READ_COUNT, Loader, Section};
 
+/// The CPU time of reading, verifying and inverting a column, for each byte that it takes in memory.
+const LOAD_NANOS_PER_BYTE: u64 = 1;
+
+pub(crate) fn estimate_column_load_time<'a>(
+    columns: impl IntoIterator<Item = &'a ColumnInfo>,
+) -> Duration {
+    let size_bytes: u64 = columns.into_iter().map(ColumnInfo::get_memory_bytes).sum();
+    Duration::from_nanos(LOAD_NANOS_PER_BYTE * size_bytes)
+}
+
 impl Section for IndexedColumn {
     type Info = ColumnInfo;
 
@@ -28,19 +39,23 @@ impl Section for IndexedColumn {
         info.get_memory_bytes()
     }
 
+    fn get_costly_load_time(info: &ColumnInfo) -> Option<Duration> {
+        Some(estimate_column_load_time([info]))
+    }
+
     fn open(_: &Model, info: &ColumnInfo, bytes: Bytes) -> Result<Self> {
         IndexedColumn::open(info.row_count as usize, bytes)
     }
 }
 
 /// Few filters read the ids, which every table has, so they take no memory until one does.
-fn list_resident_columns(group: &GroupInfo) -> impl Iterator<Item = &ColumnInfo> {
-    group.columns.iter().filter(|column| column.attribute_id != ID_ATTRIBUTE)
+fn is_resident_column(column: &ColumnInfo) -> bool {
+    column.attribute_id != ID_ATTRIBUTE
 }
 
 pub(super) fn measure_resident_columns(directory: &SegmentDirectory) -> u64 {
-    let columns = directory.get_groups().iter().flat_map(list_resident_columns);
-    columns.map(ColumnInfo::get_memory_bytes).sum()
+    let columns = directory.get_groups().iter().flat_map(|group| &group.columns);
+    columns.filter(|column| is_resident_column(column)).map(ColumnInfo::get_memory_bytes).sum()
 }
 
 impl Shard {
@@ -78,7 +93,7 @@ impl Shard {
         AttributeGroup::new(self.directory.count_rows(info.segments.clone()))
     }
 
-    /// Puts the columns into the disk cache, and returns the groups if `is_resident` is set.
+    /// Puts all columns into the disk cache, and returns the groups if `is_resident` is set.
     pub(in crate::cache) async fn warm_groups(
         &self,
         context: &Context<'_>,
@@ -86,18 +101,19 @@ impl Shard {
         model: &Arc<Model>,
         is_resident: bool,
     ) -> Result<Option<Arc<[AttributeGroup]>>> {
-        let is_read = |column: &&ColumnInfo| {
-            is_resident || loader.disk.is_some() && !loader.is_on_disk(&self.key, &column.range)
+        let is_kept = move |column: &ColumnInfo| is_resident && is_resident_column(column);
+        let is_read = move |column: &&ColumnInfo| {
+            is_kept(column) || loader.disk.is_some() && !loader.is_on_disk(&self.key, &column.range)
         };
         let mut loads = Vec::new();
         for group in self.directory.get_groups() {
             loads.push(async move {
                 let mut loaded = self.create_group(group);
-                for info in list_resident_columns(group).filter(is_read).collect::<Vec<_>>() {
+                for info in group.columns.iter().filter(is_read).collect::<Vec<_>>() {
                     let size_bytes = info.get_memory_bytes();
                     let _buffers = loader.reserve_buffers(context.priority, size_bytes).await;
                     let column = loader.read_section(context, model, &self.key, info).await?;
-                    if is_resident {
+                    if is_kept(info) {
                         loaded.add_column(info.attribute_id, Arc::new(column));
                     }
                     loader.record_progress(context.priority);

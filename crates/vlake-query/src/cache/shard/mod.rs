@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use vlake_catalog::RunObject;
 use vlake_index::{AttributeGroup, ClusterId, RefineSection, ScanSection, SegmentDirectory};
 
+pub(crate) use self::attributes::estimate_column_load_time;
 pub(crate) use self::overlays::Overlays;
 use super::ObjectKey;
 use super::residency::{Grant, Level, SlotHistory};

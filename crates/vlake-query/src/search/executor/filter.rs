@@ -5,13 +5,11 @@ use std::sync::Arc;
 use futures::future;
 use vlake_core::{Error, Result};
 use vlake_filter::{AttributeId, ID_ATTRIBUTE};
-use vlake_index::{
-    ColumnInfo, IndexedColumn, Matches, Query, Round, RoundFilter, RoundResult, ShardId,
-};
+use vlake_index::{ColumnInfo, IndexedColumn, Matches, Query, Round, RoundResult, ShardId};
 
 use super::Executor;
 use crate::admission::Context;
-use crate::cache::{Overlays, Shard};
+use crate::cache::{Overlays, Shard, estimate_column_load_time};
 
 /// The most work of one job on resident columns, in vector components. A search can be cancelled only
 /// between its jobs, and a shard that exceeds this takes one job for each group.
@@ -89,7 +87,8 @@ impl Executor {
     }
 
     /// At most, in vector components.
-    fn estimate_matching_work(&self, round: &Round) -> u64 {
+    pub(super) fn estimate_matching_work(&self, round: &Round) -> u64 {
+        let Some(filter) = &round.filter else { return 0 };
         let part_count = if round.is_listing() {
             self.model.get_shard_count()
         } else {
@@ -97,7 +96,7 @@ impl Executor {
         };
         let row_count =
             self.index.snapshot.get_row_count() / part_count as u64 * round.probes.len() as u64;
-        row_count.saturating_mul(round.filter.as_ref().map_or(0, RoundFilter::estimate_row_work))
+        row_count.saturating_mul(filter.estimate_row_work())
     }
 
     /// Runs `job` in the calling task if it is short.
@@ -108,6 +107,7 @@ impl Executor {
         job: impl FnOnce(&Self, &Round) -> T + Send + 'static,
     ) -> T {
         if context.is_inline(self.estimate_matching_work(round)) {
+            let _turn = context.wait_for_turn(context.resources.options.get_slice_time()).await;
             return job(self, round);
         }
         let (executor, round) = (self.clone(), round.clone());
@@ -201,6 +201,12 @@ impl Executor {
         let _reservation = context.reserve_read_buffers(size_bytes as usize).await?;
         let (group, missing) = shard.resolve_group(loader, group_index, attribute_ids);
         let (mut group, mut loads) = (group.into_owned(), Vec::new());
+        if !missing.is_empty() {
+            // A filter can need the columns of all groups, whose loads must not start in one burst.
+            let cpu_time = estimate_column_load_time(missing.iter().copied());
+            context.mark_costly(cpu_time);
+            drop(context.wait_for_turn(cpu_time).await);
+        }
         for &info in &missing {
             loads.push(loader.load_section::<IndexedColumn>(
                 context,

@@ -1,13 +1,15 @@
 //! Executes a round, or some of its shards, on this node: for its own searches and for its peers'.
 //!
 //! `resident` borrows what the node holds. If that lacks anything, `cold` loads it. Before either,
-//! `filter` finds the rows that match a round's filter.
+//! `filter` finds the rows that match a round's filter. The round of a costly search runs in `slices`.
 
 mod cold;
 mod filter;
 mod resident;
+mod slices;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use vlake_core::{FileId, ReadMode, Result, RowIdRef};
 use vlake_filter::ExcludedIds;
@@ -15,6 +17,9 @@ use vlake_index::{ListCache, Model, Query, Round, RoundResult};
 
 use crate::admission::Context;
 use crate::cache::IndexView;
+
+/// The vector components that the scan of the index passes in a nanosecond. It skips most cells of a cluster.
+const INDEX_VALUES_PER_NANO: u64 = 85;
 
 /// One query on one index. A clone can move to the compute pool.
 #[derive(Clone)]
@@ -44,6 +49,11 @@ impl Executor {
         })
     }
 
+    pub fn predict_cpu_time(&self, round: &Round) -> Duration {
+        let matching_nanos = self.estimate_matching_work(round) / INDEX_VALUES_PER_NANO;
+        round.predict_cpu_time(&self.model) + Duration::from_nanos(matching_nanos)
+    }
+
     /// Returns `None` unless the round is short enough for the calling task, and all in memory.
     pub fn execute_in_memory(
         &self,
@@ -51,39 +61,64 @@ impl Executor {
         query: &mut Query<'_>,
         round: &Round,
     ) -> Option<RoundResult> {
-        if round.filter.is_some() {
-            return self.execute_filtered_in_memory(context, query, round);
-        }
-        self.is_inline(context, round).then(|| self.execute_resident(query, round, None))?
+        let result = match round.filter {
+            _ if context.is_costly() => None,
+            Some(_) => self.execute_filtered_in_memory(context, query, round),
+            None => {
+                self.is_inline(context, round).then(|| self.execute_resident(query, round, None))?
+            }
+        };
+        result.inspect(|_| context.record_ordinary_round(self.predict_cpu_time(round)))
     }
 
     pub async fn execute_round(&self, context: &Context<'_>, round: Round) -> Result<RoundResult> {
+        if !context.is_costly() {
+            context.record_ordinary_round(self.predict_cpu_time(&round));
+        } else if self.is_resident(&round) {
+            return Box::pin(self.execute_in_slices(context, round)).await;
+        }
+        self.execute_whole(context, round).await
+    }
+
+    async fn execute_whole(&self, context: &Context<'_>, round: Round) -> Result<RoundResult> {
         match round.filter {
             Some(_) => Box::pin(self.execute_filtered(context, round)).await,
             None => self.scan_round(context, round).await,
         }
     }
 
-    async fn scan_round(&self, context: &Context<'_>, mut round: Round) -> Result<RoundResult> {
-        if self.is_resident(&round) {
-            if self.is_inline(context, &round) {
-                let (query, mode) = (&mut self.create_query(&round), Some(ReadMode::NonBlocking));
-                if let Some(result) = self.execute_resident(query, &round, mode) {
-                    return Ok(result);
-                }
-            }
-            let executor = self.clone();
-            let result;
-            let job = move || {
-                let (query, mode) = (&mut executor.create_query(&round), Some(ReadMode::Blocking));
-                (executor.execute_resident(query, &round, mode), round)
-            };
-            (result, round) = context.compute(job).await;
-            if let Some(result) = result {
-                return Ok(result);
+    async fn scan_round(&self, context: &Context<'_>, round: Round) -> Result<RoundResult> {
+        match self.scan_resident(context, &mut None, &round, self.predict_cpu_time(&round)).await {
+            Some(result) => Ok(result),
+            None => Box::pin(self.execute_cold(context, round)).await,
+        }
+    }
+
+    /// Returns `None` if the round needs something that is neither in memory nor in the disk cache. It creates `query`
+    /// if the calling task needs one.
+    async fn scan_resident<'a>(
+        &'a self,
+        context: &Context<'_>,
+        query: &mut Option<Query<'a>>,
+        round: &Round,
+        cpu_time: Duration,
+    ) -> Option<RoundResult> {
+        if !self.is_resident(round) {
+            return None;
+        }
+        if self.is_inline(context, round) {
+            let _turn = context.wait_for_turn(cpu_time).await;
+            let query = query.get_or_insert_with(|| self.create_query(round));
+            if let Some(result) = self.execute_resident(query, round, Some(ReadMode::NonBlocking)) {
+                return Some(result);
             }
         }
-        Box::pin(self.execute_cold(context, round)).await
+        let (executor, round) = (self.clone(), round.clone());
+        let job = move || {
+            let query = &mut executor.create_query(&round);
+            executor.execute_resident(query, &round, Some(ReadMode::Blocking))
+        };
+        context.compute(job).await
     }
 
     fn create_query(&self, round: &Round) -> Query<'_> {
