@@ -64,6 +64,8 @@ impl Grant {
 #[derive(Default)]
 pub(in crate::cache) struct SlotHistory {
     pub failed_at: Option<Instant>,
+    /// The consecutive loads that have ended with less than their grant.
+    pub short_load_count: u32,
     code_bytes: u64,
     entry_bytes: u64,
 }

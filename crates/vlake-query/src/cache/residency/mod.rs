@@ -32,6 +32,10 @@ use crate::admission::Context;
 /// A wait for the planner's loads fails if none of them completes a read for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// A load that runs out of memory tells the next plan the true size. Further ones in a row get the delay of a failure,
+/// so that the planner cannot repeat them without end.
+const MAX_SHORT_LOAD_COUNT: u32 = 3;
+
 /// Why a node holds a shard, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum ResidencyPriority {
@@ -207,9 +211,14 @@ async fn run_load(cache: &Cache, context: &Context<'_>, load: Load) -> usize {
         tracing::warn!(table, shard, %error, "could not load a shard");
         demand.get_slot().history.lock().failed_at = Some(Instant::now());
         demand.table.report_index_error(context.resources, &demand.index, &error);
-    } else if demand.get_slot().get().is_some_and(|shard| !shard.get_grant().includes(load.grant)) {
-        // It has run out of memory. Without the delay of a failure, the planner would repeat it without end.
-        demand.get_slot().history.lock().failed_at = Some(Instant::now());
+    } else {
+        let slot = demand.get_slot();
+        let is_short = slot.get().is_some_and(|shard| !shard.get_grant().includes(load.grant));
+        let mut history = slot.history.lock();
+        history.short_load_count = u32::from(is_short) * (history.short_load_count + 1);
+        if history.short_load_count > MAX_SHORT_LOAD_COUNT {
+            history.failed_at = Some(Instant::now());
+        }
     }
     get_slot_id(demand.get_slot())
 }
