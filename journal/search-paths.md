@@ -164,6 +164,7 @@ Other changes: refused searches are sampled, because few complete in an overload
 | Filters of over 2,048 bytes | All use the classes, and those up to 32,768 bytes teach them |
 | A far more selective filter than the class has seen | Its features lay beyond any stratum that could be added. A *detached* stratum now takes such a range, for usual vectors only |
 | `dot` with 16 or more outlying clusters | The list has 256 clusters, which a calibrated search opens. Their extreme rows and overlays have the long rows, so no list of rows had to pass through deltas, folds and shards. 60 appended rows of 2.5 times the norm had 0.979 |
+| A query near 200,000 copies | It refined all of them, and took 55 times as long as another. Cells that repeat the one before them are now left out, unless the search turns out not to end in copies. It takes twice as long |
 | A burst | Each coordinator tests a stratum's share after each 48 of its searches, and reports at once. Before, the calibrating node compared whole seconds, after three of them |
 
 With `VLAKE_RECALL_LEARNED=1`, the recall tests run on tables that have learned ordinary traffic. Of 513 sets of queries, 220 were mostly calibrated. One was below 0.95: 100 foreign queries under `dot` had 0.93.
@@ -173,4 +174,4 @@ With `VLAKE_RECALL_LEARNED=1`, the recall tests run on tables that have learned 
 1. A burst whose outlier scores are those of the first stratum is found only by audits, in seconds to minutes, and not within 500 searches.
 2. A purge drops the classes. They could serve until new ones are learned. Classes are never retired, and an outer stratum's curve only falls from one measurement to the next.
 3. Learning starts for a whole table, not for each stratum by its cost.
-4. The conservative path still has most of its constants.
+4. The planner still has its 200 constants. I kept the three checks that no test needs: they now cost only the conservative searches, and nothing has measured what they protect on a large table.

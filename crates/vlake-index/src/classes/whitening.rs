@@ -92,3 +92,35 @@ impl Whitening {
         self.0.iter().zip(list_bands(mean.len())).map(measure_band).sum::<f32>().sqrt()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::Xoshiro256PlusPlus;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn whitening_of_many_dimensions_has_a_linear_size_and_finds_outliers_in_each_block() {
+        const DIMENSION: usize = 2 * BLOCK_DIMENSION + 70;
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
+        // Each vector repeats eight values.
+        let mut draw_vector = || {
+            let values: [f32; 8] = std::array::from_fn(|_| rng.random_range(-1.0..1.0));
+            Vec::from_iter(values.into_iter().cycle().take(DIMENSION))
+        };
+        let (vectors, mean) = (Vec::from_iter((0..64).map(|_| draw_vector())), [0.0; DIMENSION]);
+        let rows = Vec::from_iter(vectors.iter().map(Vec::as_slice));
+        let whitening = Whitening::fit(&rows, &mean, DIMENSION as f32 / 3.0);
+        assert!(whitening.has_dimension(DIMENSION) && !whitening.has_dimension(DIMENSION + 64));
+        assert!(whitening.get_size_bytes() < 600 * DIMENSION);
+        let usual = draw_vector();
+        for axis in [5, BLOCK_DIMENSION + 300, DIMENSION - 1] {
+            let mut outlier = usual.clone();
+            outlier[axis] += 10.0;
+            let [usual, outlier] =
+                [&usual, &outlier].map(|it| whitening.compute_distance(it, &mean));
+            assert!(outlier > 2.0 * usual, "axis {axis}: {outlier} against {usual}");
+        }
+    }
+}

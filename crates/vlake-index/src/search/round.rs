@@ -20,6 +20,9 @@ use crate::{ClusterId, Model, ShardId};
 /// returns more rows than this may have dropped others that its codes cannot tell from them.
 pub const MAX_AMBIGUOUS_ROW_COUNT: usize = 20_000;
 
+/// A cell is *repeated* only if the equal one before it has this many rows, which suffice for a `k` of as many.
+pub(crate) const MIN_REPEATED_ROW_COUNT: usize = 64;
+
 /// One step of a search, in which owners open, scan and refine. [`Round::select`] splits it among them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Round {
@@ -40,6 +43,8 @@ pub struct Round {
     pub(crate) nearest_cluster: Option<ClusterId>,
     /// The round scans all segments of these, whatever the priorities of their cells.
     pub(crate) dense_clusters: Vec<ClusterId>,
+    /// Whether the round leaves out the cells that repeat an earlier one, as those of copies of one row do.
+    pub(crate) skips_repeated_cells: bool,
     /// The round also scans each cell in which the estimate of the rows' mean score is at most this many standard
     /// deviations below the k-th key.
     pub(crate) mean_deviation_count: f32,
@@ -138,6 +143,8 @@ impl Round {
 pub struct WorkCounts {
     /// The cells of the opened clusters.
     pub opened_cell_count: u64,
+    /// Those of them that were left out. See [`Round::skips_repeated_cells`].
+    pub repeated_cell_count: u64,
     pub scanned_cell_count: u64,
     /// Those of the scanned cells that were not selected by their priority.
     pub required_cell_count: u64,
@@ -149,6 +156,7 @@ pub struct WorkCounts {
 impl std::ops::AddAssign for WorkCounts {
     fn add_assign(&mut self, other: Self) {
         self.opened_cell_count += other.opened_cell_count;
+        self.repeated_cell_count += other.repeated_cell_count;
         self.scanned_cell_count += other.scanned_cell_count;
         self.required_cell_count += other.required_cell_count;
         self.scanned_row_count += other.scanned_row_count;

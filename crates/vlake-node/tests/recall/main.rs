@@ -211,6 +211,24 @@ async fn identical_rows_and_zero_vectors() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn search_near_many_copies_scans_few_of_them_unless_those_are_deleted() {
+    const COPY_COUNT: usize = 60_000;
+    let data = Data::generate(53, ROW_COUNT / 2);
+    let center = data.queries.slice(s![..1, ..]).to_owned();
+    let rows = concatenate![Axis(0), generate_bursts(0, &center, COPY_COUNT, 0.0), data.rows];
+    let mut table = TestTable::build_once(Metric::Cosine, rows).await;
+    let queries = generate_bursts(54, &center, 5, 0.05);
+    let measurement = table.measure_recall("near the copies", &queries, 10).await;
+    let max_row_count = (COPY_COUNT / 10 + ROW_COUNT / 2) as u64;
+    assert!(
+        measurement.recall == 1.0 && measurement.mean_scanned_row_count < max_row_count,
+        "{measurement}"
+    );
+    table.delete((0..COPY_COUNT as i64).filter(|id| id % 10_000 != 5000)).await;
+    table.check_recall("six copies are left", &queries, 10).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn bursts_of_near_duplicates() {
     check_bursts(&[3e-2, 3e-3]).await;
 }

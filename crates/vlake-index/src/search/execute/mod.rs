@@ -10,6 +10,7 @@ mod filtered_scan;
 mod matches;
 mod open;
 mod refine;
+mod repeated_cells;
 mod required_cells;
 mod scan;
 mod selection;

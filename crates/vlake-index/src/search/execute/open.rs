@@ -216,6 +216,8 @@ impl Query<'_> {
             scores.as_flattened(),
             priorities.as_flattened_mut(),
         );
+        let cells = (scores.as_flattened(), priorities.as_flattened_mut());
+        self.skip_repeated_cells(round, segment, cells, &mut result.work);
         if !probe.is_new {
             for mask in round.find_scanned_masks(probe.cluster, scan.ordinal) {
                 let priorities = priorities.as_flattened_mut();

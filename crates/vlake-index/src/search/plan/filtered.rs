@@ -183,6 +183,7 @@ impl Search<'_> {
             max_shard_cell_count: 0,
             nearest_cluster: None,
             dense_clusters: Vec::new(),
+            skips_repeated_cells: false,
             mean_deviation_count: 0.0,
             cell_sample_stride: 1,
             measures_cells: false,

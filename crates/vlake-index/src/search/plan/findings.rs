@@ -9,7 +9,8 @@ use vlake_vector::{
 use crate::search::cell_moments::CellMoments;
 use crate::search::ranking::Node;
 use crate::search::round::{
-    Candidate, CellMask, RoundResult, Sample, WorkCounts, concatenate, select_candidates,
+    Candidate, CellMask, MIN_REPEATED_ROW_COUNT, RoundResult, Sample, WorkCounts, concatenate,
+    select_candidates,
 };
 
 /// The rank rule needs this many samples, even for a smaller `k`.
@@ -66,7 +67,20 @@ impl Findings {
     }
 
     pub fn count_unscanned_cells(&self) -> u64 {
-        self.work.opened_cell_count.saturating_sub(self.work.scanned_cell_count)
+        let WorkCounts { opened_cell_count, scanned_cell_count, repeated_cell_count, .. } =
+            self.work;
+        opened_cell_count.saturating_sub(scanned_cell_count + repeated_cell_count)
+    }
+
+    /// Whether the rounds have left out repeated cells that may hold results. They hold none if the rows from the k-th on
+    /// are copies, unless so many rows are deleted that a scanned cell may have no live one.
+    pub fn needs_repeated_cells(&self) -> bool {
+        let has_copies = || {
+            let last_key = self.samples.get(self.sample_count - 1).map(|it| it.key);
+            self.k < self.sample_count && last_key.is_some() && last_key == self.get_threshold()
+        };
+        self.work.repeated_cell_count > 0
+            && (!has_copies() || self.hidden_keys.len() + self.k > MIN_REPEATED_ROW_COUNT)
     }
 
     /// Rows with equal keys are ordered by their other fields, so the order does not depend on who

@@ -1,7 +1,8 @@
 //! Plans the rounds of one search, and collects their results.
 //!
 //! A search makes one or more *attempts*, each with a `seed_round` and usually one `wide_round`. It starts another
-//! attempt when it changes the query's scale, finds its scan bound too narrow, or lists the matches of a filter.
+//! attempt when it changes the query's scale, finds its scan bound too narrow, needs the repeated
+//! cells of copies, or lists the matches of a filter.
 //!
 //! The `rank_rule` turns the `signals` of the rows found so far into a target for each level of the index. Two sets of
 //! checks raise those targets: the `common_checks`, whose cost does not grow with the table, and the `conservative`
@@ -102,6 +103,8 @@ pub struct Search<'a> {
     filter_state: FilterState,
     /// The width of the bound that an earlier attempt has found necessary.
     min_deviation_count: f32,
+    /// Whether an earlier attempt has needed the cells that [`Round::skips_repeated_cells`] leaves out.
+    needs_repeated_cells: bool,
     /// The work of the earlier attempts.
     discarded_work: WorkCounts,
     attempt: Attempt<'a>,
@@ -200,6 +203,7 @@ impl<'a> Search<'a> {
             residual: None,
             filter_state: FilterState::default(),
             min_deviation_count: 0.0,
+            needs_repeated_cells: false,
             discarded_work: WorkCounts::default(),
             attempt: Attempt::new(query, routes, parameters, effort, k.max(PROMISED_K)),
         }
@@ -239,6 +243,10 @@ impl<'a> Search<'a> {
             findings.candidates.first().map(|row| query.distance_scale.get_distance(row.score));
         if query_scale != 1.0 && nearest_distance.is_some_and(|it| it < MIN_SCALED_DISTANCE) {
             return Some(self.restart_search(query, 1.0));
+        }
+        if findings.needs_repeated_cells() {
+            self.needs_repeated_cells = true;
+            return Some(self.restart_search(query, query_scale));
         }
         let Some(results) = findings.candidates.get(..rule.k) else {
             return self.plan_expanded_round(query);
@@ -376,6 +384,10 @@ impl<'a> Search<'a> {
             max_shard_cell_count: max_shard_cell_count.ceil() as usize,
             nearest_cluster: self.nearest_clusters.first().copied(),
             dense_clusters: attempt.dense_clusters.clone(),
+            // A filter can exclude the copies in any cell.
+            skips_repeated_cells: !(self.needs_repeated_cells
+                || self.options.keeps_equal_codes
+                || filter.is_some()),
             mean_deviation_count: MEAN_DEVIATION_COUNT,
             cell_sample_stride: 1 << stride.ilog2(),
             measures_cells: findings.moments.is_empty(),

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
+use tokio::time::Instant;
 use vlake_catalog::ClassSummary;
 use vlake_core::{Priority, Result};
 use vlake_index::{Membership, TARGET_RECALL};
@@ -30,6 +32,10 @@ const SUSPICIOUS_SHARE_FACTOR: f64 = 8.0;
 /// After a burst in one stratum, the others of its class are suspicious for this many audits.
 const BURST_AUDIT_COUNT: usize = 32;
 
+/// For this long after live searches have enabled a stratum, its traffic is that on which it was measured. So a large
+/// share is its usual one, and no burst.
+const NEW_STRATUM_DURATION: Duration = Duration::from_secs(10);
+
 /// The weight of one search of a class in the usual shares of its strata, and the highest weight of one report.
 const SEARCH_SHARE_WEIGHT: f32 = 2e-4;
 const MAX_REPORT_SHARE_WEIGHT: f32 = 0.02;
@@ -41,6 +47,7 @@ struct StratumHistory {
     audit_count: usize,
     /// See [`BURST_AUDIT_COUNT`].
     remaining_suspicious_count: usize,
+    enabled_at: Option<Instant>,
 }
 
 impl StratumHistory {
@@ -64,6 +71,16 @@ pub(super) struct AuditHistory {
 impl AuditHistory {
     pub fn clear_stratum(&mut self, membership: Membership) {
         self.strata.remove(&membership);
+    }
+
+    pub fn record_enabling(&mut self, membership: Membership) {
+        self.strata.entry(membership).or_default().enabled_at = Some(Instant::now());
+    }
+
+    /// See [`NEW_STRATUM_DURATION`].
+    pub fn is_new(&self, membership: Membership) -> bool {
+        let enabled_at = self.strata.get(&membership).and_then(|history| history.enabled_at);
+        enabled_at.is_some_and(|time| time.elapsed() < NEW_STRATUM_DURATION)
     }
 
     pub fn has_failed(&self, class: usize) -> bool {

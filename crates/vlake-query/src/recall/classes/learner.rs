@@ -43,6 +43,8 @@ pub(super) struct Learner {
     purge: Option<SnapshotId>,
     pool: Pool,
     pub audits: AuditHistory,
+    /// The stratum that the last step has enabled.
+    pub enabled_stratum: Option<Membership>,
     /// The build to which the classes were carried, and when.
     carried_build: Option<(SnapshotId, Instant)>,
 }
@@ -164,6 +166,7 @@ impl Learner {
                 let validates_all = self.audits.has_failed(membership.class);
                 let measured = self.measure_entries(measurer, &indexes, validates_all).await?;
                 if measured.len() == indexes.len() {
+                    self.enabled_stratum = Some(membership).filter(|it| !self.lacks_samples(*it));
                     self.measured.set_stratum(membership, measured);
                     tracing::info!(
                         table = measurer.table.handle.get_name(),
@@ -298,7 +301,7 @@ impl Learner {
         Ok(())
     }
 
-    async fn commit_classes(&mut self, measurer: &Measurer) -> Result<()> {
+    pub async fn commit_classes(&mut self, measurer: &Measurer) -> Result<()> {
         let (model, replaced) =
             self.origin.take().expect("the classes were loaded under the same lock");
         let (handle, generation) = (&measurer.table.handle, measurer.index.generation.number);

@@ -48,6 +48,8 @@ const MEMORY_DIVISOR: usize = 6;
 const MAX_STEP_QUERY_COUNT: usize = 3072;
 /// Further reports are dropped while a table's learner is busy.
 const MAX_WAITING_REPORT_COUNT: usize = 16;
+/// A burst ends an interval early, but not before this.
+const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// For this long after an urgent report, measurements have the priority of searches.
 const URGENCY_DURATION: Duration = Duration::from_secs(3);
 
@@ -161,7 +163,10 @@ impl RecallMonitor {
             let interval_start = started_at
                 .filter(|it: &Instant| it.elapsed() <= 2 * REPORT_INTERVAL)
                 .unwrap_or_else(Instant::now);
-            timeout(REPORT_INTERVAL, traffic.burst_found.notified()).await.ok();
+            sleep(MIN_REPORT_INTERVAL).await;
+            timeout(REPORT_INTERVAL - MIN_REPORT_INTERVAL, traffic.burst_found.notified())
+                .await
+                .ok();
             started_at = Some(Instant::now());
             // A lost report only delays the learning.
             let reports = Vec::from_iter(
@@ -236,7 +241,17 @@ impl RecallMonitor {
         let Some(measurer) = measurer else { return Ok(false) };
         let bursts = learner.record_shares(&reports);
         if !bursts.is_empty() {
-            learner.disable_strata(&measurer, &bursts, "burst").await?;
+            let (new, old): (Vec<_>, Vec<_>) =
+                bursts.iter().partition(|it| learner.audits.is_new(**it));
+            tracing::debug!(
+                table = table.handle.get_name(),
+                ?new,
+                "usual shares of new strata are raised"
+            );
+            match old.is_empty() {
+                true => learner.commit_classes(&measurer).await?,
+                false => learner.disable_strata(&measurer, &old, "burst").await?,
+            }
             return Ok(true);
         }
         let mut queries = Vec::new();
@@ -248,7 +263,12 @@ impl RecallMonitor {
         }
         queries.truncate(MAX_STEP_QUERY_COUNT);
         learner.add_queries(&measurer, queries).await?;
-        learner.run_step(&measurer).await
+        learner.enabled_stratum = None;
+        let has_changed = learner.run_step(&measurer).await?;
+        if let Some(membership) = learner.enabled_stratum {
+            learner.audits.record_enabling(membership);
+        }
+        Ok(has_changed)
     }
 
     /// Returns the learner, which has the classes of the head, with a measurer if that head can learn. It waits for the
