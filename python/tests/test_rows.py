@@ -1,18 +1,20 @@
-"""Counts and scans, compared with DuckDB on the same rows."""
+"""Counts, scans, updates and deletes by filter."""
 
 import datetime
 import decimal
 import json
 import subprocess
+from pathlib import Path
 from urllib.request import Request, urlopen
 
+import deltalake
 import duckdb
 import numpy as np
 import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from conftest import BINARY
+from conftest import BINARY, run_node
 
 import vlake
 
@@ -152,3 +154,132 @@ def test_commands_count_and_scan(shop, url):
     assert "title 5" in run_command(
         url, "search", table.name, "--id", "1", "--filter", "id = 5", "--columns", "*"
     )
+
+
+def read_rows(table, names):
+    return table.scan(columns=["*"]).read_all().sort_by("id").select(names)
+
+
+@pytest.mark.parametrize("writer", ["append", "pyarrow", "duckdb", "polars"])
+def test_update_keeps_the_other_columns_with_their_types(create_table, store, writer):
+    table, rows = create_table(4, attributes=["price"]), create_typed_rows(300)
+    path = store / f"typed-{writer}.parquet"
+    match writer:
+        case "pyarrow":
+            pq.write_table(rows, path, row_group_size=70, use_deprecated_int96_timestamps=True)
+        case "duckdb":
+            # It writes no negative interval.
+            rows = rows.drop_columns("duration")
+            duckdb.from_arrow(rows).write_parquet(str(path))
+        case "polars":
+            pl.DataFrame(rows).write_parquet(path)
+    table.append(rows) if writer == "append" else table.add_files(path.name)
+    expected = read_rows(table, rows.column_names)
+    prices = [-1 if 5 <= index < 250 else it for index, it in enumerate(rows["price"].to_pylist())]
+    assert table.update(filter="id >= 5 AND id < 250", values={"price": -1}).row_count == 245
+    assert read_rows(table, rows.column_names).equals(expected.set_column(2, "price", [prices]))
+    assert table.search(id=0, k=300, filter="price = -1").num_rows == 245
+
+
+def test_new_values_get_the_types_of_their_columns(create_table):
+    table, rows = create_table(4), create_typed_rows(6)
+    table.append(rows)
+    changed = rows.drop_columns("vector").set_column(0, "id", [[2, 0, 1, 5, 3, 4]])
+    assert table.update(changed).row_count == 6
+    assert read_rows(table, changed.column_names).equals(changed.sort_by("id"))
+    table.update([{"id": 1, "int8": 1000.5, "note": {"a": [1]}}, {"id": "3", "flag": None}])
+    result = table.get([1, 3], columns=["int8", "note", "flag"])
+    assert result["int8"].to_pylist() == [1000.5, -3]
+    assert result["note"].to_pylist() == [{"a": [1]}, None]
+    assert result["flag"].to_pylist() == [None, None]
+
+
+@pytest.mark.parametrize("vector_type", [pa.float16(), pa.float64()])
+def test_update_keeps_partitions_and_the_vector_type(create_table, store, url, vector_type):
+    table, rows = create_table(4, attributes=["day"]), create_rows(range(10))
+    rows = rows.set_column(1, "vector", rows["vector"].cast(pa.list_(vector_type), safe=False))
+    directory = store / f"events-{vector_type}/day=2024-05-01/shop=7"
+    directory.mkdir(parents=True)
+    pq.write_table(rows, directory / "rows.parquet")
+    table.add_files(str((directory / "rows.parquet").relative_to(store)))
+    expected = read_rows(table, ["id", "vector", "day", "shop", "price"])
+    table.update([{"id": 3, "title": "new"}])
+    assert read_rows(table, expected.column_names).equals(expected)
+    copy = pq.read_table(store / table.get([3])["file"][0].as_py())
+    assert copy["vector"].equals(rows["vector"].slice(3, 1).cast(copy["vector"].type))
+    assert copy["vector"].type.value_type == vector_type
+
+
+def test_filter_selects_rows_and_an_id_selects_all_its_rows(create_table):
+    table = create_table(1, attributes=["kind"], id_type="string", id_column="key", metric="l2")
+    kinds = ["x", "y", "x"]
+    table.append({"key": ["a", "a", "b"], "vector": np.ones((3, 1)), "kind": kinds})
+    table.delete(["b"])
+    assert table.update([{"key": "a", "size": 1}, {"id": "b", "size": 2}]).row_count == 2
+    assert table.delete(filter="kind = 'x'", dry_run=True).row_count == 1
+    first = table.delete(filter="kind = 'x'", idempotency_key="takedown")
+    assert (first.row_count, first.filter_snapshot < first.snapshot) == (1, True)
+    table.append({"key": ["c"], "vector": np.ones((1, 1)), "kind": ["x"]})
+    assert table.delete(filter="kind = 'x'", idempotency_key="takedown") == first
+    rows = read_rows(table, ["id", "kind", "size"]).to_pydict()
+    assert rows == {"id": ["a", "c"], "kind": ["y", "x"], "size": [1, None]}
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ({}, "either rows"),
+        ({"filter": "true"}, "either rows"),
+        ({"filter": "", "values": {"title": "a"}}, "filter"),
+        ({"filter": "true", "values": {}}, "no column"),
+        ({"filter": "true", "values": {"id": 1}}, "cannot be updated"),
+        ({"rows": [{"id": 1, "vector": [1, 2, 3, 4]}]}, "cannot be updated"),
+        ({"rows": [{"title": "a"}]}, "row 0.*missing"),
+        ({"rows": [{"id": 1.5, "title": "a"}]}, "row 0.*1.5"),
+        ({"rows": [{"id": 1, "title": "a"}, {"id": 1, "title": "b"}]}, "each id once"),
+        ({"rows": [{"id": 2, "price": 1}, {"id": 1, "price": "cheap"}]}, "price"),
+    ],
+)
+def test_bad_update_changes_nothing(shop, arguments, message):
+    table, rows = shop
+    with pytest.raises(vlake.InvalidArgumentError, match=message):
+        table.update(**arguments)
+    assert table.get([1, 2], columns=["price"])["price"].equals(rows["price"].slice(0, 2))
+
+
+def test_table_that_follows_a_lake_table_refuses_row_changes(create_table, store):
+    table = create_table(4)
+    deltalake.write_deltalake(store / "followed", create_rows(range(5)))
+    table.sync(delta="followed")
+    with pytest.raises(vlake.InvalidArgumentError, match="follows"):
+        table.update([{"id": 1, "title": "a"}])
+    with pytest.raises(vlake.InvalidArgumentError, match="follows"):
+        table.delete(filter="id = 1")
+    assert table.count_rows("id > 0") == 4
+
+
+def test_commands_update_and_delete(create_table, url, tmp_path):
+    table, path = create_table(4, attributes=["price"]), tmp_path / "rows.jsonl"
+    table.append(create_rows(range(10)))
+    path.write_text('{"id": 1, "price": -1}\n{"id": 99, "price": -1}\n')
+    assert "updated 1 rows" in run_command(url, "update", table.name, str(path))
+    run_command(url, "update", table.name, "--filter", "id > 6", "--values", '{"price": -2}')
+    arguments = ["delete", table.name, "--filter", "price < 0"]
+    assert "would delete 4 rows" in run_command(url, *arguments, "--dry-run")
+    assert "deleted 4 rows" in run_command(url, *arguments)
+    for extra in [[], ["3", "--filter", "true"], ["3", "--dry-run"]]:
+        with pytest.raises(subprocess.CalledProcessError):
+            run_command(url, "delete", table.name, *extra)
+    assert table.count_rows() == 6
+
+
+def test_update_and_scan_of_more_than_the_memory_limit(tmp_path):
+    with run_node(tmp_path, "--memory-limit", "256MiB") as (node, url), vlake.connect(url) as lake:
+        table = lake.create_table("wide", 1024)
+        vectors = np.random.default_rng(0).random((2000, 1024), dtype=np.float32)
+        for start in range(0, 70_000, 2000):
+            table.append({"id": np.arange(start, start + 2000), "vector": vectors + start})
+        assert table.update(filter="true", values={"size": 1}).row_count == 70_000
+        assert sum(batch["size"].sum().as_py() for batch in table.scan(columns=["size"])) == 70_000
+        status = Path(f"/proc/{node.pid}/status").read_text()
+        assert int(status.split("VmHWM:")[1].split()[0]) < 256 << 10

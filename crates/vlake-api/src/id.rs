@@ -111,3 +111,21 @@ pub mod list {
         Ok(elements.into_iter().map(|element| element.0).collect())
     }
 }
+
+/// The same for a list that may be absent, but not null.
+pub mod optional_list {
+    use super::*;
+
+    pub fn serialize<S: Serializer>(
+        ids: &Option<Vec<RowId>>,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        list::serialize(ids.as_deref().unwrap_or_default(), serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Option<Vec<RowId>>, D::Error> {
+        list::deserialize(deserializer).map(Some)
+    }
+}

@@ -47,8 +47,8 @@ pub use vector::{Vector, VectorEncoding};
 pub use vlake_core::{IdType, Metric, RowFormat, RowId, SnapshotId};
 pub use vlake_filter::AttributeType;
 pub use write::{
-    AddFilesRequest, DeleteRequest, DeleteResponse, FlushParameters, FlushResponse,
-    WriteParameters, WriteResponse,
+    AddFilesRequest, ChangeParameters, DeleteRequest, DeleteResponse, FlushParameters,
+    FlushResponse, UpdateRequest, UpdateResponse, WriteParameters, WriteResponse,
 };
 
 /// As the only element of `columns`, it stands for all columns but the vector.
@@ -69,6 +69,7 @@ pub const MAX_CALIBRATION_VECTOR_COUNT: usize = 10_000;
 pub const MIN_RECALL_TARGET: f64 = 0.8;
 pub const MAX_RECALL_TARGET: f64 = 0.99;
 pub const MAX_DELETE_ID_COUNT: usize = 1_000_000;
+pub const MAX_UPDATE_ROW_COUNT: usize = 100_000;
 /// Of the ids of a `get`, and of the rows that have them.
 pub const MAX_GET_ROW_COUNT: usize = 10_000;
 pub const MAX_PATH_COUNT: usize = 100_000;

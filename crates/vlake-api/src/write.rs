@@ -1,11 +1,11 @@
-//! Appends, upserts, registrations and deletes.
+//! Appends, upserts, updates, registrations and deletes.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::id::Id;
 use crate::list::deserialize_truncated;
-use crate::{MAX_PATH_COUNT, RowId, is_default};
+use crate::{ColumnValues, MAX_PATH_COUNT, MAX_UPDATE_ROW_COUNT, RowId, is_default};
 
 /// The query string of an append, an upsert or a registration.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
@@ -60,9 +60,61 @@ pub struct FlushResponse {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DeleteRequest {
-    #[serde(with = "crate::id::list")]
-    #[schema(value_type = Vec<Id>)]
-    pub ids: Vec<RowId>,
+    /// At most 1,000,000. A request has either this or `filter`.
+    #[serde(default, with = "crate::id::optional_list", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<Id>>)]
+    pub ids: Option<Vec<RowId>>,
+    /// A SQL condition on the attributes and the id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub filter: Option<String>,
+}
+
+/// The query string of an update or a delete.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ChangeParameters {
+    /// Counts the selected rows and commits nothing. A delete then needs `filter`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub dry_run: bool,
+}
+
+/// Has either `rows`, or both `filter` and `values`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UpdateRequest {
+    /// At most 100,000 objects, each with an id and the new values of its rows.
+    #[serde(
+        default,
+        skip_serializing_if = "Option::is_none",
+        deserialize_with = "deserialize_rows"
+    )]
+    #[schema(value_type = Option<Vec<Object>>)]
+    pub rows: Option<Vec<ColumnValues>>,
+    /// A SQL condition on the attributes and the id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub filter: Option<String>,
+    /// The new values of the rows that match `filter`, by column. A null clears a value.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub values: Option<ColumnValues>,
+}
+
+fn deserialize_rows<'de, D: Deserializer<'de>>(
+    input: D,
+) -> Result<Option<Vec<ColumnValues>>, D::Error> {
+    deserialize_truncated::<MAX_UPDATE_ROW_COUNT, _, _>(input).map(Some)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UpdateResponse {
+    /// The first snapshot that has the new values.
+    pub snapshot: u64,
+    /// The number of live rows that were selected.
+    pub row_count: u64,
+    /// The snapshot on which `filter` was evaluated.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub filter_snapshot: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -76,4 +128,10 @@ pub struct WriteResponse {
 pub struct DeleteResponse {
     /// The first snapshot that hides the rows.
     pub snapshot: u64,
+    /// With `filter`, the number of live rows that matched.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub row_count: Option<u64>,
+    /// The snapshot on which `filter` was evaluated.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub filter_snapshot: Option<u64>,
 }

@@ -35,6 +35,7 @@ mod unit_tests;
 
 pub use catalog::{Catalog, TombstoneUsage};
 pub use commit::open_writes::WriteCall;
+pub use commit::row_lock::RowLocker;
 pub use commit::write_permit::WritePermit;
 pub use gc::GcReport;
 pub use gc::lease::FenceLease;
@@ -57,6 +58,7 @@ pub use state::operation::{IdempotencyKey, Operation, Receipt};
 pub use state::origins::RowOrigins;
 pub use state::pending::{BacklogLimits, FileSet, PendingWrite, PendingWrites, WriteRoute};
 pub use state::replacement::{CarriedDeletes, IdFilter, IdHash, RemovedFile, Replacement, hash_id};
+pub use state::row_changes::{RowChange, RowChangeSummary};
 pub use state::source::{SourceBinding, SourceChange, SourceVersion};
 pub use state::types::{
     BaseExtension, BaseRun, Build, BuildFailure, BuildOutput, DataFile, DeltaRun, FoldRound,

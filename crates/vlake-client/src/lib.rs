@@ -186,7 +186,31 @@ impl Client {
         ids: Vec<RowId>,
         idempotency_key: Option<&str>,
     ) -> Result<DeleteResponse> {
-        let request = self.create_post(table, "delete").json(&DeleteRequest { ids });
+        let request =
+            self.create_post(table, "delete").json(&DeleteRequest { ids: Some(ids), filter: None });
+        self.connection.write(request, idempotency_key).await
+    }
+
+    pub async fn delete_matching_rows(
+        &self,
+        table: &str,
+        filter: String,
+        parameters: ChangeParameters,
+        idempotency_key: Option<&str>,
+    ) -> Result<DeleteResponse> {
+        let request = self.create_post(table, "delete").query(&parameters);
+        let request = request.json(&DeleteRequest { ids: None, filter: Some(filter) });
+        self.connection.write(request, idempotency_key).await
+    }
+
+    pub async fn update_rows(
+        &self,
+        table: &str,
+        request: &UpdateRequest,
+        parameters: ChangeParameters,
+        idempotency_key: Option<&str>,
+    ) -> Result<UpdateResponse> {
+        let request = self.create_post(table, "update").query(&parameters).json(request);
         self.connection.write(request, idempotency_key).await
     }
 

@@ -52,7 +52,7 @@ use crate::evictions::Evictions;
 use crate::hints::CacheWarmer;
 use crate::index_role::{IndexRole, IndexServices};
 pub use crate::options::{MemoryPlan, NodeOptions, create_request_budget};
-pub use crate::rows::ScanPage;
+pub use crate::rows::{ChangeOptions, ScanPage};
 use crate::search::SearchCounters;
 pub use crate::tables::describe_source;
 

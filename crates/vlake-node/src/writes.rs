@@ -115,7 +115,7 @@ impl Node {
         idempotency_key: Option<String>,
     ) -> Result<DeleteResponse> {
         let response = self.write(table, Write::Delete { ids }, idempotency_key).await?;
-        Ok(DeleteResponse { snapshot: response.snapshot })
+        Ok(DeleteResponse { snapshot: response.snapshot, row_count: None, filter_snapshot: None })
     }
 
     /// Returns once the rows are visible or, with `options.is_deferred`, once they are saved.

@@ -449,16 +449,7 @@ impl Simulation {
         let index = {
             let mut history = self.world.history.lock();
             let seen_snapshot = history.newest_snapshot;
-            history.writes.push(WriteRecord {
-                write: write.clone(),
-                seen_snapshot,
-                snapshot: None,
-                visible_snapshot: None,
-                has_failed_attempt: false,
-                has_deferred_attempt: false,
-                has_bulk_attempt: false,
-                is_refused: false,
-            });
+            history.writes.push(WriteRecord::new(write.clone(), seen_snapshot));
             history.writes.len() - 1
         };
         let added_ids: Vec<i64> = write.get_added_rows().iter().map(|row| row.id).collect();

@@ -71,6 +71,22 @@ pub struct WriteRecord {
     pub is_refused: bool,
 }
 
+impl WriteRecord {
+    /// A write that has not been sent yet.
+    pub fn new(write: Arc<Write>, seen_snapshot: SnapshotId) -> Self {
+        Self {
+            write,
+            seen_snapshot,
+            snapshot: None,
+            visible_snapshot: None,
+            has_failed_attempt: false,
+            has_deferred_attempt: false,
+            has_bulk_attempt: false,
+            is_refused: false,
+        }
+    }
+}
+
 pub struct SearchRecord {
     pub machine: usize,
     pub returned_at: Duration,

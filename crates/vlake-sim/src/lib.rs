@@ -9,7 +9,7 @@
 //! | The simulated world | `simulation`, `config`, `machine`, `host`, `scheduler`, `trace` |
 //! | The time that work and transfers take | `cpu`, `bandwidth` |
 //! | Clients, and the check of their answers | `client`, `admission`, `load`, `write`, `history`, `keys`, `model` |
-//! | A random run | `random`, `workload`, `removal`, `faults`, `progress` |
+//! | A random run | `random`, `workload`, `removal`, `row_changes`, `faults`, `progress` |
 //!
 //! [`simulate`] runs any scenario, and [`run_random_scenario`] is the one that the seeds vary.
 
@@ -28,6 +28,7 @@ mod model;
 mod progress;
 mod random;
 mod removal;
+mod row_changes;
 mod scheduler;
 mod selections;
 mod simulation;
@@ -43,6 +44,7 @@ pub use faults::CrashMode;
 pub use load::LoadReport;
 pub use machine::{Machine, StoreCondition};
 pub use random::{CrashPoint, run_crash_scenario, run_random_scenario};
+pub use row_changes::{Action, Condition, RowChangeClient, run_row_change_scenario};
 pub use simulation::{Report, Simulation, TABLE, Trap, simulate};
 pub use workload::Writer;
 pub use write::{Replacement, Row, Write, encode_parquet};

@@ -6,7 +6,10 @@ use std::process::ExitCode;
 use clap::Parser;
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use vlake_sim::{Config, CrashMode, CrashPoint, Report, run_crash_scenario, run_random_scenario};
+use vlake_sim::{
+    Config, CrashMode, CrashPoint, Report, run_crash_scenario, run_random_scenario,
+    run_row_change_scenario,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -43,6 +46,9 @@ struct Arguments {
     /// Gives the query machines too little memory for two generations.
     #[arg(long)]
     small_index_memory: bool,
+    /// Runs the clients that also update rows and delete by filter.
+    #[arg(long, conflicts_with = "crash_at_every_write")]
+    row_changes: bool,
 }
 
 #[derive(Default)]
@@ -84,7 +90,9 @@ fn main() -> ExitCode {
     let totals = Mutex::new(Totals::default());
     (seed..seed + count).par_bridge().for_each(|seed| {
         if !crash_at_every_write {
-            let run = || run_random_scenario(create_config(seed));
+            let scenario =
+                if arguments.row_changes { run_row_change_scenario } else { run_random_scenario };
+            let run = || scenario(create_config(seed));
             let mut report = run();
             if check_determinism && run().digest != report.digest {
                 report.violations.insert(0, "a second run differs".to_owned());

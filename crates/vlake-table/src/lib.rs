@@ -59,7 +59,7 @@ pub use schema::{DeclaredSchema, DeclaredType};
 pub use vlake_catalog::{PartitionValue, SourceChange};
 pub use vlake_core::RowFormat;
 pub use write::{
-    AddedFile, AttributeColumns, CommitPermit, FileChange, ParquetSplitter, PurgedFile, RowCounts,
-    ValidationPeers, ValidationRequest, Write, WriteGate, WriteObserver, WriteOptions, Writer,
-    convert_rows, validate_rows,
+    AddedFile, AssignedValues, Assignment, AttributeColumns, CommitPermit, FileChange, NewValues,
+    ParquetSplitter, PurgedFile, RowCounts, StagedCopy, ValidationPeers, ValidationRequest, Write,
+    WriteGate, WriteObserver, WriteOptions, Writer, convert_rows, parse_new_values, validate_rows,
 };

@@ -11,11 +11,13 @@ from vlake._sync import SourceStatus, SyncResult
 class WriteResult:
     """A write is visible in `snapshot` and in every later one.
 
-    `row_count` rows were added. It is None after `delete` and `flush`, which count no rows.
+    `row_count` rows were added, updated or deleted. It is None after `flush` and a delete by id,
+    which count no rows. A filter was evaluated on `filter_snapshot`.
     """
 
     snapshot: int
     row_count: int | None = None
+    filter_snapshot: int | None = None
 
 
 @dataclass(frozen=True)

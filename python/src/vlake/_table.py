@@ -27,7 +27,7 @@ from vlake._records import (
     parse_status,
 )
 from vlake._results import convert_results
-from vlake._rows import scan_rows
+from vlake._rows import encode_update, scan_rows
 from vlake._sync import (
     DeltaLocation,
     IcebergLocation,
@@ -252,14 +252,42 @@ class Table:
         return parse_status(self._transport.write(f"{self._path}/sync", method="DELETE"))
 
     def delete(
-        self, ids: Iterable[int] | Iterable[str], *, idempotency_key: str | None = None
+        self,
+        ids: Iterable[int] | Iterable[str] | None = None,
+        *,
+        filter: str | None = None,
+        dry_run: bool = False,
+        idempotency_key: str | None = None,
     ) -> WriteResult:
-        """Hide every row with one of `ids`, of which there may be up to 1,000,000."""
-        body = encode_json({"ids": convert_list("ids", ids)})
-        response = self._transport.write(
-            f"{self._path}/delete", body, idempotency_key=idempotency_key
-        )
-        return parse_record(WriteResult, response)
+        """Hide every row with one of up to 1,000,000 `ids`, or the rows that match `filter`.
+
+        With `filter`, the result has their `row_count`, and `dry_run` only counts them.
+        """
+        if (ids is None) == (filter is None):
+            raise InvalidArgumentError("delete takes either ids or filter")
+        request = {"filter": filter} if ids is None else {"ids": convert_list("ids", ids)}
+        return self._change_rows("delete", encode_json(request), dry_run, idempotency_key)
+
+    def update(
+        self,
+        rows: Rows | None = None,
+        *,
+        filter: str | None = None,
+        values: Mapping[str, Any] | None = None,
+        dry_run: bool = False,
+        idempotency_key: str | None = None,
+    ) -> WriteResult:
+        """Change some columns of live rows, and keep their other columns.
+
+        Each of up to 100,000 `rows` has an id and its new values, in any form that `append` takes.
+        Otherwise the rows that match `filter` get `values`. `None` clears a value.
+        """
+        body = encode_update(rows, filter, values, self._vector_column)
+        return self._change_rows("update", body, dry_run, idempotency_key)
+
+    def _change_rows(self, call: str, body: bytes, dry_run: bool, key: str | None) -> WriteResult:
+        path = f"{self._path}/{call}{'?dry_run=true' if dry_run else ''}"
+        return parse_record(WriteResult, self._transport.write(path, body, idempotency_key=key))
 
     def search(
         self,

@@ -29,7 +29,7 @@ def convert_values(values: Sequence[Any], *, is_nan_null: bool = False) -> Any:
         types <= set(_EXACT_TYPES) or issubclass(next(iter(types)), np.generic)
     ):
         return pa.array(values, from_pandas=is_nan_null)
-    values = [None if _is_missing(value, is_nan_null) else value for value in values]
+    values = [None if is_missing(value, is_nan_null) else value for value in values]
     array: Any = pa.array(values, from_pandas=is_nan_null)
     if pa.types.is_timestamp(array.type) and any(getattr(it, "nanosecond", 0) for it in values):
         array = pa.array(values, pa.timestamp("ns", array.type.tz))
@@ -60,8 +60,8 @@ def is_same_value(value: Any, converted: Any, *, may_add_keys: bool = True) -> b
     """Whether `converted`, which an Arrow array has returned, stands for `value`."""
     if isinstance(value, pa.Scalar):
         value = value.as_py()
-    if _is_missing(value, is_nan_null=True) or converted is None:
-        return _is_missing(value, is_nan_null=True) and _is_missing(converted, is_nan_null=True)
+    if is_missing(value, is_nan_null=True) or converted is None:
+        return is_missing(value, is_nan_null=True) and is_missing(converted, is_nan_null=True)
     if isinstance(converted, dict):
         if not isinstance(value, Mapping) or not value.keys() <= converted.keys():
             return False
@@ -87,7 +87,7 @@ def find_imported_module(name: str) -> ModuleType | None:
     return None if sys.modules.get(name) is None else __import__(name)
 
 
-def _is_missing(value: Any, is_nan_null: bool) -> bool:
+def is_missing(value: Any, is_nan_null: bool) -> bool:
     pandas = find_imported_module("pandas")
     if value is None or (pandas is not None and (value is pandas.NaT or value is pandas.NA)):
         return True

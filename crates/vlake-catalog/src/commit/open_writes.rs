@@ -112,7 +112,9 @@ pub(crate) fn register_service(cluster: &Cluster, catalog: &Catalog) {
 
 /// Whether a later write would come before `write`, or before its new rows if it is a replacement.
 fn is_ordered_by_visibility(write: &PendingWrite, state: &State) -> bool {
-    !write.is_acknowledged || state.new_rows.has_pending_rows(write.file_ids.clone())
+    !write.is_acknowledged
+        || write.replacement.as_ref().is_some_and(|replacement| replacement.row_change.is_some())
+        || state.new_rows.has_pending_rows(write.file_ids.clone())
 }
 
 impl Table {

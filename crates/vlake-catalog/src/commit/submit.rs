@@ -222,6 +222,27 @@ impl Table {
         Ok(Some(found.unwrap_or(receipt)))
     }
 
+    /// The summary of the update or the delete by filter that `key` has committed with `receipt`.
+    pub async fn read_row_change_summary(
+        &self,
+        seen: &Snapshot,
+        key: &IdempotencyKey,
+        receipt: Receipt,
+    ) -> Result<crate::RowChangeSummary> {
+        let key = CommitKey { key: Key::for_row_change(CommitKey::from(key).key), content_hash: 0 };
+        let search = async {
+            if self.inner.head.get_id() < receipt.snapshot {
+                self.refresh_head().await?;
+            }
+            let (_, record) = self.search_head(seen, &key, &[], receipt.snapshot - 1).await?;
+            record.ok_or_else(|| Error::internal("its key has no summary"))
+        };
+        // The write is saved, so no failure may look like a refusal.
+        let explain =
+            |error| Error::unavailable("cannot read the outcome of a commit").with_source(error);
+        search.await.map(crate::RowChangeSummary::decode).map_err(explain)
+    }
+
     /// Whether the write of `receipt` was acknowledged with its commit, while it was pending.
     pub async fn is_acknowledged_early(&self, seen: &Snapshot, receipt: Receipt) -> Result<bool> {
         let key =

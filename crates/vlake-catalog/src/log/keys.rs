@@ -45,6 +45,11 @@ impl Key {
         Self(xxh3_128_with_seed(&file_id.to_le_bytes(), 7).to_be_bytes())
     }
 
+    /// Its record has the summary of the update or the delete by filter that was committed with `key`.
+    pub fn for_row_change(key: Self) -> Self {
+        Self(xxh3_128_with_seed(&key.0, 20).to_be_bytes())
+    }
+
     /// It has a record if the write was acknowledged with its commit, before it was visible.
     pub fn for_acknowledged_write(first_file_id: FileId) -> Self {
         Self(xxh3_128_with_seed(&first_file_id.to_le_bytes(), 3).to_be_bytes())

@@ -39,6 +39,9 @@ pub(crate) fn apply(state: &State, command: &Command) -> Result<(State, Receipt)
         Change::Operation(operation) => {
             next.last_operation_snapshot = state.id;
             apply_operation(&mut next, operation)?;
+            if let Operation::ReplaceFiles { replacement, .. } = operation {
+                replacement.record_commit(&mut next, command.key.key);
+            }
         }
         Change::RaiseWatermarks { watermarks, retention_seconds } => {
             let current = state.identity.settings.retention_seconds;
@@ -217,6 +220,9 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
                 "replaced_path {replaced_path:?} is not the current one, {current_path:?}"
             );
             *current = Some(classes.clone());
+        }
+        Operation::LockRows { owner, timeout_ms, expired_snapshot } => {
+            state.lock_rows(*owner, *timeout_ms, *expired_snapshot)?;
         }
         Operation::RequestRebuild => state.is_rebuild_requested = true,
         Operation::RequestPurge => state.request_purge(),

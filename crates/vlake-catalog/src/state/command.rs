@@ -108,6 +108,7 @@ impl Command {
                 | Operation::ReplaceFiles { .. }
                 | Operation::ChangeLoad(_)
                 | Operation::RequestPurge
+                | Operation::LockRows { .. }
                 | Operation::ResolveTombstones { .. }
                 | Operation::ReleaseWrite { .. }
                 | Operation::RecordBuildFailure { .. }

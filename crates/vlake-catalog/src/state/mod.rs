@@ -17,6 +17,7 @@ pub(crate) mod pending;
 pub(crate) mod purges;
 pub(crate) mod removals;
 pub(crate) mod replacement;
+pub(crate) mod row_changes;
 pub(crate) mod source;
 pub(crate) mod tombstones;
 pub(crate) mod types;
@@ -108,6 +109,11 @@ pub(crate) struct State {
     pub pending: PendingWrites,
     pub removals: Removals,
     pub new_rows: NewRows,
+    #[serde(default)]
+    pub row_lock: Option<row_changes::RowLock>,
+    /// The last snapshot in which an update or a delete by filter took effect.
+    #[serde(default)]
+    pub last_row_change_snapshot: SnapshotId,
     pub source: Option<Arc<SourceVersion>>,
     /// The last entry of format version 3 that committed a write, or made one visible.
     pub last_write_snapshot: SnapshotId,
@@ -174,6 +180,8 @@ impl State {
             pending: PendingWrites::default(),
             removals: Removals::default(),
             new_rows: NewRows::default(),
+            row_lock: None,
+            last_row_change_snapshot: 0,
             source: None,
             last_write_snapshot: 0,
             last_detach_snapshot: 0,

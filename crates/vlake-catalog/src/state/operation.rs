@@ -163,6 +163,10 @@ pub enum Operation {
     /// Records, for each file id, a `version_tag` under which the file's object has passed all checksums.
     /// It replaces the tag that an earlier such operation recorded, and changes no row.
     UpdateFileTags { tags: Vec<(FileId, u64)> },
+
+    /// Takes the lock on updates and deletes by filter. Another owner's lock must be the one that
+    /// `expired_snapshot` has taken.
+    LockRows { owner: u64, timeout_ms: u32, expired_snapshot: Option<SnapshotId> },
 }
 
 impl Operation {
@@ -192,7 +196,12 @@ impl Operation {
             Self::AbandonBuild { .. } => "abandon_build",
             Self::RecordBuildFailure { .. } => "record_build_failure",
             Self::PublishGeneration { .. } => "publish_generation",
-            Self::ReplaceFiles { .. } => "replace_files",
+            Self::ReplaceFiles { replacement, .. } => match replacement.row_change {
+                Some(crate::RowChange::Delete) => "delete",
+                Some(crate::RowChange::Update) => "update",
+                None => "replace_files",
+            },
+            Self::LockRows { .. } => "lock_rows",
             Self::RequestPurge => "request_purge",
             Self::ResolveTombstones { .. } => "resolve_tombstones",
             Self::ReplaceColumns { .. } => "replace_columns",

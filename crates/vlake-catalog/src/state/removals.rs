@@ -63,6 +63,11 @@ impl Removals {
         self.rows.get(&file_id).is_some_and(|(last_snapshot, _)| *last_snapshot > snapshot)
     }
 
+    /// Whether one of `rows` is deleted by position, and not retired.
+    pub fn has_any_row(&self, file_id: FileId, rows: &RoaringBitmap) -> bool {
+        self.rows.get(&file_id).is_some_and(|(_, deleted_rows)| !deleted_rows.is_disjoint(rows))
+    }
+
     /// Adds the rows of `file_ids` that are not retired to `vectors`.
     pub fn add_rows_to(&self, vectors: &mut DeletionVectors, file_ids: Range<FileId>) {
         for (file_id, (_, rows)) in self.rows.range(file_ids) {

@@ -32,6 +32,12 @@ pub struct Replacement {
     pub source: Option<SourceChange>,
     /// Summaries that replace the table's. Each must hold for the added files and for those that stay.
     pub replaced_columns: Vec<Column>,
+    /// Makes `deleted_rows` the selected rows of an update or of a delete by filter.
+    #[serde(default)]
+    pub row_change: Option<crate::RowChange>,
+    /// The commit releases this owner's lock on row changes.
+    #[serde(default)]
+    pub lock_owner: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -117,7 +123,12 @@ impl Replacement {
             None => check_no_source(state)?,
             Some(change) => change.check(state)?,
         }
-        let pending: Vec<_> = state.pending.iterate_replacements().collect();
+        let mut pending: Vec<_> = state.pending.iterate_replacements().collect();
+        if self.row_change.is_some() {
+            self.check_row_change(state)?;
+            // It conflicts only with those that change its own rows.
+            pending.clear();
+        }
         for file_id in self.iterate_changed_files() {
             require!(state.is_file_visible(file_id), "file_id {file_id} is not in the table");
             let is_claimed = pending.iter().any(|other| other.changes_file(file_id));
@@ -160,11 +171,12 @@ impl Replacement {
 
     /// Adds a tombstone for the added files, which are the table's last ones.
     pub(crate) fn carry_deletes(&self, state: &mut State, first_file_id: FileId) {
-        let (Some(carried), Some(file)) = (&self.carried_deletes, self.removed_files.first())
+        let (Some(carried), Some(file_id)) =
+            (&self.carried_deletes, self.iterate_changed_files().next())
         else {
             return;
         };
-        let later_ids = state.tombstones.iterate_ids_after(carried.checked_snapshot, file.id);
+        let later_ids = state.tombstones.iterate_ids_after(carried.checked_snapshot, file_id);
         let ids: Arc<[RowId]> = carried.ids.iter().chain(later_ids).cloned().collect();
         if !ids.is_empty() && first_file_id < state.next_file_id {
             state.tombstones.push(TombstoneBatch {
@@ -183,6 +195,9 @@ impl Replacement {
             | state.removals.add_files(state.id, &self.removed_files)
         {
             state.last_delete_snapshot = state.id;
+        }
+        if self.row_change.is_some() && !self.deleted_rows.is_empty() {
+            state.last_row_change_snapshot = state.id;
         }
         state.row_count -= self.count_removed_rows();
         for column in &self.replaced_columns {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use roaring::RoaringBitmap;
-use vlake_catalog::{DataFile, RowPosition, Snapshot};
-use vlake_core::{Deadline, FileId, Priority, Result, SnapshotId};
+use vlake_catalog::{DataFile, DeletionVectors, FileSet, RowPosition, Snapshot};
+use vlake_core::{Deadline, Error, ErrorKind, FileId, Priority, Result, SnapshotId};
 use vlake_filter::{Attribute, Predicate};
 use vlake_table::{Reader, RowFilter};
 
@@ -19,6 +19,9 @@ use crate::search::{FILTER_EXPANSION_FACTOR, MAX_MEMORY_WAIT};
 const FILE_PAGE_SIZE: usize = 256;
 /// A piece is shorter where the text of its ids and attributes would exceed this.
 const PIECE_TEXT_SIZE_BYTES: usize = 4 << 20;
+
+/// Of the bitmaps of one commit. A smaller node allows a sixteenth of its memory for writes.
+const MAX_SELECTION_SIZE_BYTES: usize = 64 << 20;
 
 /// How a pass divides the files into pieces, and how many it reads at once.
 #[derive(Clone, Copy)]
@@ -37,6 +40,12 @@ pub(super) struct SelectedPiece {
     pub rows: RoaringBitmap,
 }
 
+/// All selected rows of one snapshot.
+pub(super) struct Selection {
+    selector: RowSelector,
+    pub rows: DeletionVectors,
+}
+
 struct OpenedFile {
     id: FileId,
     record: DataFile,
@@ -44,12 +53,17 @@ struct OpenedFile {
     deleted_rows: RoaringBitmap,
 }
 
+#[derive(Clone)]
 pub(super) struct RowSelector {
     node: Node,
     snapshot: Snapshot,
     filter: Option<Arc<Predicate>>,
     /// Those that `filter` names.
     attributes: Vec<Attribute>,
+    /// Whether a tombstone may hide a row that the deletion vectors lack.
+    has_tombstones: bool,
+    /// The only rows to consider, if they are known to match the filter.
+    candidate_rows: Option<Arc<DeletionVectors>>,
 }
 
 impl RowSelector {
@@ -75,7 +89,74 @@ impl RowSelector {
         let ids = filter.as_deref().map(Predicate::list_attribute_ids).unwrap_or_default();
         let attributes = snapshot.get_attributes().iter().filter(|it| ids.contains(&it.id));
         let attributes = attributes.cloned().collect();
-        Ok(Self { node: node.clone(), snapshot: snapshot.clone(), filter, attributes })
+        let (node, has_tombstones) = (node.clone(), snapshot.get_tombstone_count() > 0);
+        Ok(Self {
+            node,
+            snapshot: snapshot.clone(),
+            filter,
+            attributes,
+            has_tombstones,
+            candidate_rows: None,
+        })
+    }
+
+    /// A file's rows never change, so of the files of an `earlier` selection it needs only the later deletes.
+    pub async fn select_all_rows(self, earlier: Option<&Selection>) -> Result<Selection> {
+        let is_reusable = |it: &&Selection| {
+            it.selector.filter == self.filter && it.selector.attributes == self.attributes
+        };
+        let (mut rows, mut known_files) = (DeletionVectors::new(), FileSet::default());
+        if let Some(Selection { selector, rows: earlier_rows }) = earlier.filter(is_reusable) {
+            let known = &selector.snapshot;
+            known_files =
+                known.list_visible_ranges(0..known.get_next_file_id()).into_iter().collect();
+            let file_ids = earlier_rows.keys().filter(|id| self.snapshot.is_file_visible(**id));
+            let has_tombstones = (file_ids.clone().next())
+                .is_some_and(|id| !self.snapshot.list_deleted_ids(known.get_id(), *id).is_empty());
+            let file_ids = FileSet::from_iter(file_ids.map(|id| *id..id + 1));
+            let candidate_rows = Some(Arc::new(earlier_rows.clone()));
+            let selector = Self {
+                filter: None,
+                attributes: Vec::new(),
+                has_tombstones,
+                candidate_rows,
+                ..self.clone()
+            };
+            selector.collect_rows(file_ids.iterate_ranges().collect(), &mut rows).await?;
+        }
+        let new_files = known_files.list_gaps(0..self.snapshot.get_next_file_id());
+        let new_files =
+            new_files.flat_map(|file_ids| self.snapshot.list_visible_ranges(file_ids)).collect();
+        self.collect_rows(new_files, &mut rows).await?;
+        Ok(Selection { selector: self, rows })
+    }
+
+    async fn collect_rows(
+        &self,
+        file_ids: Vec<Range<FileId>>,
+        rows: &mut DeletionVectors,
+    ) -> Result<()> {
+        let capacity_bytes = self.node.shared.write_budget.get_capacity_bytes();
+        let max_size_bytes = MAX_SELECTION_SIZE_BYTES.min(capacity_bytes / 16);
+        let mut size_bytes: usize = rows.values().map(RoaringBitmap::serialized_size).sum();
+        let mut pieces =
+            self.stream_selections(file_ids, RowPosition::default(), PassOptions::WHOLE_TABLE);
+        while let Some(SelectedPiece { end, rows: mut piece_rows }) = pieces.try_next().await? {
+            if piece_rows.is_empty() {
+                continue;
+            }
+            piece_rows.optimize();
+            size_bytes += piece_rows.serialized_size();
+            if size_bytes > max_size_bytes {
+                let message = format!(
+                    "the positions of the rows that match filter exceed the {max_size_bytes} bytes of one \
+                     commit: divide the rows with a further condition"
+                );
+                return Err(Error::new(ErrorKind::TooLarge, message));
+            }
+            *rows.entry(end.file_id).or_default() |= piece_rows;
+        }
+        Ok(())
     }
 
     /// Yields the pieces from `start` on, in order.
@@ -85,23 +166,22 @@ impl RowSelector {
         options: PassOptions,
     ) -> BoxStream<'_, Result<SelectedPiece>> {
         let file_ids = start.file_id..self.snapshot.get_next_file_id();
-        let split_file = move |file: &OpenedFile| {
-            let first_row = if file.id == start.file_id { start.row } else { 0 };
-            split_rows(file, first_row..file.record.row_count, options)
-        };
-        self.stream_selections(self.snapshot.list_visible_ranges(file_ids), options, split_file)
+        self.stream_selections(self.snapshot.list_visible_ranges(file_ids), start, options)
     }
 
-    /// Selects from the pieces that `split_file` returns for each of `file_ids`.
-    fn stream_selections<'a>(
-        &'a self,
+    fn stream_selections(
+        &self,
         file_ids: Vec<Range<FileId>>,
+        start: RowPosition,
         options: PassOptions,
-        split_file: impl Fn(&OpenedFile) -> Result<Vec<Range<u32>>> + Send + 'a,
-    ) -> BoxStream<'a, Result<SelectedPiece>> {
+    ) -> BoxStream<'_, Result<SelectedPiece>> {
         let list_pieces = move |file: Result<OpenedFile>| {
             let file = Arc::new(file?);
-            let pieces = split_file(&file)?.into_iter();
+            let OpenedFile { id, record, reader, .. } = &*file;
+            let rows = if *id == start.file_id { start.row } else { 0 }..record.row_count;
+            let pieces = reader
+                .split_rows(record, rows, options.piece_row_count, PIECE_TEXT_SIZE_BYTES)?
+                .into_iter();
             Result::<_>::Ok(stream::iter(pieces.map(move |rows| Ok((file.clone(), rows)))))
         };
         let pieces = self.stream_files(file_ids).map(list_pieces).try_flatten();
@@ -141,8 +221,10 @@ impl RowSelector {
         let mut rows = RoaringBitmap::new();
         rows.insert_range(piece.clone());
         rows -= deleted_rows;
-        let has_tombstones = self.snapshot.get_tombstone_count() > 0;
-        if rows.is_empty() || self.filter.is_none() && !has_tombstones {
+        if let Some(candidate_rows) = &self.candidate_rows {
+            rows &= &candidate_rows[id];
+        }
+        if rows.is_empty() || self.filter.is_none() && !self.has_tombstones {
             return Ok(SelectedPiece { end, rows });
         }
         let row_count = piece.len() as u32;
@@ -152,7 +234,7 @@ impl RowSelector {
         if let Some(filter) = &self.filter {
             rows &= reader.find_matching_rows(record, piece, filter.clone()).await?;
         }
-        if has_tombstones {
+        if self.has_tombstones {
             rows = reader.remove_hidden_rows(record, rows, self.create_row_filter(*id)).await?;
         }
         Ok(SelectedPiece { end, rows })
@@ -162,12 +244,4 @@ impl RowSelector {
         let snapshot = self.snapshot.clone();
         Arc::new(move |id, row| snapshot.is_hidden_by_tombstone(id, file_id, row))
     }
-}
-
-fn split_rows(
-    file: &OpenedFile,
-    rows: Range<u32>,
-    options: PassOptions,
-) -> Result<Vec<Range<u32>>> {
-    file.reader.split_rows(&file.record, rows, options.piece_row_count, PIECE_TEXT_SIZE_BYTES)
 }

@@ -13,6 +13,7 @@ mod kept_answer_races;
 mod overload;
 mod query_races;
 mod removal_races;
+mod row_change_races;
 mod seeds;
 mod shared_validation;
 mod support;

@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use rayon::prelude::*;
-use vlake_sim::{Config, CrashMode, CrashPoint, run_crash_scenario, run_random_scenario};
+use vlake_sim::{
+    Config, CrashMode, CrashPoint, Report, run_crash_scenario, run_random_scenario,
+    run_row_change_scenario,
+};
 
 use crate::support::{RECALL_PHASES, assert_recall, count_recall_results};
 
@@ -49,7 +52,15 @@ const REQUIRED_COUNTERS: [&str; 32] = [
 /// Runs each of `configs`, and checks its promises and the recall. Each of `required_counters` must
 /// be above zero in a run.
 fn check_random_runs(configs: impl Iterator<Item = Config>, required_counters: &[&str]) {
-    let run_config = |config: Config| (config.seed, run_random_scenario(config));
+    check_scenario_runs(run_random_scenario, configs, required_counters);
+}
+
+fn check_scenario_runs(
+    run_scenario: fn(Config) -> Report,
+    configs: impl Iterator<Item = Config>,
+    required_counters: &[&str],
+) {
+    let run_config = |config: Config| (config.seed, run_scenario(config));
     let reports: Vec<_> = Vec::from_iter(configs).into_par_iter().map(run_config).collect();
     let mut totals = BTreeMap::<String, u64>::new();
     for (seed, report) in reports {
@@ -95,6 +106,25 @@ fn promises_hold_on_machines_of_different_sizes() {
 fn promises_hold_for_swaps_without_memory_for_two_generations() {
     let configs = (3000..3040).map(|seed| Config::generate(seed).with_small_index_memory());
     check_random_runs(configs, &["vlake_query_yielded_shards_total"]);
+}
+
+#[test]
+fn promises_hold_for_updates_and_deletes_by_filter_under_random_faults() {
+    let pending_configs = (4040..4060).map(|seed| Config::generate(seed).with_small_scan_budget());
+    let required_counters = [
+        "changed_rows/delete",
+        "changed_rows/mark",
+        "changed_rows/set_column",
+        "checked_row_reads",
+        "compactions",
+        "erased_rows",
+        "vlake_released_rows_total",
+        "vlake_replanned_replacements_total",
+        "vlake_row_change_conflicts_total",
+        "vlake_row_locks_total",
+    ];
+    let configs = (4000..4040).map(Config::generate).chain(pending_configs);
+    check_scenario_runs(run_row_change_scenario, configs, &required_counters);
 }
 
 #[test]

@@ -31,8 +31,8 @@ use crate::scan::CodeBlock;
 use crate::schema::FileSchema;
 use crate::{ExactSearch, LoadedFile, Residency, Selection, merge_neighbors};
 use attributes::AttributeRead;
-pub(crate) use columns::LeafDecoder;
 pub use columns::{ColumnBudgets, ColumnRead, expand_columns};
+pub(crate) use columns::{LeafDecoder, LeafEntries, StoredRows};
 pub(crate) use file::{FetchedRange, OpenFile, Source};
 pub use stream::{EncodedBatch, RowStream, VectorBatch};
 pub use survey::SurveyBudget;
@@ -373,6 +373,10 @@ impl Reader {
             return Err(Error::corrupt(message));
         }
         self.store.put(&index.path, content).await
+    }
+
+    pub(crate) fn get_store(&self) -> &Arc<dyn Store> {
+        &self.store
     }
 
     fn open_file(&self, file: &DataFile) -> Result<Arc<OpenFile>> {

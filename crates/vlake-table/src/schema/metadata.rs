@@ -81,6 +81,33 @@ pub(crate) fn create_piece_metadata(
     Vec::from_iter(edit_arrow_schema(metadata, extend_schema))
 }
 
+/// As [`create_piece_metadata`], but each of `new_fields` replaces the column with its name, if there is one.
+/// The file has no [wide integers](has_wide_integers).
+pub(crate) fn create_update_metadata(
+    metadata: &FileMetaData,
+    new_fields: &[arrow_schema::Field],
+) -> Vec<KeyValue> {
+    let update_schema = |schema: &Schema| {
+        let mut fields = schema.fields.to_vec();
+        for field in new_fields {
+            match schema.fields.find(field.name()) {
+                Some((index, _)) => fields[index] = field.clone().into(),
+                None => fields.push(field.clone().into()),
+            }
+        }
+        Schema::new(fields.iter().map(filter_field).collect::<Fields>())
+    };
+    Vec::from_iter(edit_arrow_schema(metadata, update_schema))
+}
+
+/// Whether the file's Arrow schema has the 128-bit integers of Polars.
+pub(crate) fn has_wide_integers(metadata: &FileMetaData) -> bool {
+    let has_wide_field = |schema: arrow_ipc::Schema<'_>| {
+        flatten_fields(schema).iter().filter_map(|it| it.type_as_int()).any(|it| it.bitWidth() > 64)
+    };
+    visit_arrow_schema(metadata, has_wide_field).is_ok_and(|it| it == Some(true))
+}
+
 pub(crate) fn filter_schema(schema: &Schema) -> Schema {
     let pandas_text = schema.metadata().get(PANDAS_KEY).and_then(|it| filter_pandas_text(it));
     let metadata: HashMap<_, _> =

@@ -31,8 +31,8 @@ pub(crate) use leaf::{
     write_float, write_serialized,
 };
 pub(crate) use metadata::{
-    create_pandas_entry, create_piece_metadata, filter_metadata, filter_schema,
-    has_foreign_dictionary, has_foreign_metadata,
+    create_pandas_entry, create_piece_metadata, create_update_metadata, filter_metadata,
+    filter_schema, has_foreign_dictionary, has_foreign_metadata, has_wide_integers,
 };
 pub(crate) use temporal::{TimeUnit, format_date, format_timestamp, get_utc_zone, parse_zone};
 pub(crate) use variant::{Shredded, TypedValue};

@@ -181,7 +181,7 @@ impl JsonRows {
     }
 }
 
-fn build_column(
+pub(super) fn build_column(
     rules: &InputRules,
     name: &str,
     cells: &Cells<'_>,

@@ -31,6 +31,8 @@ mod skipped_files;
 mod skipped_row_history;
 mod source_columns;
 mod split;
+mod update;
+mod updated_file;
 mod validate;
 mod vector_chunk;
 
@@ -63,6 +65,8 @@ use prepare::{PreparedRows, PreparedWrite};
 pub use rewrite::PurgedFile;
 pub use shared_validation::{ValidationPeers, ValidationRequest};
 pub use split::ParquetSplitter;
+pub use update::{AssignedValues, Assignment, StagedCopy, parse_new_values};
+pub use updated_file::NewValues;
 
 /// A write that is fenced this often is slower than the staging grace period.
 const MAX_ATTEMPT_COUNT: usize = 5;
@@ -325,6 +329,9 @@ impl Writer {
                 return Err(Error::new(ErrorKind::TableNotFound, message));
             }
             if let PreparedWrite::Replacement(plan) = &mut prepared {
+                if plan.has_later_row_change(&head) {
+                    head = Box::pin(plan.wait_for_row_lock(table, &head)).await?;
+                }
                 if !Box::pin(self.follow_deletes(&head, plan)).await? {
                     return Err(error);
                 }

@@ -106,7 +106,7 @@ impl Writer {
         })
     }
 
-    async fn prepare_rows(
+    pub(super) async fn prepare_rows(
         &self,
         priority: Priority,
         rules: &InputRules,

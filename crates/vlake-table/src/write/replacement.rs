@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use roaring::RoaringBitmap;
 use vlake_catalog::{
     CarriedDeletes, DataFile, DeletionVectors, FileSet, IdFilter, Operation, RemovedFile,
-    Replacement, Snapshot, hash_id,
+    Replacement, RowLocker, Snapshot, Table, hash_id,
 };
 use vlake_core::{Error, FileId, Result, RowId};
 
@@ -37,6 +37,9 @@ pub(super) struct ReplacementPlan {
     pub ambiguous_hashes: Option<Vec<u64>>,
     /// Whether an added row may fill in the null vector of a skipped row.
     pub has_filled_rows: bool,
+    /// For a purge, whose `files` have the other rows of `removed_files` in order.
+    pub omitted_rows: Option<DeletionVectors>,
+    locker: Option<RowLocker>,
     repeated_comparison_count: usize,
     ambiguous_conflict_count: usize,
 }
@@ -62,6 +65,8 @@ impl ReplacementPlan {
             carried_rows: DeletionVectors::new(),
             ambiguous_hashes: None,
             has_filled_rows: false,
+            omitted_rows: None,
+            locker: None,
             repeated_comparison_count: 0,
             ambiguous_conflict_count: 0,
         }
@@ -75,6 +80,45 @@ impl ReplacementPlan {
             ids: Vec::new(),
             ambiguous_ids: IdFilter::default(),
         });
+    }
+
+    /// Whether an update or a delete by filter has taken effect since the deletes were last carried over.
+    pub fn has_later_row_change(&self, head: &Snapshot) -> bool {
+        let carried = self.replacement.carried_deletes.as_ref();
+        carried.is_some_and(|it| it.checked_snapshot < head.get_last_row_change_snapshot())
+    }
+
+    /// Returns a fresh head. Constant updates would otherwise starve the replacement.
+    pub async fn wait_for_row_lock(&mut self, table: &Table, head: &Snapshot) -> Result<Snapshot> {
+        let locker = self.locker.get_or_insert_with(|| RowLocker::new(table));
+        self.replacement.lock_owner = Some(locker.get_owner());
+        locker.prepare_retry(table, head).await
+    }
+
+    /// For a purge: deletes the copies of `rows`. Returns false for another replacement.
+    fn delete_copied_rows(&mut self, rows: &DeletionVectors) -> bool {
+        let Some(omitted_rows) = &self.omitted_rows else { return false };
+        let (mut copies, mut first_row) = ((0..).zip(&self.files).peekable(), 0);
+        let (no_rows, mut copy_start) = (RoaringBitmap::new(), 0);
+        for (file_id, file) in &self.removed_files {
+            let omitted = omitted_rows.get(file_id).unwrap_or(&no_rows);
+            for row in rows.get(file_id).unwrap_or(&no_rows) - omitted {
+                let row = first_row + u64::from(row) - omitted.rank(row);
+                while let Some((_, copy)) =
+                    copies.next_if(|(_, it)| copy_start + u64::from(it.row_count) <= row)
+                {
+                    copy_start += u64::from(copy.row_count);
+                }
+                let (index, _) = copies.peek().expect("each kept row has a copy");
+                self.replacement
+                    .deleted_added_rows
+                    .entry(*index)
+                    .or_default()
+                    .insert((row - copy_start) as u32);
+            }
+            first_row += u64::from(file.row_count) - omitted.len();
+        }
+        true
     }
 
     pub fn create_operation(&self) -> Operation {
@@ -101,7 +145,7 @@ pub(super) async fn read_deletion_vectors(
 }
 
 impl Writer {
-    /// Carries over the deletes up to `head`. Returns `false` if none of them has retired or matches
+    /// Carries over the deletes up to `head`. Returns `false` if none of them has retired, is by position or matches
     /// `ambiguous_ids`, so that a conflict has had another cause.
     pub(super) async fn follow_deletes(
         &self,
@@ -115,8 +159,11 @@ impl Writer {
                     carried.ambiguous_ids.may_contain_any(ids.iter())
                 })
             });
+        let has_row_change = plan.has_later_row_change(head);
         let is_outdated = |carried: &mut CarriedDeletes| {
-            (carried.checked_snapshot < head.get_last_retired_snapshot() || has_ambiguous_delete)
+            (carried.checked_snapshot < head.get_last_retired_snapshot()
+                || has_ambiguous_delete
+                || has_row_change)
                 && plan.removed_files.keys().all(|file_id| head.is_file_visible(*file_id))
         };
         let Some(mut carried) = plan.replacement.carried_deletes.take_if(is_outdated) else {
@@ -128,10 +175,13 @@ impl Writer {
         }
         let mut reads = Vec::new();
         let deletion_vectors = read_deletion_vectors(head, &plan.removed_files).await?;
-        for (&file_id, rows) in &deletion_vectors {
+        let (are_copies_deleted, mut has_new_rows) =
+            (plan.delete_copied_rows(&deletion_vectors), false);
+        for (&file_id, rows) in deletion_vectors.iter().filter(|_| !are_copies_deleted) {
             let carried_rows = plan.carried_rows.entry(file_id).or_default();
             let new_rows = rows - &*carried_rows;
             *carried_rows |= rows;
+            has_new_rows |= !new_rows.is_empty();
             reads.push(self.read_ids(head, &plan.removed_files[&file_id], new_rows));
         }
         carried
@@ -147,7 +197,11 @@ impl Writer {
         // No deletion vector records the delete of a skipped row.
         let may_lack_deletes =
             plan.has_filled_rows && carried.checked_snapshot < head.get_last_retired_snapshot();
-        if carried.ambiguous_ids.may_contain_any(carried.ids.iter().filter(may_be_ambiguous))
+        // A filter selects rows, so its deletes can be carried over by id only if no id has several.
+        let has_shared_ids =
+            plan.files.iter().flat_map(|file| &file.origins).any(|it| !it.exceptions.is_empty());
+        if has_row_change && has_new_rows && has_shared_ids
+            || carried.ambiguous_ids.may_contain_any(carried.ids.iter().filter(may_be_ambiguous))
             || may_lack_deletes
         {
             plan.repeated_comparison_count += 1;
@@ -194,7 +248,7 @@ impl Writer {
 
 fn create_contention_error() -> Error {
     Error::unavailable(
-        "a file of remove is lost, and deletes or upserts that may concern its rows keep \
+        "a file of remove is lost or has repeated ids, and writes that may concern its rows keep \
          committing during the call: pause them, and repeat the call",
     )
 }

@@ -109,6 +109,7 @@ impl Writer {
         let (removed_files, deleted_rows): (BTreeMap<_, _>, BTreeMap<_, _>) =
             files.into_iter().map(|it| ((it.id, it.record), (it.id, it.deleted_rows))).unzip();
         let mut plan = ReplacementPlan::new(copies, false, removed_files, Replacement::default());
+        plan.omitted_rows = Some(deleted_rows.clone());
         plan.set_checked_snapshot(head, deleted_rows);
         let (operation, prepared) =
             (plan.create_operation(), PreparedWrite::Replacement(Box::new(plan)));

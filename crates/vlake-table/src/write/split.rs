@@ -272,7 +272,7 @@ fn extend_schema(metadata: &FileMetaData, added: &Schema) -> ParquetResult<Schem
 
 /// The crate cannot write a logical type that it does not know. Readers take such a column for its
 /// physical type in any case.
-fn remove_unknown_types(field: &TypePtr) -> ParquetResult<TypePtr> {
+pub(super) fn remove_unknown_types(field: &TypePtr) -> ParquetResult<TypePtr> {
     let info = field.get_basic_info();
     let is_unknown = matches!(info.logical_type_ref(), Some(LogicalType::_Unknown { .. }));
     let id = info.has_id().then(|| info.id());

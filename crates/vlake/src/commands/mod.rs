@@ -21,6 +21,7 @@ mod search;
 mod status;
 mod sync;
 mod tables;
+mod update;
 
 use std::num::NonZero;
 use std::path::PathBuf;
@@ -48,7 +49,9 @@ pub enum ClientCommand {
     AddFiles(Invocation<add_files::AddFiles>),
     /// Make a table equal to the newest version of a Delta or an Iceberg table
     Sync(Invocation<sync::Sync>),
-    /// Delete rows by id, in one commit
+    /// Change columns of the rows with given ids, or of those that match a filter, in one commit
+    Update(Invocation<update::Update>),
+    /// Delete rows by id or by filter, in one commit
     Delete(Invocation<delete::Delete>),
     /// Erase the deleted rows from the data files, the index and the caches
     Purge(Invocation<purge::Purge>),
@@ -96,6 +99,7 @@ impl ClientCommand {
             Self::Loads(invocation) => invocation.run().await,
             Self::AddFiles(invocation) => invocation.run().await,
             Self::Sync(invocation) => invocation.run().await,
+            Self::Update(invocation) => invocation.run().await,
             Self::Delete(invocation) => invocation.run().await,
             Self::Purge(invocation) => invocation.run().await,
             Self::ReleaseNode(invocation) => invocation.run().await,

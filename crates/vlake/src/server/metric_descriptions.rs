@@ -58,6 +58,11 @@ pub const DESCRIPTIONS: &[(&str, &str)] = &[
     ("vlake_query_stage_microseconds_total", "Time that timed searches spent in each stage."),
     ("vlake_query_traced_searches_total", "Searches whose stages were timed."),
     ("vlake_released_rows_total", "Pending rows that became visible without an index."),
+    (
+        "vlake_row_change_conflicts_total",
+        "Attempts of updates and deletes by filter that conflicted.",
+    ),
+    ("vlake_row_locks_total", "Locks that writes took after repeated conflicts with row changes."),
     ("vlake_replanned_replacements_total", "Replacements that a retired delete made retry."),
     ("vlake_search_cache_hits_total", "Searches that waited for no store read."),
     ("vlake_search_scanned_rows_total", "Rows that searches scanned."),

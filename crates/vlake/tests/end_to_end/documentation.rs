@@ -38,6 +38,11 @@ fn filter_examples_run() {
 }
 
 #[test]
+fn row_examples_run() {
+    run_examples(include_str!("../../../../docs/rows.md"));
+}
+
+#[test]
 fn operations_examples_run() {
     run_examples(include_str!("../../../../docs/operations.md"));
 }

@@ -114,6 +114,11 @@ fn widen_float(leaf_type: LeafType, value: &[u8]) -> Option<f64> {
 }
 
 impl LeafEntries {
+    /// The text of all entries.
+    pub fn get_text(&self) -> &[u8] {
+        &self.text.values
+    }
+
     /// Yields each entry with its text.
     pub fn iterate_entries(&self) -> impl Iterator<Item = (Entry, &[u8])> {
         let mut text = &self.text.values[..];

@@ -10,6 +10,7 @@ mod extensions;
 mod leaves;
 mod memory;
 mod spans;
+mod stored_rows;
 mod variant;
 
 use std::collections::BTreeSet;
@@ -27,10 +28,12 @@ use crate::attributes::AttributeWriter;
 use crate::errors::{catch_decoder_panic, format_column_names};
 use crate::schema::{DeclaredSchema, encode_json_string};
 use decoder::FileDecoder;
+pub(crate) use entries::LeafEntries;
 use extensions::ExtensionTypes;
 pub(crate) use leaves::LeafDecoder;
 pub use memory::ColumnBudgets;
 use memory::{Account, ChargedVec};
+pub(crate) use stored_rows::StoredRows;
 
 /// Pages that are at most this far apart share a request, and so do the footer and the pages before it.
 pub(super) const MAX_GAP_BYTES: u64 = 32 << 10;

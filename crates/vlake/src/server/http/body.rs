@@ -92,7 +92,7 @@ impl CallKind {
         let call = table_and_call.and_then(|path| path.split_once('/')).map(|(_, call)| call);
         match call.filter(|_| parts.method == Method::POST) {
             Some("search" | "search-batch" | "get" | "count" | "scan") => Self::Search,
-            Some("delete") => Self::Delete,
+            Some("delete" | "update") => Self::Delete,
             Some("append" | "upsert") => Self::Rows,
             _ => Self::Other,
         }

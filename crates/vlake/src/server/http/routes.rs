@@ -86,6 +86,7 @@ async fn check_and_label_route(path: MatchedPath, request: Request, next: Next) 
     let takes_query = !route.starts_with("/v1/")
         || (call, request.method()) == ("purge", &Method::POST)
         || call == "activate"
+        || ["delete", "update"].contains(&call)
         || ["files", "snapshots", "sample", "append", "upsert", "flush", "verify"].contains(&call);
     let mut response = if !query.is_empty() && !takes_query {
         let message =

@@ -1,4 +1,4 @@
-//! The handlers of the calls that add and delete rows.
+//! The handlers of the calls that add, change and delete rows.
 
 use std::sync::Arc;
 
@@ -6,6 +6,8 @@ use axum::Json;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use vlake_api::*;
+use vlake_core::Error;
+use vlake_node::ChangeOptions;
 
 use super::Services;
 use super::extract::{EmptyBody, IdempotencyKey, JsonBody, Parameters, RowWrite, Rows, TableName};
@@ -21,6 +23,7 @@ pub fn create_router() -> OpenApiRouter<Arc<Services>> {
         .routes(routes!(flush_writes))
         .routes(routes!(sync_table, detach_source))
         .routes(routes!(delete))
+        .routes(routes!(update_rows))
 }
 
 /// Commits rows as one data file.
@@ -105,19 +108,46 @@ async fn list_files(
     Ok(Json(services.node.list_files(&table, request).await?))
 }
 
-/// Hides every earlier row with one of the ids.
+/// Hides every earlier row with one of the ids, or the rows that match a filter.
 #[utoipa::path(
-    post, path = "/v1/tables/{table}/delete", params(TablePath, KeyHeader),
+    post, path = "/v1/tables/{table}/delete", params(TablePath, KeyHeader, ChangeParameters),
     request_body = DeleteRequest,
     responses((status = 200, description = "OK", body = DeleteResponse), Errors),
 )]
 async fn delete(
     services: Context,
     TableName(table): TableName,
-    IdempotencyKey(key): IdempotencyKey,
+    IdempotencyKey(idempotency_key): IdempotencyKey,
+    Parameters(ChangeParameters { dry_run }): Parameters<ChangeParameters>,
     JsonBody(request): JsonBody<DeleteRequest>,
 ) -> ApiResult<Json<DeleteResponse>> {
-    Ok(Json(services.node.delete(&table, request.ids, key).await?))
+    let response = match (request.ids, request.filter) {
+        (Some(_), None) if dry_run => Err(Error::invalid_argument("dry_run needs filter, not ids")),
+        (Some(ids), None) => services.node.delete(&table, ids, idempotency_key).await,
+        (None, Some(filter)) => {
+            let options = ChangeOptions { idempotency_key, is_dry_run: dry_run };
+            services.node.delete_matching_rows(&table, filter, options).await
+        }
+        _ => Err(Error::invalid_argument("a delete has either ids or filter")),
+    };
+    Ok(Json(response?))
+}
+
+/// Changes some columns of the rows with given ids, or of those that match a filter.
+#[utoipa::path(
+    post, path = "/v1/tables/{table}/update", params(TablePath, KeyHeader, ChangeParameters),
+    request_body = UpdateRequest,
+    responses((status = 200, description = "OK", body = UpdateResponse), Errors),
+)]
+async fn update_rows(
+    services: Context,
+    TableName(table): TableName,
+    IdempotencyKey(idempotency_key): IdempotencyKey,
+    Parameters(ChangeParameters { dry_run }): Parameters<ChangeParameters>,
+    JsonBody(request): JsonBody<UpdateRequest>,
+) -> ApiResult<Json<UpdateResponse>> {
+    let options = ChangeOptions { idempotency_key, is_dry_run: dry_run };
+    Ok(Json(services.node.update_rows(&table, request, options).await?))
 }
 
 /// Makes the table equal to the newest version of a Delta or an Iceberg table, in one commit.

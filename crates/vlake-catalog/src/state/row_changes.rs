@@ -1,0 +1,127 @@
+//! The rules of an update and of a delete by filter. See journal/row-changes.md.
+//!
+//! Both are a [`Replacement`] that deletes the selected rows by position, and an update adds their changed
+//! copies. Tombstones that commit meanwhile are carried over to the copies, so appends, deletes by id and
+//! upserts never cause a conflict. Any other change of a selected row does, and the writer selects again on a
+//! newer snapshot. A writer that keeps losing takes the [`RowLock`].
+
+use serde::{Deserialize, Serialize};
+use vlake_core::{Error, Result, SnapshotId};
+
+use crate::log::keys::{Key, KeyRecord};
+use crate::state::State;
+use crate::state::apply::require;
+use crate::{DeletionVectors, PendingWrite, Receipt, Replacement, Snapshot};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RowChange {
+    Delete,
+    Update,
+}
+
+/// While it is held, only its owner may commit a [`RowChange`]. It affects only progress: another writer
+/// replaces it after `timeout_ms`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RowLock {
+    pub owner: u64,
+    /// The snapshot that took it.
+    pub snapshot: SnapshotId,
+    pub timeout_ms: u32,
+}
+
+/// What a repeat of a [`RowChange`] reports besides its [`Receipt`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RowChangeSummary {
+    /// The snapshot on which the rows were selected.
+    pub checked_snapshot: SnapshotId,
+    pub row_count: u64,
+}
+
+impl RowChangeSummary {
+    /// The key index has only receipts, so `first_file_id` holds the age of `checked_snapshot`.
+    fn encode(self, snapshot: SnapshotId) -> Receipt {
+        let age = (snapshot - self.checked_snapshot).try_into().unwrap_or(u32::MAX);
+        Receipt { snapshot, row_count: self.row_count, first_file_id: age }
+    }
+
+    pub(crate) fn decode(Receipt { snapshot, row_count, first_file_id: age }: Receipt) -> Self {
+        Self { checked_snapshot: snapshot - SnapshotId::from(age), row_count }
+    }
+}
+
+impl Replacement {
+    /// `None` unless it is a [`RowChange`].
+    pub fn summarize_row_change(&self) -> Option<RowChangeSummary> {
+        let carried = self.row_change.and(self.carried_deletes.as_ref())?;
+        let row_count = self.deleted_rows.values().map(|rows| rows.len()).sum();
+        Some(RowChangeSummary { checked_snapshot: carried.checked_snapshot, row_count })
+    }
+
+    fn changes_any_row(&self, rows: &DeletionVectors) -> bool {
+        self.removed_files.iter().any(|file| rows.contains_key(&file.id))
+            || (self.deleted_rows.iter())
+                .any(|(file_id, own)| rows.get(file_id).is_some_and(|rows| !rows.is_disjoint(own)))
+    }
+
+    /// The selected rows were live in `checked_snapshot`, and no later delete has retired. So the state has
+    /// each of them that was deleted by position since.
+    pub(crate) fn check_row_change(&self, state: &State) -> Result<()> {
+        require!(
+            self.summarize_row_change().is_some_and(|it| it.checked_snapshot < state.id),
+            "the change has no checked_snapshot below {}",
+            state.id
+        );
+        let is_unlocked = state.row_lock.is_none_or(|lock| Some(lock.owner) == self.lock_owner);
+        require!(is_unlocked, "another write holds the lock on row changes");
+        for (file_id, rows) in &self.deleted_rows {
+            let is_changed = state.removals.has_any_row(*file_id, rows);
+            require!(!is_changed, "another write has changed a row of file_id {file_id}");
+        }
+        let is_claimed = state.pending.iter().any(|it| it.changes_any_row(&self.deleted_rows));
+        require!(!is_claimed, "a pending write changes a selected row");
+        Ok(())
+    }
+
+    /// Runs with the commit of the command with `key`.
+    pub(crate) fn record_commit(&self, state: &mut State, key: Key) {
+        state.row_lock.take_if(|lock| Some(lock.owner) == self.lock_owner);
+        if let Some(summary) = self.summarize_row_change() {
+            let record = KeyRecord::Commit { content_hash: 0, receipt: summary.encode(state.id) };
+            state.recent_keys.insert(Key::for_row_change(key), record);
+        }
+    }
+}
+
+impl PendingWrite {
+    /// Whether it deletes one of `rows` by position, or removes its file.
+    pub fn changes_any_row(&self, rows: &DeletionVectors) -> bool {
+        self.replacement.as_ref().is_some_and(|replacement| replacement.changes_any_row(rows))
+    }
+}
+
+impl State {
+    pub(crate) fn lock_rows(
+        &mut self,
+        owner: u64,
+        timeout_ms: u32,
+        expired_snapshot: Option<SnapshotId>,
+    ) -> Result<()> {
+        let is_free =
+            |lock: RowLock| lock.owner == owner || Some(lock.snapshot) == expired_snapshot;
+        require!(self.row_lock.is_none_or(is_free), "another write holds the lock on row changes");
+        self.row_lock = Some(RowLock { owner, snapshot: self.id, timeout_ms });
+        Ok(())
+    }
+}
+
+impl Snapshot {
+    /// The last snapshot in which an update or a delete by filter took effect, or 0.
+    pub fn get_last_row_change_snapshot(&self) -> SnapshotId {
+        self.get_state().last_row_change_snapshot
+    }
+
+    /// Fails with `InvalidArgument` if the table follows a lake table.
+    pub fn check_no_source(&self) -> Result<()> {
+        crate::state::source::check_no_source(self.get_state())
+    }
+}

@@ -1,0 +1,97 @@
+//! Reads some rows of a file as the levels and the physical values of its leaves, so that a copy keeps every type.
+
+use std::sync::Arc;
+
+use parquet::file::metadata::FileMetaData;
+use vlake_core::{Compute, Error, MemoryBudget, Priority, Result};
+
+use super::memory::Account;
+use super::{ColumnBudgets, LeafDecoder, MAX_GAP_BYTES};
+use crate::attributes::list_constants;
+use crate::errors::catch_decoder_panic;
+use crate::inspect::{FOOTER_EXPANSION_FACTOR, decode_footer};
+use crate::read::OpenFile;
+use crate::schema::{FileSchema, Leaf, LeafType, has_wide_integers};
+
+const MAX_FETCH_SIZE_BYTES: usize = 4 << 20;
+
+pub(crate) struct StoredRows {
+    pub metadata: FileMetaData,
+    /// Has the leaves of all columns but the omitted ones.
+    pub decoder: LeafDecoder,
+    /// The columns that the file has without storing them: partitions and range indexes.
+    pub implicit_columns: Vec<String>,
+}
+
+impl StoredRows {
+    /// `rows` ascend. Fails with `TooLarge` if `budget` cannot hold the pages and the values.
+    pub async fn read(
+        (compute, priority): (&Compute, Priority),
+        file: &Arc<OpenFile>,
+        rows: Vec<u32>,
+        omitted_columns: Arc<[String]>,
+        budget: &MemoryBudget,
+    ) -> Result<Self> {
+        let account =
+            Account::new(ColumnBudgets { results: budget.clone(), overflow: budget.clone() });
+        let tail = file.locate_tail(MAX_GAP_BYTES);
+        let footer_size_bytes = (file.layout.footer.end - file.layout.footer.start) as usize;
+        let mut buffers = account.create_charge(
+            file.measure_request(&tail) + FOOTER_EXPANSION_FACTOR * footer_size_bytes,
+        )?;
+        let (tail, job_file, job_account) =
+            (file.fetch_range(tail).await?, file.clone(), account.clone());
+        let open = move || {
+            let footer =
+                tail.find_neighbor(&job_file.layout.footer).expect("the tail holds the footer");
+            let positions = rows.iter().map(|row| job_file.layout.positions.locate_row(*row));
+            let decoder = LeafDecoder::new(job_account, positions.collect());
+            let mut rows = Self::open(&job_file, &footer.verify()?, decoder, &omitted_columns)?;
+            rows.decoder.decode_spans(vec![tail]).map(|()| rows)
+        };
+        let add_context = |error| file.add_context(error);
+        let mut rows =
+            compute.run(priority, || catch_decoder_panic(open)).await.map_err(add_context)?;
+        while !rows.decoder.is_finished() {
+            let (ranges, size_bytes) = rows.decoder.plan_fetch(file, MAX_FETCH_SIZE_BYTES);
+            buffers.resize(size_bytes)?;
+            let fetched = file.fetch_ranges(&ranges, MAX_GAP_BYTES).await?;
+            let decode = move || rows.decoder.decode_spans(fetched).map(|()| rows);
+            rows =
+                compute.run(priority, || catch_decoder_panic(decode)).await.map_err(add_context)?;
+        }
+        Ok(rows)
+    }
+
+    fn open(
+        file: &OpenFile,
+        footer: &[u8],
+        mut decoder: LeafDecoder,
+        omitted_columns: &[String],
+    ) -> Result<Self> {
+        let metadata = decode_footer(footer)?;
+        if !file.layout.get_field_names().is_empty() || has_wide_integers(metadata.file_metadata())
+        {
+            return Err(Error::invalid_argument(
+                "an update cannot copy the rows of a file with 128-bit integers, or with columns that its \
+                 lake table has renamed: upsert those rows",
+            ));
+        }
+        let schema = FileSchema::for_committed_file(metadata.file_metadata());
+        for (_, node) in schema.columns.iter().filter(|(name, _)| !omitted_columns.contains(name)) {
+            for index in node.leaves.clone() {
+                let leaf = Leaf { leaf_type: LeafType::PlainBytes, ..schema.leaves[index] };
+                decoder.add_leaf(&file.layout, &metadata, index, leaf)?;
+            }
+        }
+        let partitions = list_constants(&file.path, file.partition_values.as_deref());
+        let indexes = schema.range_indexes.iter().map(|index| index.name.clone());
+        let mut implicit_columns =
+            Vec::from_iter(partitions.into_iter().map(|it| it.0).chain(indexes));
+        implicit_columns
+            .retain(|it| schema.find_column(it).is_none() && !omitted_columns.contains(it));
+        implicit_columns.sort();
+        implicit_columns.dedup();
+        Ok(Self { metadata: metadata.file_metadata().clone(), decoder, implicit_columns })
+    }
+}

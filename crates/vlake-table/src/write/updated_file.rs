@@ -1,0 +1,231 @@
+//! Encodes the changed copies of rows as a Parquet file. No I/O.
+//!
+//! The levels and physical values of the other columns are copied under the same schema. A new value gets the
+//! type of its column if that holds it, and otherwise the type that it would get in a JSON append.
+
+use std::sync::Arc;
+
+use arrow_array::ArrayRef;
+use arrow_schema::{Field, Schema};
+use bytes::Bytes;
+use parquet::arrow::arrow_writer::compute_leaves;
+use parquet::arrow::{ArrowSchemaConverter, ArrowWriter, parquet_to_arrow_schema};
+use parquet::basic::Type as PhysicalType;
+use parquet::data_type::{
+    BoolType, ByteArray, ByteArrayType, DataType, DoubleType, FixedLenByteArrayType, FloatType,
+    Int32Type, Int64Type, Int96, Int96Type,
+};
+use parquet::errors::Result as ParquetResult;
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor, Type};
+use vlake_catalog::{ArrowType, Snapshot};
+use vlake_core::{Error, Result};
+
+use super::json::build_column;
+use super::leaf_buffer::{RowGroupWriter, write_chunk};
+use super::parquet::create_properties;
+use super::split::remove_unknown_types;
+use super::vector_chunk::{FlatValues, encode_vector_chunk};
+use crate::InputRules;
+use crate::arrow_rows::parse_field;
+use crate::json_arrays::{JsonValues, build_json_array};
+use crate::read::{LeafEntries, StoredRows};
+use crate::schema::create_update_metadata;
+
+/// The JSON text of each new value of a row, or `None` for null.
+pub type NewValues = Arc<[Option<Box<str>>]>;
+
+/// Rows of one file.
+pub(super) struct UpdatedRows {
+    pub stored: StoredRows,
+    /// For each row, its values of the updated columns and then of the implicit ones.
+    pub values: Vec<NewValues>,
+}
+
+impl UpdatedRows {
+    pub fn has_same_schema(&self, other: &Self) -> bool {
+        let (left, right) = (&self.stored, &other.stored);
+        left.implicit_columns == right.implicit_columns
+            && left.metadata.schema().get_fields() == right.metadata.schema().get_fields()
+            && create_update_metadata(&left.metadata, &[])
+                == create_update_metadata(&right.metadata, &[])
+    }
+}
+
+/// `parts` have one schema, and at least one row. `columns` are the updated ones.
+pub(super) fn encode_updated_rows(
+    rules: &InputRules,
+    head: &Snapshot,
+    columns: &[String],
+    parts: &[UpdatedRows],
+) -> Result<Bytes> {
+    let StoredRows { metadata, implicit_columns, .. } = &parts[0].stored;
+    let stored_schema =
+        parquet_to_arrow_schema(metadata.schema_descr(), metadata.key_value_metadata());
+    let build = |(index, name): (usize, &String)| {
+        let rows = parts.iter().flat_map(|part| &part.values);
+        let values = Vec::from_iter(rows.map(|row| row[index].as_deref()));
+        let stored_field = stored_schema.as_ref().ok().and_then(|it| it.field_with_name(name).ok());
+        build_new_column(rules, head, name, stored_field, &values)
+    };
+    let (fields, arrays): (Vec<_>, Vec<_>) =
+        columns.iter().chain(implicit_columns).enumerate().map(build).unzip();
+    write_file(rules, parts, &fields, &arrays)
+        .map_err(|error| Error::internal("cannot encode the updated rows").with_source(error))
+}
+
+fn build_new_column(
+    rules: &InputRules,
+    head: &Snapshot,
+    name: &str,
+    stored_field: Option<&Field>,
+    values: &JsonValues<'_>,
+) -> (Field, ArrayRef) {
+    let table_field = match head.get_columns().get_column(name).map(|column| &column.arrow_type) {
+        Some(ArrowType::Described(text)) => {
+            serde_json::from_str(text).ok().and_then(|it| parse_field(name, &it))
+        }
+        _ => None,
+    };
+    // If the files disagree, the type of one of them may round a value that the attribute holds.
+    let stored_field =
+        stored_field.filter(|_| table_field.is_some() || head.find_attribute(name).is_none());
+    let mut fields =
+        stored_field.map(|field| field.clone().with_nullable(true)).into_iter().chain(table_field);
+    fields
+        .find_map(|field| build_json_array(&field, values).map(|array| (field, array)))
+        .unwrap_or_else(|| {
+            let cells = Vec::from_iter(
+                values.iter().enumerate().filter_map(|(row, text)| Some((row, (*text)?))),
+            );
+            build_column(rules, name, &cells, values.len())
+        })
+}
+
+fn write_file(
+    rules: &InputRules,
+    parts: &[UpdatedRows],
+    new_fields: &[Field],
+    new_arrays: &[ArrayRef],
+) -> ParquetResult<Bytes> {
+    let metadata = &parts[0].stored.metadata;
+    let new_schema = Arc::new(Schema::new(new_fields.to_vec()));
+    let new_types = ArrowSchemaConverter::new().convert(&new_schema)?;
+    let (stored_types, new_types) =
+        (metadata.schema().get_fields(), new_types.root_schema().get_fields());
+    let find_new_column = |name: &str| new_fields.iter().position(|field| field.name() == name);
+    // An updated column keeps its position.
+    let kept_types = stored_types.iter().map(|stored| match find_new_column(stored.name()) {
+        Some(index) => Ok(new_types[index].clone()),
+        None => remove_unknown_types(stored),
+    });
+    let added_types =
+        new_types.iter().filter(|new| stored_types.iter().all(|it| it.name() != new.name()));
+    let types =
+        kept_types.chain(added_types.cloned().map(Ok)).collect::<ParquetResult<Vec<_>>>()?;
+    let root =
+        Type::group_type_builder(metadata.schema().name()).with_fields(types.clone()).build()?;
+    let schema = SchemaDescriptor::new(root.into());
+    let properties = create_properties(rules, &schema);
+
+    let mut new_chunks = Vec::new();
+    for (field, array) in new_fields.iter().zip(new_arrays) {
+        let field_schema = Schema::new(vec![field.clone()]).into();
+        let writer =
+            ArrowWriter::try_new(Vec::new(), field_schema, Some(properties.clone().build()))?;
+        let writers = writer.into_serialized_writer()?.1.create_column_writers(0)?;
+        let chunks = writers.into_iter().zip(compute_leaves(field, array)?);
+        let chunks =
+            chunks.map(|(mut writer, leaf)| writer.write(&leaf).and_then(|()| writer.close()));
+        new_chunks.push(chunks.collect::<ParquetResult<Vec<_>>>()?);
+    }
+    let properties =
+        properties.set_key_value_metadata(Some(create_update_metadata(metadata, new_fields)));
+    let mut file =
+        SerializedFileWriter::new(Vec::new(), schema.root_schema_ptr(), properties.build().into())?;
+    let (mut row_group, mut next_leaf) = (file.next_row_group()?, 0);
+    let mut stored_leaves = parts[0].stored.decoder.leaves.keys();
+    for (field_index, field) in types.iter().enumerate() {
+        if let Some(index) = find_new_column(field.name()) {
+            next_leaf += new_chunks[index].len();
+            new_chunks[index]
+                .drain(..)
+                .try_for_each(|chunk| chunk.append_to_row_group(&mut row_group))?;
+        }
+        while next_leaf < schema.num_columns()
+            && schema.get_column_root_idx(next_leaf) == field_index
+        {
+            let index = stored_leaves.next().expect("each other leaf was read");
+            let leaves =
+                Vec::from_iter(parts.iter().map(|part| &part.stored.decoder.leaves[index]));
+            copy_leaf(rules, schema.column(next_leaf), &leaves, &mut row_group)?;
+            next_leaf += 1;
+        }
+    }
+    row_group.close()?;
+    Ok(file.into_inner()?.into())
+}
+
+fn copy_leaf(
+    rules: &InputRules,
+    column: ColumnDescPtr,
+    leaves: &[&LeafEntries],
+    row_group: &mut RowGroupWriter<'_>,
+) -> ParquetResult<()> {
+    let vector_value_size_bytes = match column.physical_type() {
+        _ if column.path().parts()[0] != rules.settings.vector_column
+            || column.max_rep_level() != 1 =>
+        {
+            None
+        }
+        PhysicalType::FIXED_LEN_BYTE_ARRAY => Some(column.type_length() as usize),
+        PhysicalType::FLOAT => Some(size_of::<f32>()),
+        PhysicalType::DOUBLE => Some(size_of::<f64>()),
+        _ => None,
+    };
+    // Validation has found every value in each row that is not skipped.
+    if let Some(value_size_bytes) = vector_value_size_bytes {
+        let row_size_bytes = rules.settings.dimension * value_size_bytes;
+        let flatten =
+            |leaf: &&LeafEntries| FlatValues { buffer: leaf.get_text().into(), row_size_bytes };
+        let (chunk, description) =
+            encode_vector_chunk(column, &Vec::from_iter(leaves.iter().map(flatten)), rules)?;
+        return row_group.append_column(&chunk, description);
+    }
+    let copy_bytes = |plain: &[u8]| ByteArray::from(plain.to_vec());
+    let leaf = StoredLeaf { column: &column, leaves, row_group };
+    match column.physical_type() {
+        PhysicalType::BOOLEAN => leaf.write_values::<BoolType>(|plain| plain != [0]),
+        PhysicalType::INT32 => leaf.write_values::<Int32Type>(bytemuck::pod_read_unaligned),
+        PhysicalType::INT64 => leaf.write_values::<Int64Type>(bytemuck::pod_read_unaligned),
+        PhysicalType::FLOAT => leaf.write_values::<FloatType>(bytemuck::pod_read_unaligned),
+        PhysicalType::DOUBLE => leaf.write_values::<DoubleType>(bytemuck::pod_read_unaligned),
+        PhysicalType::INT96 => leaf.write_values::<Int96Type>(|plain| {
+            Int96::from(bytemuck::pod_read_unaligned::<[u32; 3]>(plain).to_vec())
+        }),
+        PhysicalType::BYTE_ARRAY => leaf.write_values::<ByteArrayType>(copy_bytes),
+        PhysicalType::FIXED_LEN_BYTE_ARRAY => {
+            leaf.write_values::<FixedLenByteArrayType>(|plain| copy_bytes(plain).into())
+        }
+    }
+}
+
+struct StoredLeaf<'a, 'b> {
+    column: &'a ColumnDescPtr,
+    leaves: &'a [&'a LeafEntries],
+    row_group: &'a mut RowGroupWriter<'b>,
+}
+
+impl StoredLeaf<'_, '_> {
+    fn write_values<T: DataType>(self, decode: impl Fn(&[u8]) -> T::T) -> ParquetResult<()> {
+        let (mut values, mut definitions, mut repetitions) = (Vec::new(), Vec::new(), Vec::new());
+        let (max_definition, max_repetition) =
+            (self.column.max_def_level(), self.column.max_rep_level());
+        for (entry, plain) in self.leaves.iter().flat_map(|leaf| leaf.iterate_entries()) {
+            values.extend((max_definition == i16::from(entry.definition)).then(|| decode(plain)));
+            definitions.extend((max_definition > 0).then_some(i16::from(entry.definition)));
+            repetitions.extend((max_repetition > 0).then_some(i16::from(entry.repetition)));
+        }
+        write_chunk::<T>(self.row_group, &values, &definitions, &repetitions)
+    }
+}
