@@ -7,7 +7,7 @@ fn ids_keep_all_64_bits() {
     let text = r#"{"ids":[-9223372036854775808,9223372036854775807,"7"]}"#;
     let request: DeleteRequest = from_str(text).unwrap();
     let expected = [RowId::Int64(i64::MIN), RowId::Int64(i64::MAX), RowId::String("7".into())];
-    assert_eq!(request.ids.unwrap(), expected);
+    assert_eq!(request.ids.as_deref().unwrap(), expected);
     assert_eq!(serde_json::to_string(&request).unwrap(), text);
 }
 

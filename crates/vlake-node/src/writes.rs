@@ -91,6 +91,9 @@ impl Node {
                 // Another write has changed one of the files. Once it is visible, the outcome is final.
                 ErrorKind::Conflict if std::mem::take(&mut may_flush) => {
                     self.flush_writes(table).await?;
+                    // That is not so after an update, which leaves the files in the table.
+                    may_flush =
+                        handle.get_cached_head()?.get_last_row_change_snapshot() > head.get_id();
                 }
                 // The writer refuses a directory, after it has looked up the idempotency key.
                 ErrorKind::InvalidArgument if std::mem::take(&mut may_expand) => {

@@ -183,7 +183,10 @@ impl Machine {
             let record = &world.history.lock().writes[index];
             record.has_deferred_attempt && !is_deferred || record.has_bulk_attempt
         };
-        let time_limit = (!is_bulk && !awaits_index).then_some(MAX_RESPONSE_TIME);
+        let awaits_updates =
+            world.history.lock().may_change_rows && matches!(*write, Write::Replace(_));
+        let time_limit =
+            (!is_bulk && !awaits_index && !awaits_updates).then_some(MAX_RESPONSE_TIME);
         let options = WriteOptions { is_deferred, ..key.into() };
         let send = async move |node: Node| match &*write {
             Write::Append(rows) => {

@@ -42,6 +42,8 @@ pub struct History {
     pub may_defer: bool,
     /// Whether the run compacts its registered files, and purges the table.
     pub may_replace_files: bool,
+    /// Whether the run has updates and deletes by filter, for which a replacement of files may wait.
+    pub may_change_rows: bool,
     /// Whether the clients may exceed the capacity of the cluster.
     pub may_refuse: bool,
     /// When an object was damaged, or damage may still have been reported.

@@ -97,6 +97,12 @@ impl PendingWrite {
     pub fn changes_any_row(&self, rows: &DeletionVectors) -> bool {
         self.replacement.as_ref().is_some_and(|replacement| replacement.changes_any_row(rows))
     }
+
+    /// Whether it is an update of a row in one of the files that `replacement` removes.
+    pub fn updates_removed_file(&self, replacement: &Replacement) -> bool {
+        let update = self.replacement.as_ref().filter(|it| it.row_change.is_some());
+        update.is_some_and(|update| replacement.changes_any_row(&update.deleted_rows))
+    }
 }
 
 impl State {

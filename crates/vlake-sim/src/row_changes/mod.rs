@@ -66,6 +66,7 @@ pub struct RowChangeClient<'a> {
 impl<'a> RowChangeClient<'a> {
     /// Makes `mark` an attribute.
     pub async fn new(simulation: &'a Simulation) -> Self {
+        simulation.world.history.lock().may_change_rows = true;
         let request = UpdateTableRequest {
             attributes: Some(vec!["group".to_owned(), "mark".to_owned()]),
             attribute_types: [("mark".to_owned(), AttributeType::Integer)].into(),

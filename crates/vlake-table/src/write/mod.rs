@@ -329,9 +329,7 @@ impl Writer {
                 return Err(Error::new(ErrorKind::TableNotFound, message));
             }
             if let PreparedWrite::Replacement(plan) = &mut prepared {
-                if plan.has_later_row_change(&head) {
-                    head = Box::pin(plan.wait_for_row_lock(table, &head)).await?;
-                }
+                head = Box::pin(plan.wait_for_row_changes(table, head)).await?;
                 if !Box::pin(self.follow_deletes(&head, plan)).await? {
                     return Err(error);
                 }

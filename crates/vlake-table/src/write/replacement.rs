@@ -13,7 +13,7 @@ use vlake_catalog::{
     CarriedDeletes, DataFile, DeletionVectors, FileSet, IdFilter, Operation, RemovedFile,
     Replacement, RowLocker, Snapshot, Table, hash_id,
 };
-use vlake_core::{Error, FileId, Result, RowId};
+use vlake_core::{Deadline, Error, FileId, Result, RowId};
 
 use super::Writer;
 use super::file_change::MIN_CONCURRENT_FILE_COUNT;
@@ -23,6 +23,9 @@ use crate::Reader;
 const MAX_REPEATED_COMPARISON_COUNT: usize = 4;
 /// How often such a delete may cause another commit. Each one carries more ids, and so takes longer.
 const MAX_AMBIGUOUS_CONFLICT_COUNT: usize = 64;
+
+/// A small update is visible by then. The caller waits for a larger one, and starts again.
+const MAX_PENDING_UPDATE_WAIT: std::time::Duration = std::time::Duration::from_secs(3);
 
 pub(super) struct ReplacementPlan {
     pub files: Vec<DataFile>,
@@ -83,16 +86,36 @@ impl ReplacementPlan {
     }
 
     /// Whether an update or a delete by filter has taken effect since the deletes were last carried over.
-    pub fn has_later_row_change(&self, head: &Snapshot) -> bool {
+    fn has_later_row_change(&self, head: &Snapshot) -> bool {
         let carried = self.replacement.carried_deletes.as_ref();
         carried.is_some_and(|it| it.checked_snapshot < head.get_last_row_change_snapshot())
     }
 
-    /// Returns a fresh head. Constant updates would otherwise starve the replacement.
-    pub async fn wait_for_row_lock(&mut self, table: &Table, head: &Snapshot) -> Result<Snapshot> {
+    /// Follows a conflict that row changes may have caused, and keeps them from starving the replacement.
+    /// Returns `head` or a newer one.
+    pub async fn wait_for_row_changes(
+        &mut self,
+        table: &Table,
+        mut head: Snapshot,
+    ) -> Result<Snapshot> {
+        let has_pending_update = |head: &Snapshot, replacement: &Replacement| {
+            head.get_pending_writes().iter().any(|write| write.updates_removed_file(replacement))
+        };
+        if !self.has_later_row_change(&head) && !has_pending_update(&head, &self.replacement) {
+            return Ok(head);
+        }
         let locker = self.locker.get_or_insert_with(|| RowLocker::new(table));
         self.replacement.lock_owner = Some(locker.get_owner());
-        locker.prepare_retry(table, head).await
+        head = locker.prepare_retry(table, &head).await?;
+        let deadline = Deadline::expire_after(MAX_PENDING_UPDATE_WAIT);
+        while has_pending_update(&head, &self.replacement)
+            && deadline.wait_for(table.wait_for_newer_head(head.get_id())).await.is_some()
+            && let Some(newer_head) =
+                table.get_cached_head().ok().filter(|it| it.get_uuid() == head.get_uuid())
+        {
+            head = newer_head;
+        }
+        Ok(head)
     }
 
     /// For a purge: deletes the copies of `rows`. Returns false for another replacement.
