@@ -134,7 +134,9 @@ impl<'a> Context<'a> {
     /// may take longer than that.
     pub async fn reserve_wide_state(&self, cluster_count: usize) -> Reservation {
         let searches = &self.resources.wide_searches;
-        self.run_as_work(searches.reserve_state(self.priority, cluster_count)).await
+        // An urgent measurement must not wait behind the conservative searches that it will end.
+        let priority = if self.is_client_search { self.priority } else { Priority::Background };
+        self.run_as_work(searches.reserve_state(priority, cluster_count)).await
     }
 
     /// Whether the search's work runs in slices, behind that of ordinary searches. See [`super::slice_queue`].

@@ -17,6 +17,9 @@ use crate::admission::{Context, Stage};
 use crate::cache::{IndexView, TableState};
 use crate::fan_out::Peers;
 
+/// A trial has no check that opens all clusters, so it reserves the state for this times those of its first wide round.
+const TRIAL_GROWTH: usize = 4;
+
 pub(crate) enum PathChoice {
     Conservative,
     /// The calibrated path if its classes admit the query.
@@ -72,6 +75,7 @@ pub(crate) async fn search_index(
     let search = Search::with_parameters(&query, k, effort, parameters)
         .with_outlying_clusters(index.generation.outlying_clusters.clone())
         .with_row_options(options);
+    let is_trial = matches!(path, PathChoice::Trial);
     let mut search = match path {
         PathChoice::Conservative => search,
         PathChoice::Auto(path) => search.with_calibrated_path(&query, path),
@@ -107,7 +111,10 @@ pub(crate) async fn search_index(
             context
                 .expect_index_scan(cluster_row_count * (round.probes.len() * vector.len()) as u64);
             if wide_permit.is_none() {
-                wide_permit = Some(Box::pin(context.reserve_wide_state(cluster_count)).await);
+                let max_count =
+                    if is_trial { TRIAL_GROWTH * round.probes.len() } else { usize::MAX };
+                let reserve = context.reserve_wide_state(cluster_count.min(max_count));
+                wide_permit = Some(Box::pin(reserve).await);
             }
         }
         let result = match executor.execute_in_memory(context, &mut query, &round) {
