@@ -127,7 +127,18 @@ A search opened 184 clusters and scanned 54,000 rows, where the best effort need
 | Targets proportional to the rank | 64/12.4k/178 | 569/103k/1,282 | 399 | 101/44k/552 | 256/70k/1,100 | 662 |
 
 I had expected the prototype's factor of 1.4 for the checks. That was at equal effort: at equal recall they return most of their work as recall. The model omits their own arithmetic, and the clock showed up to 15% for all of
-them, which is its noise. They stay. Twelve more variations were within 6%, so the optimum is flat, and `StopParameters::CALIBRATED` differs in three values.
+them, which is its noise. They stay. Twelve more variations were within 6%, so the optimum is flat, and `StopParameters::CALIBRATED` differs in four values.
+
+**With [better cells](cell-assignment.md), the fixed costs weigh more.** The same measurement, at a recall of 0.967 and with a row in 400 in an overlay, for stored-like queries. Cells are clusters/scanned rows/further rounds/modeled µs.
+
+| Change | 2M x 64 | 12M x 64 | 373,000 real texts x 384 |
+| --- | --- | --- | --- |
+| None | 42/9,300/0.09/128 | 53/8,400/0.07/139 | 87/33,000/0.27/412 |
+| No scan of the whole nearest cluster (chosen) | 42/6,800/0.02/113 | 53/6,200/0.03/126 | 89/30,000/0.22/388 |
+| And a seed round of effort^0.4 times the cells | 43/5,700/0.07/107 | 60/5,400/0.18/126 | 90/30,000/0.23/392 |
+| And half the cells for each cluster | 52/5,500/0.03/112 | 66/4,700/0.07/128 | 112/26,000/0.21/381 |
+
+A smaller seed round saves rows, but predicts the ranks worse, so it costs as much in clusters and rounds. Cross-modal queries changed by at most 5% in all of these.
 
 | Change | Gain by itself |
 | --- | --- |
@@ -152,6 +163,9 @@ them, which is its noise. They stay. Twelve more variations were within 6%, so t
 | A wide reference for each, and a conservative search for 16 | 25 s and 18 s | Chosen. Only the 16 are linear |
 
 The miss rate falls about as effort^-1.33, so at 20 to 40 times a class's effort the reference misses under 0.1% of the neighbors that ranks can find. What ranks cannot find, the 16 conservative searches show if it is common, and the audits otherwise.
+
+A rebuild of 2M rows on saturated nodes stayed unpublished for over five minutes, in the measurement of its classes. A pending generation has fewer rows than the published one, and I had taken any lower count for a
+changed table, so each generation repeated all reference searches. The measurement now keeps them, competes with the searches after 20 s, and gives up after 90 s with doubled efforts. Before, a failure dropped all classes.
 
 Other changes: refused searches are sampled, because few complete in an overload. A measurement runs as many searches at once as a calibration does, up to 128, and the audits' budget grows with the nodes.
 

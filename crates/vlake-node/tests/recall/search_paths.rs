@@ -282,6 +282,12 @@ async fn filters_of_any_selectivity_batches_and_searches_by_id_are_learned() {
     let (recall, share) =
         (compute_recall(&truth, &responses), compute_calibrated_share(&responses));
     assert!(recall >= 0.95 && share > 0.95, "by id: recall {recall}, share {share}");
+
+    let own_vectors = rows.slice(s![..;25, ..]).to_owned();
+    let responses = search_all(&table, &own_vectors, &SearchRequest::new(Vec::new(), 1)).await;
+    let missed_count = responses.iter().filter(|it| it.results[0].distance > 1e-3).count();
+    assert!(missed_count <= 4, "{missed_count} of 4,000 rows are not found by their own vectors");
+    println!("own vectors: {missed_count} missed, share {}", compute_calibrated_share(&responses));
 }
 
 #[tokio::test(start_paused = true)]

@@ -2,15 +2,19 @@
 
 use std::time::Duration;
 
+use futures::{FutureExt, future};
 use tokio::time::sleep;
-use vlake_api::TakenPath;
+use vlake_api::{CalibrateRequest, TakenPath};
 use vlake_catalog::Operation;
 use vlake_cluster::Role;
 use vlake_core::ErrorKind;
 use vlake_node::NodeOptions;
+use vlake_storage::Fault;
 use vlake_workload::{Generator, Stream};
 
-use crate::harness::{DIMENSION, TABLE, TestCluster, TestNode, measure_index_bytes};
+use crate::harness::{
+    BASE_ROW_COUNT, DIMENSION, K, TABLE, TestCluster, TestNode, measure_index_bytes,
+};
 
 async fn count_calibrated_searches(cluster: &TestCluster, node: &TestNode) -> usize {
     let mut count = 0;
@@ -77,4 +81,27 @@ async fn classes_are_learned_through_any_node_and_survive_a_rebuild_and_their_le
     let expected = cluster.search_all(&node).await;
     assert!(cluster.compute_recall(&expected) >= 0.95);
     assert_eq!(cluster.search_all(&cluster.writer).await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn generation_keeps_the_classes_if_their_measurement_stalls() {
+    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+    let node = cluster.start_node("query", Role::Query, |_| {}).await;
+    let samples = Generator::new(7, DIMENSION).generate_rows(Stream::Query, 200..1200);
+    let vectors = samples.outer_iter().map(|query| query.to_vec().into()).collect();
+    let request = CalibrateRequest { vectors, k: K, filter: None };
+    node.node.calibrate_table(TABLE, request).await.unwrap();
+    // The samples need new references for these rows, which read the data files.
+    cluster.append_rows(BASE_ROW_COUNT..BASE_ROW_COUNT + 250).await;
+    cluster.wait_until_covered().await;
+    node.store.set_fault_hook(|request| {
+        request.path.ends_with(".parquet").then(|| Fault::Hold(future::pending().boxed()))
+    });
+    node.node.get_query_engine().clear_caches(None).await;
+    let head = cluster.rebuild_index().await;
+    assert!(head.get_generation().unwrap().compute_unmeasured_growth() > 1.05);
+
+    node.store.clear_fault_hook();
+    assert!(count_calibrated_searches(&cluster, &node).await >= 36);
+    assert!(cluster.compute_recall(&cluster.search_all(&node).await) >= 0.95);
 }

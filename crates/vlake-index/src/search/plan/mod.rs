@@ -382,7 +382,8 @@ impl<'a> Search<'a> {
             ranking,
             min_priority,
             max_shard_cell_count: max_shard_cell_count.ceil() as usize,
-            nearest_cluster: self.nearest_clusters.first().copied(),
+            nearest_cluster: (self.nearest_clusters.first().copied())
+                .filter(|_| attempt.rule.parameters.scans_nearest_cluster),
             dense_clusters: attempt.dense_clusters.clone(),
             // A filter can exclude the copies in any cell.
             skips_repeated_cells: !(self.needs_repeated_cells

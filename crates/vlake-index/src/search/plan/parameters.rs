@@ -90,6 +90,8 @@ pub struct StopParameters {
     pub(super) seed_sample_count: f32,
     /// Added to `deviation_count` in the seed round, whose few cells hold many of the results.
     pub(super) seed_deviation_count: f32,
+    /// Whether a search scans all cells of the nearest cluster, and not only those that their ranks select.
+    pub(super) scans_nearest_cluster: bool,
     /// A round after the second runs only if a target exceeds the work so far by this share.
     pub(super) min_growth: f32,
 
@@ -135,6 +137,7 @@ impl StopParameters {
     pub const CALIBRATED: Self = Self {
         cluster: LevelRule { effort_exponent: 0.7, ..Self::FITTED.cluster },
         deviation_count: ByDistribution(2.1, 1.7),
+        scans_nearest_cluster: false,
         min_growth: 1.4,
         ..Self::FITTED
     };
@@ -188,6 +191,7 @@ impl StopParameters {
         seed_cell_count: ByDistribution(96.0, 98.0),
         seed_sample_count: 32.0,
         seed_deviation_count: 0.4,
+        scans_nearest_cluster: true,
         min_growth: 0.4,
         out_of_distribution_range: (1.45, 2.6),
         out_of_distribution_base_effort: 1.3,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use vlake_catalog::{LearnedClasses, ObjectRef, Operation, Purge, Snapshot};
 use vlake_core::{Result, SnapshotId};
 use vlake_index::{
@@ -31,6 +31,10 @@ const MAX_POPULAR_QUERIES_PER_STEP: usize = 64;
 const MAX_POPULAR_QUERY_COUNT: usize = 512;
 /// Copies of a popular query get this times the effort that found all its neighbors, and at least 1.
 const COPY_EFFORT_FACTOR: f32 = 2.0;
+/// After this long, a generation is published with the curves of the last one. They count as measured on fewer rows by
+/// this factor, so that its searches have twice the effort until it is measured.
+const CARRY_TIMEOUT: Duration = Duration::from_secs(90);
+const UNMEASURED_GROWTH: f64 = 1.07;
 /// How long a learner waits for the publication of a generation on which it has measured its classes.
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -322,6 +326,7 @@ impl Learner {
 
     /// Returns the classes with the curves that their samples have on the index of `measurer`.
     async fn measure_classes_again(&self, measurer: &Measurer) -> Result<MeasuredClasses> {
+        let _measurement = measurer.learning.start_full_measurement();
         let mut current = MeasuredClasses {
             classes: self.measured.classes.clone(),
             row_count: measurer.index.generation.count_encoded_rows(),
@@ -363,7 +368,14 @@ impl Learner {
         if self.measured.classes.classes.is_empty() {
             return Ok(None);
         }
-        let carried = self.measure_classes_again(pending).await?;
+        let measurement = timeout(CARRY_TIMEOUT, self.measure_classes_again(pending)).await;
+        let carried = measurement.ok().and_then(Result::ok).unwrap_or_else(|| {
+            let table = pending.table.handle.get_name();
+            tracing::warn!(table, "query classes are measured after the publication");
+            let row_count =
+                pending.index.generation.count_encoded_rows() as f64 / UNMEASURED_GROWTH;
+            MeasuredClasses { row_count: row_count as u64, ..self.measured.clone() }
+        });
         let snapshot = &pending.view.snapshot;
         let classes =
             write_classes(pending, &carried, |kind| snapshot.create_build_path(build_id, kind))

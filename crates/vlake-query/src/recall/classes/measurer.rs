@@ -31,6 +31,8 @@ const VALIDATED_SAMPLE_COUNT: usize = 16;
 const MAX_WIDE_MISS_RATE: f64 = 0.01;
 /// The effort of the search that measures a query's features. It is near that of most calibrated searches.
 const OBSERVATION_EFFORT: f32 = 0.5;
+/// The neighbors still hold on an index with this times the rows, as on a pending generation that lacks the newest ones.
+const MIN_ROW_RATIO: f64 = 0.9;
 /// A curve ends at the second effort in a row with this recall.
 const COMPLETE_RECALL: f64 = 0.995;
 /// A bound filter takes about this many times the bytes of its text.
@@ -84,7 +86,7 @@ impl Sample {
     fn has_neighbors(&self, row_count: u64) -> bool {
         // The spare rows have shown that no nearer one is missing, so some of them must be left.
         self.truth.has_neighbors(self.k + self.count_spare_rows() / 2)
-            && (1.0..=MAX_ROW_GROWTH)
+            && (MIN_ROW_RATIO..=MAX_ROW_GROWTH)
                 .contains(&(row_count as f64 / self.reference_row_count as f64))
     }
 
@@ -117,8 +119,12 @@ pub(super) struct Measurer {
 impl Measurer {
     /// Urgent learning competes with the searches, because it is what ends their overload.
     pub fn create_context(&self) -> Context<'_> {
-        let priority =
-            if self.learning.is_urgent() { Priority::Foreground } else { Priority::Background };
+        self.create_context_for(self.learning.is_overdue())
+    }
+
+    fn create_context_for(&self, is_overdue: bool) -> Context<'_> {
+        let is_foreground = is_overdue || self.learning.is_urgent();
+        let priority = if is_foreground { Priority::Foreground } else { Priority::Background };
         Context::new(&self.searcher.resources, priority)
     }
 
@@ -158,9 +164,12 @@ impl Measurer {
             // The newest samples are validated, and begin first. Those of the audits have had their conservative search.
             let measure_sample = move |measurer: Self, index, mut sample: Sample| async move {
                 let context = measurer.create_context();
-                measurer
-                    .find_true_neighbors(&context, &mut sample, index < validated_count)
-                    .await?;
+                measurer.find_true_neighbors(&context, &mut sample, false).await?;
+                if index < validated_count {
+                    // Such a search would delay the others by seconds.
+                    let context = measurer.create_context_for(false);
+                    measurer.find_true_neighbors(&context, &mut sample, true).await?;
+                }
                 let recalls = measurer.measure_curve(&context, &mut sample).await?;
                 Ok((sample, recalls))
             };

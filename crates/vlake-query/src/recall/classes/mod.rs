@@ -11,7 +11,7 @@ mod pool;
 mod stored;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future;
@@ -53,6 +53,9 @@ const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// For this long after an urgent report, measurements have the priority of searches.
 const URGENCY_DURATION: Duration = Duration::from_secs(3);
 
+/// A measurement of all classes waits this long for idle cores, and then competes with the searches.
+const MAX_BACKGROUND_DURATION: Duration = Duration::from_secs(20);
+
 /// What a calibrating node holds for one table.
 #[derive(Default)]
 struct TableLearning {
@@ -69,12 +72,27 @@ struct Inbox {
     is_learning: bool,
     is_auditing: bool,
     urgent_until: Option<Instant>,
+    /// See [`TableLearning::start_full_measurement`].
+    overdue_at: Weak<Instant>,
     used_at: Option<Instant>,
     /// Of the learner, after its last step.
     size_bytes: usize,
 }
 
 impl TableLearning {
+    /// After [`MAX_BACKGROUND_DURATION`], all of the learner's work is overdue until the result is dropped.
+    fn start_full_measurement(&self) -> Arc<Instant> {
+        let mut inbox = self.inbox.lock();
+        let create_time = || Arc::new(Instant::now() + MAX_BACKGROUND_DURATION);
+        let overdue_at = inbox.overdue_at.upgrade().unwrap_or_else(create_time);
+        inbox.overdue_at = Arc::downgrade(&overdue_at);
+        overdue_at
+    }
+
+    fn is_overdue(&self) -> bool {
+        self.inbox.lock().overdue_at.upgrade().is_some_and(|time| *time <= Instant::now())
+    }
+
     fn is_urgent(&self) -> bool {
         self.inbox.lock().urgent_until.is_some_and(|end| Instant::now() < end)
     }
@@ -344,6 +362,8 @@ impl RecallMonitor {
     ) -> Result<Option<LearnedClasses>> {
         let (table, view) = origin.load_head(&self.searcher.cache).await?;
         let learning = self.learners.get_or_insert(&self.searcher, &view.snapshot);
+        // It includes the wait for a step of the learner.
+        let _measurement = learning.start_full_measurement();
         let (mut learner, Some(current)) = self.lock_learner(&table, &learning).await? else {
             return Ok(None);
         };
