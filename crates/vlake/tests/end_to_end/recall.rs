@@ -68,7 +68,7 @@ async fn commit_bad_effort(server: &Server) -> u64 {
 
 #[test]
 fn recall_command_equals_brute_force_on_a_bad_index_of_rows_with_a_large_norm() {
-    const ROW_COUNT: usize = 20_000;
+    const ROW_COUNT: usize = 60_000;
     let server = Server::start(&[]);
     server.create_table(32);
     let mut vectors = generate_vectors(1, ROW_COUNT + 50, 32);
