@@ -22,6 +22,11 @@ const MAX_OUTSIDE_NORM_RATIO: f32 = 0.4;
 /// The margin for the code's error covers the rest.
 const OUTSIDE_GAIN_SHARE: f32 = 0.9;
 
+/// On the calibrated path, each deviation of the bound allows for this share of the most that an outlier can gain outside
+/// the scan space. A tenth of real images are outliers, and with the full gain they are four fifths of the rows that a
+/// caption refines. See journal/outlier-bound.md.
+const OUTLIER_SHARE_PER_DEVIATION: f32 = 0.1;
+
 /// The rows of a tight cell share their error, and so do queries with a common offset. One failure of the
 /// bound can then cost a class of queries all its results, so it gets up to this many more deviations.
 const SHARED_ERROR_DEVIATION_COUNT: f32 = 1.5;
@@ -66,6 +71,8 @@ pub(crate) struct ScanErrors {
     norms: QueryNorms,
     /// The query's rarity if the bound allows for it, and otherwise 0.
     pub rarity: f32,
+    /// The least share of an outlier's greatest gain outside the scan space for which the bound allows.
+    pub min_outlier_share: f32,
     typical_outside_share: f32,
     outlier_weight: f32,
 }
@@ -98,6 +105,7 @@ impl ScanErrors {
             norm_ratio: codec.compute_norm_ratio(),
             norms,
             rarity,
+            min_outlier_share: 1.0,
             typical_outside_share: space.get_outside_share(),
             outlier_weight: MAX_OUTSIDE_NORM_RATIO * (codec.get_dimension() as f32).sqrt(),
         }
@@ -105,9 +113,9 @@ impl ScanErrors {
 
     /// `squared_distance` is the query's from the cluster's centroid.
     ///
-    /// Codes say nothing about the score outside the scan space. An outlier gets its Cauchy-Schwarz bound.
-    /// Any other row gets that times the share of the scores' variance that lies there, beyond the share
-    /// for which the row's factor allows, or times the query's rarity.
+    /// Codes say nothing about the score outside the scan space. An outlier gets its Cauchy-Schwarz bound, or
+    /// on the calibrated path a share of it. Any other row gets that bound times the share of the scores' variance that
+    /// lies there, beyond the share for which the row's factor allows, or times the query's rarity.
     #[inline(always)]
     pub fn compute_margins(&self, deviation_count: f32, squared_distance: f32) -> Margins<'_> {
         let squared_distance = self.norms.reduce_distance(squared_distance);
@@ -115,12 +123,15 @@ impl ScanErrors {
             (self.norms.outside_squared_norm.min(squared_distance), self.typical_outside_share);
         let variance = outside * share + (squared_distance - outside) * (1.0 - share);
         let excess_share = (outside * share / variance - share).max(self.rarity);
-        let outlier_margin = self.outlier_weight * outside.sqrt();
+        let outlier_share = (excess_share + OUTLIER_SHARE_PER_DEVIATION * deviation_count)
+            .max(self.min_outlier_share)
+            .min(1.0);
+        let max_gain = self.outlier_weight * outside.sqrt();
         Margins {
             errors: self,
             deviation_count,
             discounted_squared_norm: (1.0 - OUTSIDE_ERROR_WEIGHT) * outside,
-            outside_margins: [excess_share * outlier_margin, outlier_margin],
+            outside_margins: [excess_share * max_gain, outlier_share * max_gain],
         }
     }
 

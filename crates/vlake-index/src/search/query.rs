@@ -77,16 +77,18 @@ impl<'a> Query<'a> {
     /// Gives a cosine query the length `scale`; see [`super::plan`].
     pub(super) fn set_scale(&mut self, scale: f32) {
         if scale != self.scale {
-            let rarity = self.errors.rarity;
+            let ScanErrors { rarity, min_outlier_share, .. } = self.errors;
             *self = Self::with_scale(self.model, &self.vector, scale, None);
-            self.errors.rarity = rarity;
+            (self.errors.rarity, self.errors.min_outlier_share) = (rarity, min_outlier_share);
         }
     }
 
-    /// Sets the scale, and whether the scan bound allows for rows on the query's rare dimensions.
+    /// Sets the scale, and whether the scan bound allows for rare rows: those on the query's rare dimensions, and
+    /// outliers that point along the query.
     pub(super) fn configure_scan(&mut self, scale: f32, allows_for_rarity: bool) {
         self.set_scale(scale);
         self.errors.rarity = if allows_for_rarity { self.rarity } else { 0.0 };
+        self.errors.min_outlier_share = f32::from(allows_for_rarity);
     }
 
     pub(super) fn is_dot(&self) -> bool {

@@ -58,7 +58,7 @@ pub struct Round {
     pub sample_count: usize,
     /// A row's bound lies this many standard deviations above its estimate.
     pub(crate) deviation_count: f32,
-    /// Whether that bound also allows for rows on the rare dimensions of the query.
+    /// Whether that bound also allows for rows on the rare dimensions of the query, and for outliers that point along it.
     pub(crate) allows_for_rarity: bool,
     /// The keys of the best candidates of earlier rounds, best first.
     pub(crate) best_keys: Vec<f32>,
