@@ -93,8 +93,14 @@ impl CodeMatrix {
 
     #[inline]
     pub fn get_row(&self, row: usize) -> ScaledCode<'_> {
-        let code = &self.codes[row * self.dimension..][..self.dimension];
-        ScaledCode { scale: self.scales[row], code }
+        let (code, &scale) = self.locate_row(row);
+        ScaledCode { scale, code }
+    }
+
+    /// The code and the scale of `row`, of which it reads neither.
+    #[inline]
+    pub fn locate_row(&self, row: usize) -> (&[i8], &f32) {
+        (&self.codes[row * self.dimension..][..self.dimension], &self.scales[row])
     }
 
     /// Starts to load what [`Self::multiply`] reads first of `rows`.

@@ -5,8 +5,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use vlake_vector::{
-    Clustering, CodeMatrix, Match, Panels, QuantizedQuery, compute_mean, compute_squared_distance,
-    get_sort_key, prefetch, refine_kmeans, train_kmeans, vectorize,
+    Clustering, CodeMatrix, Match, Panels, QuantizedQuery, ScaledCode, compute_mean,
+    compute_squared_distance, get_sort_key, prefetch, prefetch_ends, prefetch_line, refine_kmeans,
+    train_kmeans, vectorize,
 };
 
 use super::{Level, ScanSpace, Transform};
@@ -33,7 +34,43 @@ pub(crate) struct Centroids {
     pub radii: Vec<f32>,
 }
 
+/// One of some [`Centroids`]. Creating it reads none of its values, so that a caller can prefetch them.
+#[derive(Clone, Copy)]
+pub(crate) struct Centroid<'a> {
+    code: &'a [i8],
+    scale: &'a f32,
+    half_squared_norm: &'a f32,
+}
+
+impl Centroid<'_> {
+    /// Starts to load the first line on each page of the centroid.
+    #[inline]
+    pub fn prefetch_start(&self) {
+        prefetch_ends(bytemuck::cast_slice(self.code));
+        prefetch_line(self.scale);
+        prefetch_line(self.half_squared_norm);
+    }
+
+    #[inline]
+    pub fn prefetch_code(&self) {
+        prefetch(bytemuck::cast_slice(self.code));
+    }
+
+    /// As [`Centroids::append_scores`].
+    #[inline]
+    pub fn compute_score(&self, query: &QuantizedQuery, half_squared_norm: Option<f32>) -> f32 {
+        let product = query.multiply_code(ScaledCode { scale: *self.scale, code: self.code });
+        half_squared_norm.map_or(product, |term| product - (self.half_squared_norm + term))
+    }
+}
+
 impl Centroids {
+    #[inline]
+    pub fn get_centroid(&self, index: usize) -> Centroid<'_> {
+        let (code, scale) = self.codes.locate_row(index);
+        Centroid { code, scale, half_squared_norm: &self.half_squared_norms[index] }
+    }
+
     /// `radii` refer to `centroids` before they are quantized.
     pub(super) fn new(centroids: &[f32], mut radii: Vec<f32>) -> Self {
         let dimension = centroids.len() / radii.len();

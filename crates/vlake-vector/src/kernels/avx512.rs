@@ -34,7 +34,15 @@ pub fn multiply_rows(query: &[i16], codes: &[i8], products: &mut [i32]) {
         *group = cast(reduce_rows(accumulate_rows(query, codes)));
     }
     for (product, code) in remainder.iter_mut().zip(remainder_codes.chunks_exact(query.len())) {
-        *product = _mm512_reduce_add_epi32(accumulate_rows::<1>(query, code)[0]);
+        // Two sums halve the latency of a single row.
+        let mut sums = [_mm512_setzero_si512(); 2];
+        for (values, codes) in query.as_chunks::<2>().0.iter().zip(code.as_chunks::<2>().0) {
+            for (sum, (&values, &code)) in sums.iter_mut().zip(values.iter().zip(codes)) {
+                let products = _mm512_madd_epi16(cast(values), _mm512_cvtepi8_epi16(cast(code)));
+                *sum = _mm512_add_epi32(*sum, products);
+            }
+        }
+        *product = _mm512_reduce_add_epi32(_mm512_add_epi32(sums[0], sums[1]));
     }
 }
 

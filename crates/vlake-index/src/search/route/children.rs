@@ -13,7 +13,7 @@ use vlake_vector::{
 
 use super::frontier::Frontier;
 use crate::Model;
-use crate::model::Level;
+use crate::model::{Centroid, Level};
 use crate::search::bound::ScanErrors;
 use crate::search::ranking::Ranking;
 
@@ -252,23 +252,18 @@ impl Children {
             let (nodes, first) = &families[0];
             (scored_node, Position { index: first.index + (node - nodes.start), ..*first })
         }));
-        let get_centroid = |&(_, Position { branch, index, .. }): &(u32, Position)| {
-            ((self.get_level)(scorer.model, branch), index as usize)
+        let locate_centroid = |&(_, Position { branch, index, .. }): &(u32, Position)| {
+            (self.get_level)(scorer.model, branch).centroids.get_centroid(index as usize)
         };
+        let centroids = Vec::from_iter(self.spans[start..].iter().map(locate_centroid));
         visit_with_prefetch(
-            &self.spans[start..],
-            |span| {
-                let (level, index) = get_centroid(span);
-                prefetch_line(&level.centroids.codes.get_row(index).code[0]);
-                prefetch_line(&level.centroids.half_squared_norms[index]);
-            },
-            |span| {
-                let (level, index) = get_centroid(span);
-                level.centroids.prefetch(index..index + 1);
-            },
-            |_, span| {
-                let (level, index) = get_centroid(span);
-                scorer.append_scores(level, index..index + 1, &mut self.scored.scores);
+            &centroids,
+            Centroid::prefetch_start,
+            Centroid::prefetch_code,
+            |_, centroid| {
+                let score =
+                    centroid.compute_score(scorer.quantized_query, scorer.half_squared_norm);
+                self.scored.scores.push(score);
             },
         );
     }

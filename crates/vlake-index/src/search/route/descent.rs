@@ -42,8 +42,13 @@ impl Descent {
 
     #[inline]
     pub fn get_cluster_id(&self, model: &Model, cluster_node: u32) -> ClusterId {
+        *self.locate_cluster_id(model, cluster_node)
+    }
+
+    #[inline]
+    pub fn locate_cluster_id<'a>(&self, model: &'a Model, cluster_node: u32) -> &'a ClusterId {
         let Position { branch, index, .. } = self.clusters.get_position(cluster_node);
-        model.cluster_ids[branch as usize][index as usize]
+        &model.cluster_ids[branch as usize][index as usize]
     }
 
     pub fn open_branches(&mut self, scorer: &Scorer<'_>, nodes: &[u32]) {

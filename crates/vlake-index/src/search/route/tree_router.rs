@@ -1,7 +1,7 @@
 //! Descends the centroid tree until each level has the nodes that a [`RouteTargets`] asks for.
 
 use vlake_core::OutlyingClusters;
-use vlake_vector::{QuantizedQuery, compute_dot};
+use vlake_vector::{QuantizedQuery, compute_dot, prefetch_line};
 
 use super::children::{Children, Scorer, Target};
 use super::descent::Descent;
@@ -99,7 +99,11 @@ impl TreeRouter {
         loop {
             let count = compute_count(TreeLevel::Cluster, &mut descent.clusters, ranking, &rows);
             if descent.has_all_clusters() || is_covered(count.min(max_count), scored_count) {
-                return descent.clusters.scored.find_pending(count);
+                let nodes = descent.clusters.scored.find_pending(count);
+                // The plan reads these ids next, and each is on a cache line of its own in a large model.
+                let ids = nodes.iter().map(|&node| descent.locate_cluster_id(query.model, node));
+                ids.for_each(prefetch_line);
+                return nodes;
             }
             scored_count = count.min(max_count);
             let groups =
