@@ -66,6 +66,8 @@ fn quantize<T: Copy>(vector: &[f32], scale: f32, code: &mut [T], narrow: impl Fn
 pub struct QuantizedQuery {
     values: Vec<i16>,
     scale: f32,
+    /// Of `values`.
+    squared_norm: i64,
 }
 
 impl QuantizedQuery {
@@ -76,7 +78,11 @@ impl QuantizedQuery {
         let norm_scale = (compute_dot_f64(vector, vector).sqrt() / max_norm) as f32;
         let scale = (find_max_magnitude(vector) / 32_000.0).max(norm_scale).max(f32::MIN_POSITIVE);
         quantize(vector, scale, &mut values, |value| value as i16);
-        Self { values, scale }
+        let squared_norm = vectorize(
+            #[inline(always)]
+            || values.iter().map(|&value| i64::from(i32::from(value).pow(2))).sum(),
+        );
+        Self { values, scale, squared_norm }
     }
 
     /// Each component is within about `scale / 2` of `scale * value`.
@@ -90,6 +96,23 @@ impl QuantizedQuery {
         let mut products = [0];
         self.multiply_rows(row.code, &mut products);
         products[0] as f32 * self.scale * row.scale
+    }
+
+    /// Returns the dot product with `centroid + residual`, and the squared distance from it. The products are exact
+    /// integers, so the only error is that of the query's quantization.
+    #[inline(always)]
+    pub fn compare_with_sum(&self, centroid: ScaledCode<'_>, residual: ScaledCode<'_>) -> [f64; 2] {
+        let products =
+            InstructionSet::get_active().multiply_pairs(&self.values, centroid.code, residual.code);
+        let [query_centroid, query_residual, centroid_square, centroid_residual, residual_square] =
+            products.map(f64::from);
+        let [scale, centroid, residual] =
+            [self.scale, centroid.scale, residual.scale].map(f64::from);
+        let dot = scale * (centroid * query_centroid + residual * query_residual);
+        let squared_norms = scale * scale * self.squared_norm as f64
+            + centroid * (centroid * centroid_square + 2.0 * residual * centroid_residual)
+            + residual * residual * residual_square;
+        [dot, (squared_norms - 2.0 * dot).max(0.0)]
     }
 
     /// Writes the exact integer dot product with each row of the row-major `codes`.
@@ -121,6 +144,28 @@ mod tests {
                 let decoded = f64::from(code) + f64::from(fine) / 254.0;
                 assert!((f64::from(value) / scale - decoded).abs() < 0.51 / 254.0);
             }
+        }
+    }
+
+    #[test]
+    fn comparison_with_a_sum_has_only_the_error_of_the_query() {
+        let (centroid, mut codes) = (create_vector(1.0), [[0; 128]; 2]);
+        let residual = Vec::from_iter(centroid.iter().rev().map(|value| value / 10.0));
+        let scales = [quantize_i8(&centroid, &mut codes[0]), quantize_i8(&residual, &mut codes[1])];
+        let [centroid, residual] =
+            [0, 1].map(|it| ScaledCode { scale: scales[it], code: &codes[it] });
+        let mut row = centroid.decode();
+        residual.add_to(&mut row);
+        for offset in [0.0, 0.01, 1.0] {
+            let vector = Vec::from_iter(row.iter().map(|value| value + offset));
+            let query = QuantizedQuery::new(&vector);
+            let [dot, squared_distance] = query.compare_with_sum(centroid, residual);
+            let max_error = f64::from(query.get_scale()) / 2.0 * 128f64.sqrt();
+            let row_norm = compute_dot_f64(&row, &row).sqrt();
+            assert!((dot - compute_dot_f64(&vector, &row)).abs() < max_error * row_norm);
+            assert!(
+                (squared_distance.sqrt() - f64::from(offset) * 128f64.sqrt()).abs() < max_error
+            );
         }
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use vlake_core::Metric;
-use vlake_vector::{LookupTables, compute_dot};
+use vlake_vector::{LookupTables, QuantizedQuery, compute_dot};
 
 use super::bound::{QueryNorms, ScanErrors};
 use super::round::Round;
@@ -14,6 +14,7 @@ use crate::model::DistanceScale;
 pub struct Query<'a> {
     pub(super) model: &'a Model,
     pub(super) point: Vec<f32>,
+    pub(super) quantized_point: QuantizedQuery,
     /// `None` under dot.
     pub(super) half_squared_norm: Option<f32>,
     pub(super) distance_scale: DistanceScale,
@@ -62,6 +63,7 @@ impl<'a> Query<'a> {
             model,
             half_squared_norm: (model.transform.metric != Metric::Dot)
                 .then_some(squared_norm / 2.0),
+            quantized_point: QuantizedQuery::new(&point),
             point,
             distance_scale,
             scale,

@@ -53,6 +53,21 @@ fn accumulate_rows<const N: usize>(query: &[[i16; 16]], codes: &[[i8; 16]]) -> [
 }
 
 #[target_feature(enable = "avx2")]
+pub fn multiply_pairs(query: &[i16], first: &[i8], second: &[i8]) -> [i32; 5] {
+    let mut sums = [_mm256_setzero_si256(); 5];
+    let codes = first.as_chunks::<16>().0.iter().zip(second.as_chunks::<16>().0);
+    for (&values, (&first, &second)) in query.as_chunks::<16>().0.iter().zip(codes) {
+        let (first, second) =
+            (_mm256_cvtepi8_epi16(cast(first)), _mm256_cvtepi8_epi16(cast(second)));
+        let pairs = scalar::list_pairs(cast(values), first, second);
+        for (sum, (left, right)) in sums.iter_mut().zip(pairs) {
+            *sum = _mm256_add_epi32(*sum, _mm256_madd_epi16(left, right));
+        }
+    }
+    sums.map(|sum| cast::<_, [i32; 8]>(sum).into_iter().fold(0, i32::wrapping_add))
+}
+
+#[target_feature(enable = "avx2")]
 pub fn count_greater(values: &[f32], threshold: f32) -> usize {
     scalar::count_greater(values, threshold)
 }

@@ -5,6 +5,7 @@ use std::array;
 
 use bytemuck::cast;
 
+use super::scalar::list_pairs;
 use super::{Batch, Block, iterate_blocks, split_blocks};
 use crate::ValueRange;
 use crate::panel::{Line, NearestLanes, ScoredTile};
@@ -59,6 +60,22 @@ fn accumulate_rows<const N: usize>(query: &[[i16; 32]], codes: &[[i8; 32]]) -> [
         }
     }
     sums
+}
+
+#[inline]
+#[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vnni")]
+pub fn multiply_pairs(query: &[i16], first: &[i8], second: &[i8]) -> [i32; 5] {
+    let mut sums = [_mm512_setzero_si512(); 8];
+    let codes = first.as_chunks::<32>().0.iter().zip(second.as_chunks::<32>().0);
+    for (&values, (&first, &second)) in query.as_chunks::<32>().0.iter().zip(codes) {
+        let (first, second) =
+            (_mm512_cvtepi8_epi16(cast(first)), _mm512_cvtepi8_epi16(cast(second)));
+        for (sum, (left, right)) in sums.iter_mut().zip(list_pairs(cast(values), first, second)) {
+            *sum = _mm512_dpwssd_epi32(*sum, left, right);
+        }
+    }
+    let [products @ .., _, _, _]: [i32; 8] = cast(reduce_rows(sums));
+    products
 }
 
 /// Returns the sum of the lanes of each of `sums`.

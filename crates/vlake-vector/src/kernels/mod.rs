@@ -101,6 +101,15 @@ impl InstructionSet {
         dispatch!(self, multiply_rows(query, codes, products))
     }
 
+    /// Returns the wrapping dot products of `query` with `first` and with `second`, of `first` with itself and with
+    /// `second`, and of `second` with itself.
+    #[inline(always)]
+    pub(crate) fn multiply_pairs(self, query: &[i16], first: &[i8], second: &[i8]) -> [i32; 5] {
+        assert!(query.len().is_multiple_of(DIMENSION_ALIGNMENT));
+        assert!(query.len() == first.len() && query.len() == second.len());
+        dispatch!(self, multiply_pairs(query, first, second))
+    }
+
     /// Writes the products of each row of `codes` with the 16 rows of `panel`. `sums` holds the sum
     /// of each row of `codes`. No value may be -128.
     pub(crate) fn multiply_panel(

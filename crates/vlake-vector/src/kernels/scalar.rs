@@ -17,6 +17,23 @@ pub fn multiply_rows(query: &[i16], codes: &[i8], products: &mut [i32]) {
     }
 }
 
+pub fn multiply_pairs(query: &[i16], first: &[i8], second: &[i8]) -> [i32; 5] {
+    let mut sums = [0i32; 5];
+    for ((&query, &first), &second) in query.iter().zip(first).zip(second) {
+        let pairs = list_pairs(i32::from(query), i32::from(first), i32::from(second));
+        for (sum, (left, right)) in sums.iter_mut().zip(pairs) {
+            *sum = sum.wrapping_add(left * right);
+        }
+    }
+    sums
+}
+
+/// The operands of each product of [`multiply_pairs`].
+#[inline(always)]
+pub fn list_pairs<T: Copy>(query: T, first: T, second: T) -> [(T, T); 5] {
+    [(query, first), (query, second), (first, first), (first, second), (second, second)]
+}
+
 pub fn multiply_panel(panel: &[Line], codes: &[[i8; 4]], _: &[i32], products: &mut [[i32; 16]]) {
     for (row, products) in codes.chunks_exact(panel.len()).zip(products) {
         *products = [0; 16];

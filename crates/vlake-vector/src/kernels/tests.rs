@@ -27,6 +27,20 @@ fn row_products_match_the_reference() {
 }
 
 #[test]
+fn pair_products_match_the_reference() {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(9);
+    for dimension in [64, 768, 4096] {
+        let query: Vec<i16> = (0..dimension).map(|_| rng.random_range(-32_000..=32_000)).collect();
+        let codes: Vec<i8> = (0..2 * dimension).map(|_| rng.random()).collect();
+        let (first, second) = codes.split_at(dimension);
+        let expected = REFERENCE.multiply_pairs(&query, first, second);
+        for set in InstructionSet::detect_supported() {
+            assert_eq!(set.multiply_pairs(&query, first, second), expected, "{set:?}, {dimension}");
+        }
+    }
+}
+
+#[test]
 fn comparisons_match_the_reference() {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(8);
     for length in 0..=64 {

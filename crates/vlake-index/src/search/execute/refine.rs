@@ -26,6 +26,9 @@ const EXTRA_HIT_COUNT: usize = 8;
 /// The `f32` transform of a row and a query causes the error of a code with this step, relative to the step of
 /// the centroid's 8-bit code. That is three units of rounding in the largest coordinate.
 const ROUNDING_STEP_RATIO: f32 = 3.0 * f32::EPSILON * i8::MAX as f32;
+/// A row is scored with the query's 16-bit form, which takes a third of the instructions, if its code has this times
+/// that step. The error of its score then grows by less than 1%.
+const MIN_STEP_RATIO: f32 = 8.0;
 
 /// The rows of one scan job.
 pub(crate) struct Source {
@@ -328,6 +331,11 @@ impl<'a> Refiner<'a> {
         let (query, values) = (self.query, &mut self.decoded_values);
         let (point, residual) = (&query.point, entry.residual);
         f64::from(match entry.detail {
+            Detail::None if MIN_STEP_RATIO * query.quantized_point.get_scale() < residual.scale => {
+                let [dot, squared_distance] =
+                    query.quantized_point.compare_with_sum(centroid, residual);
+                (if query.is_dot() { dot } else { -squared_distance / 2.0 }) as f32
+            }
             Detail::None if query.is_dot() => compute_decoded_dot(point, centroid, residual),
             Detail::None => -compute_decoded_squared_distance(point, centroid, residual) / 2.0,
             Detail::Vector(bytes) => {

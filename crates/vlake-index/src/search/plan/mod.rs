@@ -187,10 +187,8 @@ impl<'a> Search<'a> {
         effort: f32,
         parameters: &'a StopParameters,
     ) -> Self {
-        let (routes, effort) = (
-            Routes::Tree(TreeRouter::new(query)),
-            conservative::compute_effort(parameters, effort),
-        );
+        let (routes, effort) =
+            (Routes::Tree(TreeRouter::new()), conservative::compute_effort(parameters, effort));
         Self {
             k,
             path: SearchPath::Conservative,
@@ -293,7 +291,7 @@ impl<'a> Search<'a> {
     fn discard_attempt(&mut self, query: &mut Query<'_>, query_scale: f32) {
         query.set_scale(query_scale);
         let routes = match &mut self.attempt.routes {
-            Routes::Tree(_) => Routes::Tree(TreeRouter::new(query)),
+            Routes::Tree(_) => Routes::Tree(TreeRouter::new()),
             Routes::Matches(router) => {
                 Routes::Matches(MatchRouter::new(std::mem::take(&mut router.listing)))
             }

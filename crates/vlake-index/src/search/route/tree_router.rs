@@ -1,7 +1,7 @@
 //! Descends the centroid tree until each level has the nodes that a [`RouteTargets`] asks for.
 
 use vlake_core::OutlyingClusters;
-use vlake_vector::{QuantizedQuery, compute_dot, prefetch_line};
+use vlake_vector::{compute_dot, prefetch_line};
 
 use super::children::{Children, Scorer, Target};
 use super::descent::Descent;
@@ -16,13 +16,12 @@ use crate::{ClusterId, Model};
 const SLACK_DIVISOR: usize = 6;
 
 pub(crate) struct TreeRouter {
-    quantized_query: QuantizedQuery,
     descent: Descent,
 }
 
 impl TreeRouter {
-    pub fn new(query: &Query<'_>) -> Self {
-        Self { quantized_query: QuantizedQuery::new(&query.point), descent: Descent::new() }
+    pub fn new() -> Self {
+        Self { descent: Descent::new() }
     }
 
     /// The scored clusters.
@@ -51,7 +50,7 @@ impl TreeRouter {
         query: &Query<'_>,
         targets: &impl RouteTargets,
     ) -> Vec<u32> {
-        self.descent.start(&create_scorer(query, &self.quantized_query, targets));
+        self.descent.start(&create_scorer(query, targets));
         self.find_best_clusters(query, targets, &[], targets.count_seed_choices())
     }
 
@@ -63,8 +62,7 @@ impl TreeRouter {
         samples: &[Sample],
         max_count: usize,
     ) -> Vec<u32> {
-        let (descent, scorer) =
-            (&mut self.descent, create_scorer(query, &self.quantized_query, targets));
+        let (descent, scorer) = (&mut self.descent, create_scorer(query, targets));
         let [mut branch_rows, mut group_rows, mut rows] =
             [(); 3].map(|()| Vec::with_capacity(samples.len()));
         for &Sample { key, cluster_node, .. } in samples {
@@ -121,8 +119,7 @@ impl TreeRouter {
         outlying_clusters: &OutlyingClusters,
         threshold: f32,
     ) -> Vec<u32> {
-        let (descent, scorer) =
-            (&mut self.descent, create_scorer(query, &self.quantized_query, targets));
+        let (descent, scorer) = (&mut self.descent, create_scorer(query, targets));
         let (model, mut nodes) = (query.model, Vec::new());
         for (cluster, excess) in outlying_clusters.iter() {
             let Some(&(branch, child)) = model.locations.get(cluster as usize) else { continue };
@@ -153,12 +150,9 @@ impl TreeRouter {
     }
 }
 
-fn create_scorer<'a>(
-    query: &'a Query<'a>,
-    quantized_query: &'a QuantizedQuery,
-    targets: &impl RouteTargets,
-) -> Scorer<'a> {
+fn create_scorer<'a>(query: &'a Query<'a>, targets: &impl RouteTargets) -> Scorer<'a> {
     let deviation_count = targets.get_centroid_deviation_count();
     let Query { model, half_squared_norm, row_tables: ref tables, ref errors, .. } = *query;
+    let quantized_query = &query.quantized_point;
     Scorer { model, quantized_query, half_squared_norm, tables, errors, deviation_count }
 }
