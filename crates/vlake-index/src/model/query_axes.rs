@@ -6,13 +6,14 @@
 
 use vlake_vector::{compute_dot, compute_principal_axes, measure_axis_variances};
 
-/// The offset, and the further directions in which queries vary most.
-const MAX_AXIS_COUNT: usize = 32;
+/// The offset, and under cosine the direction in which it turns as a query is lengthened.
+const MAX_AXIS_COUNT: usize = 2;
 const MIN_QUERY_COUNT: usize = 32;
 /// Queries with a higher cosine are repetitions of one, whose direction is no axis of a class.
 const MAX_DISTINCT_COSINE: f32 = 0.97;
-/// An axis needs this squared weight.
-const MIN_SQUARED_WEIGHT: f32 = 1.1;
+/// An axis needs this times the rows' share of the variance in the queries, and this squared weight.
+const MIN_SHARE_RATIO: f32 = 5.0;
+const MIN_SQUARED_WEIGHT: f32 = 4.0;
 const MAX_SQUARED_WEIGHT: f32 = 64.0;
 /// An axis may raise the variance of the error of every other query by this share.
 const MAX_ADDED_VARIANCE: f32 = 0.06;
@@ -45,11 +46,6 @@ pub(super) fn learn_query_axes(
     let (dimension, points) = (distinct[0][0].len(), distinct.concat());
     let axes = compute_principal_axes(&points.concat(), dimension, MAX_AXIS_COUNT, seed);
     let row_variances = measure_axis_variances(residuals, &axes, dimension);
-    let query_variances = measure_axis_variances(&points.concat(), &axes, dimension);
-    let compute_remainder =
-        |variances: &[f32], count| 1.0 - variances.iter().sum::<f32>() / count as f32;
-    let remainder_ratio = compute_remainder(&row_variances, residuals.len() / dimension)
-        / compute_remainder(&query_variances, points.len()).max(1e-6);
     let create_axis = |(direction, row_variance): (&[f32], f32)| {
         let row_share = (row_variance / (residuals.len() / dimension) as f32).max(1e-6);
         let shares = points.iter().map(|point| compute_dot(point, direction).powi(2));
@@ -58,9 +54,9 @@ pub(super) fn learn_query_axes(
         let share =
             shares.map(|share| share * share).sum::<f32>() / points.len() as f32 / mean_share;
         // This minimizes the product of the two squared norms.
-        let best = (share / row_share * remainder_ratio).sqrt();
+        let best = (share * (1.0 - row_share) / (row_share * (1.0 - share).max(1e-6))).sqrt();
         let squared_weight = best.min(1.0 + MAX_ADDED_VARIANCE / row_share).min(MAX_SQUARED_WEIGHT);
-        (squared_weight >= MIN_SQUARED_WEIGHT)
+        (mean_share >= MIN_SHARE_RATIO * row_share && squared_weight >= MIN_SQUARED_WEIGHT)
             .then(|| WeightedAxis { direction: direction.to_vec(), squared_weight })
     };
     axes.chunks_exact(dimension).zip(row_variances).filter_map(create_axis).collect()
