@@ -14,7 +14,7 @@ use arrow_schema::{DataType, Field};
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use vlake_workload::live::create_record_batch;
-use vlake_workload::{CHUNK_ROW_COUNT, Dataset, RowSource};
+use vlake_workload::{CHUNK_ROW_COUNT, Dataset, Generator, RowSource};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Data")]
@@ -28,6 +28,9 @@ pub struct DataArguments {
     /// Of generated rows.
     #[arg(long, default_value = "64", conflicts_with = "data")]
     dimension: NonZeroUsize,
+    /// Generates cross-modal queries whose cost grows with the table as that of real captions does.
+    #[arg(long, conflicts_with = "data")]
+    hard_cross_modal: bool,
     /// Of generated rows and of the traffic.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -38,7 +41,11 @@ impl DataArguments {
         match &self.data {
             Some(directory) if self.images_only => Dataset::load_images(directory),
             Some(directory) => Dataset::load(directory),
-            None => Ok(Dataset::generate(self.seed, self.dimension.get())),
+            None => {
+                let generator = Generator::new(self.seed, self.dimension.get())
+                    .with_hard_cross_modal_queries(self.hard_cross_modal);
+                Ok(Dataset::Generated(Box::new(generator)))
+            }
         }
     }
 }

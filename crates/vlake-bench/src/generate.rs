@@ -23,11 +23,15 @@ pub struct Arguments {
     /// The number of queries of each class.
     #[arg(long, default_value_t = QUERY_COUNT)]
     queries: usize,
+    /// Generates cross-modal queries whose cost grows with the table as that of real captions does.
+    #[arg(long)]
+    hard_cross_modal: bool,
 }
 
 pub fn write_dataset(arguments: &Arguments) -> Result<()> {
     let dimension = arguments.dimension.get();
-    let generator = Generator::new(arguments.seed, dimension);
+    let generator = Generator::new(arguments.seed, dimension)
+        .with_hard_cross_modal_queries(arguments.hard_cross_modal);
     std::fs::create_dir_all(&arguments.output_directory)?;
     for (name, stream, row_count) in [
         ("base.npy", Stream::Base, arguments.rows),

@@ -42,6 +42,9 @@ const IMAGE_FRACTION: f64 = 0.3;
 const DUPLICATE_FRACTION: f64 = 0.03;
 const DUPLICATE_NOISE_SCALE: f32 = 0.15;
 const CROSS_MODAL_NOISE_SCALE: f32 = 1.0;
+/// See [`Generator::with_hard_cross_modal_queries`].
+const HARD_SIGNAL_SCALE: f32 = 0.3;
+const HARD_NOISE_NORM: f32 = 2.5;
 
 /// An independent, unbounded sequence of rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,6 +100,7 @@ pub struct Generator {
     /// The mean direction plus the text, image and cross-modal offset, one in each row.
     modality_offsets: Vectors,
     rotation: Vectors,
+    has_hard_queries: bool,
 }
 
 impl Generator {
@@ -131,10 +135,18 @@ impl Generator {
             feature_mean: Array1::zeros(dimension),
             modality_offsets: normalize_rows(sample_normal(rng, 3, dimension)) * norms + mean,
             rotation: sample_rotation(rng, dimension),
+            has_hard_queries: false,
         };
         let features = generator.sample_features(rng, CENTERING_ROW_COUNT);
         generator.feature_mean = features.sum_axis(Axis(0)) / CENTERING_ROW_COUNT as f32;
         generator
+    }
+
+    /// Gives cross-modal queries little signal, and noise of equal variance in all directions. The cost of their searches
+    /// then grows with the table as that of real captions does. It is off by default, so that published figures stay
+    /// comparable. Turn it on to size a text-to-image table. See journal/cross-modal-growth.md.
+    pub fn with_hard_cross_modal_queries(self, has_hard_queries: bool) -> Self {
+        Self { has_hard_queries, ..self }
     }
 
     pub fn get_dimension(&self) -> usize {
@@ -160,7 +172,12 @@ impl Generator {
         let rng = &mut Xoshiro256PlusPlus::seed_from_u64(chunk_seed);
         let features = self.sample_features(rng, CHUNK_ROW_COUNT);
         let mut rows = normalize_rows(features * &self.amplitudes);
-        let noise = sample_normal(rng, CHUNK_ROW_COUNT, self.get_dimension()) * &self.amplitudes;
+        let mut noise = sample_normal(rng, CHUNK_ROW_COUNT, self.get_dimension());
+        if self.has_hard_queries && stream == Stream::CrossModalQuery {
+            (rows, noise) = (rows * HARD_SIGNAL_SCALE, normalize_rows(noise) * HARD_NOISE_NORM);
+        } else {
+            noise *= &self.amplitudes;
+        }
         for (mut row, noise) in rows.outer_iter_mut().zip(noise.outer_iter()) {
             let (noise_scale, modality) = match stream {
                 Stream::CrossModalQuery => (CROSS_MODAL_NOISE_SCALE, 2),
@@ -270,6 +287,19 @@ mod tests {
     }
 
     #[test]
+    fn hard_mode_changes_only_cross_modal_queries_and_moves_them_from_all_rows() {
+        let [default, hard] = [false, true]
+            .map(|is_hard| Generator::new(6, 64).with_hard_cross_modal_queries(is_hard));
+        for stream in [Stream::Base, Stream::Query] {
+            assert_eq!(hard.generate_rows(stream, 0..100), default.generate_rows(stream, 0..100));
+        }
+        let rows = default.generate_rows(Stream::Base, 0..20_000);
+        let [default_cosine, hard_cosine] = [default, hard]
+            .map(|generator| compute_mean_best_cosine(&generator, Stream::CrossModalQuery, &rows));
+        assert!(hard_cosine < default_cosine - 0.02, "{hard_cosine} and {default_cosine}");
+    }
+
+    #[test]
     fn rows_have_unit_norm_in_row_major_order() {
         for dimension in [1, 3, 100] {
             let rows = Generator::new(3, dimension).generate_rows(Stream::Base, 10..1200);
@@ -297,11 +327,13 @@ mod tests {
     fn cross_modal_queries_are_farther_from_their_nearest_row() {
         let generator = Generator::new(5, 64);
         let rows = generator.generate_rows(Stream::Base, 0..20_000);
-        let compute_mean_best_cosine = |stream| {
-            let cosines = generator.generate_rows(stream, 0..200).dot(&rows.t());
-            cosines.fold_axis(Axis(1), -1f32, |best, cosine| best.max(*cosine)).sum() / 200.0
-        };
-        assert!((0.6..0.8).contains(&compute_mean_best_cosine(Stream::Query)));
-        assert!((0.4..0.6).contains(&compute_mean_best_cosine(Stream::CrossModalQuery)));
+        let measure_stream = |stream| compute_mean_best_cosine(&generator, stream, &rows);
+        assert!((0.6..0.8).contains(&measure_stream(Stream::Query)));
+        assert!((0.4..0.6).contains(&measure_stream(Stream::CrossModalQuery)));
+    }
+
+    fn compute_mean_best_cosine(generator: &Generator, stream: Stream, rows: &Vectors) -> f32 {
+        let cosines = generator.generate_rows(stream, 0..200).dot(&rows.t());
+        cosines.fold_axis(Axis(1), -1f32, |best, cosine| best.max(*cosine)).sum() / 200.0
     }
 }
