@@ -38,3 +38,18 @@ With a fifth of the searches cross-modal, the cost falls by 24% and by 9%. RAM a
 - Tables without a projection, and clustering in the weighted space. A prototype gained only from the latter at 64 dimensions, and only on generated data.
 
 [The comparison of scan bits](scan-bits.md) has real text-to-image queries, a live table, and refine sections on disk.
+
+## More axes: codes in the queries' metric
+
+A prototype fitted the whole scan space to the second moment of 4,000 captions, and gained 1.25x for them at a cost of 5% for stored-like queries. A rebuild samples at most 512 searches. With 256 captions and 256 images among them, more
+weighted axes approximate that metric. Each weight was relative to what remains outside all axes. 82,000 real images, 1,000 queries of each class, a fixed effort, and one run each. Pairs are stored-like / captions.
+
+| Axes | Recall@10 | Rows scanned | Rows refined |
+| --- | --- | --- | --- |
+| **2** | 0.968 / 0.957 | 7,510 / 30,300 | 139 / 1,011 |
+| 8, with a higher limit on the weights | 0.966 / 0.954 | 7,510 / 30,000 | 153 / 1,040 |
+| 32 | 0.966 / 0.955 | 7,280 / 26,800 | 160 / 1,094 |
+| 128 | 0.968 / 0.979 | 8,030 / 61,300 | 182 / 2,387 |
+
+Beyond the fourth axis all weights were alike, so those axes are probably the sample's noise. 32 axes scan 12% fewer rows for captions, but refine more for both classes, and refining is the larger cost. Two axes stay. The commit
+"Weight the scan space by the queries' 32 principal axes" has the variant, and the next one removes it. Most of what captions refined had [another cause](outlier-bound.md).
