@@ -42,6 +42,24 @@ fn static_reports_the_recall_of_the_ids_that_it_writes() {
 }
 
 #[test]
+fn static_calibrates_on_queries_that_it_does_not_measure() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    run_command(
+        directory,
+        "generate --rows 20000 --dimension 32 --queries 1100 --output-directory .",
+    );
+    let reports = run_command(
+        directory,
+        "static --data . --threads 2 --calibration-queries 1000 --cross-modal-results ids.npy --seconds 0",
+    );
+
+    let ids: Array2<i64> = npy::read_array(&directory.join("ids.npy")).unwrap();
+    assert_eq!(ids.dim(), (100, 10));
+    assert!(reports[0]["calibrated_share"].as_f64().unwrap() > 0.0, "{}", reports[0]);
+}
+
+#[test]
 fn cold_reads_grow_with_the_number_of_pieces() {
     let directory = tempfile::tempdir().unwrap();
     let reports =
