@@ -1,10 +1,10 @@
 //! Dot products and distances in floating point. The order of additions is fixed, so that the
 //! compiler may vectorize them and every instruction set gives the same result.
 
-use std::array;
 use std::hint::black_box;
 use std::ops::Add;
 
+use crate::kernels::create_array;
 use crate::vectorize;
 
 const LANE_COUNT: usize = 32;
@@ -157,14 +157,14 @@ fn sum_decoded(
 
 /// `black_box` keeps the optimizer from narrowing the callers' loops to the width of the last steps.
 #[inline(always)]
-fn add_lanes<S: Copy + Add<Output = S>>(sums: [S; LANE_COUNT]) -> S {
-    sum_lanes(black_box(array::from_fn(|lane| sums[lane] + sums[lane + 16])))
+fn add_lanes<S: Copy + Default + Add<Output = S>>(sums: [S; LANE_COUNT]) -> S {
+    sum_lanes(black_box(create_array(|lane| sums[lane] + sums[lane + 16])))
 }
 
 /// Adds `sums` in pairs, which has a quarter of the latency of a sequential sum.
 #[inline(always)]
-pub fn sum_lanes<S: Copy + Add<Output = S>>(sums: [S; 16]) -> S {
-    let sums: [S; 4] = black_box(array::from_fn(|lane| {
+pub fn sum_lanes<S: Copy + Default + Add<Output = S>>(sums: [S; 16]) -> S {
+    let sums: [S; 4] = black_box(create_array(|lane| {
         (sums[lane] + sums[lane + 8]) + (sums[lane + 4] + sums[lane + 12])
     }));
     (sums[0] + sums[2]) + (sums[1] + sums[3])

@@ -1,5 +1,6 @@
 //! Fixed-point forms of vectors.
 
+use crate::kernels::create_array;
 use crate::{DIMENSION_ALIGNMENT, InstructionSet, ScaledCode, compute_dot_f64, vectorize};
 
 const MAX_I8: f32 = 127.0;
@@ -105,9 +106,9 @@ impl QuantizedQuery {
         let products =
             InstructionSet::get_active().multiply_pairs(&self.values, centroid.code, residual.code);
         let [query_centroid, query_residual, centroid_square, centroid_residual, residual_square] =
-            products.map(f64::from);
-        let [scale, centroid, residual] =
-            [self.scale, centroid.scale, residual.scale].map(f64::from);
+            create_array(|index| f64::from(products[index]));
+        let (scale, centroid, residual) =
+            (f64::from(self.scale), f64::from(centroid.scale), f64::from(residual.scale));
         let dot = scale * (centroid * query_centroid + residual * query_residual);
         let squared_norms = scale * scale * self.squared_norm as f64
             + centroid * (centroid * centroid_square + 2.0 * residual * centroid_residual)

@@ -1,12 +1,12 @@
 //! A random rotation in O(d log d): rounds of sign flips and Walsh-Hadamard transforms.
 
-use std::array;
 use std::f32::consts::FRAC_1_SQRT_2;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
+use crate::kernels::create_array;
 use crate::{DIMENSION_ALIGNMENT, InstructionSet, vectorize};
 
 const ROUND_COUNT: usize = 3;
@@ -91,8 +91,8 @@ fn apply_butterfly<const N: usize>(chunks: &mut [[f32; N]], scale: f32) {
     for (first, second) in first_half.iter_mut().zip(second_half) {
         // `black_box` keeps the optimizer from vectorizing across chunks with gathers.
         let (left, right) = (*std::hint::black_box(&*first), *second);
-        *first = array::from_fn(|lane| (left[lane] + right[lane]) * scale);
-        *second = array::from_fn(|lane| (left[lane] - right[lane]) * scale);
+        *first = create_array(|lane| (left[lane] + right[lane]) * scale);
+        *second = create_array(|lane| (left[lane] - right[lane]) * scale);
     }
 }
 

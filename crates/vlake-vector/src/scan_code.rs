@@ -16,6 +16,7 @@ use std::mem;
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
+use crate::kernels::create_array;
 use crate::{
     DIMENSION_ALIGNMENT, InstructionSet, Scanner, compute_dot, select_largest, vectorize,
     visit_bits,
@@ -263,12 +264,11 @@ fn create_tables<const N: usize>(query: &[f32], levels: &[f32]) -> LookupTables 
                 let mut entries = [MAX_TABLE_ENTRY / 2.0; 16];
                 for (value, pattern) in group.iter().zip(&patterns) {
                     let value = value / scale;
-                    entries =
-                        std::array::from_fn(|nibble| entries[nibble] + value * pattern[nibble]);
+                    entries = create_array(|nibble| entries[nibble] + value * pattern[nibble]);
                 }
                 let tables = words[nibble_index / 8][nibble_index % 2].as_chunks_mut::<16>().0;
                 tables[nibble_index / 2 % 4] =
-                    entries.map(|entry| crate::quantize::round(entry) as u8);
+                    create_array(|nibble| crate::quantize::round(entries[nibble]) as u8);
             }
         },
     );

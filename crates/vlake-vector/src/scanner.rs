@@ -114,8 +114,8 @@ impl<'a, 'j> Scanner<'a, 'j> {
     fn advance_stages(&mut self) {
         let newest_index = self.filled_index;
         self.filled_index = (newest_index + 1) % STAGE_COUNT;
-        let [newest, oldest, upcoming] =
-            [0, 1, 2].map(|offset| &self.batches[(newest_index + offset) % STAGE_COUNT]);
+        let get_batch = |offset: usize| &self.batches[(newest_index + offset) % STAGE_COUNT];
+        let (newest, oldest, upcoming) = (get_batch(0), get_batch(1), get_batch(2));
         newest.jobs[..newest.job_count].iter().for_each(|job| prefetch_ends(job.blocks));
         self.instruction_set.scan_blocks(
             self.tables,

@@ -81,7 +81,7 @@ impl Level {
     /// The nodes of `family`, with their scan codes.
     #[inline]
     pub fn get_family(&self, family: u32) -> (Range<usize>, &[u8]) {
-        let [start, end] = [family, family + 1].map(|index| self.starts[index as usize]);
+        let (start, end) = (self.starts[family as usize], self.starts[family as usize + 1]);
         (start.0 as usize..end.0 as usize, &self.blocks[start.1 as usize..end.1 as usize])
     }
 

@@ -38,8 +38,8 @@ impl CellExtent {
     /// In the refine section.
     #[inline]
     pub fn get_rows(self) -> Range<u32> {
-        let [start, end] = self.0.map(|[low, high, ..]| u16::from_le_bytes([low, high]).into());
-        start..end
+        let locate = |[low, high, ..]: CellStart| u32::from(u16::from_le_bytes([low, high]));
+        locate(self.0[0])..locate(self.0[1])
     }
 
     /// In [`ScanSection::get_row_blocks`].

@@ -1,12 +1,11 @@
 //! Kernels for AVX-512 with VBMI and VNNI: Ice Lake, Zen 4 and later.
 
 use std::arch::x86_64::*;
-use std::array;
 
 use bytemuck::cast;
 
 use super::scalar::list_pairs;
-use super::{Batch, Block, iterate_blocks, split_blocks};
+use super::{Batch, Block, create_array, iterate_blocks, split_blocks};
 use crate::ValueRange;
 use crate::panel::{Line, NearestLanes, ScoredTile};
 use crate::scan_code::{Hits, LookupTables, ScanJob, ScoredBlock};
@@ -82,7 +81,7 @@ pub fn multiply_pairs(query: &[i16], first: &[i8], second: &[i8]) -> [i32; 5] {
 #[inline]
 #[target_feature(enable = "avx512bw,avx512dq,avx512vl")]
 fn reduce_rows(sums: [__m512i; 8]) -> __m256i {
-    let even: __m512i = cast(array::from_fn::<i32, 16, _>(|lane| 2 * lane as i32));
+    let even: __m512i = cast(create_array::<i32, 16>(|lane| 2 * lane as i32));
     let odd = _mm512_add_epi32(even, _mm512_set1_epi32(1));
     let add_pairs = |left, right| {
         let evens = _mm512_permutex2var_epi32(left, even, right);
@@ -143,7 +142,7 @@ pub fn scan_blocks<const N: usize>(
     threshold: f32,
     hits: &mut Hits,
 ) {
-    let rows: __m512i = cast(array::from_fn::<u32, 16, _>(|row| row as u32));
+    let rows: __m512i = cast(create_array::<u32, 16>(|row| row as u32));
     for (job, block, first_index) in iterate_blocks::<N>(tables, batches) {
         let bounds = compute_bounds(tables, job, block);
         let mask = _mm512_cmp_ps_mask::<_CMP_GE_OQ>(bounds, _mm512_set1_ps(threshold));

@@ -12,7 +12,6 @@ mod scalar;
 #[cfg(test)]
 mod tests;
 
-use std::array;
 use std::sync::LazyLock;
 
 use crate::panel::{Line, NearestLanes, ScoredTile};
@@ -196,6 +195,18 @@ pub fn vectorize<T>(job: impl FnOnce() -> T) -> T {
     dispatch!(InstructionSet::get_active(), run_job(job))
 }
 
+/// As [`std::array::from_fn`]. A build without LTO does not inline that function, which then runs one element at a time
+/// with the baseline instruction set.
+#[inline(always)]
+pub(crate) fn create_array<T: Copy + Default, const N: usize>(get: impl Fn(usize) -> T) -> [T; N] {
+    let (mut values, mut index) = ([T::default(); N], 0);
+    while index < N {
+        values[index] = get(index);
+        index += 1;
+    }
+    values
+}
+
 /// Starts to load `bytes` into the processor's cache.
 #[inline(always)]
 pub fn prefetch(bytes: &[u8]) {
@@ -251,7 +262,7 @@ impl<'a> Block<'a> {
     #[inline(always)]
     fn attach_bounds(self, bounds: [f32; BLOCK_ROW_COUNT]) -> ScoredBlock {
         let pairs: [u32; BLOCK_ROW_COUNT] = bytemuck::cast(*self.factors);
-        ScoredBlock { bounds, factors: array::from_fn(|row| f32::from_bits(pairs[row] << 16)) }
+        ScoredBlock { bounds, factors: create_array(|row| f32::from_bits(pairs[row] << 16)) }
     }
 }
 

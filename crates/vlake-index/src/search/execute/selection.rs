@@ -135,7 +135,7 @@ impl Selection {
         probe_index: usize,
         ordinal: u32,
     ) -> impl Iterator<Item = Range<usize>> {
-        let [start, end] = [probe_index, probe_index + 1].map(|index| self.probe_starts[index]);
+        let (start, end) = (self.probe_starts[probe_index], self.probe_starts[probe_index + 1]);
         let mut words = &self.words[start as usize..end as usize];
         if ordinal > 0 {
             words = &words[words.partition_point(|word| word.mask.segment_ordinal < ordinal)..];
