@@ -19,11 +19,12 @@ impl Query<'_> {
         work: &mut WorkCounts,
     ) {
         // Only a cluster that has outgrown its training has such a segment.
-        let is_full = scan.row_count as usize >= self.model.get_max_segment_row_count();
+        // The end of the last cell is in the prefetched head, and `scan.row_count` is not.
+        let radii = scan.get_radii();
+        let is_full = scan.get_start(radii.len()).0 >= self.model.get_max_segment_row_count();
         if !round.skips_repeated_cells || !is_full && scan.ordinal == 0 {
             return;
         }
-        let radii = scan.get_radii();
         if radii.len() < MIN_SEGMENT_CELL_COUNT {
             return;
         }
