@@ -35,7 +35,8 @@ DOMAINS = {
     "day": (pa.date32(), [time.date() for time in TIMES]),
     "created": (pa.timestamp("us"), TIMES),
     "updated": (pa.timestamp("ms", "Asia/Tokyo"), [time.replace(microsecond=0) for time in TIMES]),
-    "tags": (pa.list_(pa.string()), [[], [None], ["a"], ["z", None, "a"], ["o'neil", ""]]),
+    "tags": (pa.list_(pa.string()), [[], [None], ["a"], ["z", None, "a"], ["o'neil", ""], ["a", "a"]]),
+    "sizes": (pa.list_(pa.int32()), [[], [None], [0], [7, None, -3], [1, 1, 2**24]]),
 }
 NUMBERS = [str(it) for it in [-(2**31), -3, -2.5, -0.0, 0, 0.1, 1, 1.0, 1.5, 7, 2**24, 2**53 + 1]]
 QUOTED_STRINGS = ["'" + text.replace("'", "''") + "'" for text in [*STRINGS, "aa", "zz"]]
@@ -67,12 +68,32 @@ def generate_rows(rng):
     return pa.table(columns)
 
 
+def generate_function(rng):
+    """Return a condition with `LIKE` or a function."""
+    column, literals = rng.choice([("tags", QUOTED_STRINGS), ("sizes", ["-3", "0", "1", "7", "1.5"])])
+    elements = ", ".join(rng.choices([*literals, "NULL"], k=rng.randint(0, 3)))
+    pattern = "".join(rng.choices(["%", "%", "_", "a", "A", "b", "É", "本", "!%"], k=rng.randint(0, 4)))
+    like = rng.choice(["LIKE", "NOT LIKE", "ILIKE"])
+    length = f"len({rng.choice([column, 'tenant'])})"
+    return rng.choice(
+        [
+            f"array_has_{rng.choice(['any', 'all'])}({column}, [{elements}])",
+            f"array_contains({column}, {rng.choice(literals)})",
+            f"tenant {like} '{pattern}'" + rng.choice(["", " ESCAPE '!'"]),
+            f"{length} {rng.choice(['=', '<', '>='])} {rng.choice(['0', '1', '1.5', '3'])}",
+            rng.choice([f"{length} IN (0, 2)", f"{length} BETWEEN 1 AND 2", f"2 < {length}"]),
+        ]
+    )
+
+
 def generate_filter(rng, depth):
     negation = rng.choice(["", "NOT "])
     if depth > 0 and rng.random() < 0.7:
         operands = [generate_filter(rng, depth - 1) for _ in range(rng.randint(2, 3))]
         text = operands[0] + "".join(rng.choice([" AND ", " OR "]) + it for it in operands[1:])
         return f"{negation}({text})"
+    if rng.random() < 0.25:
+        return negation + generate_function(rng)
     columns, literals = rng.choice(OPERAND_GROUPS)
     column = rng.choice(columns)
     values = [rng.choice(literals) if rng.random() < 0.95 else "NULL" for _ in range(30)]
@@ -112,14 +133,45 @@ def test_filter_selects_the_rows_that_duckdb_selects(create_table):
     database.sql("create table rows as from source where id % 11 != 0")
 
     selective_count = 0
-    for index in range(1500):
+    for index in range(2000):
         text = generate_filter(rng, depth=index % 3)
         expected = {row[0] for row in database.sql(f"select id from rows where {text}").fetchall()}
         options = [{}, {"exact": True}, {"snapshot": uncovered_snapshot}][index // 3 % 3]
         actual = table.search([0.5, 1], k=1000, filter=text, **options)["id"].to_pylist()
         assert (len(actual), set(actual)) == (len(expected), expected), f"{text} {options}"
         selective_count += 0 < len(expected) < 500
-    assert selective_count > 1000
+    assert selective_count > 1333
+
+
+def test_tokens_match_in_any_case_and_order_and_json_lists_hold_integers(create_table):
+    table = create_table(1, attributes=["title", "sizes"], attribute_types={"sizes": "integer_list"})
+    titles = ["Red fox", "a FOX, red-eyed", "redfox", "Ein roter Fuchs: ÜBER 100%", None]
+    table.append([{"id": id, "vector": [1], "title": it, "sizes": []} for id, it in enumerate(titles)])
+    table.update([{"id": 1, "sizes": [2**63 - 1, None]}])
+    cases = {
+        "contains_tokens(title, 'fox RED')": [0, 1],
+        "NOT contains_tokens(title, 'fox')": [2, 3],
+        "contains_tokens(title, '100 über!')": [3],
+        "title LIKE '%100!%' ESCAPE '!'": [3],
+        "array_contains(sizes, 9223372036854775807)": [1],
+    }
+    for _ in range(2):
+        for text, expected in cases.items():
+            assert sorted(table.search([1], filter=text)["id"].to_pylist()) == expected, text
+            assert table.count_rows(text) == len(expected)
+        table.wait_until_indexed(timeout=120)
+    assert table.search([1], filter="id = 1", columns=["sizes"])["sizes"].to_pylist() == [[2**63 - 1, None]]
+    errors = {
+        "title <= current_date": "current_date is not supported",
+        "array_has_any(sizes, ['1'])": "holds integers",
+        "len(id) = 1": "takes a list or a string",
+        "len(title) = len(sizes)": "compared with a number",
+        "sizes LIKE 'a'": "type mismatch",
+        "title LIKE 'a!' ESCAPE '!'": "ends with its escape",
+    }
+    for text, message in errors.items():
+        with pytest.raises(vlake.InvalidArgumentError, match=message):
+            table.count_rows(text)
 
 
 def assert_equal_rows(actual, expected, names):

@@ -34,8 +34,8 @@ pub struct CreateTableRequest {
     #[serde(default, skip_serializing_if = "is_default")]
     #[serde(deserialize_with = "deserialize_truncated::<MAX_COLUMN_COUNT, _, _>")]
     pub attributes: Vec<String>,
-    /// By name: `boolean`, `integer`, `float32`, `float64`, `date`, `timestamp`, `string` or
-    /// `string_list`. Other attributes take the type of their first values.
+    /// By name: `boolean`, `integer`, `float32`, `float64`, `date`, `timestamp`, `string`,
+    /// `string_list` or `integer_list`. Other attributes take the type of their first values.
     #[serde(default, skip_serializing_if = "is_default")]
     #[schema(value_type = BTreeMap<String, String>)]
     pub attribute_types: BTreeMap<String, AttributeType>,

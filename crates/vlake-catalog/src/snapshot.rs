@@ -233,6 +233,11 @@ impl Snapshot {
         self.get_state().generation.as_ref()
     }
 
+    /// The index of an earlier release cannot answer `len` of a list.
+    pub fn has_indexed_list_lengths(&self) -> bool {
+        self.get_state().has_indexed_list_lengths
+    }
+
     pub fn get_build(&self) -> Option<&Build> {
         self.get_state().build.as_ref()
     }

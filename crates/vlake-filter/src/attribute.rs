@@ -44,13 +44,15 @@ pub enum AttributeType {
     Timestamp,
     String,
     StringList,
+    /// Each element of its [`Value::List`] is the decimal text of an `Integer`.
+    IntegerList,
 }
 
 impl AttributeType {
     /// Each comes before those whose values convert to it.
-    pub const ALL: [Self; 8] = {
+    pub const ALL: [Self; 9] = {
         use AttributeType::*;
-        [Float64, Float32, Integer, Timestamp, Date, String, StringList, Boolean]
+        [Float64, Float32, Integer, Timestamp, Date, String, StringList, IntegerList, Boolean]
     };
 
     pub fn is_float(self) -> bool {
@@ -59,6 +61,10 @@ impl AttributeType {
 
     pub fn is_numeric(self) -> bool {
         self == Self::Integer || self.is_float()
+    }
+
+    pub fn is_list(self) -> bool {
+        matches!(self, Self::StringList | Self::IntegerList)
     }
 
     pub fn is_temporal(self) -> bool {
@@ -77,27 +83,37 @@ impl fmt::Display for AttributeType {
             Self::Timestamp => "timestamp",
             Self::String => "string",
             Self::StringList => "string_list",
+            Self::IntegerList => "integer_list",
         })
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct TypeSet(u8);
+pub struct TypeSet(u16);
 
 impl TypeSet {
     pub const NONE: Self = Self(0);
-    pub const ALL: Self = Self(u8::MAX);
+    /// Only nulls convert to the first eight types, so that stored value stands for all later types too.
+    pub const ALL: Self = Self(0xff);
+
+    fn from_bits(bits: u16) -> Self {
+        if bits & Self::ALL.0 == Self::ALL.0 { Self::ALL } else { Self(bits) }
+    }
+
+    fn get_bits(self) -> u16 {
+        if self == Self::ALL { u16::MAX } else { self.0 }
+    }
 
     pub fn contains(self, value_type: AttributeType) -> bool {
-        self.0 >> value_type as u8 & 1 == 1
+        self.get_bits() >> value_type as u8 & 1 == 1
     }
 
     pub fn unite(self, other: Self) -> Self {
-        Self(self.0 | other.0)
+        Self::from_bits(self.0 | other.0)
     }
 
     pub fn intersect(self, other: Self) -> Self {
-        Self(self.0 & other.0)
+        Self::from_bits(self.get_bits() & other.get_bits())
     }
 
     pub fn iterate_widest_first(self) -> impl Iterator<Item = AttributeType> {
@@ -107,7 +123,7 @@ impl TypeSet {
 
 impl FromIterator<AttributeType> for TypeSet {
     fn from_iter<Types: IntoIterator<Item = AttributeType>>(types: Types) -> Self {
-        Self(types.into_iter().fold(0, |bits, value_type| bits | 1 << value_type as u8))
+        Self::from_bits(types.into_iter().fold(0, |bits, value_type| bits | 1 << value_type as u8))
     }
 }
 

@@ -254,6 +254,7 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
             let leaving_row_count: u64 = replacements().map(Replacement::count_removed_rows).sum();
             let purge = state.purge.filter(|purge| purge.indexed_snapshot.is_none());
             state.attributes.begin_build();
+            state.builds_list_lengths = !state.is_entry_before(4);
             state.build = Some(Build {
                 id: state.id,
                 generation: current.unwrap_or(0) + 1,
@@ -608,6 +609,7 @@ fn publish_generation(state: &mut State, build_id: SnapshotId, output: &BuildOut
     state.removals.retire_files(&build.skipped_files);
     state.build_failure = None;
     state.attributes.publish_build();
+    state.has_indexed_list_lengths = state.builds_list_lengths;
     if let Some(purge_snapshot) = build.purge_snapshot {
         state.record_purged_index(purge_snapshot);
     }

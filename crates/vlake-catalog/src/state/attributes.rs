@@ -301,7 +301,7 @@ fn select_type(
     };
     let limits = format!(
         "an attribute holds booleans, integers, floats, dates, timestamps, strings or lists of \
-         strings, of at most {MAX_ATTRIBUTE_VALUE_SIZE_BYTES} bytes"
+         strings or integers, of at most {MAX_ATTRIBUTE_VALUE_SIZE_BYTES} bytes"
     );
     Err(Error::invalid_argument(match (required_type, inferred_type) {
         (Some(required), Some(inferred)) => format!(

@@ -144,6 +144,11 @@ pub(crate) struct State {
     pub deletion_vectors: imbl::Vector<ObjectRef>,
 
     pub generation: Option<Arc<Generation>>,
+    /// Whether the generation, and the latest build, began in format version 4 or later.
+    #[serde(default)]
+    pub has_indexed_list_lengths: bool,
+    #[serde(default)]
+    pub builds_list_lengths: bool,
     pub build: Option<Build>,
     pub is_rebuild_requested: bool,
     pub build_failure: Option<BuildFailure>,
@@ -197,6 +202,8 @@ impl State {
             last_retired_snapshot: 0,
             deletion_vectors: imbl::Vector::new(),
             generation: None,
+            has_indexed_list_lengths: false,
+            builds_list_lengths: false,
             build: None,
             is_rebuild_requested: false,
             build_failure: None,

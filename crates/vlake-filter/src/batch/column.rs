@@ -151,12 +151,17 @@ impl Column {
                 }
                 self.select_ranks(set, |&number| number.max(base).abs_diff(base).div_ceil(step))
             }
-            (Test::Strings(set), Values::Strings(dictionary)) => {
-                if set.count_ranges() <= MAX_COMPARED_RANGE_COUNT {
+            (
+                Test::Strings(_) | Test::Length(_) | Test::Text { .. },
+                Values::Strings(dictionary),
+            ) => {
+                if let Test::Strings(set) = test
+                    && set.count_ranges() <= MAX_COMPARED_RANGE_COUNT
+                {
                     return self.select_ranks(set, |text| self.rank_string(dictionary, text));
                 }
                 let ranks = RowMask::from_fn(dictionary.ends.get_length(), |index| {
-                    set.contains(self.get_string(dictionary, index))
+                    test.matches(Value::String(self.get_string(dictionary, index)))
                 });
                 RowMask::from_fn(row_count, |row| {
                     self.get_rank(row).is_some_and(|rank| ranks.contains(rank as usize))
@@ -177,6 +182,9 @@ impl Column {
                             .any(|index| codes.get_integer(index) == rank + 1);
                     has_element == matches!(test, Test::Contains(_)) && self.get_rank(row).is_some()
                 })
+            }
+            (Test::Length(_), Values::Lists { .. }) => {
+                RowMask::from_fn(row_count, |row| test.matches(self.get_value(row)))
             }
             _ => RowMask::new(row_count, false),
         }

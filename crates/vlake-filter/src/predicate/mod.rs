@@ -6,6 +6,7 @@
 mod exclusion;
 mod mask;
 mod range_set;
+mod text;
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use crate::{
 pub use exclusion::ExcludedIds;
 pub use mask::RowMask;
 pub use range_set::RangeSet;
+pub use text::TextPattern;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Predicate {
@@ -43,6 +45,13 @@ pub enum Test {
     Contains(Box<str>),
     /// The list is not null, and does not have the element.
     Lacks(Box<str>),
+    /// The number of a list's elements, or of a string's characters.
+    Length(RangeSet<i128>),
+    /// The string is not null, and whether it matches `pattern` equals `expected`.
+    Text {
+        pattern: TextPattern,
+        expected: bool,
+    },
 }
 
 impl Test {
@@ -63,6 +72,15 @@ impl Test {
             (Self::Strings(set), Value::String(string)) => set.contains(string),
             (Self::Contains(element), Value::List(list)) => list.contains(element),
             (Self::Lacks(element), Value::List(list)) => !list.contains(element),
+            (Self::Length(set), Value::List(list)) => {
+                set.contains(&(list.iterate_elements().count() as i128))
+            }
+            (Self::Length(set), Value::String(text)) => {
+                set.contains(&(text.chars().count() as i128))
+            }
+            (Self::Text { pattern, expected }, Value::String(text)) => {
+                pattern.matches(text) == *expected
+            }
             _ => false,
         }
     }
@@ -161,6 +179,17 @@ impl Predicate {
         ids
     }
 
+    /// Whether it tests the length of an attribute for which `is_selected` holds.
+    pub fn tests_length(&self, is_selected: &impl Fn(AttributeId) -> bool) -> bool {
+        match self {
+            Self::And(operands) | Self::Or(operands) => {
+                operands.iter().any(|it| it.tests_length(is_selected))
+            }
+            Self::Condition { attribute_id, test: Test::Length(_) } => is_selected(*attribute_id),
+            Self::Condition { .. } | Self::Comparison(_) => false,
+        }
+    }
+
     /// The total length of its strings. A literal that is compared with several attributes is in each condition.
     pub fn measure_string_bytes(&self) -> usize {
         match self {
@@ -171,6 +200,7 @@ impl Predicate {
                 .map(|(start, end)| start.len() + end.map_or(0, |end| end.len()))
                 .sum(),
             Self::Condition { test: Test::Contains(text) | Test::Lacks(text), .. } => text.len(),
+            Self::Condition { test: Test::Text { pattern, .. }, .. } => pattern.get_size_bytes(),
             Self::Condition { .. } | Self::Comparison(_) => 0,
         }
     }

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use vlake_core::{Error, Result};
 
+use super::functions::{bind_contains, bind_pattern, compare_length};
 use super::parse::{parse_date, parse_instant};
 use super::{Expression, Operand, Term, create_error, format_excerpt};
 use crate::predicate::Orderings;
@@ -13,6 +14,10 @@ use crate::{
     Attribute, AttributeType, Comparison, NANOS_PER_DAY, Predicate, RangeSet, Test, Value,
     encode_float,
 };
+
+/// The functions of SQL that have no parentheses. A filter must select the same rows whenever it reads one snapshot.
+const CLOCK_NAMES: [&str; 5] =
+    ["current_date", "current_time", "current_timestamp", "localtime", "localtimestamp"];
 
 /// Returns the predicate of the rows in which `expression` is not null and equals `expected`.
 ///
@@ -54,7 +59,7 @@ pub(super) fn bind_expression(
             ))
         }
         Expression::InList(operand, list) => {
-            if let Some(attribute) = resolve(operand)?
+            if let (Some(attribute), Term::Name(_)) = (resolve(operand)?, &operand.term)
                 && let Some(value_type) = attribute.value_type
                 && let Some(test) = list.create_test(value_type, !expected)
             {
@@ -69,9 +74,10 @@ pub(super) fn bind_expression(
             }
             None => Predicate::create_constant(matches!(operand.term, Term::Null) == expected),
         }),
-        Expression::Contains(list, element) => {
-            bind_contains(list, resolve(list)?, element, expected)
+        Expression::Contains { list, elements, requires_all } => {
+            bind_contains(list, resolve(list)?, elements, *requires_all, expected)
         }
+        Expression::Matches(text, pattern) => bind_pattern(text, resolve(text)?, pattern, expected),
         Expression::Compare(left, orderings, right) => {
             let [less, equal, greater] = orderings.0.map(|is_accepted| is_accepted == expected);
             let orderings = Orderings([less, equal, greater]);
@@ -83,7 +89,14 @@ pub(super) fn bind_expression(
             };
             let [left_attribute, right_attribute] = [resolve(left)?, resolve(right)?];
             let (left, right) = (&convert(left)?, &convert(right)?);
+            let is_length = |operand: &Operand| matches!(operand.term, Term::Length(_));
             match (left_attribute, right_attribute) {
+                (Some(attribute), _) if is_length(left) => {
+                    compare_length(attribute, orderings, right)
+                }
+                (_, Some(attribute)) if is_length(right) => {
+                    compare_length(attribute, reversed, left)
+                }
                 (Some(first), Some(second)) => compare_attributes(first, orderings, second, left),
                 (Some(attribute), None) => compare_attribute(attribute, orderings, right),
                 (None, Some(attribute)) => compare_attribute(attribute, reversed, left),
@@ -101,11 +114,17 @@ pub(super) fn resolve_name<'a>(
     operand: &Operand,
     attributes: &'a [Attribute],
 ) -> Result<Option<&'a Attribute>> {
-    let Term::Name(name) = &operand.term else { return Ok(None) };
+    let (Term::Name(name) | Term::Length(name)) = &operand.term else { return Ok(None) };
     let exact = attributes.iter().find(|attribute| attribute.name == *name);
     let mut similar = attributes.iter().filter(|it| it.name.eq_ignore_ascii_case(name));
     let unique = || similar.next().filter(|first| similar.all(|other| other.name == first.name));
     exact.or_else(unique).map(Some).ok_or_else(|| {
+        if CLOCK_NAMES.iter().any(|it| it.eq_ignore_ascii_case(name)) {
+            let message = format!(
+                "{name} is not supported; write the time as a literal, such as DATE '2024-01-31'"
+            );
+            return create_error(operand.location, message);
+        }
         let names: Vec<String> = attributes.iter().map(|it| format!("{:?}", it.name)).collect();
         let message = format!(
             "column {:?} is not an attribute of the table; filter on {}, or add the column to the \
@@ -117,32 +136,8 @@ pub(super) fn resolve_name<'a>(
     })
 }
 
-fn create_condition(attribute: &Attribute, test: Test) -> Predicate {
+pub(super) fn create_condition(attribute: &Attribute, test: Test) -> Predicate {
     Predicate::Condition { attribute_id: attribute.id, test }
-}
-
-fn bind_contains(
-    list: &Operand,
-    attribute: Option<&Attribute>,
-    element: &Operand,
-    expected: bool,
-) -> Result<Predicate> {
-    let Some(attribute) = attribute else {
-        let message = "the first argument of array_contains must be an attribute";
-        return Err(create_error(list.location, message));
-    };
-    match (attribute.value_type, &element.term) {
-        (None, Term::String(_)) => Ok(Predicate::create_constant(false)),
-        (Some(AttributeType::StringList), Term::String(text)) => {
-            let create_test = if expected { Test::Contains } else { Test::Lacks };
-            Ok(create_condition(attribute, create_test((**text).into())))
-        }
-        (None | Some(AttributeType::StringList), _) => {
-            let message = format!("attribute {:?} holds strings, such as 'x'", attribute.name);
-            Err(create_error(element.location, format!("type mismatch: {message}")))
-        }
-        (Some(value_type), _) => Err(create_mismatch_error(attribute, value_type, list)),
-    }
 }
 
 fn compare_attributes(
@@ -154,7 +149,7 @@ fn compare_attributes(
     let (Some(left), Some(right)) = (first.value_type, second.value_type) else {
         return Ok(Predicate::create_constant(false));
     };
-    let are_comparable = (left == right && left != AttributeType::StringList)
+    let are_comparable = (left == right && !left.is_list())
         || (left.is_numeric() && right.is_numeric())
         || (left.is_temporal() && right.is_temporal());
     if !are_comparable {
@@ -164,7 +159,7 @@ fn compare_attributes(
     Ok(Predicate::Comparison(Comparison { operands, orderings }))
 }
 
-fn compare_attribute(
+pub(super) fn compare_attribute(
     attribute: &Attribute,
     orderings: Orderings,
     literal: &Operand,
@@ -181,7 +176,7 @@ fn compare_attribute(
 /// Programs that assemble filters start with `1 = 1`.
 fn compare_literals(left: &Operand, orderings: Orderings, right: &Operand) -> Result<Predicate> {
     let (value_type, value) = match (&left.term, &right.term) {
-        (Term::Null | Term::Name(_), _) | (_, Term::Null) => {
+        (Term::Null | Term::Name(_) | Term::Length(_), _) | (_, Term::Null) => {
             return Ok(Predicate::create_constant(false));
         }
         (Term::Boolean(value), _) => (AttributeType::Boolean, Value::Number((*value).into())),
@@ -279,7 +274,7 @@ fn create_rounded_set(number: i128, rounded: i128, orderings: Orderings) -> Rang
 }
 
 /// From the ceiling of the number to its floor. Only an exponent makes it approximate.
-fn convert_to_integers(text: &str, approximation: f64) -> Range<i128> {
+pub(super) fn convert_to_integers(text: &str, approximation: f64) -> Range<i128> {
     let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
     let whole = if matches!(whole, "" | "-" | "+") { "0" } else { whole };
     let (floor, ceiling) = match whole.parse::<i128>() {
@@ -293,12 +288,12 @@ fn convert_to_integers(text: &str, approximation: f64) -> Range<i128> {
     ceiling..floor.saturating_add(1)
 }
 
-fn parse_float(text: &str, literal: &Operand) -> Result<f64> {
+pub(super) fn parse_float(text: &str, literal: &Operand) -> Result<f64> {
     let create_error = |_| create_error(literal.location, "syntax error: the number is malformed");
     text.parse().map_err(create_error)
 }
 
-fn create_mismatch_error(
+pub(super) fn create_mismatch_error(
     attribute: &Attribute,
     value_type: AttributeType,
     operand: &Operand,
@@ -314,6 +309,7 @@ fn create_mismatch_error(
         }
         AttributeType::String => "compare it with a string in single quotes",
         AttributeType::StringList => "test it with array_contains(list, 'text') or IS NULL",
+        AttributeType::IntegerList => "test it with array_contains(list, 1) or IS NULL",
     };
     let name = &attribute.name;
     let message = format!("type mismatch: attribute {name:?} has type {value_type}; {remedy}");

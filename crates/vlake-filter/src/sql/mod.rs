@@ -1,8 +1,9 @@
 //! The filter language. `tokens` limits the input and the grammar, `parse` turns the syntax tree of
 //! `sqlparser` into an [`Expression`], and `bind` resolves its names and converts its literals.
-//! `list` reads plain `IN` lists in place of `sqlparser`.
+//! `functions` parses and binds `LIKE` and the functions. `list` reads plain `IN` lists in place of `sqlparser`.
 
 mod bind;
+mod functions;
 mod list;
 mod parse;
 mod tokens;
@@ -15,7 +16,7 @@ use vlake_core::{Error, Result};
 
 use self::list::LiteralList;
 use crate::predicate::Orderings;
-use crate::{Attribute, Predicate};
+use crate::{Attribute, Predicate, TextPattern};
 
 pub const MAX_FILTER_SIZE_BYTES: usize = 256 << 10;
 const EQUAL: Orderings = Orderings([false, true, false]);
@@ -53,12 +54,11 @@ impl Filter {
             match expression {
                 Expression::And(inner) | Expression::Or(inner) => expressions.extend(inner),
                 Expression::Not(inner) | Expression::Group(inner, _) => expressions.push(inner),
-                Expression::Compare(left, _, right) | Expression::Contains(left, right) => {
-                    operands.extend([left, right]);
-                }
-                Expression::IsNull(operand) | Expression::InList(operand, _) => {
-                    operands.push(operand)
-                }
+                Expression::Compare(left, _, right) => operands.extend([left, right]),
+                Expression::Contains { list: operand, .. }
+                | Expression::Matches(operand, _)
+                | Expression::IsNull(operand)
+                | Expression::InList(operand, _) => operands.push(operand),
             }
             for operand in operands {
                 let attribute = bind::resolve_name(operand, attributes)?;
@@ -86,8 +86,13 @@ enum Expression {
     Group(Box<Expression>, Vec<Operand>),
     InList(Operand, Arc<LiteralList>),
     IsNull(Operand),
-    /// The list, and the element.
-    Contains(Operand, Operand),
+    /// The list has all of `elements`, or else any of them.
+    Contains {
+        list: Operand,
+        elements: Vec<Operand>,
+        requires_all: bool,
+    },
+    Matches(Operand, TextPattern),
 }
 
 impl Expression {
@@ -109,6 +114,8 @@ struct Operand {
 #[derive(Clone, Debug)]
 enum Term {
     Name(Arc<str>),
+    /// `len` of the attribute with this name.
+    Length(Arc<str>),
     Null,
     Boolean(bool),
     /// The text, with its sign.

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use sqlparser::ast::{
-    BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments,
-    InTarget, TimezoneInfo, UnaryOperator, Value, ValueWithSpan,
+    BinaryOperator, DataType, Expr, InTarget, TimezoneInfo, UnaryOperator, Value, ValueWithSpan,
 };
 use sqlparser::dialect::GenericDialect;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 use vlake_core::{Error, Result};
 
+use super::functions::{convert_function, convert_length, convert_like};
 use super::tokens::SYNTAX_HELP;
 use super::{EQUAL, Expression, LiteralList, Operand, Term, create_error, format_excerpt};
 use crate::NANOS_PER_DAY;
@@ -19,7 +19,6 @@ use crate::predicate::Orderings;
 
 /// Each parenthesis, `NOT` and right operand is a level.
 const MAX_NESTING_DEPTH: usize = 128;
-const CONTAINS_NAMES: [&str; 3] = ["array_contains", "array_has", "list_contains"];
 
 /// Each placeholder among `tokens` has the location of one of `lists`.
 pub(super) fn parse_expression(
@@ -111,6 +110,11 @@ fn convert_expression(tree: &Expr, lists: &[Arc<LiteralList>]) -> Result<Express
                 vec![negate(IsNull(operand.clone()), true), compare_boolean(operand, value)];
             negate(And(tests), matches!(tree, Expr::IsNotTrue(_) | Expr::IsNotFalse(_)))
         }
+        Expr::Like { negated, any: false, expr, pattern, escape_char }
+        | Expr::ILike { negated, any: false, expr, pattern, escape_char } => {
+            let ignores_case = matches!(tree, Expr::ILike { .. });
+            negate(convert_like(expr, pattern, escape_char.as_deref(), ignores_case)?, *negated)
+        }
         Expr::Function(function) => convert_function(function, find_location(tree))?,
         _ => compare_boolean(convert_operand(tree)?, true),
     })
@@ -145,24 +149,7 @@ fn convert_operator(operator: &BinaryOperator) -> Option<Orderings> {
     }))
 }
 
-fn convert_function(function: &Function, location: Location) -> Result<Expression> {
-    use FunctionArg::Unnamed;
-    let name = function.name.to_string();
-    if !CONTAINS_NAMES.iter().any(|known| known.eq_ignore_ascii_case(&name)) {
-        let message = format!("function {} is not supported; {SYNTAX_HELP}", format_excerpt(name));
-        return Err(create_error(location, message));
-    }
-    if let (FunctionArguments::None, FunctionArguments::List(arguments)) =
-        (&function.parameters, &function.args)
-        && let [Unnamed(FunctionArgExpr::Expr(list)), Unnamed(FunctionArgExpr::Expr(element))] =
-            &arguments.args[..]
-    {
-        return Ok(Expression::Contains(convert_operand(list)?, convert_operand(element)?));
-    }
-    Err(create_error(location, format!("{name} takes a list and a string: {name}(tags, 'x')")))
-}
-
-fn convert_operand(tree: &Expr) -> Result<Operand> {
+pub(super) fn convert_operand(tree: &Expr) -> Result<Operand> {
     let location = find_location(tree);
     let convert_instant = |data_type: &DataType, literal: &ValueWithSpan| {
         let text = literal.value.clone().into_string().unwrap_or_else(|| literal.to_string());
@@ -209,6 +196,7 @@ fn convert_operand(tree: &Expr) -> Result<Operand> {
                 _ => return Err(create_unsupported_error(tree)),
             }
         }
+        Expr::Function(function) => convert_length(function, location)?,
         Expr::TypedString(typed) => convert_instant(&typed.data_type, &typed.value)?,
         Expr::Cast { expr, data_type, .. } => match &**expr {
             Expr::Value(literal) => convert_instant(data_type, literal)?,
@@ -261,6 +249,8 @@ fn find_location(mut tree: &Expr) -> Location {
             | Expr::Cast { expr, .. }
             | Expr::Between { expr, .. }
             | Expr::In { expr, .. }
+            | Expr::Like { expr, .. }
+            | Expr::ILike { expr, .. }
             | Expr::IsNull(expr)
             | Expr::IsNotNull(expr) => expr,
             Expr::Tuple(elements) if !elements.is_empty() => &elements[0],

@@ -14,14 +14,14 @@ const MAX_LIST_ELEMENT_COUNT: usize = 10_000;
 /// Also bounds the depth of a chain of operators, which the parser builds without recursion.
 const MAX_OPERATOR_COUNT: usize = 4_000;
 
-pub(super) const SYNTAX_HELP: &str = "a filter combines = != < <= > >=, IN, BETWEEN, IS NULL and \
-     array_contains(list, 'text') with AND, OR, NOT and parentheses; strings are in single quotes, \
+pub(super) const SYNTAX_HELP: &str = "a filter combines = != < <= > >=, IN, BETWEEN, IS NULL, LIKE, \
+     array_contains, array_has_any, array_has_all, len and contains_tokens with AND, OR, NOT and parentheses; strings are in single quotes, \
      with '' for a quote, and unusual names in double quotes";
 
 /// Other keywords become names, so that an attribute may be called `user` or `order`.
 const KEYWORDS: &[Keyword] = {
     use Keyword::*;
-    &[AND, BETWEEN, FALSE, IN, IS, NOT, NULL, OR, TRUE]
+    &[AND, BETWEEN, ESCAPE, FALSE, ILIKE, IN, IS, LIKE, NOT, NULL, OR, TRUE]
 };
 
 /// These are keywords only in a typed literal or a cast.
@@ -71,7 +71,7 @@ pub(super) fn tokenize(text: &str) -> Result<(Vec<TokenWithSpan>, Vec<Arc<Litera
                 operator_count += weight;
             }
             Eq | DoubleEq | Neq | Lt | LtEq | Gt | GtEq | LParen | RParen | Plus | Minus
-            | DoubleColon => operator_count += weight,
+            | DoubleColon | LBracket | RBracket => operator_count += weight,
             _ => {
                 let message = format!("{} is not supported; {SYNTAX_HELP}", format_excerpt(token));
                 return Err(create_error(span.start, message));

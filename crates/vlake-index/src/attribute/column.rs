@@ -5,7 +5,8 @@
 //! ```
 //!
 //! The rows that have a value are its *postings*: `rows[starts[code]..starts[code + 1]]`, ascending. A
-//! column whose values each have one row omits `starts`. A column of lists has postings for each element.
+//! column whose values each have one row omits `starts`. A column of lists has postings for each element,
+//! which is a string, and for each length, which is a number.
 
 use std::ops::Range;
 use std::sync::OnceLock;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use vlake_filter::{Predicate, RangeSet, Test, Value};
 
 use super::code_set::CodeSet;
+use super::column::Codes;
 use super::list::ValueList;
 use super::{AttributeGroup, IndexedColumn};
 
@@ -44,6 +45,9 @@ impl<'a> Condition<'a> {
                 Self::combine(false, operands.iter().map(translate), row_count)
             }
             Predicate::Condition { attribute_id, test } => match group.find_column(*attribute_id) {
+                Some(column) if matches!(test, Test::Text { .. } | Test::Length(_)) && !matches!(column.codes, Codes::None) => {
+                    Self { node: Node::Rows(predicate, group), max_match_count: row_count }
+                }
                 Some(column) => Self::translate_test(test, column, row_count, lists),
                 None => Self::create_constant(test.matches(Value::Null), row_count),
             },
@@ -118,6 +122,9 @@ impl<'a> Condition<'a> {
                     None => search_dictionary(None),
                 })
             }
+            // The column has lists.
+            Test::Length(set) => select_codes(dictionary.find_numbers(select_ranges(set, None))),
+            Test::Text { .. } => Self::create_constant(false, row_count),
             Test::Contains(element) => select_element(element),
             Test::Lacks(element) => {
                 let operands = [select_nulls(), select_element(element)].into_iter();

@@ -27,6 +27,7 @@ impl<'a> Postings<'a> {
             Value::String(string) => self.strings.push((string, row)),
             Value::List(list) => {
                 self.list_rows.push(row);
+                self.numbers.push((list.iterate_elements().count() as i128, row));
                 self.strings.extend(list.iterate_elements().flatten().map(|string| (string, row)));
             }
         }

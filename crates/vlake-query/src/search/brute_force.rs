@@ -24,6 +24,11 @@ pub(super) async fn lacks_filter_values(
     if !filter.list_attribute_ids().into_iter().all(|id| view.snapshot.is_attribute_indexed(id)) {
         return Ok(true);
     }
+    let attributes = view.snapshot.get_attributes();
+    let is_list = |id| attributes.iter().any(|it| it.id == id && it.value_type.is_some_and(|it| it.is_list()));
+    if !view.snapshot.has_indexed_list_lengths() && filter.tests_length(&is_list) {
+        return Ok(true);
+    }
     let model = index.load_model(context).await;
     let model = model.inspect_err(|it| table.report_index_error(context.resources, index, it))?;
     Ok(model.lacks_columns())

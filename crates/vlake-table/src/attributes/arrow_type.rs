@@ -48,6 +48,7 @@ pub(super) fn describe_attribute(value_type: AttributeType, time_zone: Option<&s
         AttributeType::Timestamp => json!({"timestamp": "us", "zone": time_zone}),
         AttributeType::String => json!("string"),
         AttributeType::StringList => json!({"list": "string"}),
+        AttributeType::IntegerList => json!({"list": "int64"}),
     };
     description.to_string()
 }

@@ -17,6 +17,7 @@ pub(crate) fn find_natural_type(node: &Node) -> Option<(AttributeType, LeafType)
             Shape::Leaf(leaf_type @ (LeafType::String | LeafType::Uuid | LeafType::Null)) => {
                 Some((AttributeType::StringList, leaf_type))
             }
+            Shape::Leaf(leaf_type @ LeafType::Integer { .. }) => Some((AttributeType::IntegerList, leaf_type)),
             _ => None,
         },
         _ => None,
@@ -93,6 +94,14 @@ pub(crate) fn convert_json<'a>(
             buffer.clear();
             let elements: Vec<Option<String>> = serde_json::from_slice(text).ok()?;
             elements.iter().for_each(|element| List::encode_element(element.as_deref(), buffer));
+            return Some(Value::List(List::from_encoded(buffer)));
+        }
+        (b'[', AttributeType::IntegerList) if text.len() <= MAX_ATTRIBUTE_VALUE_SIZE_BYTES => {
+            buffer.clear();
+            for element in serde_json::from_slice::<Vec<Option<serde_json::Number>>>(text).ok()? {
+                element.as_ref().is_none_or(|number| !number.is_f64()).then_some(())?;
+                List::encode_element(element.map(|number| number.to_string()).as_deref(), buffer);
+            }
             return Some(Value::List(List::from_encoded(buffer)));
         }
         (b'-' | b'0'..=b'9', _) => {

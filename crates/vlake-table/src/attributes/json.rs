@@ -55,6 +55,10 @@ impl AttributeWriter {
         let number = match value {
             Value::Null => return write_serialized(&(), output),
             Value::String(text) => return write_serialized(text, output),
+            Value::List(list) if self.attribute.value_type == Some(AttributeType::IntegerList) => {
+                let integers = list.iterate_elements().map(|it| it?.parse::<i128>().ok());
+                return write_serialized(&integers.collect::<Vec<_>>(), output);
+            }
             Value::List(list) => {
                 return write_serialized(&list.iterate_elements().collect::<Vec<_>>(), output);
             }

@@ -81,6 +81,10 @@ impl AttributeSource {
             }
         };
         let (mut buffer, mut elements) = (Vec::new(), Vec::new());
+        let element_type = match value_type {
+            AttributeType::IntegerList => AttributeType::Integer,
+            _ => AttributeType::String,
+        };
         let mut entries = decoder.leaves[index].iterate_entries().peekable();
         while let Some((entry, plain)) = entries.next() {
             // A file of format version 1 may have a string above the size limit.
@@ -103,9 +107,10 @@ impl AttributeSource {
             let later_entries = std::iter::from_fn(|| entries.next_if(|(it, _)| it.repetition > 0));
             for (element, plain) in std::iter::once((entry, plain)).chain(later_entries) {
                 if element.definition > empty_list_level {
-                    convert(element.definition, plain, AttributeType::String, &mut |value| {
-                        let text = if let Value::String(text) = value { Some(text) } else { None };
-                        List::encode_element(text, &mut elements);
+                    convert(element.definition, plain, element_type, &mut |value| match value {
+                        Value::String(text) => List::encode_element(Some(text), &mut elements),
+                        Value::Number(number) => List::encode_element(Some(&number.to_string()), &mut elements),
+                        _ => List::encode_element(None, &mut elements),
                     })?;
                 }
             }

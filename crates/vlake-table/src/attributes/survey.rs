@@ -24,7 +24,7 @@ const MIN_PAGE_ROW_COUNT: usize = 256;
 pub(crate) struct FileSurvey {
     /// In the order of the schema, each as if it had values that convert to no type.
     columns: Vec<Column>,
-    /// By leaf index, for the columns that are one leaf or a list of strings.
+    /// By leaf index, for the columns that are one leaf or a list of strings or integers.
     leaves: BTreeMap<usize, LeafSurvey>,
     /// As in [`FileSchema::aliases`].
     aliases: Vec<(String, usize)>,
@@ -60,7 +60,11 @@ impl FileSurvey {
                 ..Column::new(name.as_str().into())
             });
             let types = match (natural, &node.shape) {
-                (Some((AttributeType::StringList, _)), _) => vec![AttributeType::StringList],
+                (Some((_, LeafType::Null)), _) => vec![AttributeType::StringList, AttributeType::IntegerList],
+                // The integers have 128 bits.
+                (Some((AttributeType::IntegerList, _)), _)
+                    if schema.leaves[node.leaves.start].format.physical_type == PhysicalType::FIXED_LEN_BYTE_ARRAY => continue,
+                (Some((value_type, _)), _) if value_type.is_list() => vec![value_type],
                 (_, Shape::Leaf(_)) => AttributeType::ALL.into(),
                 _ => continue,
             };
@@ -137,8 +141,8 @@ impl FileSurvey {
             let column = &mut self.columns[survey.column_index];
             column.convertible_types = survey.types.iter().copied().collect();
             if matches!(survey.leaf.leaf_type, LeafType::Json) {
-                use AttributeType::{Boolean, Float64, Integer, String, StringList};
-                let mut types = [Boolean, Integer, Float64, String, StringList].into_iter();
+                use AttributeType::{Boolean, Float64, Integer, IntegerList, String, StringList};
+                let mut types = [Boolean, Integer, Float64, String, StringList, IntegerList].into_iter();
                 column.natural_types =
                     types.find(|it| survey.types.contains(it)).into_iter().collect();
             }

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow_array::builder::{ListBuilder, StringBuilder};
 use arrow_array::{
     Array, ArrayRef, BooleanArray, Date32Array, Float64Array, Int64Array, StringArray,
     TimestampMicrosecondArray, TimestampNanosecondArray,
@@ -14,6 +13,7 @@ use vlake_filter::{Attribute, AttributeType, Value};
 
 use super::json::{Cells, parse_cells, parse_string};
 use crate::attributes::convert_json;
+use crate::json_arrays::build_json_array;
 
 /// The types with which JSON rows store the attributes of a table, by name.
 #[derive(Clone, Default)]
@@ -30,7 +30,7 @@ impl AttributeColumns {
     }
 
     pub(super) fn is_list(&self, name: &str) -> bool {
-        matches!(self.0.get(name), Some((AttributeType::StringList, _)))
+        self.0.get(name).is_some_and(|(value_type, _)| value_type.is_list())
     }
 
     /// Returns `None` if `name` is not an attribute, or if a value does not fit its type. The column
@@ -89,7 +89,8 @@ impl AttributeColumns {
             AttributeType::String => {
                 build_flat_array::<_, StringArray>(cells, row_count, parse_string)
             }
-            AttributeType::StringList => build_list_array(cells, row_count),
+            AttributeType::StringList => build_list_array(DataType::Utf8, cells, row_count),
+            AttributeType::IntegerList => build_list_array(DataType::Int64, cells, row_count),
         }
     }
 }
@@ -102,14 +103,9 @@ pub(super) fn build_flat_array<T: Clone, A: Array + From<Vec<Option<T>>> + 'stat
     Some(Arc::new(parse_cells::<T, A>(cells, row_count, parse).ok()?))
 }
 
-fn build_list_array(cells: &Cells<'_>, row_count: usize) -> Option<ArrayRef> {
-    let element = Field::new("element", DataType::Utf8, true);
-    let mut builder = ListBuilder::new(StringBuilder::new()).with_field(element);
-    let mut cells = cells.iter().peekable();
-    for row in 0..row_count {
-        let cell = cells.next_if(|(cell_row, _)| *cell_row == row);
-        let list = cell.map(|(_, text)| serde_json::from_str::<Vec<Option<String>>>(text));
-        builder.append_option(list.transpose().ok()?);
-    }
-    Some(Arc::new(builder.finish()))
+fn build_list_array(element_type: DataType, cells: &Cells<'_>, row_count: usize) -> Option<ArrayRef> {
+    let mut values = vec![None; row_count];
+    cells.iter().for_each(|&(row, text)| values[row] = Some(text));
+    let element = Field::new("element", element_type, true);
+    build_json_array(&Field::new_list("", element, true), &values)
 }

@@ -1,0 +1,99 @@
+//! Tests of a string's content: `LIKE` and `contains_tokens`.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TextPattern {
+    /// With `ignores_case`, the characters of `parts` are in lower case.
+    Like { parts: Vec<LikePart>, ignores_case: bool },
+    /// The text has each of these tokens, which are in lower case.
+    Tokens(Vec<String>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LikePart {
+    Character(char),
+    /// `_`
+    AnyCharacter,
+    /// `%`
+    AnyText,
+}
+
+impl TextPattern {
+    /// Returns `None` if `pattern` ends with `escape`.
+    pub(crate) fn parse_like(
+        pattern: &str,
+        escape: Option<char>,
+        ignores_case: bool,
+    ) -> Option<Self> {
+        let (mut characters, mut parts) = (pattern.chars(), Vec::new());
+        let create_literal =
+            |it| LikePart::Character(if ignores_case { fold_case(it) } else { it });
+        while let Some(character) = characters.next() {
+            parts.push(match character {
+                _ if Some(character) == escape => create_literal(characters.next()?),
+                '_' => LikePart::AnyCharacter,
+                '%' => LikePart::AnyText,
+                _ => create_literal(character),
+            });
+        }
+        Some(Self::Like { parts, ignores_case })
+    }
+
+    pub(crate) fn parse_tokens(text: &str) -> Self {
+        Self::Tokens(
+            split_tokens(text).map(|token| token.chars().map(fold_case).collect()).collect(),
+        )
+    }
+
+    pub(crate) fn get_size_bytes(&self) -> usize {
+        match self {
+            Self::Like { parts, .. } => size_of_val(&parts[..]),
+            Self::Tokens(tokens) => tokens.iter().map(String::len).sum(),
+        }
+    }
+
+    pub fn matches(&self, text: &str) -> bool {
+        match self {
+            Self::Like { parts, ignores_case: true } => {
+                match_parts(parts, text.chars().map(fold_case))
+            }
+            Self::Like { parts, .. } => match_parts(parts, text.chars()),
+            Self::Tokens(tokens) => tokens.iter().all(|expected| {
+                split_tokens(text).any(|token| token.chars().map(fold_case).eq(expected.chars()))
+            }),
+        }
+    }
+}
+
+/// A token is a run of letters and digits.
+fn split_tokens(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|character: char| !character.is_alphanumeric()).filter(|token| !token.is_empty())
+}
+
+/// Unicode's simple mapping to lower case, which keeps the number of characters.
+fn fold_case(character: char) -> char {
+    character.to_lowercase().next().unwrap_or(character)
+}
+
+/// After a mismatch, only the last `%` takes a further character. So the time is at most the product of the lengths.
+fn match_parts(mut parts: &[LikePart], mut text: impl Iterator<Item = char> + Clone) -> bool {
+    let mut restart = None;
+    loop {
+        match parts.split_off_first() {
+            Some(LikePart::AnyText) if parts.is_empty() => return true,
+            Some(LikePart::AnyText) => restart = Some((parts, text.clone())),
+            part => match (part, text.next()) {
+                (None, None) => return true,
+                (Some(_), None) => return false,
+                (Some(LikePart::AnyCharacter), _) => {}
+                (Some(LikePart::Character(expected)), Some(actual)) if *expected == actual => {}
+                _ => {
+                    let Some((later_parts, later_text)) = &mut restart else { return false };
+                    later_text.next();
+                    (parts, text) = (later_parts, later_text.clone());
+                }
+            },
+        }
+    }
+}
