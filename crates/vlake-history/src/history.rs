@@ -29,6 +29,46 @@ pub struct History {
     pub peer_scan_count: usize,
     /// Successful searches of the load clients that `calls` omits.
     pub unrecorded_answer_count: usize,
+    #[serde(default)]
+    pub row_changes: RowChangeHistory,
+}
+
+/// The acknowledged calls on a table of its own, whose rows `0..ROW_CHANGE_ID_COUNT` exist before all of them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RowChangeHistory {
+    pub writes: Vec<RowChange>,
+    /// The snapshot of each scan, and its rows.
+    pub scans: Vec<(u64, Vec<ScannedRow>)>,
+    /// Responses that no retry cures.
+    pub refusals: Vec<String>,
+    /// Whether a write was never acknowledged, so that the scans cannot be checked.
+    pub has_unknown_write: bool,
+}
+
+/// The id, and the value of each client's column.
+pub type ScannedRow = (u64, Vec<Option<u64>>);
+
+pub const ROW_CHANGE_ID_COUNT: u64 = 60;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RowChange {
+    pub kind: RowChangeKind,
+    pub ids: Range<u64>,
+    pub snapshot: u64,
+    pub filter_snapshot: Option<u64>,
+    pub row_count: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RowChangeKind {
+    /// By id only of the rows that no client deletes or upserts.
+    Update {
+        column: usize,
+        value: u64,
+    },
+    Delete,
+    /// Its rows have no values.
+    Upsert,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

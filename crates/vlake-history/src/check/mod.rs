@@ -7,6 +7,7 @@ mod files;
 mod inspection;
 mod model;
 mod retention;
+mod row_changes;
 mod snapshots;
 #[cfg(test)]
 mod tests;
@@ -57,6 +58,8 @@ pub enum Guarantee {
     DamageHandling,
     /// No process exits by itself or exceeds its memory limit.
     ProcessHealth,
+    /// An update or a delete by filter changes exactly the rows that it selects, and undoes no other write.
+    RowChanges,
 }
 
 #[derive(Debug, Default)]
@@ -95,6 +98,7 @@ pub fn check_history(history: &History, latency_limit: Option<Duration>) -> Repo
         }
     }
     availability::check_never_blocked(history, latency_limit, &mut report);
+    row_changes::check_row_changes(&history.row_changes, &mut report);
     availability::check_dropped_files(history, &mut report);
     availability::check_processes(history, &mut report);
     report.add_count("scans sent to peers", history.peer_scan_count);

@@ -13,6 +13,7 @@ mod node;
 mod options;
 mod popular;
 mod recorder;
+mod row_changes;
 mod row_pool;
 mod selections;
 mod session;
@@ -35,6 +36,7 @@ pub use corruption::record_corruption_histories;
 use node::Node;
 pub use options::RunOptions;
 use recorder::Recorder;
+use row_changes::RowChangeClients;
 use store::Store;
 use workload::Workload;
 
@@ -109,6 +111,8 @@ async fn run_phases(
     let row_counts = [options.initial_row_count, 2000, 100];
     let loads = row_counts.into_iter().enumerate();
     try_join_all(loads.map(|(table, row_count)| load_table(workload, table, row_count))).await?;
+
+    RowChangeClients::new(workload, options.seed).load_table().await?;
 
     let mut clients = start_clients(workload, options.client_count);
     start_further_clients(workload, options, &mut clients);
@@ -218,6 +222,11 @@ fn start_further_clients(
     }
     let (workload, session) = create_context();
     clients.spawn(async move { workload.run_selector(session).await });
+    let ((workload, _), seed) = (create_context(), options.seed);
+    clients.spawn(async move {
+        RowChangeClients::new(&workload, seed).run_clients().await;
+        Ok(())
+    });
 }
 
 /// Records one episode in which the nodes from `first_faulty_node` on may fail in any way.

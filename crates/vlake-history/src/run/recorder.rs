@@ -165,6 +165,20 @@ impl Recorder {
         Ok(value.map_or(Ok(0), str::parse)?)
     }
 
+    /// Sends a call that the history's `calls` do not describe. Returns its status and its body.
+    pub async fn post_json(
+        &self,
+        node: usize,
+        path: &str,
+        body: &Value,
+        key: &str,
+    ) -> Result<(u16, Value)> {
+        let request = self.build_request(node, Method::POST, path).header("Idempotency-Key", key);
+        let request = request.header("Content-Type", "application/json").body(body.to_string());
+        let response = request.send().await?;
+        Ok((response.status().as_u16(), serde_json::from_slice(&response.bytes().await?)?))
+    }
+
     fn build_request(&self, node: usize, method: Method, path: &str) -> reqwest::RequestBuilder {
         let builder = self.http_client.request(method, format!("{}{path}", self.urls[node]));
         match &self.token {
