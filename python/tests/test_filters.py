@@ -35,7 +35,10 @@ DOMAINS = {
     "day": (pa.date32(), [time.date() for time in TIMES]),
     "created": (pa.timestamp("us"), TIMES),
     "updated": (pa.timestamp("ms", "Asia/Tokyo"), [time.replace(microsecond=0) for time in TIMES]),
-    "tags": (pa.list_(pa.string()), [[], [None], ["a"], ["z", None, "a"], ["o'neil", ""], ["a", "a"]]),
+    "tags": (
+        pa.list_(pa.string()),
+        [[], [None], ["a"], ["z", None, "a"], ["o'neil", ""], ["a", "a"]],
+    ),
     "sizes": (pa.list_(pa.int32()), [[], [None], [0], [7, None, -3], [1, 1, 2**24]]),
 }
 NUMBERS = [str(it) for it in [-(2**31), -3, -2.5, -0.0, 0, 0.1, 1, 1.0, 1.5, 7, 2**24, 2**53 + 1]]
@@ -70,9 +73,13 @@ def generate_rows(rng):
 
 def generate_function(rng):
     """Return a condition with `LIKE` or a function."""
-    column, literals = rng.choice([("tags", QUOTED_STRINGS), ("sizes", ["-3", "0", "1", "7", "1.5"])])
+    column, literals = rng.choice(
+        [("tags", QUOTED_STRINGS), ("sizes", ["-3", "0", "1", "7", "1.5"])]
+    )
     elements = ", ".join(rng.choices([*literals, "NULL"], k=rng.randint(0, 3)))
-    pattern = "".join(rng.choices(["%", "%", "_", "a", "A", "b", "É", "本", "!%"], k=rng.randint(0, 4)))
+    pattern = "".join(
+        rng.choices(["%", "%", "_", "a", "A", "b", "É", "本", "!%"], k=rng.randint(0, 4))
+    )
     like = rng.choice(["LIKE", "NOT LIKE", "ILIKE"])
     length = f"len({rng.choice([column, 'tenant'])})"
     return rng.choice(
@@ -144,9 +151,13 @@ def test_filter_selects_the_rows_that_duckdb_selects(create_table):
 
 
 def test_tokens_match_in_any_case_and_order_and_json_lists_hold_integers(create_table):
-    table = create_table(1, attributes=["title", "sizes"], attribute_types={"sizes": "integer_list"})
+    table = create_table(
+        1, attributes=["title", "sizes"], attribute_types={"sizes": "integer_list"}
+    )
     titles = ["Red fox", "a FOX, red-eyed", "redfox", "Ein roter Fuchs: ÜBER 100%", None]
-    table.append([{"id": id, "vector": [1], "title": it, "sizes": []} for id, it in enumerate(titles)])
+    table.append(
+        [{"id": id, "vector": [1], "title": it, "sizes": []} for id, it in enumerate(titles)]
+    )
     table.update([{"id": 1, "sizes": [2**63 - 1, None]}])
     cases = {
         "contains_tokens(title, 'fox RED')": [0, 1],
@@ -160,7 +171,9 @@ def test_tokens_match_in_any_case_and_order_and_json_lists_hold_integers(create_
             assert sorted(table.search([1], filter=text)["id"].to_pylist()) == expected, text
             assert table.count_rows(text) == len(expected)
         table.wait_until_indexed(timeout=120)
-    assert table.search([1], filter="id = 1", columns=["sizes"])["sizes"].to_pylist() == [[2**63 - 1, None]]
+    assert table.search([1], filter="id = 1", columns=["sizes"])["sizes"].to_pylist() == [
+        [2**63 - 1, None]
+    ]
     errors = {
         "title <= current_date": "current_date is not supported",
         "array_has_any(sizes, ['1'])": "holds integers",

@@ -45,7 +45,10 @@ impl<'a> Condition<'a> {
                 Self::combine(false, operands.iter().map(translate), row_count)
             }
             Predicate::Condition { attribute_id, test } => match group.find_column(*attribute_id) {
-                Some(column) if matches!(test, Test::Text { .. } | Test::Length(_)) && !matches!(column.codes, Codes::None) => {
+                Some(column)
+                    if matches!(test, Test::Text { .. } | Test::Length(_))
+                        && !matches!(column.codes, Codes::None) =>
+                {
                     Self { node: Node::Rows(predicate, group), max_match_count: row_count }
                 }
                 Some(column) => Self::translate_test(test, column, row_count, lists),

@@ -25,7 +25,9 @@ pub(super) async fn lacks_filter_values(
         return Ok(true);
     }
     let attributes = view.snapshot.get_attributes();
-    let is_list = |id| attributes.iter().any(|it| it.id == id && it.value_type.is_some_and(|it| it.is_list()));
+    let is_list = |id| {
+        attributes.iter().any(|it| it.id == id && it.value_type.is_some_and(|it| it.is_list()))
+    };
     if !view.snapshot.has_indexed_list_lengths() && filter.tests_length(&is_list) {
         return Ok(true);
     }

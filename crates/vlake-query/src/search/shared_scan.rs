@@ -224,10 +224,9 @@ async fn scan_file(reader: &Reader, file_id: FileId, file: QueuedFile) {
         let SearchSpec { k, selection, .. } = search.spec.clone();
         FileSearch { queries: search.vectors.clone(), k, is_hidden, selection }
     };
-    let snapshots =
-        searches.iter().filter(|it| it.spec.selection.needs_attributes()).map(|it| &it.snapshot);
-    let mut attributes: Vec<_> =
-        snapshots.flat_map(|it| it.get_attributes().iter().cloned()).collect();
+    let list_attributes =
+        |it: &Arc<Search>| it.spec.selection.select_attributes(it.snapshot.get_attributes());
+    let mut attributes: Vec<_> = searches.iter().flat_map(list_attributes).collect();
     attributes.retain(|attribute| attribute.value_type.is_some());
     attributes.sort_by_key(|attribute| attribute.id);
     attributes.dedup();

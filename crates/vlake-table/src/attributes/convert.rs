@@ -17,7 +17,9 @@ pub(crate) fn find_natural_type(node: &Node) -> Option<(AttributeType, LeafType)
             Shape::Leaf(leaf_type @ (LeafType::String | LeafType::Uuid | LeafType::Null)) => {
                 Some((AttributeType::StringList, leaf_type))
             }
-            Shape::Leaf(leaf_type @ LeafType::Integer { .. }) => Some((AttributeType::IntegerList, leaf_type)),
+            Shape::Leaf(leaf_type @ LeafType::Integer { .. }) => {
+                Some((AttributeType::IntegerList, leaf_type))
+            }
             _ => None,
         },
         _ => None,

@@ -109,7 +109,9 @@ impl AttributeSource {
                 if element.definition > empty_list_level {
                     convert(element.definition, plain, element_type, &mut |value| match value {
                         Value::String(text) => List::encode_element(Some(text), &mut elements),
-                        Value::Number(number) => List::encode_element(Some(&number.to_string()), &mut elements),
+                        Value::Number(number) => {
+                            List::encode_element(Some(&number.to_string()), &mut elements)
+                        }
                         _ => List::encode_element(None, &mut elements),
                     })?;
                 }

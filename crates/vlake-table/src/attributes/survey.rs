@@ -60,10 +60,16 @@ impl FileSurvey {
                 ..Column::new(name.as_str().into())
             });
             let types = match (natural, &node.shape) {
-                (Some((_, LeafType::Null)), _) => vec![AttributeType::StringList, AttributeType::IntegerList],
+                (Some((_, LeafType::Null)), _) => {
+                    vec![AttributeType::StringList, AttributeType::IntegerList]
+                }
                 // The integers have 128 bits.
                 (Some((AttributeType::IntegerList, _)), _)
-                    if schema.leaves[node.leaves.start].format.physical_type == PhysicalType::FIXED_LEN_BYTE_ARRAY => continue,
+                    if schema.leaves[node.leaves.start].format.physical_type
+                        == PhysicalType::FIXED_LEN_BYTE_ARRAY =>
+                {
+                    continue;
+                }
                 (Some((value_type, _)), _) if value_type.is_list() => vec![value_type],
                 (_, Shape::Leaf(_)) => AttributeType::ALL.into(),
                 _ => continue,
@@ -142,7 +148,8 @@ impl FileSurvey {
             column.convertible_types = survey.types.iter().copied().collect();
             if matches!(survey.leaf.leaf_type, LeafType::Json) {
                 use AttributeType::{Boolean, Float64, Integer, IntegerList, String, StringList};
-                let mut types = [Boolean, Integer, Float64, String, StringList, IntegerList].into_iter();
+                let mut types =
+                    [Boolean, Integer, Float64, String, StringList, IntegerList].into_iter();
                 column.natural_types =
                     types.find(|it| survey.types.contains(it)).into_iter().collect();
             }

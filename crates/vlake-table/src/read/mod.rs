@@ -234,13 +234,8 @@ impl Reader {
     /// [`Self::estimate_read_memory_bytes`].
     pub fn estimate_vector_read_memory_bytes(file: &DataFile, rows: &[u32]) -> usize {
         let Ok(layout) = FileLayout::decode(file) else { return 0 };
-        // A read covers whole blocks.
-        let estimate_row = |&row: &u32| {
-            layout.vectors.estimate_memory_bytes(&(row..row + 1))
-                + 2 * layout.blocks.max_size_bytes as usize
-        };
-        let size_bytes: usize =
-            rows.iter().filter(|row| **row < file.row_count).map(estimate_row).sum();
+        let rows = Vec::from_iter(rows.iter().copied().filter(|row| *row < file.row_count));
+        let size_bytes = points::estimate_memory_bytes(&layout, &rows);
         size_bytes.min(Self::estimate_read_memory_bytes(file))
     }
 

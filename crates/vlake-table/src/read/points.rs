@@ -7,10 +7,24 @@ use vlake_core::{Compute, Priority, Result};
 
 use super::OpenFile;
 use super::window::{ColumnWindow, FetchPlan, PageCache};
+use crate::layout::FileLayout;
 
 /// The memory that the concurrent reads of one call may take, unless one read needs more.
 pub(super) const MEMORY_LIMIT_BYTES: usize = 16 << 20;
 const MAX_CONCURRENT_READ_COUNT: usize = 16;
+
+/// An upper bound on the buffers of [`read_vectors`]. A read covers whole blocks.
+pub(super) fn estimate_memory_bytes(layout: &FileLayout, rows: &[u32]) -> usize {
+    let estimate_row = |&row: &u32| {
+        layout.vectors.estimate_memory_bytes(&(row..row + 1))
+            + 2 * layout.blocks.max_size_bytes as usize
+    };
+    let page_bytes = layout.vectors.get_max_pages_memory_bytes();
+    rows.iter()
+        .map(estimate_row)
+        .sum::<usize>()
+        .min(MEMORY_LIMIT_BYTES.max(page_bytes + page_bytes / 2))
+}
 
 /// Returns the vector of each of `rows`.
 pub(super) async fn read_vectors(

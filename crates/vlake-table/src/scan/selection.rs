@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vlake_core::{Neighbor, RowIdRef};
-use vlake_filter::{AttributeBatch, ID_ATTRIBUTE, Predicate};
+use vlake_filter::{Attribute, AttributeBatch, ID_ATTRIBUTE, Predicate};
 
 /// Which rows a search may return, and what it returns of them. It is bound to one snapshot.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -38,6 +38,13 @@ impl Selection {
     /// Whether a scan must read attributes besides ids and vectors.
     pub fn needs_attributes(&self) -> bool {
         self.needs_attributes
+    }
+
+    /// Those of a snapshot's `attributes` that a scan must read.
+    pub fn select_attributes(&self, attributes: &[Attribute]) -> Vec<Attribute> {
+        let ids = self.filter.as_deref().map(Predicate::list_attribute_ids).unwrap_or_default();
+        let is_needed = |it: &&Attribute| self.returns_attributes || ids.contains(&it.id);
+        attributes.iter().filter(is_needed).cloned().collect()
     }
 
     /// Returns the function that tells from a row's id and number whether it matches, or `None` if no

@@ -103,7 +103,11 @@ pub(super) fn build_flat_array<T: Clone, A: Array + From<Vec<Option<T>>> + 'stat
     Some(Arc::new(parse_cells::<T, A>(cells, row_count, parse).ok()?))
 }
 
-fn build_list_array(element_type: DataType, cells: &Cells<'_>, row_count: usize) -> Option<ArrayRef> {
+fn build_list_array(
+    element_type: DataType,
+    cells: &Cells<'_>,
+    row_count: usize,
+) -> Option<ArrayRef> {
     let mut values = vec![None; row_count];
     cells.iter().for_each(|&(row, text)| values[row] = Some(text));
     let element = Field::new("element", element_type, true);

@@ -14,11 +14,16 @@ use crate::attributes::{AttributeSource, find_natural_type, list_constants};
 use crate::dataset::find_partition_value;
 use crate::inspect::{FOOTER_EXPANSION_FACTOR, decode_footer};
 use crate::read::OpenFile;
-use crate::schema::{FileSchema, Node, RangeIndex, encode_partition_value};
+use crate::schema::{FileSchema, Node, RangeIndex, encode_partition_value, write_serialized};
+
+/// Of a 32-bit float and its comma.
+const MAX_FLOAT_TEXT_SIZE_BYTES: usize = 24;
 
 /// Where a requested column gets its values in this file.
 enum Origin {
     Stored(Node),
+    /// The caller reads it.
+    Vector,
     Index(RangeIndex),
     /// JSON text.
     Constant(String),
@@ -50,7 +55,7 @@ impl FileDecoder {
         let partitions = list_constants(&file.path, file.partition_values.as_deref());
         let mut leaves = LeafDecoder::new(read.account.clone(), positions);
         let (mut origins, mut extension_types) = (Vec::new(), Vec::new());
-        for column in read.columns.iter() {
+        for (column_index, column) in read.columns.iter().enumerate() {
             // The entries of a leaf have one encoding and one cursor.
             if let Some(index) = schema.resolve_alias(&column.name)
                 && let (name, _) = &schema.columns[index]
@@ -72,7 +77,9 @@ impl FileDecoder {
             let node = schema.find_column(&column.name).filter(is_unconverted);
             let descriptor = metadata.file_metadata().schema_descr();
             extension_types.push(node.and_then(|node| describe_extension(node, descriptor)));
-            origins.push(if let Some(source) = source {
+            origins.push(if read.vector_index == Some(column_index) {
+                Origin::Vector
+            } else if let Some(source) = source {
                 if let Some((index, leaf)) = source.get_leaf() {
                     leaves.add_leaf(&file.layout, &metadata, index, leaf)?;
                 }
@@ -103,7 +110,7 @@ impl FileDecoder {
     }
 
     /// Returns an object for each position, which the response holds `use_counts` times.
-    pub fn finish(self, use_counts: &[usize]) -> Result<Vec<ColumnValues>> {
+    pub fn finish(self, use_counts: &[usize], vectors: &[Vec<f32>]) -> Result<Vec<ColumnValues>> {
         let Self { read, origins, extension_types, leaves, mut charge } = self;
         let (mut attribute_columns, mut charged_bytes) = (Vec::new(), 0);
         for origin in &origins {
@@ -128,6 +135,11 @@ impl FileDecoder {
                     assembler.write_value(node, text)?;
                     has_values[index] |= text.values[start..] != *b"null";
                     Ok(())
+                }
+                Origin::Vector => {
+                    has_values[index] = true;
+                    text.reserve(MAX_FLOAT_TEXT_SIZE_BYTES * (vectors[row].len() + 1))?;
+                    write_serialized(&vectors[row], &mut text.values)
                 }
                 Origin::Index(index) => {
                     text.extend(index.get_value(position.into()).to_string().as_bytes())

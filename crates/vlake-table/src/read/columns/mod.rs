@@ -23,7 +23,7 @@ use vlake_core::{Compute, Deadline, Error, Priority, Result, RowIdRef};
 use vlake_filter::{ID_ATTRIBUTE, Value, read_row};
 
 use super::OpenFile;
-use super::points::{MEMORY_LIMIT_BYTES, restore_order, sort_rows};
+use super::points::{self, MEMORY_LIMIT_BYTES, restore_order, sort_rows};
 use crate::attributes::AttributeWriter;
 use crate::errors::{catch_decoder_panic, format_column_names};
 use crate::schema::{DeclaredSchema, encode_json_string};
@@ -44,6 +44,10 @@ pub struct ColumnRead {
     columns: Arc<[RequestedColumn]>,
     /// Is empty for a comparison of files, which reads their own fields.
     declared_schema: Arc<DeclaredSchema>,
+    /// The index of the vector column in `columns`, if all files have 32-bit floats there. Those are read
+    /// by their offsets, and not by decoding the levels of whole pages.
+    vector_index: Option<usize>,
+    dimension: usize,
     extension_types: Arc<ExtensionTypes>,
     account: Arc<Account>,
     max_buffer_bytes: usize,
@@ -114,7 +118,18 @@ impl ColumnRead {
         }
         let declared_schema =
             Arc::new(snapshot.get_source().map(DeclaredSchema::from_version).unwrap_or_default());
-        Ok(Self { declared_schema, ..Self::from_names(snapshot, names, budgets, max_buffer_bytes) })
+        let has_plain_vectors = |name: &String| {
+            let arrow_type = table_columns.get_column(name).map(|column| &column.arrow_type);
+            *name == snapshot.get_settings().vector_column
+                && table_columns.is_complete()
+                && matches!(arrow_type, Some(ArrowType::Described(text)) if **text == *r#"{"list":"float32"}"#)
+        };
+        let vector_index = names.iter().position(has_plain_vectors);
+        Ok(Self {
+            declared_schema,
+            vector_index,
+            ..Self::from_names(snapshot, names, budgets, max_buffer_bytes)
+        })
     }
 
     /// Also takes the columns of files that `snapshot` does not have yet.
@@ -138,6 +153,8 @@ impl ColumnRead {
         Self {
             columns: columns.collect(),
             declared_schema: Arc::default(),
+            vector_index: None,
+            dimension: snapshot.get_settings().dimension,
             extension_types: Arc::default(),
             account: Account::new(budgets),
             max_buffer_bytes,
@@ -237,6 +254,18 @@ impl ColumnRead {
         let mut use_counts = vec![0; sorted_rows.len()];
         rows.iter()
             .for_each(|row| use_counts[sorted_rows.partition_point(|other| other < row)] += 1);
+        let (mut vectors, mut _vector_charge) = (Arc::new(Vec::new()), None);
+        if self.vector_index.is_some() {
+            let size_bytes = points::estimate_memory_bytes(&file.layout, &sorted_rows);
+            let _buffers = reserve_buffers(size_bytes).await?;
+            let _lock = self.account.lock_decoding().await;
+            let _excess =
+                self.account.create_charge(size_bytes.saturating_sub(self.max_buffer_bytes))?;
+            // The read holds each vector twice.
+            let vector_bytes = 2 * sorted_rows.len() * self.dimension * size_of::<f32>();
+            _vector_charge = Some(self.account.create_charge(vector_bytes)?);
+            vectors = points::read_vectors(compute, file, &sorted_rows).await?.into();
+        }
         let footer = file.layout.footer.clone();
         let tail = file.locate_tail(MAX_GAP_BYTES);
         let mut size_bytes = file.measure_request(&tail);
@@ -251,7 +280,8 @@ impl ColumnRead {
             let _lock = if lock.is_none() { self.account.lock_decoding().await } else { lock };
 
             let (read, job_file, footer) = (self.clone(), file.clone(), footer.clone());
-            let (job_rows, use_counts) = (sorted_rows.clone(), use_counts.clone());
+            let (job_rows, use_counts, vectors) =
+                (sorted_rows.clone(), use_counts.clone(), vectors.clone());
             let decode = move || {
                 let mut decoder = match decoder {
                     Some(decoder) => decoder,
@@ -265,7 +295,7 @@ impl ColumnRead {
                 };
                 decoder.leaves.decode_spans(fetched)?;
                 Ok(if decoder.leaves.is_finished() {
-                    Ok(decoder.finish(&use_counts)?)
+                    Ok(decoder.finish(&use_counts, &vectors)?)
                 } else {
                     Err(decoder)
                 })
