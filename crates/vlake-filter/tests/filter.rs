@@ -132,7 +132,7 @@ fn errors_name_the_position_and_the_cause() {
         ("year >", "position 7: syntax error"),
         ("year = 1\n  user", "line 2 at position 3: syntax error"),
         ("user = 'a", "position 8: Unterminated"),
-        ("user LIKE 'a%'", "position 6: syntax error"),
+        ("user GLOB 'a*'", "position 6: syntax error"),
         ("year = 1; DROP", "position 9: ; is not supported"),
         ("id = 1 AND year + 1 = 2", "position 12: an operand must be"),
         ("lower(user)", "function lower is not supported"),
