@@ -60,6 +60,7 @@ async fn run_check(arguments: &[&str], serve_arguments: &[&str]) -> Report {
         "reads refused as expired",
         "results from compacted files",
         "sampled rows",
+        "scans after row changes",
         "verifications during the faults",
         "writes, Compact",
         "writes, Delete",
