@@ -334,13 +334,15 @@ impl<'a, W: Work> Dispatch<'a, W> {
     /// Updates what this node knows about the owner, and the limit on rounds.
     fn record_reply(&self, attempt: &Attempt<'a, W>, reply: &Reply<W>) {
         let (Some(call), context) = (&attempt.call, self.context) else { return };
+        // A costly call yields to the others on its owner, so its latency says nothing about theirs.
+        let priority = if context.is_costly() { Priority::Background } else { context.priority };
         let queue_delay = match reply {
             Ok((_, declined_items)) => {
                 if !declined_items.is_empty() {
                     let keys = declined_items.iter().map(|&item| self.work.get_placement_key(item));
                     call.record_declines(keys.flatten());
                 }
-                call.record_answer(context.priority)
+                call.record_answer(priority)
             }
             Err(error) => {
                 call.record_error();
@@ -350,10 +352,7 @@ impl<'a, W: Work> Dispatch<'a, W> {
                 Duration::MAX
             }
         };
-        if context.priority == Priority::Foreground
-            && !call.is_local
-            && attempt.purpose != Purpose::Hedge
-        {
+        if priority == Priority::Foreground && !call.is_local && attempt.purpose != Purpose::Hedge {
             let has_read_store = context.get_read_count() > attempt.initial_read_count;
             context.resources.admission.peer_limit.record_call(
                 queue_delay,
@@ -429,11 +428,14 @@ impl<'a, W: Work> Dispatch<'a, W> {
                 is_peer_reachable: view.find_member(call.peer).is_none_or(|it| it.is_reachable),
             };
             let (verdict, delay) = policy.judge_call(status);
-            if verdict == Verdict::Stalled || policy.is_silent(status) {
+            // A costly call is late by itself, so only the silence of its owner counts.
+            let (is_costly, is_silent) = (context.is_costly(), policy.is_silent(status));
+            if verdict == Verdict::Stalled || is_silent || is_costly && verdict != Verdict::OnTime {
                 self.permit = None;
             }
             let may_hedge = *progress != Progress::Hedged
                 && context.priority == Priority::Foreground
+                && (!is_costly || is_silent)
                 && self.has_replicas(item_indexes);
             let new_progress = match verdict {
                 Verdict::OnTime => *progress,

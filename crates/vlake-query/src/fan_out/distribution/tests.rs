@@ -494,3 +494,25 @@ async fn each_item_is_answered_once_whichever_owners_are_late_fail_or_decline() 
         assert_eq!(answered_items, Vec::from_iter(0..16), "{owners:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn costly_calls_are_not_hedged_and_hold_no_permit_that_searches_need() {
+    const COSTLY_COUNT: usize = 100;
+    const SEARCH_COUNT: u32 = 400;
+    // Far above the hedge delay, and below the time after which an owner counts as silent.
+    const WORK_TIME: Duration = Duration::from_millis(100);
+    let (node, owners) = (start_coordinator(), Owners::new(Duration::ZERO));
+    let run_costly_round = async |_| {
+        let context = Context::for_search(&node.resources, Deadline::start_call(), true);
+        context.mark_costly(WORK_TIME);
+        owners.run_round(&node, &context, WORK_TIME).await.unwrap();
+    };
+    let (_, answer_count) = future::join(
+        future::join_all((0..COSTLY_COUNT).map(run_costly_round)),
+        owners.run_searches(&node, SEARCH_COUNT, Duration::from_millis(1)),
+    )
+    .await;
+    assert_eq!(answer_count, SEARCH_COUNT as usize);
+    let expected_count = COSTLY_COUNT + answer_count * ROUND_COUNT;
+    assert_eq!(owners.call_count.load(Ordering::Relaxed), expected_count);
+}
