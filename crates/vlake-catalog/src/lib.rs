@@ -43,6 +43,7 @@ pub use gc::verify::{VerifyReport, VerifyScope};
 pub use log::delete_history::DeleteBatch;
 pub use log::files::DeletionVectors;
 pub use log::paths::{ObjectKind, canonicalize_registered_path, is_managed_path};
+pub use log::probe::ProbeMark;
 pub use options::CatalogOptions;
 pub use snapshot::Snapshot;
 pub use state::attributes::{

@@ -48,10 +48,16 @@ struct Completion {
     result: Result<()>,
 }
 
+/// The moment at which a caller arrived, as the number of the last probe that had started.
+#[derive(Clone, Copy)]
+pub struct ProbeMark(u64);
+
 pub(crate) struct Prober {
     progress: Mutex<Progress>,
     request: Notify,
     completion: watch::Sender<Completion>,
+    /// The number of the last probe that has succeeded without blocking, or zero since one has blocked.
+    immediate_number: AtomicU64,
     /// An estimate of the median duration of a probe.
     usual_microseconds: AtomicU64,
     probe_count: Counter,
@@ -63,6 +69,7 @@ impl Prober {
             progress: Mutex::default(),
             request: Notify::new(),
             completion: watch::Sender::new(Completion { number: 0, result: Ok(()) }),
+            immediate_number: AtomicU64::new(0),
             usual_microseconds: MIN_USUAL_MICROSECONDS.into(),
             probe_count: metrics::counter!("vlake_catalog_probes_total"),
         }
@@ -85,6 +92,19 @@ impl Prober {
 }
 
 impl Table {
+    /// Returns `None` unless probes succeed without blocking. A caller then gains nothing from an early probe. If it
+    /// first waits for something else, the probe of another caller usually serves it too.
+    pub fn defer_probe(&self) -> Option<ProbeMark> {
+        let prober = &self.inner.prober;
+        let is_immediate = prober.immediate_number.load(Ordering::Relaxed) > 0;
+        is_immediate.then(|| ProbeMark(prober.progress.lock().started))
+    }
+
+    /// If so, the cached head includes every commit that returned before `mark` was taken.
+    pub fn has_probed_since(&self, mark: ProbeMark) -> bool {
+        self.inner.prober.immediate_number.load(Ordering::Acquire) > mark.0
+    }
+
     /// On success, the cached head includes every commit that returned before the first poll.
     pub async fn refresh_head(&self) -> Result<()> {
         let prober = &self.inner.prober;
@@ -93,11 +113,15 @@ impl Table {
         if let Some(number) = self.start_if_idle() {
             let mut probe = self.create_probe(number);
             first_probe = match futures::poll!(&mut probe) {
-                Poll::Ready((_, Ok(()))) => return Ok(()),
+                Poll::Ready((_, Ok(()))) => {
+                    prober.immediate_number.fetch_max(number, Ordering::Release);
+                    return Ok(());
+                }
                 Poll::Ready(failure) => Some((number, future::ready(failure).boxed())),
                 Poll::Pending => Some((number, probe)),
             };
         }
+        prober.immediate_number.store(0, Ordering::Relaxed);
         let number = self.request_probe(first_probe);
         let mut completions = prober.completion.subscribe();
         let completion = completions.wait_for(|completion| completion.number >= number).await;

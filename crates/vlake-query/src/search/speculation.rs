@@ -32,13 +32,15 @@ pub(super) async fn search_fresh_head(
     vector: &[f32],
     criteria: &Criteria,
 ) -> Result<FreshAnswer> {
+    let mark = table.handle.defer_probe();
     let mut refresh = pin!(table.handle.refresh_head());
     // The first poll requests the probe.
-    let immediate_result = refresh.as_mut().now_or_never();
+    let immediate_result = mark.is_none().then(|| refresh.as_mut().now_or_never()).flatten();
     context.wait_for_admission().await?;
     let mut probe = pin!(async {
         match immediate_result {
             Some(result) => result?,
+            None if mark.is_some_and(|mark| table.handle.has_probed_since(mark)) => {}
             None => refresh.await?,
         }
         table.handle.get_cached_head()

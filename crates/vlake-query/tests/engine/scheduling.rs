@@ -1,5 +1,7 @@
 //! Costly searches beside ordinary ones, and the resource that a refusal names.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::{FutureExt, future};
@@ -101,4 +103,29 @@ async fn concurrency_limit_names_the_store_only_while_it_stalls() {
     assert_eq!(list_resources(60, Duration::ZERO).await, [Some(Resource::Memory)]);
     node.store.set_fault_hook(|_| Some(Fault::Hold(future::pending().boxed())));
     assert_eq!(list_resources(700, Duration::from_millis(10)).await, [Some(Resource::Store)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn queued_searches_share_a_probe_that_starts_after_their_arrival() {
+    const SEARCH_COUNT: usize = 200;
+    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+    let node = cluster.start_node("query", Role::Query, |_| {}).await;
+    cluster.search_all(&node).await;
+    // The node then learns of a commit only by a probe.
+    cluster.network.set_link_hook(|_, _| None);
+    let probe_count = Arc::new(AtomicUsize::new(0));
+    let counter = probe_count.clone();
+    node.store.set_fault_hook(move |request| {
+        counter.fetch_add(request.path.contains("/log/").into(), Ordering::Relaxed);
+        None
+    });
+    for id in 0..3 {
+        cluster.delete_rows(vec![id]).await;
+        let expected_snapshot = cluster.get_head().await.get_id();
+        probe_count.store(0, Ordering::Relaxed);
+        let searches = (0..SEARCH_COUNT).map(|_| node.search(&cluster.queries[0]));
+        let responses = future::join_all(searches).await;
+        assert!(responses.iter().all(|response| response.snapshot >= expected_snapshot));
+        assert!(probe_count.load(Ordering::Relaxed) < SEARCH_COUNT / 2, "{probe_count:?}");
+    }
 }
