@@ -59,3 +59,25 @@ A base64 request now takes about 26 µs, half of it in the kernel: about twice t
 query engine and catalog 4%, HTTP 3%, JSON 3%, tokio 2%, metrics 0.4%, and 12% other (mostly sorting and copying). The
 next step at the edge is fewer system calls: one freshness probe for all requests of one `epoll_wait`, or io_uring.
 `search-batch` already shares all three among its vectors.
+
+## On a large live table
+
+10M x 64 live on two saturated Zen 5 cores of a busy machine, built without LTO, at 0.83 ms of CPU a search. A search streams more than a core's L2 cache holds, so the code around it
+starts cold each time, and takes several times the 26 µs above.
+
+| Part | Share of `perf` samples, % | Floor |
+| --- | --- | --- |
+| Index and kernels, with their sorts and iterators | About 70 | |
+| Linux: sockets, wake-ups, page faults | 9.5 | `recvfrom` and `writev`, 1.5% with warm caches |
+| Allocator and copies, mostly for the planner's lists | 9 | None with buffers that are reused |
+| Query engine, half of it the lookup of each cluster's sections | 3.7 | One cache miss a cluster |
+| HTTP and JSON; tokio; catalog and tombstones | 2.8; 1.9; 0.7 | 0.3% together |
+
+**Wrong guess:** that most of the difference between a served search and the index's own benchmark is overhead of the node. Without any, this node would serve about 1.4 times as many.
+The rest is the index on cold caches, cross-modal queries and deleted neighbors.
+
+| Change | Result | Kept |
+| --- | --- | --- |
+| A queued search uses the probe of another, if probes do not block | 200 concurrent searches read the log 55 times. Each probe of a directory is four system calls. Not timed by itself | Yes |
+| A last-in-first-out cache of freed blocks on each I/O thread, in front of mimalloc | 2% less CPU time: the median of 40 alternations of 0.5 s in one process | No: it is an unsafe allocator of our own |
+| Huge pages | 91% of the resident set had them already | |

@@ -36,3 +36,15 @@ without the costly searches. Single runs on a shared machine. Each commit built 
 | `k` = 1,000 | 92; 158 | 63; 0 | 53 / 176 | 55 / 201 |
 | A filter on `id` | 88; 166 | 67; 0 | 22 / 214 | 20 / 207 |
 
+## Refusals near the capacity
+
+**Problem.** No peak of 3 s held for 60 s without refusals. A node that was 90% busy refused 81 searches in one second of 25, although the p99 of that second was 88 ms.
+
+The start queue shed when a delay of 70 ms had stood for 120 ms and the queue *grew*: by four requests in 17 ms. That threshold was set in the simulator, at 400 searches a second. At 1,600 a second
+the noise of that count is about five, and at 8,000 about twelve, so a backlog that drained slowly counted as growing about half of the time. With 5% of spare capacity, 70 ms take 1.4 s to drain.
+
+| Change | By itself |
+| --- | --- |
+| A queue that has shed nothing for 2 s tolerates six times its target for 2 s, unless arrivals exceed starts by half | In simulated time, a backlog of four times the target at 94% of the capacity drains without a refusal. The simulator's threefold overloads keep their p99 under 100 ms. Not timed by itself on real processes |
+| Background jobs wait up to 100 ms while searches queue for over 17 ms, unless the node sheds | They take a tenth of a contended core. Not timed by itself |
+
