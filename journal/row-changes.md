@@ -39,3 +39,36 @@ These were judged on paper, and have no figures.
 
 - A replacement carried the deletes that retired during its work by id. After a delete by filter, that would also delete another row with the same id. A purge now maps them by position, and a compaction compares its files again if an id has several rows.
 - An update that began before a purge can commit a copy of a row that was deleted meanwhile. So a purge looks for later files again if a row change took effect during one of its parts.
+- The simulator found that a compaction got 503 when a second update of its files was pending after it had waited for the first. A replacement now takes the lock too, and waits for those updates.
+
+## Times
+
+Milliseconds, as the median and the worst of three alternating runs. The rows are generated, with three attributes, in a directory store. vlake was the `dev` build (`opt-level = 1`), on three cores of a
+heavily loaded machine that it shared with its client. LanceDB 0.42.1 ran in the client's process, without indexes. So these figures are only a rough guide.
+
+| Call | Rows | HTTP | Command line | Python | LanceDB |
+| --- | --- | --- | --- | --- | --- |
+| Count, 1% match | 60,000 x 384 | 12 (14) | 49 (54) | 12 (17) | 7 (15) |
+| | 600,000 x 128 | 34 (41) | 63 (83) | 43 (45) | 8 (11) |
+| Count with `LIKE` | 60,000 x 384 | 40 (51) | 53 (89) | 36 (41) | 10 (19) |
+| | 600,000 x 128 | 158 (195) | 214 (236) | 155 (195) | 19 (27) |
+| Scan 1%, all columns | 60,000 x 384 | 55 (56) | 119 (125) | 62 (64) | 43 (44) |
+| | 600,000 x 128 | 281 (330) | 525 (542) | 278 (308) | 212 (227) |
+| Scan all rows | 60,000 x 384 | 580 (600) | | 570 (685) | 210 (239) |
+| | 600,000 x 128 | 4,644 (4,801) | | 4,432 (4,929) | 620 (664) |
+| Update 1 row | 60,000 x 384 | 23 (35) | 38 (49) | 23 (27) | 15 (23) |
+| | 600,000 x 128 | 26 (32) | 39 (46) | 23 (35) | 20 (39) |
+| Update 10,000 ids | 60,000 x 384 | 797 (926) | 916 (1,033) | 803 (1,049) | 438 (713) |
+| | 600,000 x 128 | 431 (474) | 540 (553) | 486 (683) | 968 (1,308) |
+| Update 1% by filter | 60,000 x 384 | 388 (506) | 459 (465) | 439 (466) | 51 (74) |
+| | 600,000 x 128 | 461 (634) | 399 (489) | 400 (931) | 189 (306) |
+| Delete 1% by filter | 60,000 x 384 | 21 (22) | 46 (66) | 23 (44) | 11 (14) |
+| | 600,000 x 128 | 83 (87) | 111 (126) | 86 (128) | 30 (47) |
+
+The goal was half of LanceDB's time. One of these 16 cases is near it, and the others take 1.2 to 9 times as long as LanceDB. Nothing was profiled. The likely causes are that a scan builds Arrow from JSON text
+one page at a time, that an update decodes the levels of whole vector pages, and that a filter builds a dictionary of each attribute before it tests it.
+
+## Filters
+
+`len` of a list needs the index to know each length, because its postings omit repeated and null elements. A column's dictionary can hold both numbers and strings, so the length became one more posting, and the
+layout did not change. The elements of an `integer_list` are stored as decimal text, which reuses the whole path of string lists.

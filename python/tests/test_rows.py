@@ -2,6 +2,7 @@
 
 import datetime
 import decimal
+import functools
 import json
 import subprocess
 from pathlib import Path
@@ -14,7 +15,7 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from conftest import BINARY, run_node
+from conftest import BINARY, run_node, wait_until
 
 import vlake
 
@@ -283,3 +284,35 @@ def test_update_and_scan_of_more_than_the_memory_limit(tmp_path):
         assert sum(batch["size"].sum().as_py() for batch in table.scan(columns=["size"])) == 70_000
         status = Path(f"/proc/{node.pid}/status").read_text()
         assert int(status.split("VmHWM:")[1].split()[0]) < 256 << 10
+
+
+def test_exact_filter_and_vector_column_read_only_what_they_need(tmp_path):
+    def measure_read_bytes(call):
+        def get_total():
+            with urlopen(f"{url}/metrics") as response:
+                lines = response.read().decode().splitlines()
+            return sum(
+                float(it.split()[-1])
+                for it in lines
+                if it.startswith('vlake_store_bytes_total{kind="get"}')
+            )
+
+        start = get_total()
+        call()
+        return get_total() - start
+
+    rng = np.random.default_rng(0)
+    vectors = rng.random((4000, 256), dtype=np.float32)
+    columns = {"id": np.arange(4000), "kind": np.arange(4000) % 2}
+    columns["vector"] = pa.FixedSizeListArray.from_arrays(vectors.ravel(), 256)
+    columns["text"] = [rng.bytes(1500).hex() for _ in range(4000)]
+    options = {"use_dictionary": False, "compression": "none", "data_page_size": 8 << 20}
+    pq.write_table(pa.table(columns), tmp_path / "rows.parquet", **options)
+    with run_node(tmp_path, "--roles", "query,ingest") as (_, url), vlake.connect(url) as lake:
+        table = lake.create_table("texts", 256, attributes=["kind", "text"])
+        table.add_files("rows.parquet")
+        search = functools.partial(table.search, vectors[0], filter="kind = 0", exact=True)
+        get = functools.partial(table.get, [7], columns=["vector"], include_vectors=False)
+        # A measurement can include the node's own load of the file.
+        wait_until(lambda: vectors.nbytes < measure_read_bytes(search) < 2 * vectors.nbytes, 60)
+        wait_until(lambda: 0 < measure_read_bytes(get) < vectors.nbytes / 2, 60)
