@@ -13,7 +13,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use vlake_core::envelope::Format;
 use vlake_core::{Error, Result};
-use vlake_vector::{BLOCK_ROW_COUNT, DIMENSION_ALIGNMENT, Match, ScanJob, prefetch, vectorize};
+use vlake_vector::{
+    BLOCK_ROW_COUNT, DIMENSION_ALIGNMENT, Match, ScanJob, measure_values, prefetch,
+};
 
 use super::Model;
 use crate::run::{FIRST_SEGMENT_LABEL, encode_cell_means};
@@ -216,7 +218,7 @@ impl CellMap {
                     },
                     scores,
                 );
-                let max_score = find_max(scores);
+                let max_score = measure_values(scores.as_flattened()).max;
                 if max_score > best_score {
                     let cell = scores.as_flattened().iter().position(|other| *other == max_score);
                     best_score = max_score;
@@ -231,21 +233,4 @@ impl CellMap {
         };
         coordinates.chunks_exact_mut(codec.get_dimension()).enumerate().map(place_row).collect()
     }
-}
-
-#[inline]
-fn find_max(scores: &[[f32; BLOCK_ROW_COUNT]]) -> f32 {
-    let select = |left: f32, right: f32| if right > left { right } else { left };
-    vectorize(
-        #[inline(always)]
-        || {
-            let mut lanes = [f32::NEG_INFINITY; BLOCK_ROW_COUNT];
-            for block in scores {
-                lanes = std::array::from_fn(|lane| select(lanes[lane], block[lane]));
-            }
-            let lanes: [f32; 8] = std::array::from_fn(|i| select(lanes[i], lanes[i + 8]));
-            let lanes: [f32; 4] = std::array::from_fn(|i| select(lanes[i], lanes[i + 4]));
-            select(select(lanes[0], lanes[2]), select(lanes[1], lanes[3]))
-        },
-    )
 }
