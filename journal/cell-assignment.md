@@ -44,3 +44,74 @@ The drift signal still uses each row's distance from its *nearest* centroid, so 
 
 A search opened the nearest cluster so that it finds a row that equals its query. With the map, 13 of 100,000 such searches missed at an effort of 0.1, where the test
 allows 3. The guess was that the nearest cells of the other candidates must be scanned too. It is enough to open those clusters: no search missed then, with 0, 1 or 2 such cells each.
+
+## What each change gains
+
+An index in memory, searched as on the calibrated path, at the effort that gives a recall of 0.96 on 2,000 stored-like and 1,000 cross-modal queries. These are single builds. Pairs are
+stored-like / cross-modal. The real images are SigLIP embeddings of composed clip art, with captions as cross-modal queries, and the real text is MiniLM on dictionaries.
+
+| Rows scanned | Text, 373k x 384 | Images, 106k x 768 | Generated, 2M x 64 | Generated, 500k x 768 |
+| --- | --- | --- | --- | --- |
+| Nearest cluster, with Hartigan's rule | 34,300 | 7,050 / 44,100 | 9,450 / 39,400 | 17,800 / 25,700 |
+| **Cell map of one pass** | 27,300 | 6,760 / 38,800 | 8,430 / 33,400 | 15,400 / 22,900 |
+| Two passes | 25,200 | 6,820 / 40,300 | 8,160 / 32,900 | 14,500 / 22,400 |
+| One pass, and cells of 20 rows | 19,100 | 5,650 / 38,000 | 6,520 / 25,600 | 10,600 / 17,300 |
+| One pass, and cells of 48 rows | 34,500 | 7,790 / 44,400 | 10,600 / 43,200 | 20,300 / 28,100 |
+| One pass, and a second cell for 30% | 20,600 | 6,720 / 44,000 | 8,360 / 30,400 | 14,000 / 22,000 |
+
+| CPU time of those searches, µs, on a loaded machine | Text | Images | 2M x 64 | 500k x 768 |
+| --- | --- | --- | --- | --- |
+| Nearest cluster | 235 | 122 / 1,531 | 89 / 224 | 184 / 312 |
+| **One pass** | 210 | 113 / 1,365 | 82 / 224 | 146 / 248 |
+| Two passes | 196 | 117 / 1,424 | 87 / 275 | 155 / 265 |
+| Cells of 20 rows | 172 | 112 / 1,426 | 91 / 262 | 143 / 299 |
+| Cells of 48 rows | 202 | 103 / 1,424 | 70 / 209 | 186 / 290 |
+| A second cell for 30% | 170 | 126 / 1,852 | 78 / 248 | 164 / 290 |
+
+The times vary by about 15% between runs, so only the counts separate most variants.
+
+**Wrong guess:** that the prototype's gain would carry over. One pass saves 1.04 to 1.26 times the rows, and 1.0 to 1.26 times the time. A search has a floor that better cells do not lower: the
+seed round, the whole nearest cluster, and the cells that its checks require. With those checks off and a seed round of 24 cells, one pass saved 1.38 times the rows on 2M x 64 and 1.50 on text. And a search
+opens about as many clusters as before, which at 64 dimensions takes more time than its rows.
+
+The following were measured without that floor, in rows scanned, before the other changes of this table.
+
+| Change | Gain by itself | Kept |
+| --- | --- | --- |
+| Hartigan's rule in the cells' k-means | 1.06 on text, 1.07 / 1.14 at 64-d, 1.10 / 1.09 at 768-d | Yes |
+| A tenth of the cluster's score added to the cell's | 1.01 to 1.09. Three tenths lost 4% | Yes |
+| A pass over half of the rows in place of all | It kept about 60% of the gain at 64-d | No |
+| Passes over a quarter and then half, with the floor | No better than one pass over half. Cells of 8 sampled rows are poor starts | No |
+| 4 candidate clusters in place of 8 | 0.88 / 0.93 at 768-d | No |
+| 6 iterations from the labels in place of 3 | 1.0 | No |
+| No limit on the distance of a candidate | 1.0, so the limit of 1.5 is free | No |
+| No packing of the cells' last blocks | 1.0 / 1.05, for more RAM | No |
+
+`BuildOptions::cell_pass_count` is 1, because a second pass saves at most 8% of the rows and adds a third to a half to the build. Cells keep 32 rows: smaller ones scan fewer rows in about the same time.
+
+## Whole nodes
+
+`vlake-bench static --calibration-queries 4000` before and after this change, alternately, three times each, without LTO and beside other builds on the same machine. Recalls are 0.960 to 0.976.
+
+| Generated table | Searches a second, before | After | RAM and store, B a row |
+| --- | --- | --- | --- |
+| 2M x 64 | 1,527, 2,721, 1,888 / 902, 1,559, 1,175 | 2,272, 3,499, 3,373 / 1,724, 1,872, 1,939 | 22.7 and 127.2, then 22.9 and 128.1 |
+| 200k x 768 | 2,214, 2,008, 1,595 / 980, 1,269, 1,010 | 2,286, 2,664, 2,501 / 1,521, 1,879, 1,808 | 50.9 and 843, then 51.4 and 845 |
+
+The scanned rows fell by 1.2 to 1.3 / 1.1 to 1.2. The rates overstate the gain: the machine was less busy in the later column, because the runs on tables of ten times these sizes, which shared it, ended early. Those runs
+gave no result for either commit, so **the gain on large tables is not measured.**
+
+The build takes about twice the CPU time. In memory, a row took 2.5 and then 4.4 µs at 64 dimensions, 6.7 and 12.1 on text, and 12.5 and 24.7 on images. The median build of the whole nodes grew from 8.1 to 15.7 s, and
+from 4.2 to 6.3 s.
+
+## A second cell for some rows: not built
+
+The experiment gave 30% of the rows a copy in the best cell of another candidate cluster, by SOAR's loss with exact cell means, and dropped repeated rows inside one process. A search then opened 1.3 to 1.5 times fewer clusters, except for
+captions, and scanned 1.3 times fewer rows on text, but only 0.9 to 1.1 times fewer elsewhere. It refined 6 to 17% more rows, which are disk reads on a large table, and only text was clearly faster. That does not pay for 30% more RAM and stored bytes, nor for
+deduplication across owners and rounds in every search, filter and count. The prototype had gained 1.04 to 1.16 in time. It may pay where opening clusters dominates, as at billions of rows.
+
+## What to try next
+
+- Lower the floor of a calibrated search, which hides half of the gain.
+- Let the real pass read the training pass's candidates, so that a row is routed once.
+- Start a rebuild from the previous generation's map, which would make each rebuild a further pass at no cost.
