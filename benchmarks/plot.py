@@ -126,7 +126,13 @@ def main() -> None:
         axes.yaxis.set_major_formatter(ticker.StrMethodFormatter("{x:,g}"))
         axes.yaxis.set_minor_formatter(ticker.NullFormatter())
         axes.grid(alpha=0.3)
-        axes.legend(fontsize=7)
+    if options.kind == "recall":
+        # A marker in a panel's own legend would look like a measurement.
+        handles, labels = panels[0, 0].get_legend_handles_labels()
+        figure.legend(handles, labels, loc="outside lower center", ncols=len(labels))
+    else:
+        for axes in panels.flat:
+            axes.legend(fontsize=7)
     figure.savefig(options.output, dpi=110)
 
 

@@ -36,3 +36,31 @@ Queries a second at recall 0.95: one core with one query a call / 8 cores with a
 The guess that many small lists behind a graph would help faiss at 768 dimensions was wrong: in a
 batch, flat routing is one matrix product. Where the table does not decide, `peers.toml` takes the
 setting of an earlier study. Its Lance and graph settings were not tuned here.
+
+## The first comparison
+
+Commit `b6164c3` without LTO, on an idle machine of 8 cores, with stored-like queries only. Searches a second at a recall of 0.95:
+
+| Index | 1M x 768, 1 core | 1M x 768, 8 cores | 5M x 64, 1 core | 5M x 64, 8 cores |
+| --- | --- | --- | --- | --- |
+| **vlake**, at a recall of 0.969 and 0.988 | **3,315** | **21,856** | **5,608** | **36,017** |
+| vlake's slowest round | 2,220 | 18,741 | 5,197 | 34,986 |
+| faiss IVF-PQ FastScan | 1,180 | 18,736 | 4,245 | 39,613 |
+| ScaNN with SOAR | 1,625 | 8,529 | 5,531 | 31,413 |
+| RaBitQ library IVF | 1,118 | 9,794 | 1,846 | 13,740 |
+| Lance | 149 | 1,446 | 146 | 1,216 |
+| A graph: SymphonyQG, or faiss HNSW at 64-d | 17,978 | 133,326 | 6,584 | 44,911 |
+| vlake over the best clustered index | 2.0 | 1.2 | 1.0 | 0.9 |
+| The same, with the peers at vlake's recall | 2.6 | 1.4 | 1.6 | 1.8 |
+
+At 768 dimensions and equal recall, the graph index is 4.2 to 4.9 times as fast as vlake, and keeps about 4 KB a row in RAM. vlake kept its whole index in
+RAM here, 844 bytes a row, of which 49 must be there. It built the two indexes from Parquet files in 7.6 and 4.7 s, and the fastest peers took 32 and 17 s.
+
+## Cross-modal queries and real embeddings
+
+The generated sets became smaller, so that a comparison fits two cores. The peers' settings come from a study at these sizes, which had tried refine factors from 4 to 128 and ScaNN with 2 and 4 dimensions a block. Cross-modal queries need
+2 to 16 times the refine factor. vlake is rebuilt under searches before it is calibrated, because its first generation has no [query axes](query-axes.md).
+
+**Wrong guess:** that the gains [inside the index](search-instructions.md) would show through a node. On real text, the index alone took 160 to 220 µs, and a search through the node 620. Three causes are known, and their shares were not measured:
+the machine was slower in that hour, 2% of the searches were conservative, and the build had no LTO. Without LTO, `array::from_fn` and `array::map` are not inlined into the kernels. Their closures were about a tenth of a profile, and a later commit replaced
+them there. On the images, 4,500 calibration queries admitted only 91% of the stored-like ones. One run of `081f52b` on the text gave 2,530 searches a second, and the compared build 1,550 just after it.
