@@ -3,7 +3,9 @@
 import datetime
 import decimal
 import functools
+import http.client
 import json
+import shutil
 import subprocess
 from pathlib import Path
 from urllib.request import Request, urlopen
@@ -11,11 +13,12 @@ from urllib.request import Request, urlopen
 import deltalake
 import duckdb
 import numpy as np
+import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from conftest import BINARY, run_node, wait_until
+from conftest import BINARY, ROOT, run_node, wait_until
 
 import vlake
 
@@ -316,3 +319,107 @@ def test_exact_filter_and_vector_column_read_only_what_they_need(tmp_path):
         # A measurement can include the node's own load of the file.
         wait_until(lambda: vectors.nbytes < measure_read_bytes(search) < 2 * vectors.nbytes, 60)
         wait_until(lambda: 0 < measure_read_bytes(get) < vectors.nbytes / 2, 60)
+
+
+@pytest.mark.parametrize("form", ["table", "dicts", "values"])
+def test_new_columns_get_the_types_of_an_append(create_table, form):
+    rows = create_typed_rows(1).drop_columns(["vector", "price", "title"])
+    if form != "table":
+        [row] = rows.drop_columns(["uint64", "scores"]).to_pylist()
+        rows = [row | {"lag": pd.Timedelta(-1001, "ns"), "delay": np.timedelta64(3, "s")}]
+    appended, updated = create_table(4), create_table(4)
+    updated.append(create_rows([0]).select(["id", "vector"]))
+    if form == "table":
+        appended.append(rows.append_column("vector", [[[1.0] * 4]]))
+    else:
+        appended.append([rows[0] | {"vector": [1.0] * 4}])
+    if form == "values":
+        updated.update(filter="true", values={k: v for k, v in rows[0].items() if k != "id"})
+    else:
+        updated.update(rows)
+    # A JSON append gives `owner` no declared type, because its only list is empty.
+    expected, actual = (
+        it.get([0], columns=["*"]).drop_columns(["file", "vector"]) for it in [appended, updated]
+    )
+    assert actual.to_pylist() == expected.to_pylist()
+    assert actual.drop_columns("owner").schema == expected.drop_columns("owner").schema
+
+
+def test_command_sends_column_types_and_invalid_ones_are_refused(create_table, url):
+    table = create_table(4)
+    table.append(create_rows([0]))
+    request = {"filter": "true", "values": {"day": "2024-02-29"}}
+    for types in [[], {"day": "days"}, {"day": {"decimal": [0, 9]}}, {"day": {"struct": []}}]:
+        with pytest.raises(OSError, match="400"):
+            post_json(url, f"/v1/tables/{table.name}/update", request | {"column_types": types})
+    arguments = ["--filter", "true", "--values", json.dumps(request["values"])]
+    run_command(url, "update", table.name, *arguments, "--column-types", '{"day": "date32"}')
+    assert table.get([0], columns=["day"])["day"].to_pylist() == [datetime.date(2024, 2, 29)]
+
+
+def test_update_writes_one_file_for_each_schema_and_keeps_the_order_of_an_id(create_table):
+    table = create_table(4)
+    for index in range(12):
+        rows = create_rows([index, 100 + index])
+        table.append(rows.drop_columns("price") if index % 2 else rows)
+    table.update([{"id": index, "title": "new"} for index in range(12)])
+    rows = table.get(range(12), columns=["price"])
+    assert len(set(rows["file"].to_pylist())) == 2
+    assert rows["vector"].to_pylist() == create_rows([0])["vector"].to_pylist() * 12
+
+    for index, id_type in enumerate([pa.int64(), pa.int32(), pa.int64(), pa.int32()]):
+        table.append({"id": pa.array([-7], id_type), "vector": [[1.0] * 4], "order": [index]})
+    table.update([{"id": -7, "title": "new"}])
+    assert table.get([-7], columns=["order"])["order"].to_pylist() == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize(
+    ("first", "later", "expected_type"),
+    [
+        (1, [1.5], pa.float64()),
+        (1, [1, 2.5], pa.float64()),
+        (1, [1, 2.0], pa.float64()),
+        ([], [["a"]], pa.list_(pa.string())),
+        (1, [2**64 - 1], pa.json_()),
+        (1.5, [2**53 + 1], pa.json_()),
+        (1, ["a"], pa.json_()),
+    ],
+)
+def test_scan_finds_one_type_for_json_appends(create_table, url, first, later, expected_type):
+    table, appends = create_table(1), [[first] * 10_000, later]
+    for values in appends:
+        rows = [{"id": 0, "vector": [1], "value": value} for value in values]
+        post_json(url, f"/v1/tables/{table.name}/append", {"rows": rows})
+    column = table.scan(columns=["value"]).read_all()["value"]
+    assert column.type == expected_type
+    values = column.to_pylist()
+    is_json = expected_type == pa.json_()
+    assert (list(map(json.loads, values)) if is_json else values) == appends[0] + later
+
+
+def test_arrow_stream_never_gives_a_value_the_extension_of_another_file(create_table, url):
+    table = create_table(4)
+    for ids, frequency in [(range(10_000), "D"), ([10_000], "M")]:
+        periods = pd.period_range("2024-05", periods=len(ids), freq=frequency)
+        table.append(create_rows(ids).append_column("period", pa.array(periods)))
+    headers = {"Accept": "application/vnd.apache.arrow.stream"}
+    with pytest.raises(http.client.IncompleteRead):
+        post_json(url, f"/v1/tables/{table.name}/scan", {"columns": ["period"]}, headers)
+
+
+def test_scan_of_all_columns_is_refused_until_the_table_has_recorded_them(tmp_path):
+    shutil.copytree(ROOT / "crates/vlake-node/tests/fixtures/format-1/store", tmp_path / "store")
+    # Only an index node records the columns of a table of release 0.1.0.
+    with run_node(tmp_path / "store", "--roles", "query") as (_, url), vlake.connect(url) as lake:
+        table = lake.open_table("narrow")
+        assert table.scan().read_all().num_rows == table.count_rows() > 0
+        with pytest.raises(vlake.InvalidArgumentError, match="has not recorded all its columns"):
+            table.scan(columns=["*"])
+
+
+def test_integers_stay_integers_across_widths_and_an_update_with_a_whole_float(create_table):
+    table = create_table(4)
+    for row_id, size in enumerate([pa.array([1], pa.int32()), pa.array([2**40])]):
+        table.append(create_rows([row_id]).append_column("size", size))
+    table.update([{"id": 0, "size": 2.0}])
+    assert read_rows(table, ["size"])["size"].equals(pa.chunked_array([[2, 2**40]]))

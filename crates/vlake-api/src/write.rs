@@ -98,6 +98,10 @@ pub struct UpdateRequest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub values: Option<ColumnValues>,
+    /// By column, the type of new values that the column's own type does not hold, as a response describes it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub column_types: Option<ColumnValues>,
 }
 
 fn deserialize_rows<'de, D: Deserializer<'de>>(

@@ -7,12 +7,15 @@ use arrow_array::{
     ArrayRef, FixedSizeListArray, Float32Array, Int64Array, RecordBatch, StringArray,
 };
 use arrow_ipc::writer::StreamWriter;
-use arrow_schema::extension::{EXTENSION_TYPE_METADATA_KEY, EXTENSION_TYPE_NAME_KEY, Json};
+use arrow_schema::extension::{
+    EXTENSION_TYPE_METADATA_KEY, EXTENSION_TYPE_NAME_KEY, ExtensionType, Json,
+};
 use arrow_schema::{ArrowError, DataType, Field, Fields, Schema, SchemaRef, TimeUnit};
 use serde_json::Value;
 use vlake_api::{Row, ScanResponse};
-use vlake_catalog::TableSettings;
+use vlake_catalog::{Column, Snapshot};
 use vlake_core::{Error, IdType, Result, RowId};
+use vlake_filter::AttributeType;
 
 use crate::json_arrays::{JsonValues, build_json_array, parse_members};
 
@@ -21,8 +24,8 @@ pub struct ArrowRowEncoder {
     id_type: IdType,
     /// `None` without vectors.
     dimension: Option<usize>,
-    /// The index in a row's `columns` and the name of each encoded column.
-    columns: Vec<(usize, String)>,
+    /// The index in a row's `columns`, the name and the [`find_common_type`] of each encoded column.
+    columns: Vec<(usize, String, Option<DataType>)>,
     includes_cursor: bool,
     stream: Option<(SchemaRef, StreamWriter<Vec<u8>>)>,
 }
@@ -31,16 +34,21 @@ impl ArrowRowEncoder {
     /// `columns` are the distinct names of each row's values. With `includes_cursor`, the schema's metadata
     /// has the `next_cursor` of the first page.
     pub fn new(
-        settings: &TableSettings,
+        snapshot: &Snapshot,
         columns: &[String],
         includes_vectors: bool,
         includes_cursor: bool,
     ) -> Self {
-        let is_id = |name: &str| name == "id" && name == settings.id_column;
+        let settings = snapshot.get_settings();
+        let describe_column = |(index, name): (usize, &String)| {
+            let common_type = snapshot.get_columns().get_column(name).and_then(find_common_type);
+            (name != "id" || *name != settings.id_column)
+                .then(|| (index, name.clone(), common_type))
+        };
         Self {
             id_type: settings.id_type,
             dimension: includes_vectors.then_some(settings.dimension),
-            columns: columns.iter().cloned().enumerate().filter(|(_, it)| !is_id(it)).collect(),
+            columns: columns.iter().enumerate().filter_map(describe_column).collect(),
             includes_cursor,
             stream: None,
         }
@@ -52,11 +60,20 @@ impl ArrowRowEncoder {
         let texts = page.rows.iter().flat_map(|row| &row.columns).map(|it| it.get_text());
         let members = Vec::from_iter(texts.map(|text| parse_members(text).unwrap_or_default()));
         let descriptions = page.column_types.as_ref().and_then(|it| it.parse().ok());
-        for (index, name) in &self.columns {
+        for (index, name, common_type) in &self.columns {
             let values = Vec::from_iter(members.iter().map(|row| row.get(*index)?.1));
+            let page_field = match descriptions.as_ref().and_then(|it| it.get(name)) {
+                Some(description) => parse_field("", description),
+                None => common_type.clone().map(|data_type| Field::new("", data_type, true)),
+            };
             let candidates = match &self.stream {
-                Some((schema, _)) => vec![schema.field(fields.len()).clone()],
-                None => list_candidate_fields(descriptions.as_ref().and_then(|it| it.get(name))),
+                Some((schema, _)) => {
+                    let field = schema.field(fields.len());
+                    let is_compatible = values.iter().all(Option::is_none)
+                        || has_compatible_extension(field, page_field.as_ref());
+                    Vec::from_iter(is_compatible.then(|| field.clone()))
+                }
+                None => list_candidate_fields(page_field),
             };
             let (field, array) = build_column(name, candidates, &values)?;
             let mut name = name.clone();
@@ -141,9 +158,36 @@ fn build_column(
     })
 }
 
-/// The described type, a finer one for files that disagree on the unit, and JSON text.
-fn list_candidate_fields(description: Option<&Value>) -> Vec<Field> {
-    let mut fields = Vec::from_iter(description.and_then(|it| parse_field("", it)));
+/// A type that holds all values of a column whose files may disagree, as those of JSON appends do.
+fn find_common_type(column: &Column) -> Option<DataType> {
+    use AttributeType::{Float32, Float64, Integer, StringList};
+    let declared_types = Vec::from_iter(column.natural_types.iterate_widest_first());
+    let is_convertible = |value_type| column.convertible_types.contains(value_type);
+    match declared_types[..] {
+        _ if !column.has_values() => None,
+        // A JSON column declares no type.
+        [] | [StringList] if is_convertible(StringList) => {
+            Some(DataType::new_list(DataType::Utf8, true))
+        }
+        // An unsigned integer above the range of int64 does not convert to a float.
+        _ if !is_convertible(Float64) => None,
+        [Integer] if is_convertible(Integer) => Some(DataType::Int64),
+        _ if declared_types.iter().all(|it| [Float32, Float64, Integer].contains(it)) => {
+            Some(DataType::Float64)
+        }
+        _ => None,
+    }
+}
+
+/// The storage values of an extension type, such as the ordinals of periods, mean nothing under other parameters.
+fn has_compatible_extension(stream_field: &Field, page_field: Option<&Field>) -> bool {
+    stream_field.extension_type_name().is_none_or(|name| name == Json::NAME)
+        || page_field.is_some_and(|field| field.metadata() == stream_field.metadata())
+}
+
+/// The page's type, a finer one for files that disagree on the unit, and JSON text.
+fn list_candidate_fields(page_field: Option<Field>) -> Vec<Field> {
+    let mut fields = Vec::from_iter(page_field);
     if let Some(DataType::Timestamp(_, zone)) = fields.first().map(Field::data_type) {
         fields.push(Field::new("", DataType::Timestamp(TimeUnit::Nanosecond, zone.clone()), true));
     }

@@ -33,8 +33,12 @@ pub(crate) fn build_json_array(field: &Field, values: &JsonValues<'_>) -> Option
     }
     let parse_string = |text: &str| serde_json::from_str::<String>(text).ok();
     let array: ArrayRef = match data_type {
-        _ if field.extension_type_name() == Some(Json::NAME) || data_type.is_integer() => {
+        _ if field.extension_type_name() == Some(Json::NAME) => {
             Arc::new(StringArray::from(values.to_vec()))
+        }
+        _ if data_type.is_integer() => {
+            let remove_fraction = |text| Some(str::strip_suffix(text, ".0").unwrap_or(text));
+            Arc::new(StringArray::from(parse_all(values, remove_fraction)?))
         }
         DataType::Boolean => Arc::new(BooleanArray::from(parse_all(values, |it| it.parse().ok())?)),
         DataType::Float16 => build_floats(values, half::f16::MAX.into())?,

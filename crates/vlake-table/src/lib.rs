@@ -59,7 +59,8 @@ pub use schema::{DeclaredSchema, DeclaredType};
 pub use vlake_catalog::{PartitionValue, SourceChange};
 pub use vlake_core::RowFormat;
 pub use write::{
-    AddedFile, AssignedValues, Assignment, AttributeColumns, CommitPermit, FileChange, NewValues,
-    ParquetSplitter, PurgedFile, RowCounts, StagedCopy, ValidationPeers, ValidationRequest, Write,
-    WriteGate, WriteObserver, WriteOptions, Writer, convert_rows, parse_new_values, validate_rows,
+    AddedFile, AssignedValues, Assignment, AttributeColumns, ColumnTypes, CommitPermit, FileChange,
+    NewValues, ParquetSplitter, PurgedFile, RowCounts, StagedCopy, ValidationPeers,
+    ValidationRequest, Write, WriteGate, WriteObserver, WriteOptions, Writer, convert_rows,
+    parse_new_values, validate_rows,
 };

@@ -6,7 +6,7 @@ use futures::TryStreamExt;
 use vlake_api::{
     CountRequest, CountResponse, GetRequest, MAX_PAGE_SIZE, ScanRequest, ScanResponse,
 };
-use vlake_catalog::{RowPosition, Snapshot, TableSettings};
+use vlake_catalog::{RowPosition, Snapshot};
 use vlake_core::{Deadline, Error, ErrorKind, FileId, Reservation, Result, SnapshotId};
 use vlake_query::FoundRows;
 use vlake_table::expand_columns;
@@ -28,7 +28,7 @@ pub struct ScanPage {
     /// The memory of the rows.
     pub reservations: Vec<Reservation>,
     pub found_rows: FoundRows,
-    pub settings: TableSettings,
+    pub snapshot: Snapshot,
     /// The names of each row's values, in their order.
     pub columns: Vec<String>,
 }
@@ -114,7 +114,7 @@ impl Node {
         pinned_snapshot: Option<SnapshotId>,
     ) -> Result<ScanPage> {
         let (settings, columns) =
-            (snapshot.get_settings(), expand_columns(snapshot, &request.columns));
+            (snapshot.get_settings(), expand_columns(snapshot, &request.columns)?);
         let get_request = GetRequest {
             ids: Vec::new(),
             snapshot: Some(snapshot.get_id()),
@@ -141,16 +141,16 @@ impl Node {
                 }
                 result => result?,
             };
-            let (snapshot, filter_hash) = (snapshot.get_id(), hash_filter(request));
+            let (id, filter_hash) = (snapshot.get_id(), hash_filter(request));
             let cursor =
-                next_position.map(|it| Cursor { snapshot, next_position: it, filter_hash });
+                next_position.map(|it| Cursor { snapshot: id, next_position: it, filter_hash });
             let next_cursor = cursor.map(Cursor::format);
-            let response = ScanResponse { snapshot, rows, next_cursor, column_types };
+            let response = ScanResponse { snapshot: id, rows, next_cursor, column_types };
             return Ok(ScanPage {
                 response,
                 reservations,
                 found_rows,
-                settings: settings.clone(),
+                snapshot: snapshot.clone(),
                 columns,
             });
         }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use vlake_api::{ColumnValues, GetRequest, MAX_COLUMN_COUNT, MAX_UPDATE_ROW_COUNT, UpdateRequest};
 use vlake_catalog::{DeletionVectors, RowPosition, Snapshot};
 use vlake_core::{Error, ErrorKind, Result, RowId, RowIdRef};
-use vlake_table::{AssignedValues, Assignment, NewValues, convert_ids, parse_new_values};
+use vlake_table::{
+    AssignedValues, Assignment, ColumnTypes, NewValues, convert_ids, parse_new_values,
+};
 
 use crate::Node;
 
@@ -22,21 +24,26 @@ pub(super) enum RowTarget {
     Ids(UpdatesById),
 }
 
-/// The names of each id's columns, and their values.
-pub(super) struct UpdatesById(BTreeMap<RowId, (Arc<[String]>, NewValues)>);
+pub(super) struct UpdatesById {
+    /// The names of each id's columns, and their values.
+    updates: BTreeMap<RowId, (Arc<[String]>, NewValues)>,
+    column_types: ColumnTypes,
+}
 
 type Members = Vec<(String, Option<Box<str>>)>;
 
 impl RowTarget {
     pub fn from_update(head: &Snapshot, request: UpdateRequest) -> Result<Self> {
+        let column_types = ColumnTypes::parse(request.column_types.as_ref())?;
         match request {
-            UpdateRequest { rows: Some(rows), filter: None, values: None } => {
-                UpdatesById::parse(head, &rows).map(Self::Ids)
+            UpdateRequest { rows: Some(rows), filter: None, values: None, .. } => {
+                UpdatesById::parse(head, &rows, column_types).map(Self::Ids)
             }
-            UpdateRequest { rows: None, filter: Some(filter), values: Some(values) } => {
+            UpdateRequest { rows: None, filter: Some(filter), values: Some(values), .. } => {
                 let parse = || split_members(head, parse_object(&values)?);
                 let (columns, values) = parse().map_err(|error| error.with_context("values"))?;
-                let assignment = Assignment { columns, values: AssignedValues::Shared(values) };
+                let assignment =
+                    Assignment { columns, column_types, values: AssignedValues::Shared(values) };
                 Ok(Self::Filter { filter, assignment: Some(Arc::new(assignment)) })
             }
             _ => {
@@ -51,7 +58,7 @@ impl RowTarget {
 }
 
 impl UpdatesById {
-    fn parse(head: &Snapshot, rows: &[ColumnValues]) -> Result<Self> {
+    fn parse(head: &Snapshot, rows: &[ColumnValues], column_types: ColumnTypes) -> Result<Self> {
         if rows.len() > MAX_UPDATE_ROW_COUNT {
             let message = format!("rows has more than {MAX_UPDATE_ROW_COUNT} values");
             return Err(Error::new(ErrorKind::TooLarge, message));
@@ -77,7 +84,7 @@ impl UpdatesById {
             };
             add_row().map_err(|error| error.with_context(format_args!("row {index}")))?;
         }
-        Ok(Self(updates))
+        Ok(Self { updates, column_types })
     }
 
     /// The live rows of `head` that have the ids, with one assignment for each set of columns.
@@ -87,7 +94,7 @@ impl UpdatesById {
         head: &Snapshot,
     ) -> Result<Vec<(Arc<Assignment>, DeletionVectors)>> {
         let mut groups = BTreeMap::<_, (BTreeMap<_, _>, DeletionVectors)>::new();
-        let (ids, mut batch_size) = (Vec::from_iter(self.0.keys()), LOOKUP_ID_COUNT);
+        let (ids, mut batch_size) = (Vec::from_iter(self.updates.keys()), LOOKUP_ID_COUNT);
         let mut remaining_ids = &ids[..];
         while !remaining_ids.is_empty() {
             let (ids, later_ids) = remaining_ids.split_at(batch_size.min(remaining_ids.len()));
@@ -103,7 +110,7 @@ impl UpdatesById {
                     result => result?,
                 };
             for (found_row, &(file_id, row)) in response.rows.iter().zip(found.get_positions()) {
-                let (columns, new_values) = &self.0[&found_row.id];
+                let (columns, new_values) = &self.updates[&found_row.id];
                 let (values, rows) = groups.entry(columns.clone()).or_default();
                 values.insert(RowPosition { file_id, row }, new_values.clone());
                 rows.entry(file_id).or_default().insert(row);
@@ -111,7 +118,8 @@ impl UpdatesById {
             remaining_ids = later_ids;
         }
         let create_group = |(columns, (values, rows))| {
-            (Arc::new(Assignment { columns, values: AssignedValues::ByRow(values) }), rows)
+            let (column_types, values) = (self.column_types.clone(), AssignedValues::ByRow(values));
+            (Arc::new(Assignment { columns, column_types, values }), rows)
         };
         Ok(groups.into_iter().map(create_group).collect())
     }

@@ -66,7 +66,7 @@ pub use rewrite::PurgedFile;
 pub use shared_validation::{ValidationPeers, ValidationRequest};
 pub use split::ParquetSplitter;
 pub use update::{AssignedValues, Assignment, StagedCopy, parse_new_values};
-pub use updated_file::NewValues;
+pub use updated_file::{ColumnTypes, NewValues};
 
 /// A write that is fenced this often is slower than the staging grace period.
 const MAX_ATTEMPT_COUNT: usize = 5;

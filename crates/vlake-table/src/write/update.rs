@@ -12,7 +12,7 @@ use vlake_core::{Error, ErrorKind, FileId, MemoryBudget, Priority, Result, RowFo
 
 use super::Writer;
 use super::prepare::{PreparedRows, remove_known_columns};
-use super::updated_file::{NewValues, UpdatedRows, encode_updated_rows};
+use super::updated_file::{ColumnTypes, NewValues, UpdatedRows, encode_updated_rows, group_parts};
 use crate::errors::{catch_decoder_panic, convert_input_error};
 use crate::json_arrays::parse_members;
 use crate::read::{OpenFile, Source, StoredRows};
@@ -35,6 +35,7 @@ const MAX_FOREGROUND_VALUE_COUNT: u64 = 1 << 18;
 /// The new values of some columns.
 pub struct Assignment {
     pub columns: Arc<[String]>,
+    pub column_types: ColumnTypes,
     pub values: AssignedValues,
 }
 
@@ -194,20 +195,22 @@ impl Staging<'_> {
         };
         let (rules, head, columns) =
             (self.rules.clone(), self.head.clone(), self.assignment.columns.clone());
+        let column_types = self.assignment.column_types.clone();
         let encode = move || {
-            let encode_group = |group: &[UpdatedRows]| {
-                Ok((group.len(), encode_updated_rows(&rules, &head, &columns, group)?))
+            let encode_group = |indexes: Vec<usize>| {
+                let group = Vec::from_iter(indexes.iter().map(|index| &parts[*index]));
+                Ok((
+                    indexes,
+                    encode_updated_rows(&rules, &head, (&columns, &column_types), &group)?,
+                ))
             };
-            parts
-                .chunk_by(UpdatedRows::has_same_schema)
-                .map(encode_group)
-                .collect::<Result<Vec<_>>>()
+            group_parts(&rules, &parts).into_iter().map(encode_group).collect::<Result<Vec<_>>>()
         };
         let contents =
             environment.get_compute().run(self.priority, || catch_decoder_panic(encode)).await?;
-        let mut sources = batch.sources.into_iter().map(|source| (source.file_id, source.rows));
-        let stage = |(source_count, content)| {
-            let sources = Vec::from_iter(sources.by_ref().take(source_count));
+        let stage = |(indexes, content): (Vec<usize>, _)| {
+            let sources = indexes.into_iter().map(|index| &batch.sources[index]);
+            let sources = Vec::from_iter(sources.map(|it| (it.file_id, it.rows.clone())));
             async move { Ok(StagedCopy { file: self.stage_content(content).await?, sources }) }
         };
         let stagings = Vec::from_iter(contents.into_iter().map(stage));

@@ -1,8 +1,9 @@
 //! Encodes the changed copies of rows as a Parquet file. No I/O.
 //!
 //! The levels and physical values of the other columns are copied under the same schema. A new value gets the
-//! type of its column if that holds it, and otherwise the type that it would get in a JSON append.
+//! type of its column if that holds it, otherwise the requested type, or the type that it would get in a JSON append.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow_array::ArrayRef;
@@ -18,8 +19,10 @@ use parquet::data_type::{
 use parquet::errors::Result as ParquetResult;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor, Type};
+use vlake_api::{ColumnValues, MAX_COLUMN_COUNT};
 use vlake_catalog::{ArrowType, Snapshot};
-use vlake_core::{Error, Result};
+use vlake_core::{Error, IdType, Result};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::json::build_column;
 use super::leaf_buffer::{RowGroupWriter, write_chunk};
@@ -28,12 +31,44 @@ use super::split::remove_unknown_types;
 use super::vector_chunk::{FlatValues, encode_vector_chunk};
 use crate::InputRules;
 use crate::arrow_rows::parse_field;
-use crate::json_arrays::{JsonValues, build_json_array};
+use crate::errors::catch_decoder_panic;
+use crate::ids::format_uuid;
+use crate::json_arrays::{JsonValues, build_json_array, parse_members};
 use crate::read::{LeafEntries, StoredRows};
 use crate::schema::create_update_metadata;
 
 /// The JSON text of each new value of a row, or `None` for null.
 pub type NewValues = Arc<[Option<Box<str>>]>;
+
+/// The requested types of updated columns, by name.
+#[derive(Clone, Default)]
+pub struct ColumnTypes(Arc<HashMap<String, Field>>);
+
+impl ColumnTypes {
+    /// `descriptions` has the form of a response's `column_types`.
+    pub fn parse(descriptions: Option<&ColumnValues>) -> Result<Self> {
+        let Some(descriptions) = descriptions else { return Ok(Self::default()) };
+        let members = parse_members(descriptions.get_text());
+        let members = members.filter(|it| it.len() <= MAX_COLUMN_COUNT).ok_or_else(|| {
+            Error::invalid_argument(format!(
+                "column_types is not an object with at most {MAX_COLUMN_COUNT} members"
+            ))
+        })?;
+        let parse_member = |(name, text): (String, Option<&str>)| {
+            let description = text.and_then(|text| serde_json::from_str(text).ok());
+            let field = description.and_then(|it| parse_field(&name, &it)).filter(is_storable);
+            let message = || format!("column_types has no valid type for column {name:?}");
+            Ok((name.clone(), field.ok_or_else(|| Error::invalid_argument(message()))?))
+        };
+        Ok(Self(Arc::new(members.into_iter().map(parse_member).collect::<Result<_>>()?)))
+    }
+}
+
+fn is_storable(field: &Field) -> bool {
+    let schema = Schema::new(vec![field.clone()]);
+    catch_decoder_panic(|| Ok(ArrowSchemaConverter::new().convert(&schema).is_ok()))
+        .is_ok_and(|it| it)
+}
 
 /// Rows of one file.
 pub(super) struct UpdatedRows {
@@ -43,21 +78,66 @@ pub(super) struct UpdatedRows {
 }
 
 impl UpdatedRows {
-    pub fn has_same_schema(&self, other: &Self) -> bool {
+    fn has_same_schema(&self, other: &Self) -> bool {
         let (left, right) = (&self.stored, &other.stored);
         left.implicit_columns == right.implicit_columns
             && left.metadata.schema().get_fields() == right.metadata.schema().get_fields()
             && create_update_metadata(&left.metadata, &[])
                 == create_update_metadata(&right.metadata, &[])
     }
+
+    /// Equal ids have equal hashes in all files. Returns `None` for a rare type of id column.
+    fn hash_ids(&self, rules: &InputRules) -> Option<Vec<u64>> {
+        let columns = self.stored.metadata.schema_descr().columns();
+        let index =
+            columns.iter().position(|it| it.path().parts() == [&*rules.settings.id_column])?;
+        let physical_type = columns[index].physical_type();
+        let hash_id = |(_, plain): (_, &[u8])| match (rules.settings.id_type, physical_type) {
+            // Both widths have the same low bytes.
+            (IdType::Int64, PhysicalType::INT32 | PhysicalType::INT64) => {
+                plain.get(..4).map(xxh3_64)
+            }
+            (IdType::String, PhysicalType::BYTE_ARRAY) => Some(xxh3_64(plain)),
+            (IdType::String, PhysicalType::FIXED_LEN_BYTE_ARRAY) => {
+                Some(xxh3_64(format_uuid(plain.try_into().ok()?).as_bytes()))
+            }
+            _ => None,
+        };
+        self.stored.decoder.leaves.get(&index)?.iterate_entries().map(hash_id).collect()
+    }
 }
 
-/// `parts` have one schema, and at least one row. `columns` are the updated ones.
+/// The indexes of the `parts` of each new file. Parts with one schema share a file, unless that would change
+/// the order of two rows with one id.
+pub(super) fn group_parts(rules: &InputRules, parts: &[UpdatedRows]) -> Vec<Vec<usize>> {
+    let (mut groups, mut last_groups_by_id) = (Vec::<Vec<usize>>::new(), HashMap::new());
+    // The group of the last part without hashes, which may have any id.
+    let mut barrier_group = 0;
+    for (index, part) in parts.iter().enumerate() {
+        let hashes = part.hash_ids(rules);
+        let min_group = match &hashes {
+            Some(hashes) => (hashes.iter().filter_map(|hash| last_groups_by_id.get(hash).copied()))
+                .fold(barrier_group, usize::max),
+            None => groups.len().saturating_sub(1),
+        };
+        let has_same_schema = |group: &usize| parts[groups[*group][0]].has_same_schema(part);
+        let group = (min_group..groups.len()).rfind(has_same_schema).unwrap_or(groups.len());
+        groups.resize_with(groups.len().max(group + 1), Vec::new);
+        groups[group].push(index);
+        match hashes {
+            Some(hashes) => last_groups_by_id.extend(hashes.into_iter().map(|hash| (hash, group))),
+            None => barrier_group = group,
+        }
+    }
+    groups
+}
+
+/// `parts` have one schema, and at least one row.
 pub(super) fn encode_updated_rows(
     rules: &InputRules,
     head: &Snapshot,
-    columns: &[String],
-    parts: &[UpdatedRows],
+    (columns, column_types): (&[String], &ColumnTypes),
+    parts: &[&UpdatedRows],
 ) -> Result<Bytes> {
     let StoredRows { metadata, implicit_columns, .. } = &parts[0].stored;
     let stored_schema =
@@ -66,7 +146,7 @@ pub(super) fn encode_updated_rows(
         let rows = parts.iter().flat_map(|part| &part.values);
         let values = Vec::from_iter(rows.map(|row| row[index].as_deref()));
         let stored_field = stored_schema.as_ref().ok().and_then(|it| it.field_with_name(name).ok());
-        build_new_column(rules, head, name, stored_field, &values)
+        build_new_column(rules, head, name, stored_field, column_types.0.get(name), &values)
     };
     let (fields, arrays): (Vec<_>, Vec<_>) =
         columns.iter().chain(implicit_columns).enumerate().map(build).unzip();
@@ -79,6 +159,7 @@ fn build_new_column(
     head: &Snapshot,
     name: &str,
     stored_field: Option<&Field>,
+    requested_field: Option<&Field>,
     values: &JsonValues<'_>,
 ) -> (Field, ArrayRef) {
     let table_field = match head.get_columns().get_column(name).map(|column| &column.arrow_type) {
@@ -90,21 +171,25 @@ fn build_new_column(
     // If the files disagree, the type of one of them may round a value that the attribute holds.
     let stored_field =
         stored_field.filter(|_| table_field.is_some() || head.find_attribute(name).is_none());
-    let mut fields =
-        stored_field.map(|field| field.clone().with_nullable(true)).into_iter().chain(table_field);
-    fields
-        .find_map(|field| build_json_array(&field, values).map(|array| (field, array)))
-        .unwrap_or_else(|| {
-            let cells = Vec::from_iter(
-                values.iter().enumerate().filter_map(|(row, text)| Some((row, (*text)?))),
-            );
-            build_column(rules, name, &cells, values.len())
-        })
+    [
+        stored_field.map(|field| field.clone().with_nullable(true)),
+        table_field,
+        requested_field.cloned(),
+    ]
+    .into_iter()
+    .flatten()
+    .find_map(|field| build_json_array(&field, values).map(|array| (field, array)))
+    .unwrap_or_else(|| {
+        let cells = Vec::from_iter(
+            values.iter().enumerate().filter_map(|(row, text)| Some((row, (*text)?))),
+        );
+        build_column(rules, name, &cells, values.len())
+    })
 }
 
 fn write_file(
     rules: &InputRules,
-    parts: &[UpdatedRows],
+    parts: &[&UpdatedRows],
     new_fields: &[Field],
     new_arrays: &[ArrayRef],
 ) -> ParquetResult<Bytes> {

@@ -23,6 +23,9 @@ pub struct Update {
     /// The new values of the rows that match --filter, as a JSON object
     #[arg(long, requires = "filter", value_parser = parse_values)]
     values: Option<ColumnValues>,
+    /// The types of new columns, as a JSON object such as '{"day": "date32"}'
+    #[arg(long, value_parser = parse_values)]
+    column_types: Option<ColumnValues>,
     /// Count the selected rows, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -45,8 +48,9 @@ fn read_rows(path: PathBuf) -> Result<Vec<ColumnValues>> {
 
 impl Command for Update {
     async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let Self { table, rows, filter, values, dry_run } = self;
-        let request = UpdateRequest { rows: rows.map(read_rows).transpose()?, filter, values };
+        let Self { table, rows, filter, values, column_types, dry_run } = self;
+        let request =
+            UpdateRequest { rows: rows.map(read_rows).transpose()?, filter, values, column_types };
         let response =
             client.update_rows(&table, &request, ChangeParameters { dry_run }, None).await?;
         output.print(&response, |response| {

@@ -72,16 +72,21 @@ impl RequestedColumn {
 }
 
 /// The distinct `names`, or all columns of `snapshot` but the vector if `names` is only [`ALL_COLUMNS`].
-pub fn expand_columns(snapshot: &Snapshot, names: &[String]) -> Vec<String> {
+pub fn expand_columns(snapshot: &Snapshot, names: &[String]) -> Result<Vec<String>> {
     let (columns, mut seen_names) = (snapshot.get_columns(), BTreeSet::new());
     if names != [ALL_COLUMNS] {
-        return names.iter().filter(|name| seen_names.insert(*name)).cloned().collect();
+        return Ok(names.iter().filter(|name| seen_names.insert(*name)).cloned().collect());
+    }
+    if !columns.is_complete() {
+        let message =
+            "columns is [\"*\"], but the table has not recorded all its columns: name them";
+        return Err(Error::invalid_argument(message));
     }
     let is_stored = |name: &&str| {
         *name != snapshot.get_settings().vector_column
             && columns.get_column(name).is_some_and(|it| it.arrow_type != ArrowType::Absent)
     };
-    columns.iterate_names().filter(is_stored).map(String::from).collect()
+    Ok(columns.iterate_names().filter(is_stored).map(String::from).collect())
 }
 
 impl ColumnRead {
@@ -98,12 +103,7 @@ impl ColumnRead {
             return Err(Error::invalid_argument(message));
         }
         let table_columns = snapshot.get_columns();
-        if names == [ALL_COLUMNS] && !table_columns.is_complete() {
-            let message =
-                "columns is [\"*\"], but the table has not recorded all its columns: name them";
-            return Err(Error::invalid_argument(message));
-        }
-        let names = &expand_columns(snapshot, names);
+        let names = &expand_columns(snapshot, names)?;
         // An application may search its table before the first write.
         if table_columns.is_complete()
             && snapshot.get_row_count() > 0

@@ -44,7 +44,7 @@ pub async fn stream_arrow_rows(
     request.limit.get_or_insert(MAX_PAGE_SIZE);
     let page = node.scan_rows(&table, &request).await?;
     let encoder = ArrowRowEncoder::new(
-        &page.settings,
+        &page.snapshot,
         &page.columns,
         request.include_vectors,
         is_single_page,
