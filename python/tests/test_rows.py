@@ -423,3 +423,11 @@ def test_integers_stay_integers_across_widths_and_an_update_with_a_whole_float(c
         table.append(create_rows([row_id]).append_column("size", size))
     table.update([{"id": 0, "size": 2.0}])
     assert read_rows(table, ["size"])["size"].equals(pa.chunked_array([[2, 2**40]]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each set of columns has its file")
+def test_update_of_rows_with_different_columns_writes_one_file(create_table):
+    table = create_table(4)
+    table.append(create_rows(range(2)))
+    table.update([{"id": 0, "title": "new"}, {"id": 1, "price": 1}])
+    assert len(set(table.get([0, 1])["file"].to_pylist())) == 1
