@@ -181,11 +181,15 @@ Other changes: refused searches are sampled, because few complete in an overload
 | A query near 200,000 copies | It refined all of them, and took 55 times as long as another. Cells that repeat the one before them are now left out, unless the search turns out not to end in copies. It takes twice as long |
 | A burst | Each coordinator tests a stratum's share after each 48 of its searches, and reports at once. Before, the calibrating node compared whole seconds, after three of them |
 
-With `VLAKE_RECALL_LEARNED=1`, the recall tests run on tables that have learned ordinary traffic. Of 513 sets of queries, 220 were mostly calibrated. One was below 0.95: 100 foreign queries under `dot` had 0.93.
+With `VLAKE_RECALL_LEARNED=1`, the recall tests run on tables that have learned ordinary traffic. Of 515 sets of queries, 258 were mostly calibrated. Two were below 0.95: 50 queries whose neighbors a rebuild had removed had 0.934, which is within their sampling error, and 100 foreign queries under `dot` had 0.911 until they had arrived as a burst of 20 a second.
 
 ## What remains
 
 1. A burst whose outlier scores are those of the first stratum is found only by audits, in seconds to minutes, and not within 500 searches.
 2. A purge drops the classes. They could serve until new ones are learned. Classes are never retired, and an outer stratum's curve only falls from one measurement to the next.
-3. Learning starts for a whole table, not for each stratum by its cost.
+3. Learning starts for a whole table, not for each stratum by its cost. It is slow in an overload at 768 dimensions. On 1M rows and two cores of a saturated machine, at 800 searches a second, the stored-like class took 43 s.
+   The cross-modal one was not learned after 105 s, and 71% of the searches were still refused. It is not profiled. The likely causes: the learner searches again for each refused query, also for those that a class admits, and the first
+   generation lacks the queries' offset, so each cross-modal search refines thousands of rows. At 64 dimensions (10M rows, 1,400 a second, 23 s to learn), a third of the first 70,000 searches got no answer.
 4. The planner still has its 200 constants. I kept the three checks that no test needs: they now cost only the conservative searches, and nothing has measured what they protect on a large table.
+5. Under `dot`, a tenfold table scanned 4.3 to 4.6 times the rows, and opened 1.3 to 2.2 times the clusters. The target is 1.6 and 3.2 times the CPU time. A list of rows would be cheaper than 256 clusters.
+6. Not measured after these changes: the live job's peak on 30M x 64 and 3M x 768, a peak held for 60 s, and learning on a sharded table of real size.
