@@ -103,9 +103,10 @@ pub fn train_small_clusters(
         };
         let weights: Vec<[f32; 2]> = sizes.iter().map(compute_weights).collect();
         let select_cluster = |((choices, &own), half_squared_norm): ((&[Match; _], &u32), &f32)| {
-            let [first, second] = choices.map(|Match { index, score }| {
+            let compute_error = |Match { index, score }| {
                 (half_squared_norm - score) * weights[index as usize][usize::from(index == own)]
-            });
+            };
+            let (first, second) = (compute_error(choices[0]), compute_error(choices[1]));
             // Rounding can make a squared distance negative.
             choices[usize::from(second.max(0.0) < first)].index
         };

@@ -8,8 +8,7 @@
 //! Each of a panel's 16 rows has its own SIMD lane, so neither a product nor the search for the
 //! nearest centroid needs a horizontal reduction. See journal/build-speed.md.
 
-use std::array;
-
+use crate::kernels::create_array;
 use crate::{CodeMatrix, DIMENSION_ALIGNMENT, InstructionSet, ScaledCode, vectorize};
 
 pub(crate) const LANE_COUNT: usize = 16;
@@ -30,7 +29,7 @@ pub struct Panels {
 }
 
 /// A centroid with its score, `point . centroid - |centroid|^2 / 2`. Higher is nearer.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Match {
     pub index: u32,
     pub score: f32,
@@ -125,7 +124,7 @@ impl Panels {
                 instruction_set.update_nearest(&tile, &mut nearest);
             }
             matches.extend((0..LANE_COUNT).map(|lane| {
-                array::from_fn(|rank| Match {
+                create_array(|rank| Match {
                     index: nearest.indexes[rank][lane],
                     score: nearest.scores[rank][lane],
                 })
@@ -149,7 +148,7 @@ impl Panels {
             self.iter().zip(bounds.chunks(LANE_COUNT)).enumerate()
         {
             let get_lanes = |get: fn(&ProductBound) -> f32| -> [f32; LANE_COUNT] {
-                array::from_fn(|lane| get(&bounds[lane.min(bounds.len() - 1)]))
+                create_array(|lane| get(&bounds[lane.min(bounds.len() - 1)]))
             };
             let (norms, errors, limits) =
                 (get_lanes(|it| it.norm), get_lanes(|it| it.error), get_lanes(|it| it.limit));
@@ -161,7 +160,7 @@ impl Panels {
                     #[inline(always)]
                     || {
                         for (offset, ((products, scale), row)) in rows.enumerate() {
-                            let are_small: [bool; LANE_COUNT] = array::from_fn(|lane| {
+                            let are_small: [bool; LANE_COUNT] = create_array(|lane| {
                                 let product = products[lane] as f32 * (lane_scales[lane] * scale);
                                 let error =
                                     norms[lane] * row.error + errors[lane] * (row.norm + row.error);
@@ -201,7 +200,7 @@ impl Panels {
                         for ((products, scale), row) in products.iter().zip(tile.scales).zip(rows) {
                             // `black_box` keeps the optimizer from vectorizing across rows.
                             let sums = std::hint::black_box(&mut row[panel]);
-                            *sums = array::from_fn(|lane| {
+                            *sums = create_array(|lane| {
                                 sums[lane] + products[lane] as f32 * (lane_scales[lane] * scale)
                             });
                         }

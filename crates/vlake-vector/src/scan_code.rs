@@ -249,8 +249,8 @@ fn spread_bits(bits: u32) -> u64 {
 
 /// Builds one table for each `N` dimensions.
 fn create_tables<const N: usize>(query: &[f32], levels: &[f32]) -> LookupTables {
-    let patterns: [[f32; 16]; N] = std::array::from_fn(|index| {
-        std::array::from_fn(|nibble| levels[(nibble >> (index * 4 / N)) % levels.len()])
+    let patterns: [[f32; 16]; N] = create_array(|index| {
+        create_array(|nibble| levels[(nibble >> (index * 4 / N)) % levels.len()])
     });
     let groups = query.as_chunks::<N>().0;
     let magnitudes = groups.iter().map(|group| group.iter().map(|value| value.abs()).sum::<f32>());
