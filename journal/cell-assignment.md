@@ -104,6 +104,9 @@ gave no result for either commit, so **the gain on large tables is not measured.
 The build takes about twice the CPU time. In memory, a row took 2.5 and then 4.4 µs at 64 dimensions, 6.7 and 12.1 on text, and 12.5 and 24.7 on images. The median build of the whole nodes grew from 8.1 to 15.7 s, and
 from 4.2 to 6.3 s.
 
+At a memory limit of 512 MiB on 4 cores, the peak was 415 MiB for 10M x 64, against 403 before, and 382 MiB for 500k x 768. That build of 10M x 64 took 2.6 times the CPU time, not twice. It was compiled
+without LTO, which leaves `std::array::from_fn` out of line in the assignment's inner loops. Those calls have since been replaced, and the build was not timed again.
+
 ## A second cell for some rows: not built
 
 The experiment gave 30% of the rows a copy in the best cell of another candidate cluster, by SOAR's loss with exact cell means, and dropped repeated rows inside one process. A search then opened 1.3 to 1.5 times fewer clusters, except for
