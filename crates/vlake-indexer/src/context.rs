@@ -15,6 +15,7 @@ use vlake_index::Model;
 use vlake_storage::{Store, is_damaged_or_unreadable};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::maintenance::Observations;
 use crate::models::ModelCache;
 use crate::rebuild::request_repair;
 use crate::resources::ResourcePool;
@@ -71,6 +72,7 @@ pub struct Context {
     pub swap_lock: Mutex<()>,
     /// A generation's number, and its precision after a build of it has missed the recall target here.
     pub retry_precision: parking_lot::Mutex<Option<(u64, u8)>>,
+    pub observations: parking_lot::Mutex<Observations>,
     /// Lets concurrent work share one read of the model.
     model_lock: Mutex<()>,
 }
@@ -90,6 +92,7 @@ impl Context {
             uuid,
             swap_lock: Mutex::new(()),
             retry_precision: None.into(),
+            observations: Default::default(),
             model_lock: Mutex::new(()),
         }
     }
@@ -284,19 +287,21 @@ impl<'a> Backoff<'a> {
         Self { context, work, delay: context.node.options.retry_delay }
     }
 
-    pub async fn record_outcome(&mut self, outcome: Result<()>) {
+    /// Records `outcome`, and returns the time until the next attempt.
+    pub fn compute_delay(&mut self, outcome: Result<()>) -> Duration {
         let options = &self.context.node.options;
         let Err(error) = outcome else {
             self.delay = options.retry_delay;
-            return self.context.record_success(self.work);
+            self.context.record_success(self.work);
+            return Duration::ZERO;
         };
         let (table, work) = (self.context.table.get_name(), self.work);
         if matches!(error.kind(), ErrorKind::Conflict | ErrorKind::TableNotFound) {
             tracing::debug!(table, work, %error, "indexing work was superseded");
-            return sleep(options.retry_delay).await;
+            return options.retry_delay;
         }
         self.context.record_failure(work, &error);
-        sleep(self.delay).await;
-        self.delay = (2 * self.delay).min(options.max_retry_delay);
+        let next_delay = (2 * self.delay).min(options.max_retry_delay);
+        std::mem::replace(&mut self.delay, next_delay)
     }
 }

@@ -5,12 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 use vlake_catalog::{DeltaRun, Generation, ObjectKind, Operation, Snapshot};
 use vlake_core::{FileId, Result};
 
-use crate::backlog::is_delta_due;
-use crate::context::{Backoff, Context};
+use crate::context::Context;
 use crate::resources::Resources;
 use crate::rows::{Boundary, RowRange, split_rows};
 use crate::run::{Encoder, EntryUse, encode_rows, get_all_clusters, merge_block_runs};
@@ -22,23 +21,8 @@ const MIN_WARM_BYTES_PER_SECOND: f64 = 20e6;
 pub trait CreatePath: Fn(&Snapshot) -> Arc<str> + Copy + Send + Sync + 'static {}
 impl<F: Fn(&Snapshot) -> Arc<str> + Copy + Send + Sync + 'static> CreatePath for F {}
 
-pub async fn run_deltas(context: Arc<Context>) {
-    let mut backoff = Backoff::new(&context, "delta");
-    let is_due = |head: Snapshot| is_delta_due(&context.node.options, &head);
-    let has_work = || context.get_head().is_ok_and(is_due) && context.is_leader();
-    loop {
-        if !has_work() {
-            backoff.record_outcome(Ok(())).await;
-            context.wait_until(has_work).await;
-        }
-        let started_at = Instant::now();
-        backoff.record_outcome(cover_files(&context).await).await;
-        sleep_until(started_at + context.node.options.delta_interval).await;
-    }
-}
-
 /// Publishes deltas for the files that are uncovered or queued now.
-async fn cover_files(context: &Arc<Context>) -> Result<()> {
+pub async fn cover_files(context: &Arc<Context>) -> Result<()> {
     let started_at = Instant::now();
     let head = context.get_head()?;
     let Some(generation) = head.get_generation() else { return Ok(()) };

@@ -12,10 +12,11 @@ use vlake_cluster::{Cluster, Service};
 use vlake_core::{Error, Result};
 
 use crate::context::{NodeContext, select_leader};
+use crate::maintenance::Work;
 
 const CHECK_PROGRESS: Service<Arc<str>, ()> = Service::new("indexer.check_progress.v1");
 /// No write waits for the id index.
-const AWAITED_WORK: [&str; 4] = ["delta", "merge", "fold", "rebuild"];
+const AWAITED_WORK: [Work; 4] = [Work::Delta, Work::Merge, Work::Fold, Work::Rebuild];
 /// Most waits end before their first check.
 const FIRST_CHECK_DELAY: Duration = Duration::from_millis(200);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -31,7 +32,11 @@ pub fn register_service(node: &Arc<NodeContext>, catalog: Catalog) {
             let node = node.ok_or_else(|| Error::unavailable("the indexer has stopped"))?;
             let uuid = catalog.open_table(&name).await?.get_fresh_head().await?.get_uuid();
             let failing_work = node.failing_work.lock();
-            match AWAITED_WORK.iter().find(|work| failing_work.contains(&(uuid, work))) {
+            match AWAITED_WORK
+                .map(Work::get_name)
+                .iter()
+                .find(|work| failing_work.contains(&(uuid, work)))
+            {
                 Some(work) => Err(Error::unavailable(format!("the latest {work} failed"))),
                 None => Ok(()),
             }

@@ -8,6 +8,8 @@
 //! | `id_index` | the ids of data files, or id runs | an id run | the table's leader |
 //! | `rebuild` | all data files | a new generation | all index nodes |
 //!
+//! `maintenance` decides when each is due.
+//!
 //! All work writes new immutable objects and then commits one operation, which the catalog rejects
 //! if it no longer applies. Leaders and task claims only avoid duplicate work, so any node may be
 //! killed or paused at any point.
@@ -19,6 +21,7 @@ mod fold;
 mod gate;
 mod health;
 mod id_index;
+mod maintenance;
 mod merge;
 mod models;
 mod observer;

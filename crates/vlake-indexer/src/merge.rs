@@ -1,15 +1,12 @@
 //! Keeps the number of deltas small, so that a node loads a shard in few reads.
 
 use std::ops::Range;
-use std::sync::Arc;
 
-use futures::future::RemoteHandle;
-use futures::stream::{FuturesUnordered, StreamExt};
 use vlake_catalog::{DeltaRun, Generation, ObjectKind, Operation};
 use vlake_core::{Error, FileId, Result};
 
 use crate::IndexerOptions;
-use crate::context::{Backoff, Context};
+use crate::context::Context;
 use crate::run::{get_all_clusters, merge_block_runs};
 
 /// The most deltas in one merge.
@@ -18,78 +15,49 @@ const MAX_INPUT_COUNT: usize = 128;
 const BASE_FILE_COUNT: f64 = 512.0;
 const MAX_LIMIT_FACTOR: f64 = 16.0;
 
-/// Merges of disjoint deltas run at once, so that small deltas do not pile up behind a large merge.
-pub async fn run_merges(context: Arc<Context>) {
-    let mut backoff = Backoff::new(&context, "merge");
-    let mut changes = context.watch_changes();
-    let mut merges: FuturesUnordered<RemoteHandle<_>> = FuturesUnordered::new();
-    let mut busy_file_ids: Vec<Range<FileId>> = Vec::new();
-    loop {
-        let generation = context.get_head().ok().and_then(|head| head.get_generation().cloned());
-        if let Some(generation) = generation.filter(|_| context.is_leader())
-            && let Some(inputs) = plan_merge(&context, &generation, &busy_file_ids)
-        {
-            let file_ids = join_file_ids(&inputs);
-            busy_file_ids.push(file_ids.clone());
-            let owner = context.clone();
-            let merge = async move { (file_ids, merge_deltas(&owner, &generation, &inputs).await) };
-            merges.push(context.node.environment.spawn_scoped(merge));
-            continue;
-        }
-        if merges.is_empty() {
-            // A rebuild or a fold may have replaced the inputs of a merge that failed.
-            backoff.record_outcome(Ok(())).await;
-        }
-        tokio::select! {
-            biased;
-            Some((file_ids, outcome)) = merges.next() => {
-                busy_file_ids.retain(|busy| *busy != file_ids);
-                backoff.record_outcome(outcome).await;
-            }
-            () = changes.wait_for_change() => {}
-        }
-    }
+/// A delta, as the choice of a merge sees it.
+#[derive(Clone)]
+pub struct Candidate {
+    pub file_ids: Range<FileId>,
+    pub row_count: u64,
+    pub size_bytes: u64,
 }
 
-pub fn plan_merge(
-    context: &Context,
-    generation: &Generation,
-    busy_file_ids: &[Range<FileId>],
-) -> Option<Vec<DeltaRun>> {
-    // The deltas below the cut of a fold round are about to go.
+/// Omits the deltas below the cut of a fold round, which are about to go.
+pub fn list_candidates(generation: &Generation) -> Vec<Candidate> {
     let cut = generation.fold_round.map_or(0, |round| round.file_id_end);
-    let deltas = &generation.deltas;
-    let deltas = &deltas[deltas.partition_point(|delta| delta.file_ids.start < cut)..];
-    let describe_delta = |delta: &DeltaRun| {
-        let Range { start, end } = delta.file_ids;
-        let is_busy = busy_file_ids.iter().any(|busy| busy.start < end && start < busy.end);
-        let (row_count, size_bytes) = (delta.row_count, delta.object.size_bytes);
-        Candidate { row_count, file_count: delta.file_ids.len(), size_bytes, is_busy }
+    let deltas = generation.deltas.iter().filter(|delta| delta.file_ids.start >= cut);
+    let describe_delta = |delta: &DeltaRun| Candidate {
+        file_ids: delta.file_ids.clone(),
+        row_count: delta.row_count,
+        size_bytes: delta.object.size_bytes,
     };
-    let candidates: Vec<_> = deltas.iter().map(describe_delta).collect();
-    let max_input_count = context.node.get_max_fan_in().min(MAX_INPUT_COUNT);
-    Some(deltas[select_merge(&context.node.options, &candidates, max_input_count)?].to_vec())
+    deltas.map(describe_delta).collect()
 }
 
-#[derive(Clone, Copy)]
-struct Candidate {
-    row_count: u64,
-    file_count: usize,
-    size_bytes: u64,
-    /// Whether it is an input of a running merge.
-    is_busy: bool,
-}
-
-/// Returns the deltas to merge, if there are too many.
-fn select_merge(
+/// Whether merges must first reduce a backlog of deltas to what one task of a fold can read at once.
+pub fn needs_merge_before_fold(
     options: &IndexerOptions,
     deltas: &[Candidate],
-    max_input_count: usize,
-) -> Option<Range<usize>> {
-    let file_count: usize = deltas.iter().map(|delta| delta.file_count).sum();
+    max_fan_in: usize,
+) -> bool {
+    deltas.len() > max_fan_in && select_merge(options, deltas, &[], max_fan_in).is_some()
+}
+
+/// Returns the files of the deltas to merge, if there are too many. Running merges have `busy_file_ids`.
+pub fn select_merge(
+    options: &IndexerOptions,
+    deltas: &[Candidate],
+    busy_file_ids: &[Range<FileId>],
+    max_fan_in: usize,
+) -> Option<Range<FileId>> {
+    let file_count: usize = deltas.iter().map(|delta| delta.file_ids.len()).sum();
     // Any two of these fit in one merge, and the others do not count against the limit.
-    let is_available =
-        |delta: &Candidate| !delta.is_busy && delta.size_bytes <= options.max_merge_size_bytes / 2;
+    let is_available = |Candidate { file_ids, size_bytes, .. }: &Candidate| {
+        let is_busy =
+            busy_file_ids.iter().any(|busy| busy.start < file_ids.end && file_ids.start < busy.end);
+        !is_busy && *size_bytes <= options.max_merge_size_bytes / 2
+    };
     if deltas.iter().filter(|delta| is_available(delta)).count()
         <= compute_delta_limit(options, file_count)
     {
@@ -99,11 +67,13 @@ fn select_merge(
     let row_count: u64 = deltas.iter().map(|delta| delta.row_count).sum();
     let file_weight = (row_count as f64 / file_count as f64).max(1.0);
     let compute_weight = |delta: &Candidate| {
-        let weight = delta.row_count as f64 + file_weight * delta.file_count as f64;
+        let weight = delta.row_count as f64 + file_weight * delta.file_ids.len() as f64;
         is_available(delta).then_some((weight, delta.size_bytes))
     };
     let runs: Vec<_> = deltas.iter().map(compute_weight).collect();
-    select_window(&runs, max_input_count, options.max_merge_size_bytes)
+    let window =
+        select_window(&runs, max_fan_in.min(MAX_INPUT_COUNT), options.max_merge_size_bytes)?;
+    Some(deltas[window.start].file_ids.start..deltas[window.end - 1].file_ids.end)
 }
 
 /// The number of deltas that may cover `file_count` files without a merge. With a fixed limit, merges
@@ -141,15 +111,13 @@ fn select_window(
     best.map(|(_, window)| window)
 }
 
-fn join_file_ids(deltas: &[DeltaRun]) -> Range<FileId> {
-    deltas[0].file_ids.start..deltas[deltas.len() - 1].file_ids.end
-}
-
-async fn merge_deltas(
+pub async fn merge_deltas(
     context: &Context,
     generation: &Generation,
-    inputs: &[DeltaRun],
+    file_ids: Range<FileId>,
 ) -> Result<()> {
+    let find_delta = |file_id| generation.deltas.partition_point(|it| it.file_ids.start < file_id);
+    let inputs = &generation.deltas[find_delta(file_ids.start)..find_delta(file_ids.end)];
     let model = context.get_model(&generation.model).await?;
     let runs: Vec<_> = inputs.iter().map(|delta| delta.object.clone()).collect();
     let paths: Vec<_> = runs.iter().map(|run| run.path.clone()).collect();
@@ -175,7 +143,7 @@ async fn merge_deltas(
     drop(resources);
     let output = DeltaRun {
         object: context.check_damage(object, &paths).await?,
-        file_ids: join_file_ids(inputs),
+        file_ids,
         omitted_files: inputs
             .iter()
             .flat_map(|delta| delta.omitted_files.iterate_ranges())
@@ -195,7 +163,7 @@ mod tests {
     use rand::{RngExt, SeedableRng};
 
     use super::*;
-    use crate::fold::compute_fold_row_count;
+    use crate::maintenance::compute_fold_row_count;
 
     /// An entry of a delta has 16 bits a dimension and one of a base run 8, so this is an upper
     /// bound on the ratio of their sizes.
@@ -211,26 +179,27 @@ mod tests {
         mut generate_row_count: impl FnMut() -> u64,
     ) -> (f64, usize) {
         let options = IndexerOptions::default();
-        let create_delta = |row_count, file_count| Candidate {
+        let create_delta = |row_count, file_ids| Candidate {
+            file_ids,
             row_count,
-            file_count,
             size_bytes: row_count * ENTRY_SIZE_BYTES,
-            is_busy: false,
         };
-        let (mut deltas, mut max_delta_count) = (Vec::new(), 0);
+        let (mut deltas, mut max_delta_count) = (Vec::<Candidate>::new(), 0);
         let (mut added_count, mut written_count) = (0, 0);
         while added_count < compute_fold_row_count(&options, base_row_count) {
-            if let Some(window) = select_merge(&options, &deltas, MAX_INPUT_COUNT) {
-                let inputs = deltas[window.clone()].iter();
-                let row_count = inputs.clone().map(|delta| delta.row_count).sum();
-                let output = create_delta(row_count, inputs.map(|delta| delta.file_count).sum());
+            if let Some(file_ids) = select_merge(&options, &deltas, &[], MAX_INPUT_COUNT) {
+                let find_delta = |file_id| deltas.partition_point(|it| it.file_ids.start < file_id);
+                let window = find_delta(file_ids.start)..find_delta(file_ids.end);
+                let row_count = deltas[window.clone()].iter().map(|delta| delta.row_count).sum();
+                let output = create_delta(row_count, file_ids);
                 assert!(output.size_bytes <= 8 << 30, "a merge of {} bytes", output.size_bytes);
                 deltas.splice(window, [output]);
                 written_count += row_count;
             }
             max_delta_count = max_delta_count.max(deltas.len());
             let row_count = generate_row_count();
-            deltas.push(create_delta(row_count, 1));
+            let file_id = deltas.last().map_or(0, |delta| delta.file_ids.end);
+            deltas.push(create_delta(row_count, file_id..file_id + 1));
             (added_count, written_count) = (added_count + row_count, written_count + row_count);
         }
         let fold_count = base_row_count + added_count;

@@ -1,6 +1,7 @@
 //! Hints that let query nodes load index objects before a commit makes them visible.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use vlake_catalog::{BaseRun, DeltaRun, Generation, LearnedClasses, MeasuredRecall, Snapshot};
@@ -34,6 +35,11 @@ pub trait IndexObserver: Send + Sync + 'static {
         _generation: &Generation,
     ) -> Option<LearnedClasses> {
         None
+    }
+
+    /// The estimated CPU time of all conservative searches of the generation of `snapshot` so far.
+    async fn measure_search_time(&self, _snapshot: &Snapshot) -> Duration {
+        Duration::ZERO
     }
 
     /// Only the last deltas of `generation` precede its commit.

@@ -65,7 +65,8 @@ pub struct IndexerOptions {
     /// have grown what remains of the trained ones by this factor.
     pub rebuild_growth_factor: f64,
     /// Drift and imbalance start a rebuild only after this much growth, which bounds the cost of
-    /// data that no rebuild can improve.
+    /// data that no rebuild can improve. Drifted rows count up to 4 times, and 200 times once
+    /// searches have taken the CPU time of a rebuild.
     pub min_rebuild_growth_factor: f64,
     /// Drift: the added rows' mean squared distance to their centroids, over the training rows'.
     pub max_drift_factor: f64,

@@ -1,4 +1,4 @@
-//! Finds the tables and runs each one's loops.
+//! Finds the tables and runs each one's maintenance.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,9 +12,10 @@ use vlake_core::{Environment, ErrorKind, Priority, Result};
 use vlake_storage::{Store, StoreClass};
 
 use crate::context::{Context, NodeContext, catch_panic};
+use crate::maintenance::{Work, run_maintenance};
 use crate::models::ModelCache;
 use crate::resources::ResourcePool;
-use crate::{IndexObserver, IndexerOptions, delta, fold, health, id_index, merge, rebuild};
+use crate::{IndexObserver, IndexerOptions, health};
 
 /// The foreground pool gets one part in this many of the memory.
 const FOREGROUND_MEMORY_DIVISOR: usize = 8;
@@ -109,22 +110,15 @@ async fn update_tables(
     Ok(())
 }
 
-/// Starts the loops afresh whenever a table of this name is created.
+/// Starts the maintenance afresh whenever a table of this name is created.
 async fn run_table(node: Arc<NodeContext>, table: Table) {
     let mut head = table.watch_head();
     let get_uuid = |head: &Option<Snapshot>| head.as_ref().map(Snapshot::get_uuid);
     loop {
         let uuid = get_uuid(&head.borrow_and_update());
-        let _loops = uuid.map(|uuid| {
+        let _maintenance = uuid.map(|uuid| {
             let context = Arc::new(Context::new(node.clone(), table.clone(), uuid));
-            [
-                spawn_loop(&context, "memory", count_held_memory),
-                spawn_loop(&context, "delta", delta::run_deltas),
-                spawn_loop(&context, "merge", merge::run_merges),
-                spawn_loop(&context, "fold", fold::run_folds),
-                spawn_loop(&context, "id_append", id_index::run_id_index),
-                spawn_loop(&context, "rebuild", rebuild::run_rebuilds),
-            ]
+            node.environment.spawn_scoped(repeat_maintenance(context))
         });
         if head.wait_for(|head| get_uuid(head) != uuid).await.is_err() {
             return;
@@ -132,46 +126,10 @@ async fn run_table(node: Arc<NodeContext>, table: Table) {
     }
 }
 
-/// Reports a panic of `run_loop` as a failure of `work`, and starts the loop again.
-fn spawn_loop<F: Future<Output = ()> + Send + 'static>(
-    context: &Arc<Context>,
-    work: &'static str,
-    run_loop: fn(Arc<Context>) -> F,
-) -> RemoteHandle<()> {
-    let owner = context.clone();
-    context.node.environment.spawn_scoped(async move {
-        while let Err(error) = catch_panic(run_loop(owner.clone())).await {
-            owner.record_failure(work, &error);
-            sleep(owner.node.options.max_retry_delay).await;
-        }
-    })
-}
-
-/// Counts the table's tombstones and models against the memory of background work.
-async fn count_held_memory(context: Arc<Context>) {
-    let mut changes = context.watch_changes();
-    loop {
-        let size_bytes = context.get_head().map_or(0, |head| {
-            if let Some(current) = head.get_generation() {
-                context.node.models.remove_replaced_model(head.get_uuid(), &current.model);
-            }
-            // Training holds the models of two rounds, and then one with its encoded form.
-            let training_size_bytes = head.get_build().map_or(0, |build| {
-                let (options, dimension) =
-                    (&context.node.options.build.index, head.get_settings().dimension);
-                let cell_map_size_bytes =
-                    options.estimate_cell_map_size_bytes(build.row_count, dimension);
-                2 * options.estimate_model_size_bytes(build.row_count, dimension)
-                    + cell_map_size_bytes.min(context.node.options.get_max_cell_map_size_bytes())
-            });
-            // A commit can rebuild the tombstones' hash table, and GC can decode their ids again.
-            // Each is half of their size.
-            context.table.measure_tombstone_bytes()
-                + head.get_tombstone_size_bytes() / 2
-                + training_size_bytes
-                + context.node.models.get_model_size_bytes(head.get_uuid()) as usize
-        });
-        let _held = context.node.background.hold_memory(size_bytes);
-        changes.wait_for_change().await;
+/// A panic of the loop itself ends its tasks, and counts as a failure of the deltas, so that no write waits for them.
+async fn repeat_maintenance(context: Arc<Context>) {
+    while let Err(error) = catch_panic(run_maintenance(context.clone())).await {
+        context.record_failure(Work::Delta.get_name(), &error);
+        sleep(context.node.options.max_retry_delay).await;
     }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt};
 use roaring::RoaringBitmap;
 use vlake_catalog::{BaseRun, DeletionVectors, Operation, Snapshot};
 use vlake_core::{Error, FileId, Priority, Result, RowIdRef};
@@ -17,21 +17,13 @@ use vlake_table::Reader;
 use crate::backlog::estimate_table_size_bytes;
 use crate::context::Context;
 use crate::fold::begin_fold;
-use crate::id_index::repeat_work;
+use crate::merge::{list_candidates, needs_merge_before_fold};
 use crate::resources::Job;
 use crate::rows::{Deletes, stream_files};
 
-pub async fn run_tombstone_resolution(context: Arc<Context>) {
-    repeat_work(&context, "tombstones", |head| resolve_tombstones(&context, head).boxed()).await;
-}
-
-/// Returns whether it was due. It reads the ids of all files.
-async fn resolve_tombstones(context: &Arc<Context>, head: Snapshot) -> Result<bool> {
-    let pending = head.get_pending_writes();
-    let is_fold_blocked = head.get_build().is_some() || pending.get_deferred_row_count() > 0;
-    if !is_fold_blocked || !context.node.catalog.should_retire_tombstones(&head) {
-        return Ok(false);
-    }
+/// Reads the ids of all files.
+pub async fn resolve_tombstones(context: &Arc<Context>) -> Result<()> {
+    let head = context.get_head()?;
     let resources = context.node.background.reserve(estimate_table_size_bytes(&head)).await;
     let head = context.get_head()?;
     let reader =
@@ -76,8 +68,7 @@ async fn resolve_tombstones(context: &Arc<Context>, head: Snapshot) -> Result<bo
         rows.extend(find_folded_rows(context, &head, damaged_files).await?);
     }
     let snapshot = head.get_id();
-    context.commit(Operation::ResolveTombstones { snapshot, file_id_end, rows }).await?;
-    Ok(true)
+    context.commit(Operation::ResolveTombstones { snapshot, file_id_end, rows }).await
 }
 
 /// The deleted rows of `damaged_files`, among them all that the tombstones of `seen` hide. Fails with
@@ -113,7 +104,10 @@ async fn find_folded_rows(
         if !context.is_leader() {
             return Err(Error::conflict("another node has become the leader"));
         }
-        if generation.fold_round.is_none() {
+        let (options, max_fan_in) = (&context.node.options, context.node.get_max_fan_in());
+        if generation.fold_round.is_none()
+            && !needs_merge_before_fold(options, &list_candidates(generation), max_fan_in)
+        {
             begin_fold(context, generation).await?;
         }
         changes.wait_for_change().await;

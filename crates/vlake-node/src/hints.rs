@@ -1,6 +1,7 @@
 //! Passes what the writer and the indexer are about to commit to the query engine.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -59,6 +60,10 @@ impl IndexObserver for CacheWarmer {
                 |error| tracing::warn!(table, %error, "query classes are not carried over"),
             )
             .ok()?
+    }
+
+    async fn measure_search_time(&self, snapshot: &Snapshot) -> Duration {
+        self.0.measure_search_time(snapshot).await
     }
 
     async fn prepare_swap(&self, snapshot: &Snapshot, generation: &Generation) {

@@ -20,7 +20,7 @@ use vlake_storage::{DiskCache, Store};
 use crate::QueryOptions;
 use crate::admission::Resources;
 use crate::cache::hints::{self, Change};
-use crate::cache::{Cache, MemoryUsage, ResidencyPriority, measure_memory};
+use crate::cache::{Cache, MemoryUsage, ResidencyPriority, measure_memory, search_time};
 use crate::fan_out::Peers;
 use crate::recall::{
     RecallMonitor, request_calibration, request_class_measurement, request_learning,
@@ -164,6 +164,11 @@ impl QueryEngine {
         self.warm_generation(seen, generation).await;
         let change = Change::Swap { model: generation.model.clone() };
         hints::send_change(&self.searcher.cache, seen, change).await;
+    }
+
+    /// The estimated CPU time of the conservative searches of `seen`'s generation, on the nodes that answer.
+    pub async fn measure_search_time(&self, seen: &Snapshot) -> Duration {
+        search_time::request_search_time(&self.searcher.cache, seen).await
     }
 
     /// Returns up to `max_count` of the table's queries that the query nodes have sampled.

@@ -25,8 +25,8 @@ struct Piece {
     rows: Range<u32>,
 }
 
-/// Returns false if too few rows wait.
-pub(super) async fn append_run(context: &Context, head: Snapshot) -> Result<bool> {
+/// Only records the check if too few rows wait.
+pub async fn append_run(context: &Context, head: Snapshot) -> Result<()> {
     let (pool, start) = (&context.node.background, head.get_id_index_end());
     let file_end = head.get_next_file_id().min(start.file_id.saturating_add(MAX_FILE_COUNT));
     let skipped_files =
@@ -39,7 +39,8 @@ pub(super) async fn append_run(context: &Context, head: Snapshot) -> Result<bool
     if (start.file_id..file_end).len() < MAX_UNINDEXED_FILE_COUNT
         && row_count < u64::from(start.row) + context.node.options.id_run_row_count
     {
-        return Ok(false);
+        context.observations.lock().id_check_snapshot = Some(head.get_id());
+        return Ok(());
     }
 
     let resources = pool.reserve(row_count * size_of::<IdEntry>() as u64).await;
@@ -69,8 +70,7 @@ pub(super) async fn append_run(context: &Context, head: Snapshot) -> Result<bool
     for chunk in entries.chunks(JOB_ENTRY_COUNT).map(<[_]>::to_vec) {
         writer = writer.write_entries(|| chunk).await?;
     }
-    writer.commit(context, start..end.unwrap_or(RowPosition::at_file(file_end))).await?;
-    Ok(true)
+    writer.commit(context, start..end.unwrap_or(RowPosition::at_file(file_end))).await
 }
 
 /// Returns at least one piece if there is any, and the position of the first row that does not fit.

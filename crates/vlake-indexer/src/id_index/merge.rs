@@ -25,10 +25,7 @@ const EXPANSION_FACTOR: usize = 16;
 /// Deletion vectors are read for this many files at a time.
 const FILE_PAGE_SIZE: FileId = 4096;
 
-/// Returns false if no merge is due.
-pub(super) async fn merge_runs(context: &Context, head: Snapshot) -> Result<bool> {
-    let entry_counts: Vec<u64> = head.get_id_runs().iter().map(|run| run.entry_count).collect();
-    let Some(indexes) = select_inputs(&entry_counts) else { return Ok(false) };
+pub async fn merge_runs(context: &Context, head: Snapshot, indexes: Range<usize>) -> Result<()> {
     let inputs = &head.get_id_runs()[indexes];
     let positions = inputs[0].positions.start..inputs[inputs.len() - 1].positions.end;
     let size_bytes = inputs.iter().map(|run| run.object.size_bytes).sum();
@@ -54,7 +51,7 @@ pub(super) async fn merge_runs(context: &Context, head: Snapshot) -> Result<bool
         }
         // No later read returns an entry below the least of the last ones.
         let Some(limit) = cursors.iter().filter_map(|it| it.entries.back().copied()).min() else {
-            return writer.commit(context, positions).await.map(|()| true);
+            return writer.commit(context, positions).await;
         };
         let mut entries = Vec::new();
         for cursor in &mut cursors {
@@ -77,7 +74,7 @@ pub(super) async fn merge_runs(context: &Context, head: Snapshot) -> Result<bool
 }
 
 /// The oldest run that is due, with as many of the later ones as one merge takes.
-fn select_inputs(entry_counts: &[u64]) -> Option<Range<usize>> {
+pub fn select_id_merge(entry_counts: &[u64]) -> Option<Range<usize>> {
     (0..entry_counts.len()).find_map(|start| {
         let mut sum = 0;
         let fitting_counts =
@@ -191,7 +188,7 @@ mod tests {
         let (mut runs, mut written_count, mut max_run_count) = (Vec::new(), 0, 0);
         for _ in 0..3u64.pow(8) {
             runs.push(1 << 15);
-            while let Some(inputs) = select_inputs(&runs) {
+            while let Some(inputs) = select_id_merge(&runs) {
                 let sum: u64 = runs[inputs.clone()].iter().sum();
                 written_count += sum;
                 runs.splice(inputs, [sum]);

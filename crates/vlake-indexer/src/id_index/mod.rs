@@ -7,48 +7,18 @@ mod merge;
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::FutureExt;
-use futures::future::{self, BoxFuture};
-use vlake_catalog::{FenceLease, IdRun, ObjectKind, Operation, RowPosition, RunObject, Snapshot};
+use vlake_catalog::{FenceLease, IdRun, ObjectKind, Operation, RowPosition, RunObject};
 use vlake_core::Result;
 use vlake_storage::Upload;
 use vlake_table::{IdEntry, IdRunEncoder};
 
-use crate::context::{Backoff, Context};
+use crate::context::Context;
 use crate::resources::Resources;
-pub use merge::verify_id_run;
+pub use append::append_run;
+pub use merge::{merge_runs, select_id_merge, verify_id_run};
 
 /// The entries that one job encodes.
 const JOB_ENTRY_COUNT: usize = 1 << 16;
-
-/// Appends go on during a long merge.
-pub async fn run_id_index(context: Arc<Context>) {
-    let appends =
-        repeat_work(&context, "id_append", |head| append::append_run(&context, head).boxed());
-    let merges =
-        repeat_work(&context, "id_merge", |head| merge::merge_runs(&context, head).boxed());
-    future::join(appends, merges).await;
-}
-
-/// `work` returns whether it found something to do.
-pub async fn repeat_work<'a>(
-    context: &Context,
-    name: &'static str,
-    work: impl Fn(Snapshot) -> BoxFuture<'a, Result<bool>>,
-) {
-    let (mut backoff, mut changes) = (Backoff::new(context, name), context.watch_changes());
-    loop {
-        let outcome = match context.get_head() {
-            Ok(head) if context.is_leader() => work(head).await,
-            _ => Ok(false),
-        };
-        let is_idle = matches!(outcome, Ok(false));
-        backoff.record_outcome(outcome.map(drop)).await;
-        if is_idle {
-            changes.wait_for_change().await;
-        }
-    }
-}
 
 /// Writes one run and commits it.
 struct RunWriter {

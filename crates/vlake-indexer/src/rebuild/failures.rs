@@ -8,8 +8,9 @@ use vlake_catalog::Operation;
 use vlake_core::{Error, SnapshotId};
 
 use crate::context::Context;
+use crate::maintenance::Work;
 
-pub(super) const WORK: &str = "rebuild";
+pub(super) const WORK: &str = Work::Rebuild.get_name();
 /// Log entries are never deleted.
 const MAX_MESSAGE_LENGTH: usize = 1000;
 

@@ -32,10 +32,15 @@ use std::sync::Arc;
 
 pub(crate) use activity::Activity;
 pub use ground_truth::TaskScan;
+use parking_lot::Mutex;
 pub use progress::{Phase, Progress, read_progress};
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::Instant;
-pub use trigger::request_repair;
+use tokio::time::{Instant, sleep};
+#[cfg(test)]
+pub use trigger::ModelSummary;
+pub use trigger::{
+    Survey, Surveyor, begin_build, needs_more_precision, request_repair, run_survey,
+};
 use vlake_catalog::{
     BaseExtension, Build, BuildOutput, Calibration, ObjectKind, Operation, Snapshot,
 };
@@ -46,7 +51,7 @@ use self::plan::Plan;
 use self::progress::ProgressReporter;
 use self::spill_store::SpillStore;
 use self::tasks::Step;
-use self::trigger::{Trigger, is_outgrown};
+use self::trigger::is_outgrown;
 use crate::backlog::FilePrefix;
 use crate::context::{Backoff, Context, catch_panic};
 use crate::rows::{Boundary, split_rows};
@@ -66,38 +71,33 @@ struct Rebuild {
     spills: SpillStore,
 }
 
-pub async fn run_rebuilds(context: Arc<Context>) {
-    let mut backoff = Backoff::new(&context, WORK);
-    let mut failures = Arc::new(FailureTracker::new(context.clone()));
-    let mut changes = context.watch_changes();
-    let mut trigger = Trigger::default();
-    // A generation's number, and the time after which its builds are no longer restarted.
-    let mut restart_limit: Option<(u64, Instant)> = None;
-    loop {
-        let Ok(head) = context.get_head() else {
-            changes.wait_for_change().await;
-            continue;
-        };
-        if let Some(build) = head.get_build() {
-            restart_limit = restart_limit.filter(|(number, _)| *number == build.generation);
+/// What a node remembers from one build of a table to the next.
+pub struct BuildAttempts {
+    context: Arc<Context>,
+    failures: Mutex<Arc<FailureTracker>>,
+    /// A generation's number, and the time after which its builds are no longer restarted.
+    restart_limit: Mutex<Option<(u64, Instant)>>,
+}
+
+impl BuildAttempts {
+    pub fn new(context: Arc<Context>) -> Self {
+        let failures = Mutex::new(Arc::new(FailureTracker::new(context.clone())));
+        Self { context, failures, restart_limit: Mutex::default() }
+    }
+
+    /// Works on the build of `head`.
+    pub async fn join_build(self: Arc<Self>, head: Snapshot) -> Result<()> {
+        let (context, Some(build)) = (&self.context, head.get_build()) else { return Ok(()) };
+        let (_, restart_deadline) = {
+            let mut limit = self.restart_limit.lock();
+            limit.take_if(|(number, _)| *number != build.generation);
             let deadline = Instant::now() + context.node.options.max_restart_duration;
-            let &mut (_, restart_deadline) =
-                restart_limit.get_or_insert((build.generation, deadline));
-            let outcome = join_build(&context, &head, build, restart_deadline, &failures).await;
-            if outcome.is_ok() {
-                failures = Arc::new(FailureTracker::new(context.clone()));
-            }
-            backoff.record_outcome(outcome).await;
-            continue;
-        }
-        match trigger.begin_build_if_due(&context, &head).await {
-            Ok(true) => {}
-            Ok(false) => {
-                context.record_success(WORK);
-                changes.wait_for_change().await;
-            }
-            Err(error) => backoff.record_outcome(Err(error)).await,
-        }
+            *limit.get_or_insert((build.generation, deadline))
+        };
+        let failures = self.failures.lock().clone();
+        join_build(context, &head, build, restart_deadline, &failures).await?;
+        *self.failures.lock() = Arc::new(FailureTracker::new(context.clone()));
+        Ok(())
     }
 }
 
@@ -152,7 +152,7 @@ async fn run_with_retries(
             Err(error) if !error.is_damage() => {
                 activity.record_failure();
                 failures.report_if_lasting(build.id, &error).await;
-                backoff.record_outcome(Err(error)).await;
+                sleep(backoff.compute_delay(Err(error))).await;
             }
             outcome => return outcome,
         }

@@ -8,7 +8,8 @@ use super::plan::{PARAMETERS_FORMAT, Parameters, Plan};
 use super::spill_merge::{MergeTask, Partition, collect_partitions, plan_pass};
 use crate::IndexerOptions;
 use crate::backlog::estimate_entry_size_bytes;
-use crate::fold::{compute_fold_tombstone_count, compute_loading_shard_count};
+use crate::fold::compute_loading_shard_count;
+use crate::maintenance::compute_fold_tombstone_count;
 
 const DIMENSION: usize = 768;
 const GIB: u64 = 1 << 30;

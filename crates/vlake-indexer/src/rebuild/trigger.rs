@@ -1,19 +1,25 @@
-//! Decides when a table needs a new generation.
+//! Measures what the decision for a new generation needs, and begins its build.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
+use tokio::time::Instant;
 use vlake_catalog::{BaseRun, Build, Generation, Operation, Snapshot, Table};
 use vlake_core::Result;
 use vlake_index::MAX_PRECISION;
 
 use super::plan::Parameters;
 use crate::IndexerOptions;
-use crate::backlog::{FilePrefix, compute_backlog_limits, has_bulk_backlog};
+use crate::backlog::{FilePrefix, has_bulk_backlog};
 use crate::context::Context;
+use crate::maintenance::Measurement;
 use crate::resources::REQUEST_CONCURRENCY;
-use crate::rows::FILE_COST_ROW_COUNT;
 use crate::run::read_segment_directory;
+
+/// How often the query nodes are asked for their search time while a table has drifted.
+const SEARCH_TIME_INTERVAL: Duration = Duration::from_secs(10);
+const SEARCH_TIME_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Requests a rebuild because an object of the generation with the model `model_path` is missing
 /// or corrupt. Does nothing if that generation is replaced already, or about to be.
@@ -40,141 +46,103 @@ pub(super) fn is_outgrown(options: &IndexerOptions, head: &Snapshot, build: &Bui
         || has_bulk_backlog(options, head) && has_grown_by(options.rebuild_growth_factor)
 }
 
-#[derive(Default)]
-pub(super) struct Trigger {
-    /// The base runs that were last found balanced.
-    balanced_bases: Option<Arc<[BaseRun]>>,
-    /// With the model's path. It is kept so that an idle table needs no model.
-    model_summary: Option<(Arc<str>, ModelSummary)>,
+/// What the leader has measured of the current generation. `None` is unknown or out of date.
+#[derive(Clone, Copy, Default)]
+pub struct Survey {
+    pub model: Option<ModelSummary>,
+    /// The mean size of a row's cluster in the base runs.
+    pub cluster_row_count: Option<f64>,
+    /// The estimated CPU time of all conservative searches of the generation, on all query nodes.
+    pub search_time: Option<Duration>,
 }
 
 #[derive(Clone, Copy)]
-struct ModelSummary {
-    training_error: f64,
-    is_outdated: bool,
+pub struct ModelSummary {
+    pub training_error: f64,
+    pub is_outdated: bool,
 }
 
-impl Trigger {
-    /// Returns whether it began a build. `head` has none.
-    pub async fn begin_build_if_due(&mut self, context: &Context, head: &Snapshot) -> Result<bool> {
-        let row_count = FilePrefix::from_all_files(head).row_count;
-        let is_empty =
-            row_count + head.get_removed_row_count() == 0 && head.get_tombstone_count() == 0;
-        // Deletes alone can cause a generation. A purge or a repair waits until it is replaced.
-        let must_replace_generation =
-            head.get_generation().is_some() && head.is_rebuild_requested();
-        if !context.is_leader() || is_empty && !must_replace_generation {
-            return Ok(false);
-        }
-        let Some(reason) = self.find_reason(context, head).await? else { return Ok(false) };
-        let operation = Operation::BeginBuild {
-            replaced_generation: head.get_generation().map(|generation| generation.number),
-            parameters: Parameters::encode_for_node(
-                &context.node,
-                select_precision(context, head, reason),
-            ),
-        };
-        context.commit(operation).await?;
-        tracing::info!(table = context.table.get_name(), reason, row_count, "rebuild began");
-        metrics::counter!("vlake_indexer_rebuilds_total", "reason" => reason).increment(1);
-        Ok(true)
-    }
+/// Keeps each measurement for as long as it is valid, so that an idle table needs no model and no reads.
+#[derive(Default)]
+pub struct Surveyor {
+    /// With the model's path.
+    model: Option<(Arc<str>, ModelSummary)>,
+    cluster_row_count: Option<(Arc<[BaseRun]>, f64)>,
+    /// With the model's path and the time of the measurement.
+    search_time: Option<(Arc<str>, Instant, Duration)>,
+}
 
-    async fn find_reason(
-        &mut self,
-        context: &Context,
-        head: &Snapshot,
-    ) -> Result<Option<&'static str>> {
-        let options = &context.node.options;
-        if head.is_rebuild_requested() {
-            return Ok(Some("request"));
+impl Surveyor {
+    pub fn get_survey(&self, generation: &Generation) -> Survey {
+        let model = self.model.as_ref().filter(|(path, _)| *path == generation.model.path);
+        let size = self.cluster_row_count.as_ref().filter(|(bases, _)| *bases == generation.bases);
+        let search_time = self.search_time.as_ref().filter(|(path, measured_at, _)| {
+            *path == generation.model.path && measured_at.elapsed() < SEARCH_TIME_INTERVAL
+        });
+        Survey {
+            model: model.map(|(_, summary)| *summary),
+            cluster_row_count: size.map(|(_, row_count)| *row_count),
+            search_time: search_time.map(|(.., time)| *time),
         }
-        if head.get_pending_writes().get_deferred_row_count() > 0 {
-            return Ok(Some("load"));
-        }
-        let Some(generation) = head.get_generation() else {
-            // Tombstones count too, because they retire only through a generation.
-            let row_count = head.get_row_count();
-            let scan_cost = row_count
-                + FILE_COST_ROW_COUNT * u64::from(head.get_next_file_id())
-                + head.get_tombstone_count() as u64;
-            // The scan budget of a small node may end sooner, and then writes wait.
-            let is_due = scan_cost >= options.first_generation_row_count
-                || context.node.catalog.should_retire_tombstones(head)
-                || head.get_pending_writes().get_row_count() > 0
-                || row_count > compute_backlog_limits(options, head).max_uncovered_row_count;
-            return Ok(is_due.then_some("first"));
-        };
-        let trained_row_count =
-            generation.trained_row_count.max(options.first_generation_row_count);
-        // Where rows also leave the table, the added ones count against the trained ones that remain.
-        let remaining_row_count = (generation.count_base_rows() + generation.count_delta_rows())
-            .saturating_sub(generation.added_row_count)
-            .max(options.first_generation_row_count);
-        let added_ratio = generation.added_row_count as f64 / remaining_row_count as f64;
-        let growth_factor =
-            (head.get_row_count() as f64 / trained_row_count as f64).max(1.0 + added_ratio);
-        Ok(if growth_factor >= options.rebuild_growth_factor {
-            Some("growth")
-        } else if has_bulk_backlog(options, head) {
-            Some("backlog")
-        } else if self.load_model_summary(context, generation).await?.is_outdated {
-            Some("format")
-        } else if needs_more_precision(generation) {
-            Some("recall")
-        } else if growth_factor < options.min_rebuild_growth_factor {
-            None
-        } else if self.has_drifted(context, generation).await? {
-            Some("drift")
-        } else {
-            self.is_imbalanced(context, generation).await?.then_some("imbalance")
-        })
-    }
-
-    /// Reads the base runs' directories once after each fold round.
-    async fn is_imbalanced(&mut self, context: &Context, generation: &Generation) -> Result<bool> {
-        if generation.fold_round.is_some()
-            || self.balanced_bases.as_ref() == Some(&generation.bases)
-        {
-            return Ok(false);
-        }
-        let reads: Vec<_> =
-            generation.bases.iter().map(|base| sum_squared_cluster_sizes(context, base)).collect();
-        let sums: Vec<f64> =
-            stream::iter(reads).buffered(REQUEST_CONCURRENCY).try_collect().await?;
-        let mean_size = sums.iter().sum::<f64>() / generation.count_base_rows().max(1) as f64;
-        let options = &context.node.options;
-        let target_size = options.build.index.cluster_row_count as f64;
-        let is_imbalanced = mean_size > options.max_imbalance_factor * target_size;
-        self.balanced_bases = (!is_imbalanced).then(|| generation.bases.clone());
-        Ok(is_imbalanced)
-    }
-
-    async fn load_model_summary(
-        &mut self,
-        context: &Context,
-        generation: &Generation,
-    ) -> Result<ModelSummary> {
-        let path = &generation.model.path;
-        if let Some((_, summary)) = self.model_summary.as_ref().filter(|(known, _)| known == path) {
-            return Ok(*summary);
-        }
-        let model = context.get_model(&generation.model).await?;
-        let summary = ModelSummary {
-            training_error: model.get_training_error(),
-            is_outdated: model.is_outdated(),
-        };
-        Ok(self.model_summary.insert((path.clone(), summary)).1)
-    }
-
-    async fn has_drifted(&mut self, context: &Context, generation: &Generation) -> Result<bool> {
-        let training_error = self.load_model_summary(context, generation).await?.training_error;
-        let max_error = context.node.options.max_drift_factor * training_error;
-        Ok(generation.added_squared_error_sum > max_error * generation.added_row_count as f64)
     }
 }
 
-fn needs_more_precision(generation: &Generation) -> bool {
+pub async fn run_survey(
+    context: Arc<Context>,
+    head: Snapshot,
+    measurement: Measurement,
+) -> Result<()> {
+    let Some(generation) = head.get_generation() else { return Ok(()) };
+    let path = generation.model.path.clone();
+    match measurement {
+        Measurement::Model => {
+            let model = context.get_model(&generation.model).await?;
+            let summary = ModelSummary {
+                training_error: model.get_training_error(),
+                is_outdated: model.is_outdated(),
+            };
+            context.observations.lock().survey.model = Some((path, summary));
+        }
+        Measurement::ClusterSizes => {
+            let bases = generation.bases.clone();
+            let reads: Vec<_> =
+                bases.iter().map(|base| sum_squared_cluster_sizes(&context, base)).collect();
+            let sums: Vec<f64> =
+                stream::iter(reads).buffered(REQUEST_CONCURRENCY).try_collect().await?;
+            let row_count = sums.iter().sum::<f64>() / generation.count_base_rows().max(1) as f64;
+            context.observations.lock().survey.cluster_row_count = Some((bases, row_count));
+        }
+        Measurement::SearchTime => {
+            let time =
+                context.notify_observer(SEARCH_TIME_TIMEOUT, |it| it.measure_search_time(&head));
+            let time = time.await.unwrap_or_default();
+            context.observations.lock().survey.search_time = Some((path, Instant::now(), time));
+        }
+    }
+    Ok(())
+}
+
+/// `head` has no build.
+pub async fn begin_build(
+    context: Arc<Context>,
+    head: Snapshot,
+    reason: &'static str,
+) -> Result<()> {
+    let operation = Operation::BeginBuild {
+        replaced_generation: head.get_generation().map(|generation| generation.number),
+        parameters: Parameters::encode_for_node(
+            &context.node,
+            select_precision(&context, &head, reason),
+        ),
+    };
+    context.commit(operation).await?;
+    let row_count = FilePrefix::from_all_files(&head).row_count;
+    tracing::info!(table = context.table.get_name(), reason, row_count, "rebuild began");
+    metrics::counter!("vlake_indexer_rebuilds_total", "reason" => reason).increment(1);
+    Ok(())
+}
+
+pub fn needs_more_precision(generation: &Generation) -> bool {
     generation.calibration.misses_target() && generation.calibration.precision < MAX_PRECISION
 }
 

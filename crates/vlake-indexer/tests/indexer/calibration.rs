@@ -9,7 +9,7 @@ use tokio::time::sleep;
 use vlake_catalog::{BaseRun, DeltaRun, Generation, MeasuredRecall, Snapshot, TableSettings};
 use vlake_core::Metric;
 use vlake_index::MAX_PRECISION;
-use vlake_indexer::IndexObserver;
+use vlake_indexer::{IndexObserver, IndexerOptions};
 use vlake_table::GroundTruth;
 use vlake_workload::{Stream, compute_distance};
 
@@ -24,6 +24,7 @@ struct Observer {
     calibration_time: Option<Duration>,
     /// A generation of a lower precision misses the target.
     required_precision: AtomicU8,
+    search_seconds: AtomicU8,
 }
 
 #[async_trait]
@@ -38,6 +39,10 @@ impl IndexObserver for Observer {
 
     async fn list_live_queries(&self, _: &Snapshot, _: usize) -> Vec<Arc<[f32]>> {
         vec![LIVE_QUERY.into(); 3]
+    }
+
+    async fn measure_search_time(&self, _: &Snapshot) -> Duration {
+        Duration::from_secs(self.search_seconds.load(Ordering::Relaxed).into())
     }
 
     async fn observe_generation(
@@ -133,5 +138,27 @@ async fn build_that_misses_the_target_is_repeated_with_more_precision() {
             (generation.number, calibration.precision, !calibration.misses_target()),
             (number, expected_precision, meets_target)
         );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn few_drifted_rows_start_a_rebuild_if_they_are_far_or_searches_are_costly() {
+    // The added rows, the time of the searches, and whether a rebuild is expected.
+    for (row_count, search_seconds, is_rebuilt) in
+        [(400, 0, true), (150, 30, false), (150, 120, true)]
+    {
+        let settings = TableSettings { metric: Metric::L2, ..TableSettings::new(DIMENSION) };
+        let mut harness = Harness::with_settings(6, settings).await;
+        harness.append(4000).await;
+        let mut options = IndexerOptions::default().with_small_thresholds(4000, DIMENSION);
+        options.first_generation_row_count = 100;
+        let observer = Observer { search_seconds: search_seconds.into(), ..Observer::default() };
+        let _node = harness.start_observed_node(options, Some(Arc::new(observer))).await;
+        harness.wait_for_generation(1).await;
+        let vectors = 3.0 * harness.generator.generate_rows(Stream::Base, 4000..4000 + row_count);
+        harness.append_vectors(vectors.rows().into_iter().map(|row| row.to_vec()).collect()).await;
+        sleep(Duration::from_secs(120)).await;
+        harness.wait_for_generation(1).await;
+        assert_eq!(harness.get_generation().number, 1 + u64::from(is_rebuilt), "{row_count} rows");
     }
 }

@@ -173,7 +173,9 @@ async fn drift_starts_a_rebuild_of_a_table_of_constant_size() {
     let settings = TableSettings { metric: Metric::L2, ..TableSettings::new(DIMENSION) };
     let mut harness = Harness::with_settings(6, settings).await;
     harness.append_files(8, 500).await;
-    let options = IndexerOptions::default().with_small_thresholds(4000, DIMENSION);
+    let mut options = IndexerOptions::default().with_small_thresholds(4000, DIMENSION);
+    // One file is too few rows for their distance to count, so each rebuild needs the full growth.
+    options.first_generation_row_count = 1000;
     let _node = harness.start_node(options).await;
     harness.wait_for_generation(1).await;
     for file_id in 0..8 {

@@ -11,6 +11,7 @@ use vlake_index::{Model, TrafficClasses};
 use vlake_storage::is_damaged_or_unreadable;
 
 use super::loader::{CONCURRENT_READ_COUNT, Loader};
+use super::search_time::SearchTime;
 use super::shard::{Shard, ShardSlot, estimate_directory_bytes};
 use super::{Cache, Item, ObjectKey};
 use crate::admission::Context;
@@ -21,6 +22,7 @@ pub(crate) struct ModelSlot {
     model: ArcSwapOption<Model>,
     /// Of the model when it was last loaded.
     size_bytes: AtomicU64,
+    pub search_time: SearchTime,
 }
 
 impl ModelSlot {

@@ -14,6 +14,7 @@ mod loader;
 mod memory_cache;
 mod memory_usage;
 mod residency;
+pub(crate) mod search_time;
 mod shard;
 mod shared_loads;
 mod table;
@@ -92,6 +93,7 @@ impl Cache {
         });
         cache.resources.spawn_background(residency::run_planner(cache.clone()));
         hints::register_services(&cache);
+        search_time::register_service(&cache);
         if cache.peers.is_query_node {
             cache.resources.spawn_background(cache.clone().run_table_discovery());
         }

@@ -135,6 +135,9 @@ pub(crate) async fn search_index(
     let (work, membership, features) =
         (search.get_work(), search.get_membership(), search.get_features());
     context.record_search_cost(max_cpu_time);
+    if membership.is_none() && context.priority == Priority::Foreground {
+        index.model.search_time.add_search(used_cpu_time);
+    }
     let is_out_of_range = search.is_out_of_range(&query);
     let imprecise_rows = search.list_imprecise_rows(&query);
     let estimates = search.list_estimates(&query);

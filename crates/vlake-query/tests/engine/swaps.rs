@@ -152,3 +152,17 @@ async fn next_generation_does_not_evict_the_current_one_from_the_disk_cache() {
         node.node.stop().await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn search_time_sums_all_coordinators_and_begins_again_with_a_generation() {
+    let (mut cluster, indexer) = TestCluster::create_indexed().await;
+    let node = cluster.start_node("query", Role::Query, |_| {}).await;
+    let (head, engine) = (cluster.get_head().await, indexer.node.get_query_engine());
+    assert_eq!(engine.measure_search_time(&head).await, Duration::ZERO);
+    cluster.search_all(&node).await;
+    let time = engine.measure_search_time(&head).await;
+    assert!(time > Duration::ZERO);
+    cluster.search_all(&cluster.writer).await;
+    assert!(engine.measure_search_time(&head).await > time * 3 / 2);
+    assert_eq!(engine.measure_search_time(&cluster.rebuild_index().await).await, Duration::ZERO);
+}
