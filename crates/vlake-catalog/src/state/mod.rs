@@ -9,6 +9,7 @@ pub(crate) mod calibration;
 pub(crate) mod columns;
 pub(crate) mod command;
 pub(crate) mod file_tags;
+mod id_filter;
 pub(crate) mod id_runs;
 pub(crate) mod loads;
 pub(crate) mod operation;

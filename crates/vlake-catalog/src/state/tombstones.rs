@@ -1,24 +1,30 @@
 //! The live tombstones of a snapshot.
 //!
 //! They are kept in immutable hash tables of geometrically decreasing size, which snapshots share.
-//! A commit rebuilds only the small ones, and a lookup of a live id touches one cache line of each.
+//! A commit rebuilds only the small ones, and a lookup of a live id touches one cache line of each. The full ones
+//! are many, so a few Bloom filters answer for them. See journal/tombstone-filters.md.
 
 use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use hashbrown::HashTable;
-use rustc_hash::{FxBuildHasher, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use vlake_core::tagged::packed;
 use vlake_core::{FileId, RowId, RowIdRef, SnapshotId};
 
+use super::id_filter::IdFilter;
 use crate::FileSet;
 
 /// Each layer has more than this many times the ids of the next, unless it is full.
 const LAYER_SIZE_RATIO: usize = 16;
 /// A layer of this size is full and never merged again, which bounds the time of one commit.
-const FULL_LAYER_ID_COUNT: usize = 1 << 21;
+const FULL_LAYER_ID_COUNT: usize = 1 << 17;
+/// A new filter has room for this many times the ids that the table has.
+const FILTER_GROWTH_FACTOR: usize = 3;
+/// Bounds the time to allocate a filter, and the layers to search for an id that passes it.
+const MAX_FILTER_ID_COUNT: usize = 1 << 24;
 
 /// The ids of one delete or upsert. They hide rows in the files below `file_id_end` that were visible.
 /// Those that a replacement carries over hide rows only in its files.
@@ -48,6 +54,41 @@ impl TombstoneBatch {
 #[serde(from = "Vec<TombstoneBatch>", into = "Vec<TombstoneBatch>")]
 pub(crate) struct Tombstones {
     layers: Vec<Arc<Layer>>,
+    /// Together they cover the first layers, which are or were full.
+    groups: Vec<LayerGroup>,
+}
+
+/// Consecutive layers with a filter of their ids.
+#[derive(Clone, Debug)]
+struct LayerGroup {
+    layer_count: usize,
+    capacity_id_count: usize,
+    /// Retired ids count too, because they stay in the filter.
+    inserted_id_count: usize,
+    /// Empty at first if the layers were decoded, like their hash tables. It is shared with other layers only once it is
+    /// filled.
+    filter: Arc<OnceLock<IdFilter>>,
+}
+
+impl LayerGroup {
+    fn get_filter(&self, layers: &[Arc<Layer>]) -> &IdFilter {
+        self.filter.get_or_init(|| {
+            let filter = IdFilter::with_capacity(self.capacity_id_count);
+            layers.iter().for_each(|layer| layer.insert_ids(&filter));
+            filter
+        })
+    }
+
+    /// Call it before the group's layers change.
+    fn detach_empty_filter(&mut self) {
+        if self.filter.get().is_none() {
+            self.filter = Arc::default();
+        }
+    }
+
+    fn get_size_bytes(&self) -> usize {
+        self.filter.get().map_or(0, IdFilter::get_size_bytes)
+    }
 }
 
 #[derive(Debug)]
@@ -96,6 +137,11 @@ impl Layer {
         })
     }
 
+    fn insert_ids(&self, filter: &IdFilter) {
+        let ids = self.batches.iter().flat_map(|batch| &*batch.ids);
+        ids.for_each(|id| filter.insert(hash_id(id.into())));
+    }
+
     fn get_table_size_bytes(&self) -> usize {
         self.positions.get().map_or(0, HashTable::allocation_size)
     }
@@ -134,21 +180,34 @@ fn hash_id(id: RowIdRef<'_>) -> u64 {
 
 impl Tombstones {
     pub fn is_hidden(&self, id: RowIdRef<'_>, file_id: FileId) -> bool {
-        let hash = hash_id(id);
-        self.layers.iter().any(|layer| layer.has_batch(hash, id, |batch| batch.hides_file(file_id)))
+        self.has_batch(id, |batch| batch.hides_file(file_id))
+    }
+
+    #[inline]
+    fn has_batch(&self, id: RowIdRef<'_>, predicate: impl Fn(&TombstoneBatch) -> bool) -> bool {
+        let (hash, mut remaining_layers) = (hash_id(id), &self.layers[..]);
+        let search =
+            |layers: &[Arc<Layer>]| layers.iter().any(|it| it.has_batch(hash, id, &predicate));
+        for group in &self.groups {
+            let layers;
+            (layers, remaining_layers) = remaining_layers.split_at(group.layer_count);
+            if group.get_filter(layers).may_contain(hash) && search(layers) {
+                return true;
+            }
+        }
+        search(remaining_layers)
     }
 
     /// As [`Self::is_hidden`], for the batches after `snapshot`.
     pub fn is_hidden_after(&self, id: RowIdRef<'_>, file_id: FileId, snapshot: SnapshotId) -> bool {
         let is_match =
             |batch: &TombstoneBatch| batch.snapshot > snapshot && batch.hides_file(file_id);
-        self.layers.iter().any(|layer| layer.has_batch(hash_id(id), id, is_match))
+        self.has_batch(id, is_match)
     }
 
     /// Whether any batch has `id`.
     pub fn contains(&self, id: RowIdRef<'_>) -> bool {
-        let hash = hash_id(id);
-        self.layers.iter().any(|layer| layer.has_batch(hash, id, |_| true))
+        self.has_batch(id, |_| true)
     }
 
     /// The ids that the batches after `snapshot` hide in file `file_id`.
@@ -167,13 +226,19 @@ impl Tombstones {
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        self.layers.iter().map(|layer| layer.batch_size_bytes + layer.get_table_size_bytes()).sum()
+        let layers =
+            self.layers.iter().map(|layer| layer.batch_size_bytes + layer.get_table_size_bytes());
+        layers.chain(self.groups.iter().map(LayerGroup::get_size_bytes)).sum()
     }
 
     /// The memory of all `sets`, in which shared ids and hash tables count once.
     pub fn measure_distinct_bytes<'a>(sets: impl Iterator<Item = &'a Self>) -> usize {
         let (mut seen_layers, mut seen_ids) = (FxHashSet::default(), FxHashSet::default());
-        let mut size_bytes = 0;
+        let (mut size_bytes, mut filter_sizes) = (0, FxHashMap::default());
+        let sets = sets.inspect(|set| {
+            filter_sizes
+                .extend(set.groups.iter().map(|it| (Arc::as_ptr(&it.filter), it.get_size_bytes())));
+        });
         for layer in sets.flat_map(|set| &set.layers) {
             if seen_layers.insert(Arc::as_ptr(layer)) {
                 let measure = |batch: &TombstoneBatch| match seen_ids.insert(batch.ids.as_ptr()) {
@@ -184,16 +249,21 @@ impl Tombstones {
                 size_bytes += layer.get_table_size_bytes();
             }
         }
-        size_bytes
+        size_bytes + filter_sizes.values().sum::<usize>()
     }
 
     /// The memory that `self` holds and `next`, the tombstones of a later snapshot, does not share.
     pub fn measure_replaced_bytes(&self, next: &Self) -> usize {
-        let measure_layer = |layer: &Arc<Layer>| match next
-            .layers
-            .iter()
-            .find(|it| Arc::ptr_eq(&it.positions, &layer.positions))
-        {
+        // The layers keep their order, so each search begins after the previous match.
+        let mut next_layers = &next.layers[..];
+        let mut find_successor = |layer: &Layer| {
+            let index =
+                next_layers.iter().position(|it| Arc::ptr_eq(&it.positions, &layer.positions))?;
+            let successor = &next_layers[index];
+            next_layers = &next_layers[index + 1..];
+            Some(successor)
+        };
+        let measure_layer = |layer: &Arc<Layer>| match find_successor(layer) {
             None => layer.get_table_size_bytes(),
             Some(successor) if Arc::ptr_eq(successor, layer) => 0,
             Some(_) => size_of_val(&*layer.batches),
@@ -201,13 +271,23 @@ impl Tombstones {
         let tables = self.layers.iter().map(measure_layer);
         let kept_snapshot = next.iterate_batches().next().map_or(SnapshotId::MAX, |it| it.snapshot);
         let retired = self.iterate_batches().take_while(|batch| batch.snapshot < kept_snapshot);
-        tables.chain(retired.map(measure_batch)).sum()
+        let is_dropped = |group: &&LayerGroup| {
+            next.groups.iter().all(|it| !Arc::ptr_eq(&it.filter, &group.filter))
+        };
+        let filters = self.groups.iter().filter(is_dropped).map(LayerGroup::get_size_bytes);
+        tables.chain(retired.map(measure_batch)).chain(filters).sum()
     }
 
-    /// Builds the hash tables now, so that the first lookup after decoding does not wait for them.
+    /// Builds the hash tables and the filters now, so that the first lookup after decoding does not wait for them.
     pub fn build_tables(&self) {
         for layer in &self.layers {
             layer.get_positions();
+        }
+        let mut layers = &self.layers[..];
+        for group in &self.groups {
+            group.get_filter(
+                layers.split_off(..group.layer_count).expect("the groups cover layers"),
+            );
         }
     }
 
@@ -218,16 +298,42 @@ impl Tombstones {
     pub fn push(&mut self, batch: TombstoneBatch) {
         let mut id_count = batch.ids.len();
         let mut kept_count = self.layers.len();
-        while let Some(layer) = self.layers[..kept_count].last()
-            && layer.id_count <= id_count * LAYER_SIZE_RATIO
-            && layer.id_count < FULL_LAYER_ID_COUNT
+        let full_count = self.groups.iter().map(|group| group.layer_count).sum();
+        while let Some(layer) = self.layers[full_count..kept_count].last()
+            && (layer.id_count <= id_count * LAYER_SIZE_RATIO || id_count >= FULL_LAYER_ID_COUNT)
         {
             kept_count -= 1;
             id_count += layer.id_count;
         }
         let merged = self.layers.split_off(kept_count);
         let batches = merged.iter().flat_map(|layer| &layer.batches).cloned().chain([batch]);
-        self.layers.push(Arc::new(Layer::new(batches.collect())));
+        let layer = Arc::new(Layer::new(batches.collect()));
+        if id_count >= FULL_LAYER_ID_COUNT {
+            let capacity_id_count = FILTER_GROWTH_FACTOR * (self.count_ids() + id_count);
+            self.add_to_group(&layer, capacity_id_count);
+            self.layers.push(layer);
+            return self.build_tables();
+        }
+        self.layers.push(layer);
+    }
+
+    /// `layer` follows the layers of the last group. If that is full, a new one gets `capacity_id_count`.
+    fn add_to_group(&mut self, layer: &Layer, capacity_id_count: usize) {
+        let is_full =
+            |it: &LayerGroup| it.inserted_id_count + layer.id_count > it.capacity_id_count;
+        if self.groups.last().is_none_or(is_full) {
+            self.groups.push(LayerGroup {
+                layer_count: 0,
+                capacity_id_count: capacity_id_count.min(MAX_FILTER_ID_COUNT).max(layer.id_count),
+                inserted_id_count: 0,
+                filter: Arc::default(),
+            });
+        }
+        let group = self.groups.last_mut().expect("a group was added");
+        group.detach_empty_filter();
+        group.filter.get().inspect(|filter| layer.insert_ids(filter));
+        group.layer_count += 1;
+        group.inserted_id_count += layer.id_count;
     }
 
     /// Makes the batches that apply to `file_id` also apply to `new_file_ids`, the table's last files.
@@ -273,6 +379,11 @@ impl Tombstones {
             let (retired, kept) = layer.batches.split_at(layer.batches.partition_point(is_applied));
             let Some(last) = retired.last() else { break };
             retired_end = Some((last.snapshot, last.file_id_end));
+            if let Some(group) = self.groups.first_mut() {
+                group.detach_empty_filter();
+                group.layer_count -= usize::from(kept.is_empty());
+                self.groups.retain(|group| group.layer_count > 0);
+            }
             if kept.is_empty() {
                 self.layers.remove(0);
             } else {
@@ -291,15 +402,109 @@ impl From<Vec<TombstoneBatch>> for Tombstones {
             id_count = if is_full { 0 } else { id_count + batch.ids.len() };
             is_full
         };
-        let groups = batches.split_inclusive(is_full_after);
-        Self {
-            layers: groups.map(|group| Arc::new(Layer::without_table(group.to_vec()))).collect(),
+        let mut remaining_id_count: usize = batches.iter().map(|batch| batch.ids.len()).sum();
+        let mut tombstones = Self::default();
+        for batches in batches.split_inclusive(is_full_after) {
+            let layer = Layer::without_table(batches.to_vec());
+            if layer.id_count >= FULL_LAYER_ID_COUNT {
+                tombstones.add_to_group(&layer, remaining_id_count);
+            }
+            remaining_id_count -= layer.id_count;
+            tombstones.layers.push(Arc::new(layer));
         }
+        tombstones
     }
 }
 
 impl From<Tombstones> for Vec<TombstoneBatch> {
     fn from(tombstones: Tombstones) -> Self {
         tombstones.iterate_batches().cloned().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use super::*;
+
+    const BATCH_ID_COUNT: i64 = 20_000;
+
+    /// Batch `n` has snapshot `n + 1`, and the even ids of the `n`th range.
+    fn create_batch(index: i64) -> TombstoneBatch {
+        let ids = index * BATCH_ID_COUNT..(index + 1) * BATCH_ID_COUNT;
+        TombstoneBatch {
+            snapshot: index as SnapshotId + 1,
+            file_id_end: 1,
+            invisible_files: FileSet::default(),
+            ids: ids.map(|id| RowId::Int64(2 * id)).collect(),
+        }
+    }
+
+    fn assert_batches(tombstones: &Tombstones, indexes: Range<i64>) {
+        for id in (0..240 * BATCH_ID_COUNT).step_by(997) {
+            let is_expected = id % 2 == 0 && indexes.contains(&(id / 2 / BATCH_ID_COUNT));
+            assert_eq!(
+                tombstones.is_hidden(RowIdRef::Int64(id), 0),
+                is_expected,
+                "{id} {indexes:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn snapshots_that_share_filters_each_hide_only_their_own_ids() {
+        let (mut head, mut snapshots) = (Tombstones::default(), Vec::new());
+        for index in 0..100 {
+            head.push(create_batch(index));
+            snapshots.extend((index % 9 == 0).then(|| (head.clone(), 0..index + 1)));
+        }
+        // No commit has rebuilt more than one full layer, and a lookup reads few filters.
+        assert!(head.layers.iter().all(|layer| layer.id_count < 2 * FULL_LAYER_ID_COUNT));
+        assert_eq!(head.groups.len(), 2);
+        let filter = head.groups[0].filter.get().unwrap();
+        let passed_ids =
+            (0..100_000).filter(|id| filter.may_contain(hash_id(RowIdRef::Int64(2 * id + 1))));
+        assert!(passed_ids.count() < 1000);
+
+        // The later states of a decoded one fill their filters first.
+        let decoded = Tombstones::from(Vec::from(head.clone()));
+        for base in [head, decoded] {
+            let mut state = base.clone();
+            snapshots.push((base, 0..100));
+            for retired_count in [10, 50, 99, 110] {
+                state.retire(retired_count as SnapshotId, 1);
+                let end = retired_count.max(100);
+                snapshots.push((state.clone(), retired_count..end));
+                let mut branch = state.clone();
+                (end..end + 10).for_each(|index| branch.push(create_batch(index)));
+                snapshots.push((branch, retired_count..end + 10));
+            }
+        }
+        snapshots.into_iter().rev().for_each(|(state, indexes)| assert_batches(&state, indexes));
+    }
+
+    #[test]
+    #[ignore = "a benchmark: see journal/tombstone-filters.md"]
+    fn measure_40_million_tombstones() {
+        let (mut head, mut commit_times) = (Tombstones::default(), Vec::new());
+        for index in 0..2000 {
+            let (batch, started_at) = (create_batch(index), Instant::now());
+            head.push(batch);
+            commit_times.push(started_at.elapsed());
+        }
+        commit_times.sort();
+        println!(
+            "commits: p50 {:?}, p99 {:?}, max {:?}",
+            commit_times[1000], commit_times[1980], commit_times[1999]
+        );
+        for (name, offset) in [("live", 1), ("deleted", 0)] {
+            let started_at = Instant::now();
+            let ids = (0..1_000_000).map(|index| 2 * (index * 7_654_321 % 40_000_000) + offset);
+            let count = ids.filter(|&id| head.is_hidden(RowIdRef::Int64(id), 0)).count();
+            assert_eq!(count as i64, 1_000_000 * (1 - offset));
+            println!("lookup of a {name} id: {:?}", started_at.elapsed() / 1_000_000);
+        }
+        println!("{} bytes", head.get_size_bytes());
     }
 }
