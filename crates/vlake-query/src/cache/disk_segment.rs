@@ -4,11 +4,10 @@ use std::cell::Cell;
 use std::ops::Range;
 
 use vlake_core::ReadMode;
-use vlake_index::{SectionKind, SegmentInfo, SegmentReader};
+use vlake_index::{SectionKind, SegmentReader};
 use vlake_storage::DiskCache;
 
-use super::loader::format_disk_key;
-use super::shard::Shard;
+use super::shard::{FilePart, Shard};
 
 /// The disk cache as one scan uses it.
 pub(crate) struct DiskAccess<'a> {
@@ -47,13 +46,19 @@ impl SegmentReader for DiskSegment<'_> {
         if access.is_abandoned.get() || access.disk.is_stalled() {
             return false;
         }
-        let SegmentInfo { scan, refine, .. } =
-            &self.shard.directory.get_segments()[self.segment_index];
-        let range = match section {
-            SectionKind::Scan => scan,
-            SectionKind::Refine => refine,
+        let FilePart { key, range: part } = self.shard.locate_section(self.segment_index, section);
+        if ranges.last().is_some_and(|range| range.end > part.len()) {
+            return false;
+        }
+        let Some(reader) = access.disk.open_reader(&key, access.mode) else {
+            let key = self.shard.format_section_key(self.segment_index, section);
+            let reader = access.disk.open_reader(&key, access.mode);
+            return reader.is_some_and(|reader| reader.read_ranges(ranges, mode, output));
         };
-        let reader = access.disk.open_reader(&format_disk_key(&self.shard.key, range), access.mode);
-        reader.is_some_and(|reader| reader.read_ranges(ranges, mode, output))
+        let shift_range = |range: &Range<usize>| part.start + range.start..part.start + range.end;
+        match ranges {
+            [range] => reader.read_ranges(&[shift_range(range)], mode, output),
+            _ => reader.read_ranges(&Vec::from_iter(ranges.iter().map(shift_range)), mode, output),
+        }
     }
 }

@@ -93,7 +93,7 @@ pub(crate) fn register_services(cache: &Arc<Cache>) {
     cache.peers.register_handler(&WARM_FILE, cache, receive_file);
     cache.peers.register_long_handler(&WARM_INDEX, cache, receive_change);
     cache.peers.register_handler(&WAIT_UNTIL_WARM, cache, |cache, ()| async move {
-        cache.wait_until_warm(ResidencyPriority::Owned).await;
+        cache.wait_until_warm(ResidencyPriority::Refines).await;
         Ok(())
     });
 }

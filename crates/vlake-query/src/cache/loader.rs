@@ -15,6 +15,7 @@ use vlake_storage::{CacheKey, DiskCache, Store, StoreClass, StorePermit};
 use super::budgets::Budgets;
 use super::disk_writes::DiskWrites;
 use super::memory_cache::{Item, MemoryCache};
+use super::shard::FilePart;
 use super::shared_loads::SharedLoads;
 use super::weak_map::ObjectKey;
 use crate::QueryOptions;
@@ -22,9 +23,6 @@ use crate::admission::Context;
 
 /// The number of store reads that one load keeps in flight.
 pub(crate) const CONCURRENT_READ_COUNT: usize = 8;
-
-/// The scan kernels are fastest on whole cache lines.
-const SECTION_ALIGNMENT_BYTES: usize = 64;
 
 /// One of the two sections of a segment, or a column of an attribute group.
 pub(crate) trait Section: Any + Send + Sync + Sized {
@@ -109,17 +107,6 @@ pub(super) async fn retry_after_damage<T, Read: Future<Output = Result<T>>>(
         result => result,
     };
     result.map_err(|error| error.with_context(format!("cannot read index object {path:?}")))
-}
-
-/// What the reads of one shard's sections have in common.
-#[derive(Clone, Copy)]
-pub(super) struct SegmentLoad<'a> {
-    pub model: &'a Arc<Model>,
-    pub key: &'a ObjectKey,
-    pub keeps_refine: bool,
-    /// Whether the sections may evict others from a full disk cache. Those of a run that is not
-    /// published yet would evict what searches need.
-    pub may_evict: bool,
 }
 
 pub(crate) struct Loader {
@@ -225,13 +212,14 @@ impl Loader {
         retry_after_damage(path, read).await
     }
 
-    /// The caller reserves the section's size.
+    /// The caller reserves the section's size. `part` is its location if the disk cache has its group.
     pub async fn load_section<S: Section>(
         self: &Arc<Self>,
         context: &Context<'_>,
         model: &Arc<Model>,
         key: &ObjectKey,
         info: &S::Info,
+        part: Option<FilePart>,
     ) -> Result<Arc<S>> {
         let range = S::get_range(info);
         let (key, size_bytes) =
@@ -243,14 +231,23 @@ impl Loader {
         let load = self.loads.run(context, key.clone(), size_bytes, move |context| {
             async move {
                 S::get_costly_load_time(&info).inspect(|cpu_time| context.mark_costly(*cpu_time));
-                let section: Arc<S> =
-                    Arc::new(loader.read_section(context, &model, &key.0, &info).await?);
+                let bytes = loader.read_file_part(context, part).await;
+                let section = Arc::new(match bytes.map(|bytes| S::open(&model, &info, bytes)) {
+                    Some(Ok(section)) => section,
+                    _ => loader.read_section(context, &model, &key.0, &info).await?,
+                });
                 loader.sections.insert(key, section.clone(), size_bytes);
                 Ok(section)
             }
             .boxed()
         });
         load.await
+    }
+
+    async fn read_file_part(&self, context: &Context<'_>, part: Option<FilePart>) -> Option<Bytes> {
+        let (disk, part) =
+            self.disk.clone().zip(part).filter(|(disk, part)| !disk.is_stalled() && disk.contains(&part.key))?;
+        context.compute(move || part.read_bytes(&disk)).await
     }
 
     pub(super) async fn read_section<S: Section>(
@@ -279,75 +276,6 @@ impl Loader {
         Ok(section)
     }
 
-    /// Loads adjacent segments with one read, for residency, and leaves them in the disk cache.
-    /// The second list is empty unless `keeps_refine` is set.
-    pub(super) async fn load_segments(
-        &self,
-        context: &Context<'_>,
-        SegmentLoad { model, key, keeps_refine, may_evict }: SegmentLoad<'_>,
-        infos: &[SegmentInfo],
-    ) -> Result<(Vec<ScanSection>, Vec<RefineSection>)> {
-        let list_ranges = |has_refine: bool| {
-            let refine_ranges = infos.iter().filter(move |_| has_refine).map(|info| &info.refine);
-            infos.iter().map(|info| &info.scan).chain(refine_ranges)
-        };
-        let open = |sections: Vec<Bytes>| {
-            let (model, infos) = (model.clone(), infos.to_vec());
-            context.compute(move || {
-                let (scans, refines) = sections.split_at(infos.len());
-                let scans = open_sections(&model, &infos, copy_aligned(scans))?;
-                let refines = if keeps_refine { copy_aligned(refines) } else { refines.to_vec() };
-                let mut refines = open_sections(&model, &infos, refines)?;
-                refines.retain(|_| keeps_refine);
-                Ok((scans, refines))
-            })
-        };
-
-        let compute = context.resources.environment.get_compute();
-        if let Some(disk) = self.disk.clone()
-            && list_ranges(true).all(|range| self.is_on_disk(key, range))
-        {
-            // After a swap, all nodes move sections from their disks into memory at once.
-            let keys: Vec<_> =
-                list_ranges(keeps_refine).map(|range| format_disk_key(key, range)).collect();
-            let read = move || {
-                let read_value = |key| disk.read_value_at_priority(key, Priority::Background);
-                keys.iter().map(read_value).collect()
-            };
-            if let Some(sections) = compute.run(Priority::Background, read).await
-                && let Ok(opened) = open(sections).await
-            {
-                return Ok(opened);
-            }
-        }
-
-        let span = infos[0].scan.start..infos[infos.len() - 1].refine.end;
-        let slice_section = |bytes: &Bytes, range: &Range<u64>| {
-            bytes.slice((range.start - span.start) as usize..(range.end - span.start) as usize)
-        };
-        let has_refine = keeps_refine || self.disk.is_some();
-        let decode = |bytes: Bytes| {
-            let opened = open(list_ranges(has_refine).map(|r| slice_section(&bytes, r)).collect());
-            async move { Ok((opened.await?, bytes)) }
-        };
-        let (opened, bytes) = self.read(context, &key.path, span.clone(), decode).await?;
-        let has_capacity = |disk: &DiskCache| {
-            disk.get_used_bytes() + 2 * get_range_size(&span) <= disk.get_capacity_bytes()
-        };
-        if let Some(disk) = self.disk.clone().filter(|disk| may_evict || has_capacity(disk)) {
-            let create_entry = |range| (format_disk_key(key, range), slice_section(&bytes, range));
-            let entries: Vec<_> = list_ranges(true).map(create_entry).collect();
-            let write = move || {
-                for (key, section) in entries {
-                    disk.write_value(&key, &section);
-                }
-            };
-            // Not on an idle thread, which could starve while it holds a lock of the file system.
-            compute.run(Priority::Background, write).await;
-        }
-        Ok(opened)
-    }
-
     pub fn is_on_disk(&self, key: &ObjectKey, range: &Range<u64>) -> bool {
         self.disk.as_ref().is_some_and(|disk| disk.contains(&format_disk_key(key, range)))
     }
@@ -355,25 +283,4 @@ impl Loader {
 
 pub(crate) fn format_disk_key(key: &ObjectKey, range: &Range<u64>) -> CacheKey {
     CacheKey::new(key.table_uuid, &key.path, range.start)
-}
-
-fn open_sections<S: Section>(
-    model: &Model,
-    infos: &[S::Info],
-    sections: Vec<Bytes>,
-) -> Result<Vec<S>> {
-    infos.iter().zip(sections).map(|(info, bytes)| S::open(model, info, bytes)).collect()
-}
-
-/// Copies `sections` into one aligned buffer, which frees the rest of the read that held them.
-fn copy_aligned(sections: &[Bytes]) -> Vec<Bytes> {
-    let size_bytes: usize = sections.iter().map(Bytes::len).sum();
-    let mut buffer: Vec<u8> = Vec::with_capacity(size_bytes + SECTION_ALIGNMENT_BYTES);
-    let padding_bytes = buffer.as_ptr().align_offset(SECTION_ALIGNMENT_BYTES);
-    buffer.resize(padding_bytes, 0);
-    for section in sections {
-        buffer.extend_from_slice(section);
-    }
-    let mut remainder = Bytes::from(buffer).slice(padding_bytes..);
-    sections.iter().map(|section| remainder.split_to(section.len())).collect()
 }

@@ -13,6 +13,7 @@ mod index_view;
 mod loader;
 mod memory_cache;
 mod memory_usage;
+mod remote_refines;
 mod residency;
 pub(crate) mod search_time;
 mod shard;
@@ -40,10 +41,11 @@ pub(crate) use self::loader::{Loader, get_range_size, split_by_size};
 pub(crate) use self::memory_cache::Item;
 pub use self::memory_usage::MemoryUsage;
 pub(crate) use self::memory_usage::measure_memory;
+pub(crate) use self::remote_refines::{RemoteRanges, RemoteSegment};
 use self::residency::Planner;
 pub(crate) use self::residency::ResidencyPriority;
 use self::shard::ShardSlot;
-pub(crate) use self::shard::{Overlays, Shard, estimate_column_load_time};
+pub(crate) use self::shard::{FilePart, Overlays, Shard, estimate_column_load_time};
 pub(crate) use self::table::{TableState, View};
 use self::uncovered_files::FileSlot;
 pub(crate) use self::weak_map::{ObjectKey, WeakMap};
@@ -93,6 +95,7 @@ impl Cache {
         });
         cache.resources.spawn_background(residency::run_planner(cache.clone()));
         hints::register_services(&cache);
+        remote_refines::register_service(&cache);
         search_time::register_service(&cache);
         if cache.peers.is_query_node {
             cache.resources.spawn_background(cache.clone().run_table_discovery());

@@ -234,7 +234,7 @@ pub fn measure_index_bytes(snapshot: &Snapshot) -> u64 {
     bases.map(|base| base.object.size_bytes - ID_COLUMN_BYTES_PER_ROW * base.row_count).sum()
 }
 
-fn create_options(address: &str, role: Role) -> NodeOptions {
+pub fn create_options(address: &str, role: Role) -> NodeOptions {
     let mut options = NodeOptions::new(address, &[role], 1 << 30);
     options.indexer = options.indexer.with_small_thresholds(BASE_ROW_COUNT as u64, DIMENSION);
     options.query.read_size_bytes = 32 << 10;

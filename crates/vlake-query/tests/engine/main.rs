@@ -10,6 +10,7 @@ mod lookups;
 mod overlays;
 mod recall;
 mod results;
+mod scale_out;
 mod scans;
 mod scheduling;
 mod search_paths;

@@ -1,13 +1,19 @@
 //! Loads what the plan has granted to one shard.
 
-use futures::{StreamExt, TryStreamExt, stream};
-use vlake_core::{Priority, Result};
-use vlake_index::{ScanSection, SegmentInfo};
+use std::sync::Arc;
 
+use futures::{StreamExt, TryStreamExt, stream};
+use vlake_cluster::MemberState;
+use vlake_core::{Priority, Result};
+use vlake_index::{ScanSection, SectionKind};
+
+use super::ResidencyPriority;
 use super::grants::Level;
 use super::plan::Load;
 use crate::admission::Context;
-use crate::cache::loader::{CONCURRENT_READ_COUNT, SegmentLoad, get_range_size, split_by_size};
+use crate::cache::loader::CONCURRENT_READ_COUNT;
+use crate::cache::remote_refines::RefineSources;
+use crate::cache::shard::{GroupLoader, RefineUse};
 use crate::cache::{Cache, Shard};
 
 pub(super) async fn load_grant(cache: &Cache, context: &Context<'_>, load: &Load) -> Result<()> {
@@ -36,37 +42,85 @@ pub(super) async fn load_grant(cache: &Cache, context: &Context<'_>, load: &Load
     if grant.level > loaded.level.max(Level::Overlays) {
         load_sections(cache, context, load, &shard).await?;
         demand.table.reset_resolved_shards();
+    } else if demand.need == ResidencyPriority::Refines {
+        store_refines(cache, context, load, &shard).await?;
+        demand.get_slot().update(|shard| shard.refine_sources = None);
+        demand.table.reset_resolved_shards();
     }
     Ok(())
+}
+
+/// A node that joins can serve a shard without its refine sections, if the shard's owners have them.
+async fn find_refine_sources(
+    cache: &Cache,
+    Load { demand, grant, .. }: &Load,
+    shard: &Shard,
+) -> Option<RefineSources> {
+    let (cluster, index) = (&cache.peers.cluster, &demand.index);
+    let is_joining =
+        cluster.get_view().find_member(cluster.get_address())?.state == MemberState::Warming;
+    let lacks_refines = !shard.files.has_all_refines(cache.loader.disk.as_ref()?);
+    if !is_joining || !lacks_refines || index.is_pending || grant.level == Level::ScanAndRefine {
+        return None;
+    }
+    let owners =
+        demand.table.placement_cache.get_map(&cache.peers, index.snapshot.get_uuid(), index.slots.len());
+    RefineSources::find(cluster, shard, owners.placements[demand.shard].get_remote_owners()).await
+}
+
+/// Waits until the node may read `size_bytes`, and has the memory for them and for a copy.
+async fn reserve_load(cache: &Cache, context: &Context<'_>, size_bytes: u64) -> impl Send + use<> {
+    let mut load_reservation = None;
+    if cache.resources.admission.activity.is_serving() {
+        load_reservation = Some(cache.planner.load_budget.reserve(size_bytes as usize).await);
+    }
+    (load_reservation, cache.loader.reserve_buffers(context.priority, 2 * size_bytes).await)
+}
+
+async fn store_refines(
+    cache: &Cache,
+    context: &Context<'_>,
+    load: &Load,
+    shard: &Shard,
+) -> Result<()> {
+    let (model, loader) = (&load.demand.index.load_model(context).await?, &cache.loader);
+    let groups = GroupLoader { context, loader, model, shard, may_evict: true };
+    let mut loads = Vec::new();
+    for group in &shard.files.groups {
+        loads.push(async move {
+            let _reservation =
+                reserve_load(cache, context, groups.measure_bytes(group, SectionKind::Refine))
+                    .await;
+            groups.store_refines(group).await.inspect(|()| loader.record_progress(context.priority))
+        });
+    }
+    stream::iter(loads).buffer_unordered(CONCURRENT_READ_COUNT).try_collect().await
 }
 
 async fn load_sections(
     cache: &Cache,
     context: &Context<'_>,
-    Load { demand, grant, .. }: &Load,
+    load: &Load,
     shard: &Shard,
 ) -> Result<()> {
-    let Cache { resources, loader, planner, .. } = cache;
+    let (Load { demand, grant, .. }, loader) = (load, &cache.loader);
     let (model, level) = (demand.index.load_model(context).await?, grant.level);
-    let segment_load = SegmentLoad {
-        model: &model,
-        key: &shard.key,
-        keeps_refine: level == Level::ScanAndRefine,
-        may_evict: !demand.index.is_pending,
+    let refine_sources = find_refine_sources(cache, load, shard).await.map(Arc::new);
+    let refine_use = match level {
+        Level::ScanAndRefine => RefineUse::Keep,
+        _ if refine_sources.is_some() => RefineUse::Skip,
+        _ => RefineUse::Store,
     };
-    let get_size = |info: &SegmentInfo| get_range_size(&info.scan) + get_range_size(&info.refine);
-    let segments = shard.directory.get_segments();
+    let groups =
+        GroupLoader { context, loader, model: &model, shard, may_evict: !demand.index.is_pending };
     let mut loads = Vec::new();
-    for infos in split_by_size(segments, resources.options.get_read_size_bytes(), get_size) {
+    for group in &shard.files.groups {
         loads.push(async move {
-            let size_bytes = infos.iter().map(get_size).sum::<u64>();
-            let mut _load_reservation = None;
-            if resources.admission.activity.is_serving() {
-                _load_reservation = Some(planner.load_budget.reserve(size_bytes as usize).await);
-            }
-            // The read and the copy of its sections.
-            let _buffers = loader.reserve_buffers(context.priority, 2 * size_bytes).await;
-            let (mut scans, refines) = loader.load_segments(context, segment_load, infos).await?;
+            let size_bytes = groups.measure_bytes(group, SectionKind::Scan)
+                + u64::from(refine_use != RefineUse::Skip)
+                    * groups.measure_bytes(group, SectionKind::Refine);
+            let _reservation = reserve_load(cache, context, size_bytes).await;
+            let (mut scans, refines) = groups.load_group(group, refine_use).await?;
             if level == Level::Heads {
                 scans = scans.iter().map(ScanSection::copy_head).collect();
             }
@@ -86,7 +140,8 @@ async fn load_sections(
         let sections = Some(scans.into());
         (shard.heads, shard.scans) =
             if level == Level::Heads { (sections, None) } else { (None, sections) };
-        shard.refines = segment_load.keeps_refine.then(|| refines.into());
+        shard.refines = (refine_use == RefineUse::Keep).then(|| refines.into());
+        shard.refine_sources = refine_sources;
     });
     Ok(())
 }

@@ -41,6 +41,8 @@ const MAX_SHORT_LOAD_COUNT: u32 = 3;
 pub(crate) enum ResidencyPriority {
     /// Other nodes depend on it.
     Owned,
+    /// The refine sections of an owned shard, which its earlier owners serve meanwhile.
+    Refines,
     /// It only saves calls to its owners.
     Optional,
 }

@@ -387,6 +387,9 @@ impl Plan {
             if !is_loaded {
                 let overlay_bytes = grant.has_entries.then(|| allocation.get_max_overlay_bytes());
                 loads.push(Load { demand, grant, overlay_bytes });
+            } else if demand.get_slot().get().is_some_and(|shard| shard.refine_sources.is_some()) {
+                let demand = Demand { need: ResidencyPriority::Refines, ..demand };
+                loads.push(Load { demand, grant, overlay_bytes: None });
             }
         }
         // Directories first: the plan is complete only when the sizes of all sections are known.

@@ -16,7 +16,7 @@ use vlake_storage::DiskCache;
 use super::attributes::measure_resident_columns;
 use super::deltas::{Destination, select_continuation};
 use super::entry_log::{EntryLog, LogSettings};
-use super::{Overlays, Shard, estimate_directory_bytes};
+use super::{Overlays, SegmentFiles, Shard, estimate_directory_bytes};
 use crate::admission::Context;
 use crate::cache::loader::{get_directory_range, get_range_size};
 use crate::cache::{IndexView, Item};
@@ -259,6 +259,8 @@ impl IndexView {
         let clusters = model.get_shard_clusters(index as ShardId);
         let segments = directory.get_segments();
         let find_start = |cluster| directory.find_cluster(cluster).start as u32;
+        let (key, read_size_bytes) =
+            (self.create_key(&object.path), context.resources.options.get_read_size_bytes());
         Ok(Shard {
             segment_starts: (clusters.start..=clusters.end).map(find_start).collect(),
             directory_bytes: estimate_directory_bytes(object),
@@ -269,10 +271,12 @@ impl IndexView {
             scan_bytes: segments.iter().map(ScanSection::estimate_size_bytes).sum(),
             refine_bytes: segments.iter().map(|info| get_range_size(&info.refine)).sum(),
             attribute_bytes: measure_resident_columns(&directory),
-            key: self.create_key(&object.path),
+            files: Arc::new(SegmentFiles::new(&key, segments, read_size_bytes)),
+            key,
             directory: Arc::new(directory),
             scans: None,
             refines: None,
+            refine_sources: None,
             heads: None,
             groups: None,
             overlays: Arc::new(self.create_overlays(context, &model, index, clusters, None)),

@@ -5,6 +5,7 @@ mod deltas;
 mod entry_log;
 mod load;
 mod overlays;
+mod segment_files;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,7 +17,11 @@ use vlake_index::{AttributeGroup, ClusterId, RefineSection, ScanSection, Segment
 
 pub(crate) use self::attributes::estimate_column_load_time;
 pub(crate) use self::overlays::Overlays;
+pub(crate) use self::segment_files::FilePart;
+use self::segment_files::SegmentFiles;
+pub(super) use self::segment_files::{GroupLoader, RefineUse};
 use super::ObjectKey;
+use super::remote_refines::RefineSources;
 use super::residency::{Grant, Level, SlotHistory};
 
 /// Immutable. A change makes a copy that shares nearly all memory.
@@ -26,6 +31,7 @@ pub(crate) struct Shard {
     pub directory: Arc<SegmentDirectory>,
     /// The first segment of each of the shard's clusters, then the segment count.
     segment_starts: Arc<[u32]>,
+    pub(super) files: Arc<SegmentFiles>,
     pub directory_bytes: u64,
     /// The sizes of all sections of each kind.
     pub head_bytes: u64,
@@ -36,6 +42,8 @@ pub(crate) struct Shard {
     /// If resident, one for each segment of `directory`.
     pub scans: Option<Arc<[ScanSection]>>,
     pub refines: Option<Arc<[RefineSection]>>,
+    /// Present while a new node serves the shard and has yet to load the refine sections.
+    pub refine_sources: Option<Arc<RefineSources>>,
     /// In place of `scans`, if the cells come from the disk cache.
     pub heads: Option<Arc<[ScanSection]>>,
     /// If resident, one for each group of `directory`.
@@ -72,6 +80,7 @@ impl Shard {
         heads: Option<Arc<[ScanSection]>>,
     ) {
         self.refines.take_if(|_| level < Level::ScanAndRefine);
+        self.refine_sources.take_if(|_| level < Level::Heads);
         self.groups.take_if(|_| level < Level::Attributes);
         if self.scans.take_if(|_| level < Level::Scan).is_some() {
             self.heads = heads;

@@ -8,15 +8,18 @@ use std::sync::Arc;
 
 use futures::stream::FuturesOrdered;
 use futures::{TryStreamExt, future};
-use vlake_core::{Error, ReadMode, Result, RowIdRef};
+use vlake_core::{Error, ErrorKind, ReadMode, Result, RowIdRef};
 use vlake_index::{
     MissingSections, Part, Refine, RefineSection, Round, RoundResult, Rows, ScanSection,
-    SegmentInfo, Selection,
+    SectionKind, SegmentInfo, Selection, ShardId,
 };
 
 use super::Executor;
 use crate::admission::Context;
-use crate::cache::{DiskAccess, DiskSegment, Item, Overlays, Shard, get_range_size, split_by_size};
+use crate::cache::{
+    DiskAccess, DiskSegment, FilePart, Item, Overlays, RemoteRanges, RemoteSegment, Shard,
+    get_range_size, split_by_size,
+};
 
 /// Each entry of an overlay costs a read, so this many with the highest bounds go first. They raise the
 /// threshold, which then excludes most of the others.
@@ -31,11 +34,17 @@ struct ProbedSegment {
     scan: Option<Arc<ScanSection>>,
     refine: Option<Arc<RefineSection>>,
     is_refine_on_disk: bool,
+    /// Whether the rows come from the shard's `refine_sources`.
+    is_refine_remote: bool,
 }
 
 impl ProbedSegment {
     fn get_info(&self) -> &SegmentInfo {
         &self.shard.directory.get_segments()[self.segment_index]
+    }
+
+    fn locate_section(&self, kind: SectionKind) -> Option<FilePart> {
+        Some(self.shard.locate_section(self.segment_index, kind))
     }
 
     /// The whole section, or its head if `allows_head` is set.
@@ -54,8 +63,10 @@ impl ProbedSegment {
     /// because the cache may evict and replace them while the pass holds them.
     fn get_load_size_bytes(&self, pass: Pass) -> u64 {
         let SegmentInfo { scan, refine, .. } = self.get_info();
-        let needs_refine =
-            pass == Pass::Scan && self.shard.refines.is_none() && !self.is_refine_on_disk;
+        let needs_refine = pass == Pass::Scan
+            && self.shard.refines.is_none()
+            && !self.is_refine_on_disk
+            && !self.is_refine_remote;
         u64::from(self.get_scan(pass == Pass::Open).is_none()) * get_range_size(scan)
             + u64::from(needs_refine) * get_range_size(refine)
     }
@@ -74,6 +85,7 @@ struct Batch {
     segments: Vec<ProbedSegment>,
     /// With the index of their probe.
     overlays: Vec<(usize, Arc<Overlays>)>,
+    remote_ranges: RemoteRanges,
 }
 
 impl Batch {
@@ -94,8 +106,9 @@ impl Batch {
             if segment.get_scan(pass == Pass::Open).is_none() {
                 loads.push(async move {
                     let (key, info) = (&segment.shard.key, segment.get_info());
+                    let part = segment.locate_section(SectionKind::Scan);
                     segment.scan =
-                        Some(index.loader.load_section(context, model, key, info).await?);
+                        Some(index.loader.load_section(context, model, key, info, part).await?);
                     Result::<_>::Ok(())
                 });
             }
@@ -160,6 +173,13 @@ impl Batch {
                 Ok(result) => return Ok(result),
                 Err(missing) => missing,
             };
+            let get_segment = |part_index: usize| {
+                let ProbedSegment { shard, segment_index, .. } = &self.segments[part_index];
+                (&**shard, *segment_index)
+            };
+            if self.remote_ranges.fetch_missing(context, &part_indexes, get_segment).await? {
+                continue;
+            }
             overlay_rows.truncate(max_entry_count);
             max_entry_count *= 4;
             let mut entry_loads = Vec::new();
@@ -179,7 +199,9 @@ impl Batch {
                 if part_indexes.contains(&part_index) && segment.get_refine().is_none() {
                     loads.push(async move {
                         let (key, info) = (&segment.shard.key, segment.get_info());
-                        let refine = index.loader.load_section(context, model, key, info).await?;
+                        let part = segment.locate_section(SectionKind::Refine);
+                        let refine =
+                            index.loader.load_section(context, model, key, info, part).await?;
                         segment.refine = Some(refine);
                         Result::<_>::Ok(())
                     });
@@ -204,15 +226,22 @@ impl Batch {
                 Some(DiskSegment { access, shard, segment_index: *segment_index })
             })
             .collect();
-        let segments = self.segments.iter().zip(&disk_readers).map(|(segment, disk_reader)| {
-            let refine = match (segment.get_refine(), disk_reader) {
-                (Some(refine), _) => Refine::Resident(refine),
-                (None, Some(reader)) => Refine::Cached(reader),
-                (None, None) => Refine::Absent,
-            };
-            let scan = segment.get_scan(false).expect("the scan sections of a batch are loaded");
-            Part { probe_index: segment.probe_index, rows: Rows::Segment { scan, refine } }
-        });
+        let create_remote_reader =
+            |part_index| RemoteSegment { ranges: &self.remote_ranges, part_index };
+        let remote_readers: Vec<_> = (0..self.segments.len()).map(create_remote_reader).collect();
+        let readers = disk_readers.iter().zip(&remote_readers);
+        let segments =
+            self.segments.iter().zip(readers).map(|(segment, (disk_reader, remote_reader))| {
+                let refine = match (segment.get_refine(), disk_reader) {
+                    (Some(refine), _) => Refine::Resident(refine),
+                    (None, Some(reader)) => Refine::Cached(reader),
+                    (None, None) if segment.is_refine_remote => Refine::Cached(remote_reader),
+                    (None, None) => Refine::Absent,
+                };
+                let scan =
+                    segment.get_scan(false).expect("the scan sections of a batch are loaded");
+                Part { probe_index: segment.probe_index, rows: Rows::Segment { scan, refine } }
+            });
         let overlays = self.overlays.iter().filter_map(|(probe_index, overlays)| {
             let cluster = round.probes[*probe_index].cluster;
             executor.create_overlay_part(overlays, cluster, *probe_index, true)
@@ -229,7 +258,27 @@ impl Executor {
         context: &Context<'_>,
         round: Round,
     ) -> Result<RoundResult> {
-        let (Self { index, model, .. }, round) = (self, Arc::new(round));
+        let round = Arc::new(round);
+        let has_sources = |shard: ShardId| {
+            self.index.slots[shard as usize].get().is_some_and(|it| it.refine_sources.is_some())
+        };
+        if round.list_shards(&self.model).any(has_sources) {
+            match self.execute_batches(context, round.clone(), true).await {
+                Err(error) if error.kind() == ErrorKind::Unavailable => {}
+                result => return result,
+            }
+        }
+        self.execute_batches(context, round, false).await
+    }
+
+    /// Unless it `uses_peers`, it reads the refine sections that the node lacks from the store.
+    async fn execute_batches(
+        &self,
+        context: &Context<'_>,
+        round: Arc<Round>,
+        uses_peers: bool,
+    ) -> Result<RoundResult> {
+        let Self { index, model, .. } = self;
         let loads = round.list_shards(model).map(|shard| index.load_shard(context, shard as usize));
         let shards = future::try_join_all(loads.collect::<Vec<_>>()).await?;
         let shard_ids: Vec<_> = round.list_shards(model).collect();
@@ -239,11 +288,20 @@ impl Executor {
             let shard_id = model.get_shard(probe.cluster);
             let shard = &shards[shard_ids.partition_point(|&other| other < shard_id)];
             segments.extend(shard.find_segments(probe.cluster).map(|segment_index| {
-                let refine_range = &shard.directory.get_segments()[segment_index].refine;
-                let is_refine_on_disk =
-                    shard.refines.is_none() && index.loader.is_on_disk(&shard.key, refine_range);
+                let is_refine_on_disk = shard.refines.is_none()
+                    && shard.has_refine_on_disk(&index.loader, segment_index);
+                let is_refine_remote =
+                    uses_peers && !is_refine_on_disk && shard.refine_sources.is_some();
                 let (shard, scan, refine) = (shard.clone(), None, None);
-                ProbedSegment { probe_index, shard, segment_index, scan, refine, is_refine_on_disk }
+                ProbedSegment {
+                    probe_index,
+                    shard,
+                    segment_index,
+                    scan,
+                    refine,
+                    is_refine_on_disk,
+                    is_refine_remote,
+                }
             }));
             match (probe.is_new, index.is_covered_by(&shard.overlays)) {
                 (true, true) if shard.overlays.get(probe.cluster).is_none() => {}
@@ -258,6 +316,7 @@ impl Executor {
             round: round.clone(),
             segments: segments.to_vec(),
             overlays,
+            remote_ranges: RemoteRanges::default(),
         };
         let max_batch_bytes = context.resources.read_budget.get_capacity_bytes() as u64 / 4;
         let split_segments = |segments: &[ProbedSegment], pass| -> Vec<Batch> {

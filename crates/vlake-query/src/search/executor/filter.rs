@@ -213,6 +213,7 @@ impl Executor {
                 &self.model,
                 &shard.key,
                 info,
+                None,
             ));
         }
         for (info, column) in missing.iter().zip(future::try_join_all(loads).await?) {

@@ -17,7 +17,9 @@ impl Executor {
         let (resolved, has_disk) = (self.index.resolved.load(), self.index.loader.disk.is_some());
         round.probes.iter().all(|probe| {
             let shard = self.resolve_shard(&resolved, probe.cluster);
-            shard.is_some_and(|shard| has_disk || shard.refines.is_some())
+            shard.is_some_and(|shard| {
+                has_disk && shard.refine_sources.is_none() || shard.refines.is_some()
+            })
         })
     }
 
