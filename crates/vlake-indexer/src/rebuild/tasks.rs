@@ -16,6 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep_until};
 use vlake_catalog::Snapshot;
+use vlake_cluster::Role;
 use vlake_core::Result;
 use vlake_core::envelope::Format;
 
@@ -31,6 +32,10 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(3);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A node begins the next step late by up to this factor, less 1, of the time that it waited.
 const POLL_GROWTH_FACTOR: f64 = 1.2;
+/// In a step of this many tasks, each node begins with a share of its own. Its claims then collide with none, so
+/// it lists the step only at `OWN_SHARE_POLL_INTERVAL`, for the progress and the markers.
+const MIN_DIVIDED_TASK_COUNT: usize = 128;
+const OWN_SHARE_POLL_INTERVAL: Duration = Duration::from_secs(20);
 
 pub(super) struct Step {
     pub name: String,
@@ -111,13 +116,23 @@ struct StepRunner<'a, T> {
     done_count: usize,
     /// The tasks to claim, with their attempts.
     queue: Vec<(usize, u32)>,
+    /// The tasks at the front of `queue` that are not in this node's share.
+    foreign_count: usize,
 }
 
 impl<'a, T: Output> StepRunner<'a, T> {
     fn new(rebuild: &'a Rebuild, step: &'a Step) -> Self {
         let directory = format!("{}/tasks/{}", rebuild.get_scratch_directory(), step.name);
         let states = (0..step.task_count).map(|_| TaskState::Unclaimed).collect();
-        Self { rebuild, step, directory, states, done_count: 0, queue: Vec::new() }
+        Self {
+            rebuild,
+            step,
+            directory,
+            states,
+            done_count: 0,
+            queue: Vec::new(),
+            foreign_count: 0,
+        }
     }
 
     async fn run(mut self, create_task: &CreateTask<'_, T>) -> Result<Vec<T>> {
@@ -171,6 +186,7 @@ impl<'a, T: Output> StepRunner<'a, T> {
                     self.record_listing(listing)?;
                     let has_queue = !self.queue.is_empty();
                     poll_interval = match has_queue {
+                        true if self.queue.len() > self.foreign_count => OWN_SHARE_POLL_INTERVAL,
                         true => MAX_POLL_INTERVAL,
                         false => poll_interval.mul_f64(POLL_GROWTH_FACTOR).min(MAX_POLL_INTERVAL),
                     };
@@ -179,6 +195,9 @@ impl<'a, T: Output> StepRunner<'a, T> {
                 Some(resources) = OptionFuture::from(reservation.as_mut()) => {
                     (reservation, next_start) = (None, Instant::now());
                     let (index, attempt) = self.queue.pop().expect("a reservation needs a queued task");
+                    if self.queue.len() == self.foreign_count {
+                        next_poll = next_start;
+                    }
                     running.push(self.start_task(index, attempt, create_task(index, resources)));
                 }
             }
@@ -305,6 +324,16 @@ impl<'a, T: Output> StepRunner<'a, T> {
         };
         self.queue = self.states.iter().enumerate().filter_map(get_attempt).collect();
         self.queue.shuffle(&mut node.environment.create_rng());
+        self.foreign_count = self.queue.len();
+        if self.step.task_count >= MIN_DIVIDED_TASK_COUNT {
+            let view = node.cluster.get_view();
+            let mut members = view.filter_members(Role::Index);
+            let node_count = members.clone().count();
+            let rank = members.position(|member| member.address == *node.cluster.get_address());
+            let is_own = |(index, _): &(usize, u32)| index.checked_rem(node_count) == rank;
+            self.queue.sort_by_key(is_own);
+            self.foreign_count = self.queue.partition_point(|task| !is_own(task));
+        }
     }
 }
 

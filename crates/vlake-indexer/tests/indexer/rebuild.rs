@@ -292,3 +292,37 @@ async fn strided_sample_skips_rows_and_keeps_the_cluster_count() {
         node.store.get_totals(RequestKind::Get).size_bytes as f64 / data_size_bytes as f64;
     assert!(pass_count - cell_pass_count < 1.95, "{pass_count}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn nodes_rarely_list_a_step_of_many_tasks_or_claim_the_same_task() {
+    let mut harness = Harness::new(12).await;
+    harness.append_files(300, 10).await;
+    let mut options = IndexerOptions { max_rebuild_row_rate: Some(2.0), ..create_manual_options() };
+    (options.build.preferred_task_count, options.build.min_task_size_bytes) = (300, 1);
+    let start_node = || harness.start_node(options.clone());
+    let nodes = futures::future::join_all([(); 4].map(|()| start_node())).await;
+    let paths = std::sync::Arc::new(parking_lot::Mutex::new(Vec::new()));
+    for node in &nodes {
+        let paths = paths.clone();
+        node.store.set_fault_hook(move |request| {
+            paths.lock().extend(
+                request
+                    .path
+                    .contains("/tasks/assign")
+                    .then(|| (request.kind, request.path.to_owned())),
+            );
+            None
+        });
+    }
+    while harness.wait_until(|_| true).await.get_generation().is_none() {
+        sleep(Duration::from_secs(10)).await;
+    }
+    let count_requests = |kind, suffix| {
+        paths.lock().iter().filter(|it| it.0 == kind && it.1.ends_with(suffix)).count()
+    };
+    let task_count = count_requests(vlake_storage::RequestKind::PutIfAbsent, ".done");
+    let claim_count = count_requests(vlake_storage::RequestKind::PutIfAbsent, ".0");
+    let listing_count = count_requests(vlake_storage::RequestKind::List, "");
+    println!("{task_count} tasks, {claim_count} claims, {listing_count} listings");
+    assert!(task_count >= 128 && claim_count <= task_count + 12 && listing_count <= 250);
+}
