@@ -424,8 +424,6 @@ impl From<Tombstones> for Vec<TombstoneBatch> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Instant;
-
     use super::*;
 
     const BATCH_ID_COUNT: i64 = 20_000;
@@ -482,29 +480,5 @@ mod tests {
             }
         }
         snapshots.into_iter().rev().for_each(|(state, indexes)| assert_batches(&state, indexes));
-    }
-
-    #[test]
-    #[ignore = "a benchmark: see journal/tombstone-filters.md"]
-    fn measure_40_million_tombstones() {
-        let (mut head, mut commit_times) = (Tombstones::default(), Vec::new());
-        for index in 0..2000 {
-            let (batch, started_at) = (create_batch(index), Instant::now());
-            head.push(batch);
-            commit_times.push(started_at.elapsed());
-        }
-        commit_times.sort();
-        println!(
-            "commits: p50 {:?}, p99 {:?}, max {:?}",
-            commit_times[1000], commit_times[1980], commit_times[1999]
-        );
-        for (name, offset) in [("live", 1), ("deleted", 0)] {
-            let started_at = Instant::now();
-            let ids = (0..1_000_000).map(|index| 2 * (index * 7_654_321 % 40_000_000) + offset);
-            let count = ids.filter(|&id| head.is_hidden(RowIdRef::Int64(id), 0)).count();
-            assert_eq!(count as i64, 1_000_000 * (1 - offset));
-            println!("lookup of a {name} id: {:?}", started_at.elapsed() / 1_000_000);
-        }
-        println!("{} bytes", head.get_size_bytes());
     }
 }

@@ -245,8 +245,11 @@ impl Loader {
     }
 
     async fn read_file_part(&self, context: &Context<'_>, part: Option<FilePart>) -> Option<Bytes> {
-        let (disk, part) =
-            self.disk.clone().zip(part).filter(|(disk, part)| !disk.is_stalled() && disk.contains(&part.key))?;
+        let (disk, part) = self
+            .disk
+            .clone()
+            .zip(part)
+            .filter(|(disk, part)| !disk.is_stalled() && disk.contains(&part.key))?;
         context.compute(move || part.read_bytes(&disk)).await
     }
 

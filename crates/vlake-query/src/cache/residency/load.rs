@@ -63,8 +63,11 @@ async fn find_refine_sources(
     if !is_joining || !lacks_refines || index.is_pending || grant.level == Level::ScanAndRefine {
         return None;
     }
-    let owners =
-        demand.table.placement_cache.get_map(&cache.peers, index.snapshot.get_uuid(), index.slots.len());
+    let owners = demand.table.placement_cache.get_map(
+        &cache.peers,
+        index.snapshot.get_uuid(),
+        index.slots.len(),
+    );
     RefineSources::find(cluster, shard, owners.placements[demand.shard].get_remote_owners()).await
 }
 
