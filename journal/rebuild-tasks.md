@@ -49,3 +49,8 @@ Fixed tiers of 4 give up to 27 deltas at the production size, and tiers of 8 abo
 nothing was merged until there were more than 12 deltas; then the contiguous window was merged that
 multiplied the size of its largest run the most. That wrote too much at the production size:
 [write amplification](write-amplification.md) has the current policy.
+
+## Steps of thousands of tasks
+
+Each node listed all claims every second, and at once after each lost claim. At 4 billion rows a step has 9,000 tasks, so a listing has up to 18 pages. In a step of 128 tasks or more, a node now begins with a share
+of its own, and lists every 20 s until that is done. Four nodes then made 300 claims and 36 listings for 300 tasks. The old order was not counted in that test. Every node still reads every marker, because it needs all outputs.

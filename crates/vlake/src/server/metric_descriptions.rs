@@ -54,9 +54,11 @@ pub const DESCRIPTIONS: &[(&str, &str)] = &[
         "vlake_query_kept_answers_total",
         "Answers that were checked against a newer snapshot, and kept.",
     ),
+    ("vlake_query_remote_refine_calls_total", "Calls for rows that a new node has not loaded."),
     ("vlake_query_repeated_searches_total", "Timed searches that ran again on a newer snapshot."),
     ("vlake_query_stage_microseconds_total", "Time that timed searches spent in each stage."),
     ("vlake_query_traced_searches_total", "Searches whose stages were timed."),
+    ("vlake_query_yielded_shards_total", "Shards left to a replica during a swap."),
     ("vlake_released_rows_total", "Pending rows that became visible without an index."),
     (
         "vlake_row_change_conflicts_total",
