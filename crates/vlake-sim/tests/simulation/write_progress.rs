@@ -98,7 +98,8 @@ fn slow_rebuild_for_a_backlog_bounds_the_further_uncovered_rows() {
         let index_machines = [2, 3].map(|index| simulation.get_machine(index));
         index_machines.iter().for_each(|machine| machine.pause());
         sleep(30 * SECOND).await;
-        for start in (1000..1100).step_by(10) {
+        // A resumed node may first build a delta on its old head, and a backlog must remain after that.
+        for start in (1000..1300).step_by(10) {
             append_rows(simulation, start..start + 10).await;
         }
         let (trap, _hold) = hold_request(simulation, match_put("/builds/", ".base"));

@@ -13,11 +13,14 @@ fn writer_that_pauses_while_its_table_is_dropped_and_created_again_commits_nothi
     run_scenario(
         |_| {},
         async |simulation| {
-            let trap = pause_after_request(simulation, match_put("/data/", ".parquet"));
+            let (trap, hold) = hold_request(simulation, match_put("/data/", ".parquet"));
             let writer = simulation.get_machine(1);
             let recreate = async {
                 trap.wait_for_hit().await?;
-
+                // The write's probe, which selects its table, runs beside the upload.
+                sleep(SECOND / 2).await;
+                writer.pause();
+                drop(hold);
                 simulation.recreate_table(|| simulation.get_machine(0)).await;
                 writer.resume();
                 anyhow::Ok(())
