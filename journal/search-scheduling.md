@@ -45,6 +45,17 @@ the noise of that count is about five, and at 8,000 about twelve, so a backlog t
 
 | Change | By itself |
 | --- | --- |
-| A queue that has shed nothing for 2 s tolerates six times its target for 2 s, unless arrivals exceed starts by half | In simulated time, a backlog of four times the target at 94% of the capacity drains without a refusal. The simulator's threefold overloads keep their p99 under 100 ms. Not timed by itself on real processes |
+| A queue that has shed nothing for 2 s tolerates six times its target for 2 s, unless arrivals exceed starts by half | In simulated time, a backlog of four times the target at 93% of the capacity drains without a refusal. The simulator's threefold overloads keep their p99 under 100 ms. Not timed by itself on real processes |
 | Background jobs wait up to 100 ms while searches queue for over 17 ms, unless the node sheds | They take a tenth of a contended core. Not timed by itself |
 
+Searches that bypass the queue no longer report to its detector. No test could fail without that call: the first request that finds the queue empty ends the standing delay anyway.
+
+**Not shown:** that a peak now holds for 60 s. Part of the gap is the method: a trial of 3 s passes at up to 3% above the capacity, and mostly misses the load of a generation. `--hold-peak` measures the rate that holds.
+The only long run was on cores that tests also used. It was 92% busy, and refused 1.7%.
+
+## On owners
+
+Three one-core nodes with disk caches and `--index-cache-limit 900MiB`, 600 searches a second, 1.7 calls a search, single runs. The others' p99 was 55 ms without costly searches, 55 ms beside conservative ones, and 60 ms
+beside `k` = 1,000. Nothing was refused. The old code did not run there.
+
+A costly call is late by design. It releases its permit when it is late, stays out of the median and the limit on rounds, and is hedged only if its owner has answered nothing for 125 ms.

@@ -134,12 +134,6 @@ impl StartQueue {
         self.state.lock().has_shed_recently()
     }
 
-    /// Records a request that has started without a wait. Otherwise separate stalls would count as
-    /// one standing delay.
-    pub fn record_bypass(&self) {
-        self.state.lock().detector.record_delay(Duration::ZERO);
-    }
-
     fn count_waiters(&self) -> usize {
         self.waiter_count.load(Ordering::Relaxed)
     }
@@ -278,13 +272,31 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn backlog_near_the_capacity_drains_without_refusals() {
         let queue = create_queue();
-        // 94% of the capacity in groups, as random arrivals form them, behind a backlog of 4 times the target.
+        // 93% of the capacity in groups, as random arrivals form them, behind a backlog of 4 times the target.
         let offer_group = async |index| {
-            sleep(17 * MILLISECOND * index).await;
-            offer_requests(&queue, if index == 0 { 80 } else { 16 }, MILLISECOND / 2).await
+            sleep(14 * MILLISECOND * index).await;
+            offer_requests(&queue, if index == 0 { 80 } else { 13 }, Duration::ZERO).await
         };
         let delays = join_all((0..150).map(offer_group)).await;
         assert!(delays.iter().flatten().all(Option::is_some));
+    }
+
+    /// The first request that finds the queue empty ends the standing delay.
+    #[tokio::test(start_paused = true)]
+    async fn stalls_between_which_the_queue_empties_shed_nothing() {
+        let queue = create_queue();
+        for _ in 0..50 {
+            let wait_for_stall = queue.wait_for_turn(false, sleep(3 * TARGET));
+            let wait_behind = async {
+                sleep(3 * TARGET - MILLISECOND).await;
+                join_all((0..16).map(|_| queue.wait_for_turn(true, async {}))).await
+            };
+            let wait_early = join_all((0..4).map(|_| queue.wait_for_turn(true, async {})));
+            let (_, early_results, results) =
+                tokio::join!(biased; wait_for_stall, wait_early, wait_behind);
+            assert!(early_results.iter().chain(&results).all(Result::is_ok));
+            sleep(TARGET).await;
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -71,7 +71,6 @@ impl CpuQueue {
             count.is_multiple_of(self.sample_interval)
         };
         if self.queue.is_empty() && !self.pool_jobs.is_full() && !is_sample() {
-            self.queue.record_bypass();
             return Ok(());
         }
         let has_capacity = async {
@@ -105,28 +104,5 @@ impl CpuQueue {
         let idle_pass_count = if self.queue.is_empty() { 1 } else { PASS_COUNT + 1 };
         self.slices.yield_to_ordinary_work(cpu_time, idle_pass_count).await;
         turn
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use futures::future::join_all;
-    use tokio::time::sleep;
-
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn stalls_between_which_searches_bypass_the_queue_shed_nothing() {
-        let options = QueryOptions::default();
-        let queue = CpuQueue::new(Compute::inline(), &options);
-        for _ in 0..30 {
-            let stall_job = |_| queue.pool_jobs.count_work(sleep(3 * options.max_queue_delay));
-            let stall_pool = join_all((0..TURNS_PER_THREAD).map(stall_job));
-            let wait_behind = join_all((0..16).map(|_| queue.wait_for_admission(true)));
-            let (_, results) = tokio::join!(biased; stall_pool, wait_behind);
-            assert!(results.iter().all(Result::is_ok), "{results:?}");
-            sleep(options.max_queue_delay).await;
-            queue.wait_for_admission(true).await.unwrap();
-        }
     }
 }
