@@ -23,6 +23,8 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Binding a table to its source](source-binding.md)
 - [Loads in the log](loads.md)
 - [Cache leases](cache-leases.md)
+- [Updates, deletes by filter, counts and scans](row-changes.md)
+- [Tens of millions of tombstones](tombstone-filters.md)
 
 ## Stores and data files
 
@@ -41,6 +43,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [A file's identity is never guessed](file-identity.md)
 - [The metadata of stored Parquet files](parquet-metadata.md)
 - [A filter on an attribute that no file has](absent-attributes.md)
+- [Importing millions of files](import.md)
 
 ## The index and its search
 
@@ -69,6 +72,10 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [The id index](id-index.md)
 - [Two search paths](search-paths.md)
 - [Filters with long lists](list-filters.md)
+- [A row goes to its nearest cell](cell-assignment.md)
+- [The instructions of a calibrated search](search-instructions.md)
+- [The bound of outliers on the calibrated path](outlier-bound.md)
+- [How the cost of cross-modal queries grows](cross-modal-growth.md)
 
 ## Building the index
 
@@ -82,6 +89,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [A table that grows severalfold at once](bulk-load.md)
 - [Bounding write amplification](write-amplification.md)
 - [No task that grows with the table](bounded-work.md)
+- [One plan for maintenance, and rebuilds for drift](maintenance-plan.md)
 
 ## Serving
 
@@ -94,6 +102,10 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Where the rows of deltas are kept](delta-residency.md)
 - [One plan for all index memory, and shared loads](index-memory-plan.md)
 - [One deadline, and one queue for each resource](overload-control.md)
+- [Costly searches beside ordinary ones](search-scheduling.md)
+- [Keeping an answer across commits](kept-answers.md)
+- [A generation swap without memory for two](generation-swap.md)
+- [A new node that serves early, and fewer cache files](scale-out.md)
 
 ## The cluster
 
@@ -103,6 +115,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Choosing between replicas, and the tail of a search that fans out](replica-choice.md)
 - [Overload of a cluster that fans out](fan-out-overload.md)
 - [One peer limit and one retry budget](peer-limit.md)
+- [One loop for the calls of a round](flat-dispatch.md)
 - [A node on cores that other processes saturate](starved-nodes.md)
 
 ## Clients
@@ -120,6 +133,9 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [The main job, and how it is measured](main-job.md)
 - [The baseline](baseline.md)
 - [Comparing with other indexes](peer-comparison.md)
+- [A benchmark for billions of rows on small machines](scale-run.md)
+- [Long fault runs before release 0.3](long-fault-runs.md)
+- [Speed and targets before release 0.3](earlier-performance.md)
 
 ## Bugs
 

@@ -64,7 +64,7 @@ A node whose index does not fit in its memory also pays with store reads and ref
 
 The fix stays, because a refusal is better than a wrong answer.
 
-On an idle virtual machine of 32 AMD EPYC cores (CPU family 25), `081f52b` and `c311453` ran [the live benchmark](../docs/performance.md#current-search-speed) alternately, three times.
+On an idle virtual machine of 32 AMD EPYC cores (CPU family 25), `081f52b` and `c311453` ran [the live benchmark](../docs/performance.md#targets) alternately, three times.
 That includes every change between them. A search takes 2.3 times the CPU time at 2,000 searches a second and 5.1 times at the peak, and the peak rate is a fifth. At 2,000 searches a second:
 
 | Commit | Refused, % | Search p50, ms | Search p99, ms | Recall@10 | Cross-modal recall@10 | CPU ms a search | Append p50, ms | Slowest append, ms | Rebuilds |
