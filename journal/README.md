@@ -137,6 +137,20 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Long fault runs before release 0.3](long-fault-runs.md)
 - [Speed and targets before release 0.3](earlier-performance.md)
 
+## Measurements of earlier commits
+
+- [Building the index](measurements/build.md)
+- [Catalog performance](measurements/catalog.md)
+- [Many nodes](measurements/cluster.md)
+- [Faults, overload and skew](measurements/faults.md)
+- [Filters and lookups](measurements/filters.md)
+- [Ingest, data file reads and the Python client](measurements/ingest.md)
+- [A table's lifetime](measurements/lifetime.md)
+- [Kinds of search](measurements/queries.md)
+- [Routing in a very large table](measurements/routing.md)
+- [The scan](measurements/scan.md)
+- [Soak](measurements/soak.md)
+
 ## Bugs
 
 Each file `bug-NAME.md` says who found one bug, how it showed, its cause, its fix with the cost, and its test. The

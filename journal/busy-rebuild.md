@@ -75,7 +75,7 @@ a sixth of its rate. More samples, or an effort for each class, would fix that.
 
 ## The fault timeline afterwards
 
-The commit before these changes and the one after ran [the timeline](../docs/performance/faults.md) alternately on an idle machine, each at
+The commit before these changes and the one after ran [the timeline](measurements/faults.md) alternately on an idle machine, each at
 70% of its own peak, with the whole index on each node. The second also has other changes, above all the probe that overlaps the start queue.
 
 | | Peak | Worst 5 s, p99 ms | p99 of the run | Refused | Worst second from 78 s on, which has the swap |

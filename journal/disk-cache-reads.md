@@ -10,7 +10,7 @@ few cells of 640 bytes, and evicted as much from the section cache.
 Figures are searches a second from `vlake-bench memory-limit --threads 2` on two cores of a busy Zen 5 machine, built
 without LTO, with the cache on ext4. They are single runs unless several are given, and the rate with the whole index in
 memory varied by a quarter between runs. Recall was the same at every limit: 0.977 at 5M x 64 and 0.962 at 1M x 768
-(0.980 and 0.969 in the last row, on rebuilt tables). [Current figures](../docs/performance/queries.md) are in the docs.
+(0.980 and 0.969 in the last row, on rebuilt tables). [Current figures](measurements/queries.md) are in the docs.
 
 ## Steps
 

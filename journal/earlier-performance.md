@@ -11,29 +11,29 @@ These were the manual's figures until the planner, the cells and the dispatch we
 | [Live job against Lance](#against-lance) | 100x, p99 < 10 ms | 43 to 53x, at a p99 of 8.5 to 10.0 ms | Missed |
 | [10M x 768, S3 latency](#large-tables-with-s3-latency), 16 cores | 20,000 searches/s, p99 < 100 ms | A peak of 4,250 to 5,000/s without rebuilds, 0.94x the release | Missed |
 | [100M x 64, S3 latency](#large-tables-with-s3-latency), 16 cores | 30,000 searches/s, p99 < 100 ms | Release 0.1.0: 16,065/s at p99 112 ms. Not measured since | Open |
-| [1 billion x 64 on many machines](../docs/performance/cluster.md#many-machines) | 10,000 searches/s, p99 < 100 ms | 10,000/s at p99 362 ms for 150 s, through a lost node; recall 0.990 / 0.961. No rebuild meanwhile. [With rebuilds](../docs/performance/cluster.md#a-rebuild-under-load), 60M rows on 16 small nodes had a p99 of 569 ms at 70% of their peak, and published in overload with appends under 1 s | Missed |
-| [A sharded table](../docs/performance/cluster.md#a-sharded-live-table), 2.5M x 768 on 8 machines | 16,000 searches/s, p99 < 100 ms, 9 calls | 10,000/s at p99 93 ms, with 9.5 calls | Missed |
-| [A table's lifetime](../docs/performance/lifetime.md) | 1.3x the CPU of a fresh build; no store read | A median before a fold of 1.27 to 1.31 at 1.3M rows, and of 1.69 at 4M rows on a busy machine; 0.02 reads a search | Missed |
-| [A load that triples a table](../docs/performance/build.md#bulk-loads) | p99 < 100 ms; none refused | p99 39 to 97 ms; 0.6% refused with 64 appending clients, and otherwise none | Met, but for those clients |
-| [A first load of 100M x 64](../docs/performance/build.md#bulk-loads) | p99 < 100 ms; none refused | p99 729 ms; none refused | Missed |
-| [A node fails at 70% of peak](../docs/performance/faults.md) | No failure on other nodes; p99 < 100 ms in every 5 s | Sharded, at 9,000/s: no failure and no refusal; the worst 5 s have a p99 of 164 ms | Missed |
-| [Scan bandwidth](../docs/performance/scan.md) | 70% of the read bandwidth | 70 to 86% with the usual codes; 63 to 111% with a bit for each of 768 dimensions | Met with the usual codes |
-| [A fifth of the index in memory](../docs/performance/queries.md) | Half of the rate | 38 to 50% at 768-d, 23 to 30% at 64-d | Missed |
-| [Reads for a probed cluster](../docs/performance/queries.md#reads-with-a-cold-cache) | Cold at most 2, warm 0 | 1.7 and 0 | Met, but see [deleted neighborhoods](../docs/performance/queries.md) |
-| [Filtered search](../docs/performance/filters.md), 100% to 0.001% of the rows | Recall 0.95; at most 3x the CPU of no filter; 10x Lance | Recall 0.98 or more; up to 2.0x on 250,000 texts and 23x at 10M x 64; at least 29x Lance | CPU missed at 10M rows |
-| [A short attribute with each result](../docs/performance/filters.md#attributes-in-the-results), S3 latency | Within 20% of ids alone | Within 4% | Met |
+| [1 billion x 64 on many machines](measurements/cluster.md#many-machines) | 10,000 searches/s, p99 < 100 ms | 10,000/s at p99 362 ms for 150 s, through a lost node; recall 0.990 / 0.961. No rebuild meanwhile. [With rebuilds](measurements/cluster.md#a-rebuild-under-load), 60M rows on 16 small nodes had a p99 of 569 ms at 70% of their peak, and published in overload with appends under 1 s | Missed |
+| [A sharded table](measurements/cluster.md#a-sharded-live-table), 2.5M x 768 on 8 machines | 16,000 searches/s, p99 < 100 ms, 9 calls | 10,000/s at p99 93 ms, with 9.5 calls | Missed |
+| [A table's lifetime](measurements/lifetime.md) | 1.3x the CPU of a fresh build; no store read | A median before a fold of 1.27 to 1.31 at 1.3M rows, and of 1.69 at 4M rows on a busy machine; 0.02 reads a search | Missed |
+| [A load that triples a table](measurements/build.md#bulk-loads) | p99 < 100 ms; none refused | p99 39 to 97 ms; 0.6% refused with 64 appending clients, and otherwise none | Met, but for those clients |
+| [A first load of 100M x 64](measurements/build.md#bulk-loads) | p99 < 100 ms; none refused | p99 729 ms; none refused | Missed |
+| [A node fails at 70% of peak](measurements/faults.md) | No failure on other nodes; p99 < 100 ms in every 5 s | Sharded, at 9,000/s: no failure and no refusal; the worst 5 s have a p99 of 164 ms | Missed |
+| [Scan bandwidth](measurements/scan.md) | 70% of the read bandwidth | 70 to 86% with the usual codes; 63 to 111% with a bit for each of 768 dimensions | Met with the usual codes |
+| [A fifth of the index in memory](measurements/queries.md) | Half of the rate | 38 to 50% at 768-d, 23 to 30% at 64-d | Missed |
+| [Reads for a probed cluster](measurements/queries.md#reads-with-a-cold-cache) | Cold at most 2, warm 0 | 1.7 and 0 | Met, but see [deleted neighborhoods](measurements/queries.md) |
+| [Filtered search](measurements/filters.md), 100% to 0.001% of the rows | Recall 0.95; at most 3x the CPU of no filter; 10x Lance | Recall 0.98 or more; up to 2.0x on 250,000 texts and 23x at 10M x 64; at least 29x Lance | CPU missed at 10M rows |
+| [A short attribute with each result](measurements/filters.md#attributes-in-the-results), S3 latency | Within 20% of ids alone | Within 4% | Met |
 | Index size a row | RAM 120 B and store 900 B at 768-d; 24 B and 130 B at 64-d | 49 B and 844 B; 22 B and 129 B | Met |
 | Index lag, also during a rebuild | p99 < 5 s | 1.1 to 1.3 s on the large tables with S3 latency | Met |
-| [Rebuild speed](../docs/performance/build.md) | 2x the fastest peer; 22,000 rows/s a core at 768-d, 85,000 at 64-d | 4.1 to 7.4x in an [earlier peer comparison](peer-comparison.md#the-first-comparison), with 27,000 and 36,000 rows/s a core at 768-d and 204,000 at 64-d; down to 0.8x on an overloaded machine | Met in most runs |
-| [Rebuild on 8 processes](../docs/performance/build.md) | 75% of linear | 70 to 87% on one host, 49 to 65% on a faster one | Partly met |
-| [Rebuild memory](../docs/performance/build.md) | Under 512 MiB at 10M and 100M rows, at 70% of the speed | 415 and 480 MiB, at 68 to 100% and 59 to 65% | Memory met; speed missed at 100M |
-| [Commits](../docs/performance/catalog.md), S3 latency | p99 < 500 ms at 1/s, < 1.5 s at 100/s | 259 ms and 541 ms | Met |
-| [10 million files](../docs/performance/catalog.md) | Latency within 20% of 1,000 files | Searches +4%, commits +16%; first answer in 1.1 s | Met |
+| [Rebuild speed](measurements/build.md) | 2x the fastest peer; 22,000 rows/s a core at 768-d, 85,000 at 64-d | 4.1 to 7.4x in an [earlier peer comparison](peer-comparison.md#the-first-comparison), with 27,000 and 36,000 rows/s a core at 768-d and 204,000 at 64-d; down to 0.8x on an overloaded machine | Met in most runs |
+| [Rebuild on 8 processes](measurements/build.md) | 75% of linear | 70 to 87% on one host, 49 to 65% on a faster one | Partly met |
+| [Rebuild memory](measurements/build.md) | Under 512 MiB at 10M and 100M rows, at 70% of the speed | 415 and 480 MiB, at 68 to 100% and 59 to 65% | Memory met; speed missed at 100M |
+| [Commits](measurements/catalog.md), S3 latency | p99 < 500 ms at 1/s, < 1.5 s at 100/s | 259 ms and 541 ms | Met |
+| [10 million files](measurements/catalog.md) | Latency within 20% of 1,000 files | Searches +4%, commits +16%; first answer in 1.1 s | Met |
 
 Each section below names the commit that it measured. The rows that link to other pages have the commit that those pages name, or else one
 from `841cf56`, shortly before release 0.1.0, to `081f52b`. The index lag is from `841cf56`.
 
-Other pages: [routing among 2 million clusters](../docs/performance/routing.md), [a one-hour soak](../docs/performance/soak.md), [a table's lifetime](../docs/performance/lifetime.md), [faults and overload](../docs/performance/faults.md), [kinds of search](../docs/performance/queries.md), [filters and lookups](../docs/performance/filters.md), [ingest](../docs/performance/ingest.md), [sizing](../docs/sizing.md).
+Other pages: [routing among 2 million clusters](measurements/routing.md), [a one-hour soak](measurements/soak.md), [a table's lifetime](measurements/lifetime.md), [faults and overload](measurements/faults.md), [kinds of search](measurements/queries.md), [filters and lookups](measurements/filters.md), [ingest](measurements/ingest.md), [sizing](../docs/sizing.md).
 
 ## The main job
 
@@ -80,7 +80,7 @@ taskset -c 2 vlake-bench static --data DIRECTORY --store STORE --seconds 4 --no-
 | | `f6c49f8` | 2,572 | 2,551 | 2,743 | 0.974 | 49 | 844 |
 
 At 768 dimensions, stored-like searches are slower than in the release. They scan more rows, because a search now sets the threshold for its cells
-in advance, so that a [sharded search](../docs/performance/cluster.md#a-sharded-live-table) needs only two rounds. A repetition with commit `e845a6e`, built without LTO,
+in advance, so that a [sharded search](measurements/cluster.md#a-sharded-live-table) needs only two rounds. A repetition with commit `e845a6e`, built without LTO,
 on a machine whose speed varied by a third, gave median ratios of 0.87 at 64 dimensions and 0.94 at 768.
 
 On real embeddings, the release and commit `bcb65bf`, built without LTO, ran at the same time on one core of a busy machine, three times. The ratio
@@ -148,4 +148,4 @@ depends on the host's memory bandwidth: on another host, the release answered 8,
 rebuild, and refused 0.8%. Recall was 0.987, and 0.963 for cross-modal queries.
 
 Deleting the results of popular queries makes them [up to 12 times as costly](flat-queries.md).
-[Bulk loads](../docs/performance/build.md#bulk-loads) has the latency of searches while a table is loaded.
+[Bulk loads](measurements/build.md#bulk-loads) has the latency of searches while a table is loaded.

@@ -67,7 +67,7 @@ binary also had other changes.
 
 ## On real machines
 
-[60M rows on 16 nodes](../docs/performance/cluster.md#a-rebuild-under-load): under 0.2% of the calls were hedged at three times the peak, no
+[60M rows on 16 nodes](measurements/cluster.md#a-rebuild-under-load): under 0.2% of the calls were hedged at three times the peak, no
 forwarded commit timed out, and no put was repeated. The slowest append took 0.93 s, against 6.2 s on 30M rows before. The store was one
 MinIO machine instead of ten, and the old binary did not run there, so the run does not say what each change gains.
 

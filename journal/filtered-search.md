@@ -71,7 +71,7 @@ altogether lowered `text768` with 10% to 0.960.
 
 ## Results
 
-CPU time is relative to an unfiltered search in the same process, without HTTP, on shared machines. [The benchmark over HTTP](../docs/performance/filters.md) has lower ratios.
+CPU time is relative to an unfiltered search in the same process, without HTTP, on shared machines. [The benchmark over HTTP](measurements/filters.md) has lower ratios.
 
 Each cell has the recall and that ratio. The load changed during the runs: the same class has differed by a factor of three between two of them.
 

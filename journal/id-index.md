@@ -30,5 +30,5 @@ is merged when the later ones have twice its entries. A lookup then reads at mos
 
 ## Results
 
-[Filters and lookups](../docs/performance/filters.md#lookups) has the times. With S3 latency a lookup waits for the slowest leaf of all runs, and then for the
+[Filters and lookups](measurements/filters.md#lookups) has the times. With S3 latency a lookup waits for the slowest leaf of all runs, and then for the
 vector. A Bloom filter for each run would save the leaves of the runs that lack the id, for about 10 bits of memory a row on every node. It was not tried.

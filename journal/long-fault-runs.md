@@ -1,7 +1,7 @@
 # Long runs of the simulator and the history check before release 0.3
 
 These runs are too long for CI. Each ran once, on an idle machine of 8 AMD EPYC cores with the store in tmpfs. None gave a wrong answer or lost
-an acknowledged row. The [soak](../docs/performance/soak.md) has its own page.
+an acknowledged row. The [soak](measurements/soak.md) has its own page.
 
 | Simulator | Commit | Checked searches | Failed seeds |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Choosing between replicas, and the tail of a search that fans out
 
-**Problem.** With fan-out, [the fault timeline](../docs/performance/faults.md) had a worst 5 s of 281 to 1,556 ms, where an earlier commit
+**Problem.** With fan-out, [the fault timeline](measurements/faults.md) had a worst 5 s of 281 to 1,556 ms, where an earlier commit
 had 178 ms. The suspects were the window of rounds, the pacing of point reads and the longer calibration.
 
 All figures are from 4M x 64 on 6 one-core nodes with S3 latency, on a machine whose other cores were busy.

@@ -41,7 +41,7 @@ Each gain by itself, at 2 million clusters and the same opened clusters, about 1
 | The final routing code, an hour later | 2.2 / 3.5 | 0.994 / 0.962 | 109,000 / 151,000 | 7,400 / 12,500 |
 
 The machine's speed varied by up to a factor of 2, and the last line is from a fast period. A later stop rule opens 1.37 times the clusters
-for novel queries; [the performance page](../docs/performance/routing.md) has its figures. Groups alone were
+for novel queries; [the performance page](measurements/routing.md) has its figures. Groups alone were
 measured only at 64 dimensions, which has no codes: with 250,000 clusters they cut the scored centroids from 36,000 / 141,000 to 27,000 /
 71,000 at equal recall. The time did not fall in that run, and the prefetch that it lacked was added afterwards.
 

@@ -2,7 +2,7 @@
 
 **Problem.** On real machines, 2,000 appends in flight made a commit take 7 s, and with 64 in flight one append stalled for 20 s.
 
-**Cause.** Nothing limited the appends that a node staged, but its memory. On [two MinIO servers with slow links](../docs/performance/cluster.md#a-saturated-store),
+**Cause.** Nothing limited the appends that a node staged, but its memory. On [two MinIO servers with slow links](measurements/cluster.md#a-saturated-store),
 64 appends of 13 MB took 10.7 s at the median and up to 20.3 s, by queueing alone. That may be the stall. The metrics of the real run were
 not kept, so it is not proved, and no timeout or lock of the S3 client was needed to reproduce it.
 

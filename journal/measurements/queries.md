@@ -1,12 +1,12 @@
 # Kinds of search
 
-The search figures are those of the commit at which they were measured, `081f52b` or an earlier one. On 3M x 64, today's search takes
-[2.3 to 5.1 times the CPU time](../performance.md#targets) of `081f52b`.
+These measurements are of commit `081f52b` or an earlier one, unless a section names its commit. The search and the build have changed since.
+[Performance](../../docs/performance.md) has the current figures.
 
 Searches a second in process, on 4 cores of a 32-core AMD EPYC virtual machine, with closed-loop clients, uniformly drawn
 stored-like queries and a store on tmpfs. Each figure is the median of three runs. Recall is against `exact` on 200 queries, at the
-search's `k`. The journal has the reasons for [the query path](../../journal/query-path.md) and for
-[reads from the disk cache](../../journal/disk-cache-reads.md).
+search's `k`. The journal has the reasons for [the query path](../query-path.md) and for
+[reads from the disk cache](../disk-cache-reads.md).
 
 ## With the whole index in memory
 

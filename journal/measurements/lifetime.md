@@ -1,9 +1,9 @@
 # A table's lifetime
 
-The search figures are those of the commit at which they were measured, `081f52b` or an earlier one. On 3M x 64, today's search takes
-[2.3 to 5.1 times the CPU time](../performance.md#targets) of `081f52b`.
+These measurements are of commit `081f52b` or an earlier one, unless a section names its commit. The search and the build have changed since.
+[Performance](../../docs/performance.md) has the current figures.
 
-`vlake-bench lifetime` runs a scale model of the [production table](../sizing.md#4-billion-x-768) through 150 compressed days. Each day
+`vlake-bench lifetime` runs a scale model of the [production table](../../docs/sizing.md#4-billion-x-768) through 150 compressed days. Each day
 adds 0.75% of the initial rows in 30 commits, with upserts and deletes, under open-loop searches. The day lasts until its merges, folds
 and rebuild have ended. The CPU time of a search is then measured on the idle table, and compared with that of a fresh build, which is
 interpolated between builds on the first and the last day.
@@ -54,7 +54,7 @@ of their delta rows, so it then scans a quarter more rows. The clusters also gro
 | Highest use of a disk cache, MB, of 650 | 567 | 546 |
 | Bytes written for 4.5 GB of new vectors, GB | 33 | 32 |
 
-**The searches are not free of store reads.** In a traced run of 26 days, 97% of the reads [rescored](../recall.md) results that the codes could not order, which a fresh
+**The searches are not free of store reads.** In a traced run of 26 days, 97% of the reads [rescored](../../docs/recall.md) results that the codes could not order, which a fresh
 build does too. The index memory can exceed its share for a moment, because the share is divided again only after a delta has been loaded.
 
 ## At the full size

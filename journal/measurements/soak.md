@@ -1,9 +1,9 @@
 # Soak
 
-The search figures are those of the commit at which they were measured, `081f52b` or an earlier one. On 3M x 64, today's search takes
-[2.3 to 5.1 times the CPU time](../performance.md#targets) of `081f52b`.
+These measurements are of commit `081f52b` or an earlier one, unless a section names its commit. The search and the build have changed since.
+[Performance](../../docs/performance.md) has the current figures.
 
-One hour of [the main job](../performance.md): 10M x 64, an append of 1,000 rows and a delete of 10 each second, rebuilds
+One hour of [the main job](../../docs/performance.md): 10M x 64, an append of 1,000 rows and a delete of 10 each second, rebuilds
 back to back, GC with a retention of 60 s, and 1,000 checked searches a second.
 
 ```sh

@@ -1,9 +1,9 @@
 # Faults, overload and skew
 
-The search figures are those of the commit at which they were measured, `081f52b` or an earlier one. On 3M x 64, today's search takes
-[2.3 to 5.1 times the CPU time](../performance.md#targets) of `081f52b`.
+These measurements are of commit `081f52b` or an earlier one, unless a section names its commit. The search and the build have changed since.
+[Performance](../../docs/performance.md) has the current figures.
 
-4M x 64 live on 6 query processes of one core each, with S3 latency; [Performance](../performance.md) defines those terms. The
+4M x 64 live on 6 query processes of one core each, with S3 latency; [Performance](../../docs/performance.md) defines those terms. The
 machine is a virtual one with 32 AMD EPYC cores, which ran two such clusters at once, on separate cores, and nothing else. Its host had other
 tenants: the peak of one set-up varied by up to 45% between runs. The figures are those of commit 841cf56, unless a section names another.
 
@@ -52,9 +52,9 @@ Three runs each. For an event, a cell gives the worst p99 of one second, in ms.
 **No search failed on another node, but every run misses the latency target, and every run refused some searches.** Only those that had been
 sent to the paused node (11 to 61) timed out. No answer had a deleted or repeated row, or an old snapshot, and the final checks found no problem.
 
-The slow seconds are [those in which nodes have no idle CPU](../../journal/replica-choice.md). Five nodes at 70% of the peak of six run at 84% of their own,
+The slow seconds are [those in which nodes have no idle CPU](../replica-choice.md). Five nodes at 70% of the peak of six run at 84% of their own,
 and a load, a calibration or a slower host takes the rest. The peak is measured first, in trials of 3 s, and searches
-[get costlier](../../journal/flat-queries.md) as the load deletes their results. The second fan-out run found a peak of 4,000, and was saturated for most of its time.
+[get costlier](../flat-queries.md) as the load deletes their results. The second fan-out run found a peak of 4,000, and was saturated for most of its time.
 
 ## Faults of a sharded table on real machines
 
@@ -96,12 +96,12 @@ vlake-bench live --store DIR --rows 4000000 --query-node 0-1 --index-node 2-5 --
 
 The command also repeats the appends on a new table, as `appends_to_new_table`.
 A table that grows severalfold within a minute has no steady capacity for appends: they get 429 whenever it has
-[outgrown its model](../format/build.md#pending-writes), until the next rebuild is published. [Defer](../api.md#bulk-loads) such a load.
+[outgrown its model](../../docs/format/build.md#pending-writes), until the next rebuild is published. [Defer](../../docs/api.md#bulk-loads) such a load.
 
 ## A rebuild under saturation
 
 25M x 64 on one query process of one core, which has as many index bytes for each core as 100M rows on 4 cores. This is the
-process's first swap, in which [page faults](../../journal/busy-rebuild.md) are most of the load's CPU time. One run each, on a busy machine, and
+process's first swap, in which [page faults](../busy-rebuild.md) are most of the load's CPU time. One run each, on a busy machine, and
 before the disk cache's writes and the planning of a calibration moved to background threads.
 
 ```sh
@@ -128,5 +128,5 @@ Fan-out as under overload, at 70% of the peak for 30 s. Two runs:
 | 2,000 | 1,400 | 0 | 247; 319 | 0.994; 0.975 | 3.8% |
 
 One search probes over 100 clusters in many shards, so no node becomes a hot spot. But each delete of the topic's results makes its searches
-costlier, and they are rescored from the data files. The [journal](../../journal/query-path.md#shard-maps)
+costlier, and they are rescored from the data files. The [journal](../query-path.md#shard-maps)
 compares the two shard maps.

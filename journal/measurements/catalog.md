@@ -1,7 +1,7 @@
 # Catalog performance
 
-The search figures are those of the commit at which they were measured, `081f52b` or an earlier one. On 3M x 64, today's search takes
-[2.3 to 5.1 times the CPU time](../performance.md#targets) of `081f52b`.
+These measurements are of commit `081f52b` or an earlier one, unless a section names its commit. The search and the build have changed since.
+[Performance](../../docs/performance.md) has the current figures.
 
 All figures come from one 32-core AMD EPYC machine that ran other builds and tests at the same time.
 Each is a single run. "S3 latency" is injected on every store call:
@@ -47,7 +47,7 @@ about 16 GiB a table of this size costs store reads for the paths of results. Th
 
 ## Many nodes
 
-See [64 and 200 processes](cluster.md#64-and-200-processes), and [Sizing](../sizing.md) for the price of the requests.
+See [64 and 200 processes](cluster.md#64-and-200-processes), and [Sizing](../../docs/sizing.md) for the price of the requests.
 
 ## CPU time
 

@@ -1,7 +1,7 @@
 # Ingest, data file reads and the Python client
 
-The search figures are those of the commit at which they were measured, `081f52b` or an earlier one. On 3M x 64, today's search takes
-[2.3 to 5.1 times the CPU time](../performance.md#targets) of `081f52b`.
+These measurements are of commit `081f52b` or an earlier one, unless a section names its commit. The search and the build have changed since.
+[Performance](../../docs/performance.md) has the current figures.
 
 ## Decoding and the exact scan
 

@@ -1,7 +1,7 @@
 # Routing in a very large table
 
-The search figures are those of the commit at which they were measured, `081f52b` or an earlier one. On 3M x 64, today's search takes
-[2.3 to 5.1 times the CPU time](../performance.md#targets) of `081f52b`.
+These measurements are of commit `081f52b` or an earlier one, unless a section names its commit. The search and the build have changed since.
+[Performance](../../docs/performance.md) has the current figures.
 
 *Routing* finds the clusters that a search opens, and *assignment* finds the cluster of a new row. A table of 4 billion rows has 2 million
 clusters. This benchmark trains a model of that size on 8M x 768 generated rows, 4 in each cluster, and searches it in one process.
@@ -26,7 +26,7 @@ its range is that of three passes. The machine was 1.6 to 1.9 times faster in on
 | Cross-modal | Slow | 2,974 | 0.970 | 8.2 to 8.9 | 2 |
 
 With clusters of 4 rows, the stop rule takes every query for one that is unlike the stored rows. The option `--vary` above turns that off for
-the first two lines. **Cross-modal routing misses its target,** because it reads 25 MB of memory. [The journal](../../journal/routing.md) has the
+the first two lines. **Cross-modal routing misses its target,** because it reads 25 MB of memory. [The journal](../routing.md) has the
 options that were tried, and results on real embeddings.
 
 ## The model
