@@ -168,7 +168,7 @@ async fn burst_in_an_outer_stratum_returns_it_to_the_conservative_path_within_50
     let stratum_count = count_strata().await;
     // More noise moves most of these into the second stratum.
     let unusual =
-        generator.generate_rows(stream, 5000..5400) + generate_noise(1, (400, DIMENSION)) * 0.1;
+        generator.generate_rows(stream, 5000..5400) + generate_noise(1, (400, DIMENSION)) * 0.15;
     table.send_load(&generator.generate_rows(stream, 3000..4000), INTERVAL).await;
     table
         .send_load(&unusual.select(Axis(0), &Vec::from_iter((0..1000).map(|it| it % 8))), INTERVAL)
