@@ -150,6 +150,8 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Routing in a very large table](measurements/routing.md)
 - [The scan](measurements/scan.md)
 - [Soak](measurements/soak.md)
+- [The cost of recall](measurements/recall.md)
+- [The sizing model, and its checks](measurements/sizing.md)
 
 ## Bugs
 

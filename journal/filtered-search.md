@@ -121,3 +121,12 @@ What could be tried next:
 - For distant matches, cell centroids of the matching rows alone, in that cache.
 - Fitting the constants of `FilterRule`. Stored-like queries get 0.99 where 0.965 would do.
 - Live writes. Over HTTP the CPU time of a selective filter about doubles once deltas exist. Evaluating the overlays' groups explains only a part of that.
+
+## When a search lists its clusters
+
+If few of the seed round's clusters have a match, a further round *lists* the clusters of all shards that have one. The search then routes among those
+alone, and scans all matches if there are at most 600. So a small tenant costs one dictionary lookup for each 65,536 rows, and three to five rounds instead of two.
+On a table of 10 million rows the listing begins below half of the clusters, and on one of 4 billion below 0.4% of them. Above that share it is cheaper
+to open more clusters in the order of the centroid tree. Either way the stop rule counts only the clusters and cells that have matches.
+
+The column of ids takes no memory until a filter reads it. It then comes through the section cache, from the disk cache or the store.

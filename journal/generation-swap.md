@@ -47,3 +47,32 @@ The load was too low for the old code to refuse, and seconds far from any swap h
 ## Limits
 
 A yielded shard declines hedges too. So a primary that pauses during a swap delays its searches until it counts as unreachable or the fallback of 1 s begins.
+
+## The memory of a node during a swap
+
+A node loads the next generation, or the result of a fold, beside the current runs, and never evicts those from its disk cache
+for it. Loading and calibration use idle cores, and 4 to 10% of the CPU
+when there are none. A [rebuild under saturation](measurements/faults.md#a-rebuild-under-saturation) takes about twice as long as without load.
+
+**A swap needs disk space for two generations, but not memory for two.** The next generation gets only the memory that the current one leaves,
+apart from its model, directories, heads and overlays, and is calibrated from the disk cache. Then, just before the commit, the nodes divide their memory.
+Each shard of each generation has one *primary* among its owners, and each node is the primary of an equal part of its shards.
+
+| Reachable owners of a shard | From just before the commit until the node has loaded the new generation, a few seconds after it |
+| --- | --- |
+| Two or more | A node keeps the shards of both generations of which it is the primary. It declines those of its other shards that no longer fit, and searches go to their primaries, also in another zone. No search scans from a disk, and all nodes keep an equal load |
+| One: a single node, a single zone, or after a failure | The node holds the same share of both generations, 65% with memory for 1.3. Searches read the other shards' selected cells from the disk cache, or whole sections from the store if the node has none |
+
+If a primary fails, the other owner serves its shards from the disk cache. If no commit follows within 5 minutes, the current generation gets its memory back.
+`vlake_query_yielded_shards_total` counts the shards that a node has left to their primaries.
+
+For a node that holds the whole index, the cost of a swap depends on its memory:
+
+| The memory for the index holds | Searches call peers |
+| --- | --- |
+| Two whole generations | Never |
+| One, and the owned shards of the next | From the swap until the other shards are loaded. Their memory is handed over 0.25 s after the swap |
+| Less | Also while the next generation is loaded and calibrated, for the shards that had to make room |
+
+Calling peers about halves a node's capacity. On a large query node, the memory for the index is about 0.7 times
+`--memory-limit`, less 3.5 GiB.

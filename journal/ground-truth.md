@@ -97,3 +97,44 @@ it biases the reported recall upward.
 
 The indexer waited at most 17 minutes for a load, and then published the generation cold and uncalibrated. Without that timeout the
 simulator found a livelock at once: a node loaded one delta again and again, and each read counted as progress. The timeout had hidden it.
+
+## The rules of the calibration and the monitor
+
+While the table changes, one query node scans the new files for the same queries every 5 minutes, and replaces the
+object. Deleted rows are dropped from the lists. A query with fewer than ten rows left gets the monitor's reference search.
+
+Before a generation is published, a query node finds the smallest effort, from 1 to 16, at which each class has a recall of
+0.965. Stored rows often pass with less than 1, but other queries do not. With fewer than 64 live queries it never lowers the previous generation's effort.
+It measures again after each update of the ground truth, and then only raises the effort.
+
+| Outcome | Effect |
+| --- | --- |
+| No effort reaches the target, below the highest precision | The build is repeated at the next precision, and the current generation keeps serving. If the published generation is the one that misses, a rebuild begins |
+| No effort reaches the target at the highest precision | The generation is published with `meets_target` false, and with the effort from which recall stops rising. `vlake_indexer_recall_misses_total` counts both kinds of miss |
+| No query node answers | The generation is published with the current effort and a null `recall`. A query node checks for that every 10 s, and after a failure every 5 minutes |
+
+Searches use an effort of 256 while `meets_target` is false, and of at least 2 while the class `stored` is not measured.
+
+Automatic rebuilds keep the precision. `vlake rebuild` starts from the default again.
+
+A calibration has no timeout: load makes it slower, and does not change its result. If its searches read the store, it adds no
+stored or live query after 1,024 reads, but uses at least 16 stored rows. On a table with classes, it stops after 96 stored and 96 live queries once each kind has taken an estimated 0.5 s of CPU time.
+
+Each node samples live searches, including those by id and any vector of a batch. It finds their true neighbors and repeats them, unless they take the calibrated path, which has its own audits.
+It uses brute force when a pass over the table
+reads at most 20 MiB for each query of a batch of up to 64. On a larger table a *reference search* stands in for brute force:
+
+- It has 16 times the effort.
+- Its scan bound is seven times as wide, so the scan codes prune almost nothing.
+- It orders its best 20 rows by their exact distances from the data files. It doubles that number, up to 640, while the exact order
+  shows that the index's codes cannot order these rows.
+
+On an index of more than about a million rows, the first two would make one search take seconds. It has the effort and the bound of a
+[wide reference](../docs/search-paths.md#how-a-table-learns) there. The reference can miss rows in clusters that it does not open. The ground truth has no such limit.
+
+If a class is below 0.96 over a window of 256 samples (0.956 for `live_distant`), or below about 0.935 after 64 of them,
+the node calibrates again with these queries and commits the higher effort.
+
+The monitor uses at most 1% of the node's cores, and 8% until a table has a full window or classes. The CPU time of peers counts too, and a
+store read of up to 1 MiB counts as 5 ms. So it makes at most 2 reads a second for each core, and none for a table without searches.
+The periodic calibrations have a budget of the same size.

@@ -232,3 +232,62 @@ flight, as the rules for reads and for peers already do.
 
 **Writes beside a failing committer now take up to 2 s**, where they took 1.2 s: a sender waits a second longer for a committer that has just
 stored an entry. The slowest calls of seeds 3003 and 3023 were such writes; those of the other local runs were not examined.
+
+## The workload, faults and rules of a run
+
+The history check's proxy also measures MinIO's own stalls: small writes that take over 0.45 s. They excuse no call, but the report of a failed call names the longest one that it met.
+
+Three tables (`cosine` with int64 ids, `l2` with string ids, and a `dot` table that is dropped and recreated) have a
+retention of 2 s. Clients append JSON, Arrow and Parquet, upsert and delete contended ids, register files and compact them, send invalid rows and
+reused keys, repeat a drop with its key on the next table, list snapshots and the files of new and old ones, sample rows, and request rebuilds, GC rounds and `verify`. One client defers its writes, deletes some of their rows while they are pending, and flushes. They search with `k` from 1 to 1,000, `exact`, `rescore`, `columns` and batches, on the newest snapshot
+and on retained, expired and future ones. A client that waits for 300 ms moves on to another node, and the late response
+is checked too. It then repeats a write that has an idempotency key, and leaves the outcome of any other write unknown.
+
+One client filters on an attribute or on the id, gets rows by id, and searches by id. The same rules apply to its answers, among the rows that match.
+
+The first table also gets skewed traffic: Zipf's law over 20,000 queries with fresh noise, a fifth of them cross-modal.
+One client deletes the results of such queries, so the most popular ones lose their neighbors again and again. It
+searches while each delete is in flight, and repeats those searches on the snapshots that they read.
+
+A round subjects a node to each of these faults, often with other faults on other nodes:
+
+- SIGKILL, and a restart with an intact, empty, old or corrupt disk cache; SIGTERM; SIGSTOP
+- no incoming peer calls, no outgoing ones, or neither; no store; no store and no peers; 30% of store requests failing
+- a clock that is a day ahead or behind
+
+It also pauses all nodes but one for longer than the retention, kills all nodes at once, and slows one node's disk. After the faults, a rebuild
+has to publish while the writes continue. The clients then stop, and the check searches for every row.
+
+With `--store-proxy`, each node reaches the S3 server through its own proxy, and a round ends with these faults, for 4 s each.
+The first four hit all nodes at once, which must still answer every call in time.
+
+| Fault | Effect |
+| --- | --- |
+| `lost-responses` | 3% of the requests take effect, and their response is lost or breaks off. |
+| `cut-requests` | The server gets half of 3% of the requests, and the connection stays silent or closes. |
+| `late-requests` | 3% of the requests arrive up to 5 s late, also after their sender has given up. |
+| `throttling` | 20% of the requests get 503 `SlowDown`. |
+| `partition` | One node is cut off halfway through its next conditional write. |
+
+`vlake-history proxy` runs one such proxy by itself, for benchmarks.
+
+| Name in the report | Rule |
+| --- | --- |
+| `NoLostRow` | An exact search equals brute force on the rows that are live in its snapshot. Any search has `k` results if there are `k` live rows. A deferred row is live from the next flush on, at the latest. Under `cosine` and `l2`, a search for a live row's vector returns that row, at the latest when it is repeated on that snapshot with `k` = 1,000. A listed snapshot has the writes that were acknowledged in it. |
+| `SnapshotIsolation` | No result is a duplicate, deleted, replaced, from a later snapshot or from a dropped table. A pinned search or file listing reads its snapshot. A file listing's `deleted_rows` are the hidden rows. |
+| `AtomicWrite` | For a write with an unknown outcome, one commit snapshot (or none) explains every answer. A write that got only 4xx, such as 429, is in no snapshot. |
+| `Idempotency` | All repeats of a write get the same answer, and it adds its files once. |
+| `Freshness` | A search, status, listing, sample or write sees every snapshot that any node returned before it was sent. |
+| `Generation` | The generation is a function of the snapshot, and does not decrease. |
+| `RepeatableSearch` | The same search on the same snapshot returns the same results on every node, alone or in a batch. Only an answer with `searched_snapshot` is exempt, and only a single approximate search of the newest snapshot may have that. |
+| `ResultValues` | Results are sorted, and have the right file, row and columns. A distance is right within 0.00001, and an estimate within 0.01; under `l2` and `dot`, times the summed squared norms of the query and of a mean row. A sampled row has the bytes that were written. |
+| `Recall` | Mean recall@10 is at least 0.95 for each table and query class with 100 queries or more. The skewed traffic is two classes of its own. |
+| `Retention` | No snapshot expires within the retention period, a GC round 3 s after it does expire it, and none is answered after its expiry was reported. `verify` finds nothing during the faults. |
+| `ImmutableFiles` | Data files keep their bytes. Registered files outlive their table. |
+| `NeverBlocked` | A node that runs and reaches the store fails no call except with 429. Each fault is held until every such node has completed a write and a search. Some append of the bursts succeeds. With `--latency-limit-seconds`, only the appends of a burst get 429, and no call is slower, except `exact`, `flush`, `gc` and `verify`. |
+| `Progress` | Every accepted rebuild request leads to a generation, all files get covered, tombstones retire, old snapshots expire, a dropped table's data files and index are deleted, and `verify` finds nothing. |
+| `Protocol` | Every response has a documented shape, status and code. An invalid append gets 400, and a reused key 409. |
+| `RowChanges` | On a table of its own, every scan has exactly the rows and values that the acknowledged updates, deletes by filter and upserts imply. |
+| `ProcessHealth` | No node exits by itself, or exceeds `--memory-limit`. |
+
+For each rule, a unit test changes a correct history so that it violates the rule, and expects the report.

@@ -46,3 +46,63 @@ many refine sections, because its batches share no threshold. But on the finishe
 1.2 ms with enough memory. The table had a first generation of 8 clusters, trained on its first file, so each search read the whole index and
 starved the rebuild that would have ended that. Writes now wait for the rebuild of a model that the table has outgrown. The same load then
 answers all 1,974 searches within 0.6 s and peaks at 224 MiB, so the cold path was left as it is.
+
+## The complete order of residency, and the loads
+
+Between two owners, a coordinator shifts its scans until their calls are equally fast, so a node with more shards gets no more work.
+
+If the whole index of all tables fits in a node's memory, the node holds all of it and calls no peer. Otherwise its memory goes
+to these, in order:
+
+| Content | Otherwise it comes from |
+| --- | --- |
+| Models and run directories, of the most recently searched table first | The store, when the table is searched |
+| The scan codes and attribute columns of the owned shards' delta rows | Every delta in the store, through the section cache |
+| Without a disk cache, the entries of those rows | The store, with one read for each refined row |
+| With a disk cache, the heads of the owned shards' scan sections, 4% of them | Whole sections, through the section cache |
+| Scan sections of owned shards | The disk cache, only the selected cells; without one, whole sections from the store |
+| The attribute columns of owned shards, which filters read | The section cache, the disk cache or the store, one column of 65,536 rows at a time |
+| The entries of delta rows, and refine sections, of owned shards | The disk cache, one row at a time; without one, whole sections from the store |
+| All other shards | Their owners |
+| Runs of snapshots that were searched in the last 3 s | The section cache, the disk cache or the store |
+| Earlier snapshots with many tombstones that exceed the catalog's cache, in the memory that the section cache does not need | A replay of the log |
+
+A delta row takes about as much memory as a row of a base run. Its entry, which a search needs only to refine the row, goes to a log of
+the node's own, so neither a new delta nor a merge makes the node read earlier rows again.
+
+Tables that were searched in the last minute come first: they get all that keeps their searches off the store before any other table
+gets anything, and the others give up their uncovered files for them. So a node can have any number of tables. The first searches of
+an evicted table read the store, and the node loads it again within 3 s.
+
+Searches that need the same object share one load, which goes on if the search that started it is cancelled. They never wait for
+a load of background work.
+
+A node loads the shards that it will own once every member has finished warming or draining, so its share is the same
+whether the others start before it or with it. It keeps up to 12 reads of 8 MiB in flight, at most two for each core while it serves
+searches, and halves that number whenever a small request to the store is 40 ms late.
+Shards that it does not own come last, and wait while the store is congested. `/readyz` waits up to 30 s for them. The disk cache drops a run when no retained view uses it.
+
+**A node that joins with an empty disk cache takes its share once it has the scan sections and the deltas.** The scan sections are about 6% of the index at 768 dimensions, and 18% at 64.
+Until it has loaded a shard's refine sections too, it fetches the rows that a search refines from the disk cache of the shard's earlier owners, which costs further calls
+(`vlake_query_remote_refine_calls_total`). If none of them answers, it reads whole sections from the store. A node loads everything before it serves if its memory holds
+the refine sections, or if no owner has them on its disk. The disk cache has two files for each 8 MiB of a base run.
+
+**Give a node `--cache-dir` if its share of the index does not fit in memory.** Without it, each refined row costs a read
+of its cluster.
+
+| Use | Share of the query engine's memory |
+| --- | --- |
+| The index as above; the section cache gets what is left, and at least 2/32 or 256 MiB | 24.5/32, and what the limits below leave |
+| Uncovered files with their vectors; further ones with their codes only, and those that writers have just sent. The rest are streamed | 1.5/32; 2/32 |
+| Buffers of cold reads | 2/32, at most 1 GiB and at least 4 MiB |
+| Buffers of background loads | 1/32, at most 256 MiB |
+| Buffers of new deltas and of models | 0.5/32, at most 128 MiB |
+| Recent deltas and their directories | 0.5/32, at most 64 MiB |
+
+In a cluster of up to 8 query nodes, each holds all uncovered files while they are few. Otherwise each file has two
+owners, like a shard.
+
+Before a commit, a writer sends its file to the nodes that will scan it, and an indexer has them load its delta, base
+run or generation. So no search waits for a store read after a commit. These are hints: after a lost one, the node loads the object
+when it sees the commit. A fold or a rebuild waits for a node for as long as its loads progress, and gives up on it when it is
+unreachable or has completed no read for one to two minutes. A replaced generation is freed 3 to 6 s after its last search.

@@ -49,3 +49,11 @@ A prototype's, with variants that alternated every 3 s in one run, on six one-co
 check compare kept answers with their models like any other. They exempt them only from the comparison with a repeat, and report a `searched_snapshot` on a pinned, exact or batched search.
 
 **Wrong guess:** that a node without polling and without peers keeps its cached head. Its background tasks refresh it, so the scripted races pause the node during the commits.
+
+## The commits that restart a search
+
+| The later commits | The search |
+| --- | --- |
+| Appends and merges | Scans the new files. The answer equals that of a new search. |
+| Deletes, upserts, removed files, deltas and folds | Scans the new files, and checks that no result is hidden. The response has `stats.searched_snapshot`. |
+| One of those hides a result; a new generation, calibration or attribute; a tombstone that was added and retired; new rows that the index already covers; a pending write that becomes visible | Starts again on the new head. |

@@ -130,3 +130,18 @@ wins. Probes through a peer rotate over the probing nodes for the same reason.
 
 "Unexpected end of file" on an idle connection was the load generator's: it reused connections that a stopping node had
 closed. It now checks first. A request in flight to a node that is killed still gets that error, and is sent again.
+
+## Threads and shared reads
+
+Concurrent searches share those reads, and rescored vectors stay in the section cache.
+Searches take turns for the read buffers, so one with many reads does not delay one with few.
+`exact` streams all data files at background priority. Background work holds at most half of the
+read buffers, so no other search waits for it.
+
+A node's concurrent `exact` searches of a table share one pass over its files, whatever their snapshots. So do the searches
+that stream uncovered files. Both passes [yield to other requests](../docs/storage.md#congestion) when the store is congested.
+
+A short scan runs on the I/O thread that received the request, also if it reads files of the disk cache that are in the
+page cache. Long scans, and those that wait for the disk, run on the compute pool. There the reads of a batch overlap.
+A [costly search](../docs/overload.md#how-a-node-decides) runs in slices, between which the I/O threads serve the others.
+On Linux, an I/O thread that finds itself on the core of another moves to a free one.

@@ -49,3 +49,13 @@ The search says little about large tables: the largest had 625,000 rows, and a s
 `vlake-bench live --data DIRECTORY --rate 1000 --seconds 45`, with 2 query cores and 2 index cores, had 0.977 and 0.997. The machine's load
 average was near 100, and the text run had 342 of 45,129 searches refused. These runs preceded the last change to
 [the choice of the effort](ground-truth.md#choosing-the-effort).
+
+## The property test in CI
+
+The recall tests include a property test. It composes a distribution from a seed: metric, dimension, group size and spread, skew,
+spectrum, rare dimensions, rounding, one large component, norms, offset and scale. It then checks eight classes of queries against
+float64 brute force: like the rows, foreign, on rare dimensions, among new rows in deltas, with the nearest rows deleted, in a
+loop that deletes its results, and two of these after a rebuild. CI runs six seeds, and nine fixed distributions with two seeds each.
+
+With `VLAKE_RECALL_LEARNED=1`, each table of the recall tests first learns ordinary traffic for the [calibrated path](../docs/search-paths.md). Each set of queries must then keep the
+promise on the default path too, within two standard errors, at once or after a burst of 500 such searches.

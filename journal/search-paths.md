@@ -193,3 +193,23 @@ With `VLAKE_RECALL_LEARNED=1`, the recall tests run on tables that have learned 
 4. The planner still has its 200 constants. I kept the three checks that no test needs: they now cost only the conservative searches, and nothing has measured what they protect on a large table.
 5. Under `dot`, a tenfold table scanned 4.3 to 4.6 times the rows, and opened 1.3 to 2.2 times the clusters. The target is 1.6 and 3.2 times the CPU time. A list of rows would be cheaper than 256 clusters.
 6. Not measured after these changes: the live job's peak on 30M x 64 and 3M x 768, a peak held for 60 s, and learning on a sharded table of real size.
+
+## The steps of a conservative search
+
+1. *Route.* Descend the centroid tree through the best branches and their best groups of clusters. In a large
+   model, [each level](routing.md) scans short codes of the centroids and rescores the best. A cosine
+   query that is far from all of them is [lengthened](query-stretch.md), which sharpens the codes.
+2. *Open* the best clusters, first those of one shard and then [all that the query needs](seed-round.md): score their cells, whose centroids are scan codes, and scan their overlays.
+3. *Scan* the best cells. A row's code has 1 bit for each of its leading principal dimensions, or 2 bits
+   in a narrow table, and gives [an upper bound](scan-bound.md) on its score. A search whose results refute that bound
+   starts again with a wider one.
+4. *Refine* the rows whose bound reaches the k-th best score with their 8-bit codes, or with the
+   [finer codes or vectors](code-precision.md) that rows keep where 8 bits cannot order them.
+5. *Stop* when each level has visited a multiple of the mean rank at which the best rows were found
+   ([the stop rule](stop-rule.md)). Queries unlike the stored rows get a larger multiple, and so do
+   [those](flat-queries.md) with a large `k`, deleted or excluded neighbors, or neighbors unlike the training rows.
+   Ranks say nothing about a few unusual rows, so each opened cluster's [extreme rows](bug-rare-dimension-queries-lose-recall.md)
+   are scored one by one, and a query that its centroids cannot place opens all clusters that can hold a result. It scans each of their cells in which
+   a row could win by pointing along [the part of the query that no cluster accounts for](bug-rare-concept-queries-lose-recall-on-embeddings.md).
+6. If the best rows are still too close to order, as around a deleted region, *rescore* them from
+   the data files. If they are too many, scan the table exactly.

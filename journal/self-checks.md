@@ -130,3 +130,46 @@ day, and precedes the shift from cells to clusters. The release was built with L
 Stored-like searches at 768 dimensions are 12 to 16% slower, and scan 31,000 rows in place of 21,000. The checks account for about 7% more rows. Most of the rest is the
 price of [one fused round](seed-round.md), which predicts its cells' threshold and cannot pick them. A bonus factor of 1.35 would save 3 to 4%; it was not run
 against the random tables.
+
+## All checks of a search
+
+| Step | The search sees | It then |
+| --- | --- | --- |
+| Choosing cells | Unscanned cells may be within the error of the cells' scores, or the results lie much farther above their cells than normal tails allow | Scans more cells |
+| | The mean score of a cell's rows may reach the k-th score, within the error of the cell's code | Scans that cell, whatever its rank |
+| | Which centroid is nearest, except under `dot` | Scans that cluster whole, because a row that equals the query is in it |
+| | A result that is no copy lies in a cell with less than a quarter of its cluster's radius | Scans that cluster whole, because the codes cannot rank such cells |
+| | An *extreme row* of an opened cluster may reach the k-th score. These are the 1 in 64 that lie farthest from its centroid, or score highest for a query at the table's center | Scans that row's cell, whatever its rank |
+| | The query lies at a wider angle from the nearest centroid than that cluster's rows do, or farther from its results | Scans each cell in which a row could reach the k-th score by pointing along the query's remaining part |
+| | Most of the best rows were appended since the last fold | Opens and scans 2.5 times as much |
+| Pruning by the scan codes | Results score above their bounds, or many deleted rows are nearer than they are | Starts again with a wider bound |
+| | That remaining part lies outside the scan space | Widens the bound by what a row can gain there |
+| Ordering by the 8-bit codes | Rows near the k-th are within the codes' error of each other | Rescores them from the data files |
+| | A row that almost equals the query is behind the k-th by no more than its code's error, or a row's error spans `k / 2` near-duplicates at the k-th, and at least five, that have more precise distances | Rescores the rows that can be results, and scans the uncovered files again |
+| | Several indexed rows at the k-th, such as copies or near-duplicates, are within their codes' error of several uncovered rows | The same |
+| | Rows with equal codes turn out to have different distances | Starts again, and rescores all rows with such codes |
+
+These are the responses to each kind of unusual data.
+
+| Data | What vlake does | Cost |
+| --- | --- | --- |
+| Near-duplicates | Keeps 16 bits of each value of those rows | Twice their stored bytes |
+| Many rows that differ by less than about 0.4% of their distance from the centroid, as when one component is 100,000 times larger than the others | Keeps the vectors of those clusters in the index | Five times their stored bytes, and a search scores all rows of such a group |
+| A few such rows, or such rows that were added since the last rebuild | Rescores up to 20,000 of them from the data files, and scans the table exactly if there are more | Store reads, unless the vectors are cached. The exact scans last until the next rebuild |
+| Near-duplicates or copies of an indexed row that were appended since the last rebuild | Rescores that row and the results, if its code cannot tell whether it is one of them | Store reads, unless the vectors are cached |
+| A query or a result about 10^11 times farther from the table's center than its rows. Under `dot`, a tenth result 10^9 times farther | Scans the table exactly | As for `exact` |
+| Under `dot`, fewer results that are over 10^6 times farther | Rescores those from the data files | One store read for each row, while its vector stays cached |
+| Under `dot`, rows that are nearly orthogonal to the query, and longer than its results | Rescores those, and searches again if they have displaced results. Scans the table exactly if they displace several hundred | The same reads, and at least twice the time |
+| Queries on dimensions that the training rows hardly used | Scans the codes of all rows | Time |
+| Rows on such dimensions | Scans up to six times the cells, and refines most scanned rows | Time, until the next rebuild |
+| Queries that are far from all rows, or near their center, as cross-modal ones and means of rows are | Opens all clusters | Time that [grows with the table](../docs/recall.md#large-tables), and a call to every owner |
+| Queries with a large part that no cluster accounts for, as cross-modal ones and those on a rare concept have | Scans the codes of a third to all of those clusters' rows. If that part lies outside the [scan space](../docs/format/index.md#model), refines about a tenth of them | Time that grows with the table. Store reads and 429 if the index is not cached ([figures](measurements/recall.md#queries-of-another-modality)) |
+| Under `dot`, 16 or more clusters with a row that is longer than their others, live or deleted | Opens all clusters | Time that grows with the table, for every conservative search. Use `cosine` if all norms are equal |
+| Under `dot`, rows of equal norm with a large common offset | Scans each opened cell whose code cannot exclude it | Time: about six times the scanned rows of `cosine` at a mean cosine similarity of 0.97 |
+| A few rows that are the results of most queries, as under `dot` with a large offset or very unequal norms | Raises the effort, up to 16 if all queries have the same results | Time, and store reads for near ties |
+| Many deleted rows nearer than the results | Scans more and widens the scan bound. From 100 to 200 such rows, rescores from the data files | Time that grows with those rows, and store reads |
+| A filter that excludes single ids, as `id NOT IN (...)` does, or the rows next to the query | Counts those rows as deleted ones | The same |
+| A filter that excludes single values of an attribute | Counts each value as a deleted row that may be nearer than the results | The same |
+
+A query that is unlike the stored rows first opens up to 4,096 clusters, which hold about 8 million rows. Each further round opens four times as many, for as
+long as the later half of the opened clusters has a result, or over 1% of the cells that could hold one. So such a search can read the whole index, whatever its size.

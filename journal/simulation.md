@@ -187,3 +187,31 @@ missed its 400 rows.
 | The calibration's timeout | An observer that fails at once did not test a calibration that hangs. `generation_is_published_although_its_calibration_gets_no_answer` now does, with real nodes. |
 | The damage test | It keeps every assertion and damages the same objects. |
 | The history check on MinIO | The proxy adds five faults and removes none. |
+
+## The faults and checks of a run
+
+For 20 simulated seconds, clients append, upsert, register, defer, flush, delete, replace files, purge, search, filter, get rows by id, change the attributes, verify and drop a table of a few hundred
+rows, under a random subset of these faults:
+
+| Part | Faults |
+| --- | --- |
+| Node | A crash at any time, or during a write that is then lost, applied, applied later or left unsynced; a shutdown; a pause of up to 14 s, which exceeds the retention; a clock up to 400 days wrong |
+| Committer | 4 to 40 times the latency of the store; a pause for 0.4 s of every 0.5 s |
+| Network | Partitions of any set of one-way links; lost messages; messages delayed by up to 8 s |
+| Store | An outage for one node; ten times the latency; requests that fail, stall, are applied but fail, fail but are applied later, or are falsely rejected; a flipped bit or truncation in any object |
+| Power | All nodes crash, unsynced objects vanish, and recent deletions are undone |
+
+Every answer is compared with a list of rows, and half of the searches ask for all rows. Some are repeated on their snapshot,
+on any node, and must give the same results unless they report `searched_snapshot`. A filtered search or a lookup is compared with the rows of that list that match. Every error needs a cause, and
+a healthy node has to answer in 3 s (15 s for `exact`, or with caches of a few KiB on S3 latency). A write may get 429 for the index only
+above the reserved rate, and while a build, a delta or an earlier write is in progress. Then the faults stop: the index has to cover all files, tombstones have to retire,
+garbage has to go, and every node has to return every row after one more power failure.
+No idempotency key may be in two log entries, and a 409 needs its key in the log of a dropped table. The tests require a recall of 0.95 before the
+index has settled, and separately afterwards.
+
+The scripted runs of `cargo test -p vlake-sim commit_deadline` require every write on a healthy node to succeed within 3 s. They have a slow or stalled committer
+on a store with the latency of a distant MinIO, or up to 64 writers whose links are all cut.
+
+The overload runs also charge time. Each machine has one core, on which a task costs a fixed time plus a time for each
+vector component or byte that it handles, and each network interface has a bandwidth. They offer three times the peak
+rate, and check the goodput, the p99 and the recovery: `cargo test -p vlake-sim overload -- --show-output`.
