@@ -15,7 +15,7 @@ import json
 import tempfile
 import time
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 from urllib.request import Request, urlopen
 
 import numpy as np
@@ -31,7 +31,8 @@ NORM_LOG_SIGMA = 0.1
 FILTER_PERCENT = 13
 FILTER = f"percent < {FILTER_PERCENT}"
 # Each has a metric, a k and a filter.
-CASES = {
+Metric = Literal["cosine", "dot"]
+CASES: dict[str, tuple[Metric, int, str | None]] = {
     "k10": ("cosine", 10, None),
     "k100": ("cosine", 100, None),
     "k1000": ("cosine", 1000, None),
@@ -40,7 +41,7 @@ CASES = {
 }
 
 
-def load_table(url: str, metric: str, rows: Any) -> vlake.Table:
+def load_table(url: str, metric: Metric, rows: Any) -> vlake.Table:
     connection = vlake.connect(url, timeout=3600)
     table = connection.create_table("rows", rows.shape[1], metric=metric, attributes=["percent"])
     for start in range(0, len(rows), CHUNK_ROW_COUNT):

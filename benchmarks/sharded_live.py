@@ -51,8 +51,8 @@ def create_table(options: argparse.Namespace) -> None:
     (options.directory / "store").mkdir(parents=True)
     cores = ",".join([*options.query_cores, options.index_cores, options.client_cores])
     flags = ["--query-node", cores, "--index-node", cores, "--adopt", "float16", "--no-rebuilds"]
-    flags += ["--file-rows", FILE_VALUE_COUNT // options.dimension, "--recall-samples", 0]
-    flags += ["--rate", 10, "--seconds", 1]
+    flags += ["--file-rows", str(FILE_VALUE_COUNT // options.dimension), "--recall-samples", "0"]
+    flags += ["--rate", "10", "--seconds", "1"]
     run_live(options, cores, *flags, VLAKE_MEMORY_LIMIT=options.setup_memory_limit)
 
 
@@ -73,7 +73,7 @@ def compute_index_limit_bytes(options: argparse.Namespace) -> int:
     path = options.directory / "index-bytes.json"
     if not path.exists():
         path.write_text(json.dumps(measure_index_bytes(options)))
-    sizes = json.loads(path.read_text())
+    sizes: dict[str, float] = json.loads(path.read_text())
     zone_node_count = len(options.query_cores) // ZONE_COUNT
     share_bytes = sizes["routing"] + (sizes["scan"] + sizes["attribute"]) / zone_node_count
     return round(GENERATIONS_IN_MEMORY * share_bytes / (1 - SECTION_CACHE_SHARE))
