@@ -87,3 +87,9 @@ every answer was right. The script kills a node when the token appears, so the p
 | 9d0efc9 | 951 | 0.989 |
 | 081f52b | 933 | 0.997 |
 | c75ed3f | 936 | 0.997 |
+
+## How a backup of 0.2.0-dev is recognized
+
+The backups of 0.2.0-dev have no record that tells them from tables. So a table of that release counts
+as a backup, and needs `vlake activate`, if it has no `markers` directory, no node of an earlier release has left an object in `_cluster`, and the store's
+timestamps do not show that its files and its log entries were written in turn.

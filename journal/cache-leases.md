@@ -69,3 +69,8 @@ reads all leases about every 2 s, and so does each status call. A purge has one 
 
 `cache_leases.rs` in `vlake-node`, `python/tests/test_cache_leases.py`, and the MinIO test of the first bug above. The simulator's nodes have leases of 20 s, so its crashes and outages let
 some expire, and it still requires that each purge ends.
+
+## A node that can read but not renew
+
+A node that can read the store but not renew its lease fills its caches again. It reads each table's log every second, so it evicts a purge's rows within
+those 3 s, and it clears its caches if a read fails. The

@@ -43,3 +43,8 @@ becomes visible at the latest with that generation. Without this, the new index 
 | Two deltas of the same files have the same entries | A delta that is built after a removal lacks that file. A node that had loaded an unpublished one then missed rows in older snapshots. A delta now lists its `omitted_files`. |
 | A path identifies its content | A path can be registered again, so the cache of file footers is keyed by the layout's hash too. A backup refuses that case, because it never replaces an object. |
 | A removal retires only with a later fold | The rebuild that had skipped the files was followed by a fold of every shard, which dropped nothing. |
+
+## When the id index spares the read of a lost file
+
+The id index answers
+that if it covers the file and no fold has applied the delete. It lacks the newest files until they are 32 or have 65,536 rows. After

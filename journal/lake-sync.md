@@ -71,3 +71,34 @@ files still lists everything, because a delete can apply to a file of any manife
 | Pinning the nodes to their own cores would end the spike of the delta | It stayed. |
 | The limit of 100,000 paths suits a sync too | A weekly compaction of 30,000 files a day exceeds it, and the table could never pass that version. |
 | A path and a size identify a file | A table that is created again can reuse both. The source's id is now part of the recorded version. |
+
+## Searches during a compaction of the source
+
+A sync of one new Delta file takes about 0.5 s with S3's latency, for a source of 1,000 files or of 120,000.
+
+A compaction of the source barely affects searches. The table, measured at commit `081f52b` or earlier, shows the p99 latency of the worst 2 s of each phase, in ms, for
+3 million rows of 64 dimensions in 1,000 files and 600 searches a second. The query node had 3 cores of an AMD EPYC machine, the index
+node 2, and the store was a tmpfs. No search failed, and the recall of 100 answers from each phase was 0.957 to 0.991.
+
+| Phase | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Before | 4.4 | 4.2 | 3.8 |
+| The sync of a compacted tenth (about 1 s) | 6.0 | 7.4 | 3.8 |
+| After it | 5.5 | 4.4 | 4.3 |
+| The sync of the other compacted files, with a rebuild (15 s) | 7.8 | 8.7 | 9.0 |
+| After it | 4.2 | 4.7 | 4.0 |
+
+The data was synthetic embeddings of the kind that `vlake-bench generate` writes.
+
+```text
+benchmarks/sync_compaction.py target/release/vlake --data data --rate 600 --seconds 10
+```
+
+## The first sync after an upgrade
+
+A table that an earlier release has synced is bound to the source of its last sync. If that release was before format version 3, the next
+sync lists and registers all files again, because it did not record their identities. Files whose null vectors were skipped need no
+`--skip-null-vectors` for this. Format version 3 recorded no Iceberg sequence number, so the first sync after it must find the synced
+metadata file among the ancestors of the new one. Format version 2 recorded no metadata file, so the first sync after it needs a higher
+sequence number, or must find a file with the synced snapshot that is not later than the new one. Until the first sync, a [purge](../docs/erasure.md) counts all rows with a null vector as deleted, because no
+earlier release recorded which of them the source has deleted.

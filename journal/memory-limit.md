@@ -65,3 +65,21 @@ mimalloc. At about a million rows the peak was 239 and 242 MiB with it, and 210 
 
 In a history check with bursts of large appends, searches on one node took 10 s. The likely cause is that the client sent them on connections whose
 refused body still waited for its turn to be discarded, which has a timeout of 10 s. Such a refusal now closes its connection.
+
+## The accounting of requests
+
+A body above its budget, or one that needs more than the decoding budget, gets 413 with the sizes. Others wait for
+memory, the smallest first, and a body that gets none within 1 s, or 1 s for each 10 MB of its size, gets 429. The repeat of a committed
+write waits up to 60 s more. A body that is chunked, or needs over 10 s to arrive, holds only the memory of its received bytes, and may get 429 halfway or at its end.
+
+An index that exceeds the query budget is served from `--cache-dir` or the store, more
+slowly and with the same results. A node runs one search for each 2 MiB of its limit at once, and refuses more with 429.
+It accepts one connection for each 128 KiB; more wait in the kernel's queue. From 2 GiB on, it uses transparent huge pages.
+
+The values of `columns` and the pages that hold them count against the budget of large results, and beyond it against that
+of decoding. A search that needs more than the decoding budget gets 413, and one that finds the memory in use gets 429.
+The rows of a `get` or a sample take 1 KiB and 4 bytes a dimension each, from the budget of large results and three quarters of that of
+decoding. A `get` whose vectors need more reads its rows in pages while it sends them, and closes the connection if a later page fails. Any other call that
+needs more gets 413. A client that lags 30 s behind 1 MB a second while it reads such rows is disconnected. If a client reads
+them slowly and another request needs their memory, the node frees them, and reads the rest again in pages from the same snapshot. It does so for one
+client for each 8 MiB of its limit, and disconnects further ones.

@@ -107,3 +107,20 @@ All on an idle machine of 8 cores.
 The overload benchmark had appended copies of one file to a new table. That table grew to 6 million rows within a minute, and stopped accepting
 appends for seconds whenever it had four times the rows of its model. So appends at 70% of the mean rate were still refused 5 s after the overload. Pacing the
 writes over the rebuild would need its duration, which varied twofold between builds. The benchmark now appends new rows to the loaded table.
+
+## The rules and their thresholds
+
+- **Deadline.** A call has 2.9 s from its arrival, for all its waits together. It gets more only if its own work is
+  larger: many store reads, many uncovered rows, or a body of several megabytes. Each vector of a batch has its own
+  deadline, and `exact`, `add-files`, `verify` and `gc` have none. A sync is an `add-files` of its source, and a `flush` waits for
+  [bulk writes](../docs/api.md#bulk-loads) while they are being indexed. The [known issues](../docs/known-issues.md) list the calls that still take longer than [promised](../docs/guarantees.md#promises).
+- **Queues.** New work waits in one queue for each resource, behind the work that has started and the calls of peers.
+  A queue answers a burst of up to 1 s of work. It sheds, like CoDel, when its delay stands and it keeps growing, and then
+  holds the delay at its target: 35 ms for the CPU and the peers, and 0.4 s for cold reads and the decoding of writes. Near the capacity, a delay of up to
+  six times the target may stand for 2 s before the first refusal, and background work pauses meanwhile.
+- **Costly searches** are those whose predicted CPU time is over 5 ms and four times the node's mean, such as a rare conservative search or a large `k`, and those that open 8,192
+  clusters or load a filter's column. They run in slices of about 0.5 ms, or of one shard, on their coordinator and on the owners. Other searches go first, but leave them a quarter of a saturated node.
+  Among them, the one with the least CPU time goes first. A node admits 0.5 s of their work for each thread, and at least eight of them, and answers 429 to more.
+- **Long scans** of uncovered rows are costly too, and share that limit. They count half as much.
+- **Scans of all data files**, for `exact` or a pending attribute, take at most half of a node's concurrent searches. More get 429.
+- **A 429 for a search is delayed by 0.3 s**, so that a load balancer that counts requests in flight does not prefer the node.

@@ -44,3 +44,11 @@ trains on a constant vector.
 
 A node confirms its eviction only when no view of an earlier generation is left. That exposed an older leak in one simulator run: a warm-up
 hint that arrived after its build had ended kept its generation in memory until the next build. Such a hint is now refused.
+
+## The phases
+
+| The call | Waits for pending writes. Replaces each data file that vlake wrote, and that has deleted rows, by a copy without them. So it does with a file whose [metadata](../docs/input-files.md#what-a-stored-file-keeps), column chunk metadata or dictionary may list the values of other rows. The other rows get a new `file` and `row`. In a restored table, deletes what an interrupted backup has left. |
+| `rebuild` | Builds a new index generation, with new centroids and a new ground truth, and without [classes of queries](../docs/search-paths.md). |
+| `retention` | Waits until the earlier snapshots have expired. Garbage collection then deletes their objects, and the uploads of failed writes. |
+| `caches` | Each node evicts those objects from memory and from its disk cache, and forgets the queries that it has sampled. The purge waits for [every node](../docs/erasure.md#nodes-that-delay-a-purge). |
+| `done` | The completion is committed to the table, and is final. |

@@ -70,3 +70,14 @@ plain sync follows a swapped or recreated source.
 
 A tester's script created a Delta table again on S3, with a commit of the same size in the same second, and expected plain syncs to follow it. It now gets `source_mismatch`.
 `test_source_that_was_created_again_within_the_same_second_needs_a_replacement` has that input: it checks the refusal before and after a further commit, and then the rows.
+
+## How Iceberg versions are compared
+
+A file is on another branch if it has another snapshot under the synced file's sequence number. An Iceberg file's ancestors are those in its `metadata-log`. Where that does not decide, a sync follows the logs of up to 256 older files,
+for as long as they exist.
+
+A replacement with a file of the same Iceberg table states that the source is at that file, and abandons the commits after it. That includes those
+that no sync has seen, which it finds among the 256 newest files of the metadata directory. The table records up to 1,024 of
+them, and refuses them and their descendants until another replacement names one. From then on a higher sequence number counts only if
+the file still has the last snapshot that was synced since. If the source commits while the replacement runs, that commit can be abandoned too,
+and you must replace the source again.

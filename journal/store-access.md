@@ -53,3 +53,36 @@ and one `pread` returns data and checksums together.
 
 One file for each value leaves allocation and recovery to the file system. Opening one costs as much as three reads, so
 [recently read files stay open](disk-cache-reads.md). One large file with its own allocator would need no descriptors; it was not built.
+
+## The behaviour of the S3 client
+
+| Behaviour | Value |
+| --- | --- |
+| Retries | After 408, 429, 5xx, a failed connection, or 409 on a put-if-absent. See [late and failed requests](../docs/storage.md#late-and-failed-requests). |
+| Timeouts | 2 s to connect, and 30 s of silence. An upload also gets its transfer time at 250 kB/s. |
+| Absent objects | Only the error code `NoSuchKey` counts as absent. Any other 404, such as that of a missing bucket or a proxy, is a failure. |
+| Listings | Directory markers are skipped, and so are keys with an empty, `.` or `..` segment or a control character. A truncated page without a continuation token is a failure. |
+| Order of listings | On another server than Amazon S3 or MinIO, one further listing tests whether keys come in byte order. If they do not, as on SeaweedFS, or if the credentials refuse that test, each listing reads its whole directory and sorts it. |
+| Multipart uploads | From 8 MiB on. Parts have 8 MiB for the first 39 GiB, and then double every 500 parts, which reaches S3's limit of 5 TiB. |
+| Late parts | A part is hedged only once the store has returned the MD5 of a part as its ETag. So none is with SSE-KMS, with SSE-C or in a directory bucket, and none on Cloudflare R2. There, a lost request delays its upload by about a minute. |
+| Abandoned uploads | A node aborts an upload that it gives up. **Add the lifecycle rule `AbortIncompleteMultipartUpload` to the bucket** for those of a node that crashed. |
+
+## The adaptations to MinIO
+
+| MinIO | vlake | Cost |
+| --- | --- | --- |
+| Can destroy an object if a write that replaces it is cancelled | Stores every object as a multipart upload, which can be completed only once. So a hedged or late request changes nothing. | Three requests for each put |
+| Deletes a part of an upload when another attempt of it arrives | Sends a write of up to 32 MiB as one part, and hedges or repeats it with a second upload. Larger and streamed uploads, and background ones above 8 MiB, repeat a part only after a failure. | A lost request delays those by about a minute. A proxy must accept bodies of 32 MiB. |
+| Locks a key for the whole body of a conditional put | Makes the upload's completion conditional, so a writer that is cut off blocks nobody. | Three requests for each commit. If the first takes over 20 ms, it is sent up to 750 ms early. |
+| Locks a key for each read, and answers listings without a quorum | Probes the log with reads, and pauses them during a commit. A writer that cannot call the other nodes signals a late put through the store. | A search waits for the commit in progress. If that is stuck, each pause lasts 200 to 600 ms. |
+| Can keep a cancelled write on half of its drives, where it is neither readable nor absent | Reads it through a copy, and writes it again. The next node that lists it does that by itself. | |
+| Takes an object for absent while too few of its drives are online, as after a rolling restart of three servers | Lists the key before a conditional put, and after a read that misses. After a commit, aborts the other uploads of its key. A call that needs a listed but unreadable object gets 503 until the drives are back. Such an index object is rebuilt. | Two listings for each commit, and one for each probe |
+| Keeps the read locks of a server that has stopped for 1 to 2 minutes | Nothing | Writes to a table that was being searched through that server get 503 until then. |
+| Evaluates a condition only within one server pool | **Refuses a deployment with several pools.** A node runs 64 trials at its start, and 4 more every 5 s while it commits. Each commit also sends a read that reveals an added pool. | 320 requests at the start, and one for each commit |
+
+## When a request is hedged
+
+A node *hedges* a request that has been silent for three times the usual latency of similar ones, and for at least 100 ms: it sends the
+request again, and takes the first answer. So a lost response costs a few round trips. A response that is still arriving is not hedged.
+While no similar request completes, the node sends one hedge at a time, so hedges do not add to an overload. While the link to the store has
+a queue, an upload is hedged only after its transfer time at 250 KB/s.

@@ -71,3 +71,11 @@ So there are 32 objects. A node starts at the one that its random writer id sele
 
 `minio_keeps_the_contract` once found the object of the first race after the check had deleted it. The first put on MinIO waits for the trials of the pools, so it was hedged, and the losing
 attempt's completion, which is never cancelled, arrived after the delete. The object's seeded name showed which check had written it. Conditional puts below `_checks/` are no longer hedged.
+
+## The requests of the check
+
+At its start, and for the destination of each backup, a node sends four put-if-absent requests for one name at once. It refuses a store
+that lets more than one succeed, because commits would be lost there.
+
+An S3-compatible server that evaluates the condition without a lock fails only some of these races. So on S3 the node runs 64 more
+at the same time, of two puts each, which takes 193 small requests. If the server throttles them, the node repeats them once a second, at the rate that the server accepts.

@@ -115,3 +115,21 @@ The simulator's builder with ten times the latency took 80 to over 120 s, agains
 threshold that follows the samples' jitter changed nothing, and neither did switching off both congestion signals (104 to 118 s). The node had
 memory for one large task, and each rebuild task and each fold reserved all of it, so they took turns. Reserving by the table's size for
 rebuild tasks alone gave 82 to 104 s, and for both 62 to 87 s. One seed of the eight still fails, because its first build is abandoned early.
+
+## The classes and their limits
+
+Commits and freshness probes wait in the same queues of the store and the network as bulk transfers do. So each node has one limiter,
+which bounds the bytes that each class of requests has in flight. A request also counts as 128 KiB, or as 1 MiB if it reads content for a
+search or for background work.
+
+| Class | Requests | Target queue, ms | Late or throttled, % | Minimum, MiB | Maximum, MiB |
+| --- | --- | --- | --- | --- | --- |
+| `commit` | Commits, freshness probes and heartbeats, which never wait | | | | |
+| `search` | Reads that a search waits for | 80 | 50 | 4 | 4,096 |
+| `write` | Appends, the validation of registered files, and deltas | 40 | 25 | 1 | 1,024 |
+| `background` | Rebuilds, folds, shard loads and `exact` searches | 20 | 8 | 4 | 512 |
+
+Each limit follows AIMD (additive increase, multiplicative decrease). While a limited class has work, the node times a small request
+every 100 ms, and takes what exceeds the idle latency as the queue. A class halves its limit when that queue stays above its target, and
+when more than the given share of its requests, or of a higher class's, are throttled with 503 or take over 0.5 s. Because a lower class yields
+at a shorter queue, the order also holds between nodes. A small request never waits for the large ones of its class.
