@@ -31,8 +31,8 @@ GENERATIONS_IN_MEMORY = 1.3
 # The section cache takes this share of --index-cache-limit.
 SECTION_CACHE_SHARE = 1 / 12
 LOAD_FACTOR = 0.7
-FAULT_EVENTS = "5:kill:1,20:start:1,35:pause:2,40:resume:2"
-FAULT_SECONDS = 50
+FAULT_EVENTS = "5:kill:1,20:start:1,32:pause:2,37:resume:2"
+FAULT_SECONDS = 45
 COSTLY_KINDS = ["conservative", "large-k", "id-filter"]
 FILE_VALUE_COUNT = 16_000_000
 
@@ -161,8 +161,8 @@ def main() -> None:
     if "peak" in options.steps:
         flags = ["--rate", rate, "--warmup-seconds", options.warmup_seconds, "--trial-seconds", 3]
         flags += ["--find-peak", options.max_p99_ms, "--seconds", options.seconds]
-        rate = run_cluster(options, "peak", *flags, *recall_flags)["offered_qps"]
-    flags = ["--rate", round(LOAD_FACTOR * rate), "--warmup-seconds", 5, "--no-rebuilds"]
+        rate = run_cluster(options, "peak", *flags, *recall_flags)["peak_qps"]
+    flags = ["--rate", round(LOAD_FACTOR * rate), "--warmup-seconds", 5]
     if "faults" in options.steps:
         fault_flags = ["--event", FAULT_EVENTS, "--seconds", FAULT_SECONDS]
         run_cluster(options, "faults", *flags, *fault_flags, *recall_flags)
