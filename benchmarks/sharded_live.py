@@ -19,6 +19,7 @@ import json
 import os
 import re
 import subprocess
+import sys
 import time
 from pathlib import Path
 from typing import Any
@@ -38,13 +39,18 @@ FILE_VALUE_COUNT = 16_000_000
 
 
 def run_live(options: argparse.Namespace, cores: str, *flags: object, **variables: str) -> Any:
+    report_path = options.directory / "report.json"
     command = ["taskset", "--cpu-list", cores, options.programs / "vlake-bench", "live"]
     command += ["--store", options.directory / "store", "--history", options.directory / "history"]
     command += ["--rows", options.rows, "--dimension", options.dimension, "--seed", options.seed]
-    command += ["--report", options.directory / "report.json", "--no-final-checks", *flags]
+    command += ["--report", report_path, "--no-final-checks", *flags]
     environment = {"VLAKE_LOG_LEVEL": "warn", **os.environ, **variables}
-    subprocess.run(list(map(str, command)), env=environment, stdout=subprocess.DEVNULL, check=True)
-    return json.loads((options.directory / "report.json").read_text())
+    report_path.unlink(missing_ok=True)
+    process = subprocess.run(list(map(str, command)), env=environment, stdout=subprocess.DEVNULL)
+    # A run with a violation fails too, but has a report.
+    if not report_path.exists():
+        process.check_returncode()
+    return json.loads(report_path.read_text())
 
 
 def create_table(options: argparse.Namespace) -> None:
@@ -81,6 +87,8 @@ def compute_index_limit_bytes(options: argparse.Namespace) -> int:
 
 def run_cluster(options: argparse.Namespace, name: str, *flags: object) -> Any:
     """Run the load on the sharded cluster, and print its summary."""
+    # The killed nodes of the previous run hold their cache directories until they have exited.
+    time.sleep(2)
     cluster_flags = [flag for cores in options.query_cores for flag in ["--query-node", cores]]
     cluster_flags += ["--index-node", options.index_cores, "--zones", ZONE_COUNT, "--s3-latency"]
     cluster_flags += ["--cache-root", options.cache_root or options.directory / "caches"]
@@ -109,6 +117,7 @@ def summarize_report(report: Any) -> dict[str, Any]:
         "recall": report["recall"],
         "cross_modal_recall": report["cross_modal_recall"],
         "calibrated_share": report["calibrated_answer_fraction"],
+        "violations": report["violations"],
         "swap_count": len(report["publication_times"]),
         "costly_p99_ms": (report.get("costly_searches") or {}).get("p99_ms"),
     }
@@ -157,20 +166,21 @@ def main() -> None:
     if not (options.directory / "store").exists():
         create_table(options)
     compute_index_limit_bytes(options)
-    rate, recall_flags = options.rate, ["--recall-samples", options.recall_samples]
+    rate, recall_flags, reports = options.rate, ["--recall-samples", options.recall_samples], []
     if "peak" in options.steps:
         flags = ["--rate", rate, "--warmup-seconds", options.warmup_seconds, "--trial-seconds", 3]
         flags += ["--find-peak", options.max_p99_ms, "--seconds", options.seconds]
-        rate = run_cluster(options, "peak", *flags, *recall_flags)["peak_qps"]
+        reports.append(run_cluster(options, "peak", *flags, *recall_flags))
+        rate = reports[-1]["peak_qps"]
     flags = ["--rate", round(LOAD_FACTOR * rate), "--warmup-seconds", 5]
     if "faults" in options.steps:
         fault_flags = ["--event", FAULT_EVENTS, "--seconds", FAULT_SECONDS]
-        run_cluster(options, "faults", *flags, *fault_flags, *recall_flags)
+        reports.append(run_cluster(options, "faults", *flags, *fault_flags, *recall_flags))
     if "costly" in options.steps:
         flags += ["--seconds", options.costly_seconds, "--recall-samples", 0]
-        run_cluster(options, "no costly searches", *flags)
-        for kind in COSTLY_KINDS:
-            run_cluster(options, kind, *flags, "--costly", kind)
+        reports.append(run_cluster(options, "no costly searches", *flags))
+        reports += [run_cluster(options, kind, *flags, "--costly", kind) for kind in COSTLY_KINDS]
+    sys.exit(any(report["violations"] for report in reports))
 
 
 if __name__ == "__main__":
