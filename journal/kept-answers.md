@@ -34,7 +34,17 @@ An answer across appends and merges alone equals a new search, as before. It has
 
 ## Results
 
-A prototype's, with variants that alternated every 3 s in one run, on six one-core nodes with S3 latency:
+12M x 64 on four one-core nodes in two zones, with S3 latency, at 700 searches a second, in runs of 16 s. One binary ran with and without the change, on a busy machine whose speed
+changed by 40% after the third run.
+
+| | Repeated, in order of the runs | Kept |
+| --- | --- | --- |
+| Searches that ran twice | 9.4; 7.9; 7.2; 7.0% | 0.04; 0.02; 0.03% |
+| Answers with `searched_snapshot` | 0 | 8.5; 8.5; 7.6% |
+| p99 while a search took 2.8 to 3.2 ms of CPU | 84; 64; 81 ms | Not run |
+| p99 while it took 3.9 to 4.3 ms, alternating | 106 ms | 73; 87; 89 ms |
+
+The counts are reliable, and the latencies only suggest a gain. The following are a prototype's, with variants that alternated every 3 s in one run, on six one-core nodes with S3 latency:
 
 | p99, ms | Repeated | Kept |
 | --- | --- | --- |
