@@ -87,7 +87,7 @@ def measure_searches(url: str, rows: Any, queries: Any, k: int, text: str | None
     }
 
 
-def measure_table(url: str, metric: str, row_count: int, options: argparse.Namespace) -> None:
+def measure_table(url: str, metric: Metric, row_count: int, options: argparse.Namespace) -> None:
     rows = np.load(options.data / "base.npy", mmap_mode="r")[:row_count]
     if metric == "dot":
         norms = np.random.default_rng(0).lognormal(0, NORM_LOG_SIGMA, (len(rows), 1))

@@ -116,6 +116,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Overload of a cluster that fans out](fan-out-overload.md)
 - [One peer limit and one retry budget](peer-limit.md)
 - [One loop for the calls of a round](flat-dispatch.md)
+- [A sharded live table on one machine](sharded-live.md)
 - [A node on cores that other processes saturate](starved-nodes.md)
 
 ## Clients
