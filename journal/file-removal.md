@@ -48,3 +48,7 @@ becomes visible at the latest with that generation. Without this, the new index 
 
 The id index answers
 that if it covers the file and no fold has applied the delete. It lacks the newest files until they are 32 or have 65,536 rows. After
+
+## Memory of a replacement
+
+- The call compares hashes of all ids. If they exceed the node's memory, it keeps them in the store meanwhile, at 25 bytes a row or more.

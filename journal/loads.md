@@ -89,3 +89,8 @@ Parts that a load balancer spreads over several nodes were not measured: each wa
 - Python commits an input as one request if the node takes it. A smaller node then refuses the repeat of its key, and commits nothing.
 - The parts of an upsert are sent one at a time, because a pending upsert takes effect when it becomes visible.
 - The simulator has no loads. The catalog's model test and `vlake-node`'s tests run competing clients under store faults.
+
+## When an unfinished load is forgotten
+
+- An aborted append that has rows and fingerprints is kept like an expired load, so that `match_input` refuses its rerun. Either is forgotten when a load with
+  its digest, or with all values of one of its fingerprint lists, finishes. A second `DELETE` forgets it too.

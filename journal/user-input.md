@@ -36,3 +36,17 @@ the query's squared norm and the rows' mean squared norm, against a bound of 0.0
 error is proportional to its row. Against the row's own squared norm the error was 0.0008, and recall was 0.994. Meeting the bound would
 take a read of a data file for each such result, which was not built. The bound had been wrong for such rows from the start, so the API
 reference now has the one that holds, with the row's own norm. The history check keeps the narrower bound, which its rows meet.
+
+## The time of an ingest by input format, at an earlier commit
+
+Seconds, the median of three runs of `time vlake ingest` against a node without the index role, on a tmpfs store. Both
+shared six AMD Zen 5 cores. The command's CPU time is mostly its validation pass.
+
+| Input | Elapsed | CPU of the command | CPU of the node |
+| --- | --- | --- | --- |
+| JSON Lines, 10 rows of 64 dimensions | 0.016 | 0.013 | 0.01 |
+| JSON Lines, 100,000 x 64 (134 MB) | 0.35 | 0.73 | 0.70 |
+| `.npy`, 2,000,000 x 64 (512 MB) | 0.73 | 0.94 | 2.02 |
+| Parquet, 200,000 x 768 (617 MB) | 1.67 | 2.10 | 1.96 |
+
+[Bulk loads](../docs/performance/build.md#bulk-loads) has the times of loads under searches.
