@@ -73,4 +73,4 @@ some expire, and it still requires that each purge ends.
 ## A node that can read but not renew
 
 A node that can read the store but not renew its lease fills its caches again. It reads each table's log every second, so it evicts a purge's rows within
-those 3 s, and it clears its caches if a read fails. The
+those 3 s, and it clears its caches if a read fails.

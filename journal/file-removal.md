@@ -46,9 +46,20 @@ becomes visible at the latest with that generation. Without this, the new index 
 
 ## When the id index spares the read of a lost file
 
-The id index answers
-that if it covers the file and no fold has applied the delete. It lacks the newest files until they are 32 or have 65,536 rows. After
+A replacement of a lost file must learn which of its rows were deleted. The id index answers
+that if it covers the file and no fold has applied the delete. It lacks the newest files until they are 32 or have 65,536 rows.
 
 ## Memory of a replacement
 
 - The call compares hashes of all ids. If they exceed the node's memory, it keeps them in the store meanwhile, at 25 bytes a row or more.
+
+## Filling in skipped rows
+
+A [replacement](../docs/api.md#replacing-files) may fill in the vectors of skipped rows. A delete or an upsert concerns a skipped row like any other, also through
+compactions, so a filled row is added only if no such write has had its id since the row was first added. Otherwise the row stays deleted, or the call gets 400
+and names the id. It also gets 400 if vlake cannot tell, because a change of over 16 KiB has expired since then, or over 50,000 commits lie between then and
+the last folded delete. In both cases, add the filled rows that belong in the table as a file of their own. For a file without
+a record of its skipped ids, which an earlier release added, the upserts and those limits count from the table's creation. So do the deletes, if that release
+added the file by a replacement, or if an older file has left the table and the log no longer has the registration.
+
+If the old file is overwritten, vlake needs [its record of the skipped ids](../docs/format/table.md#skipped-ids). Without one, every added row may be a filled one.

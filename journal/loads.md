@@ -92,5 +92,6 @@ Parts that a load balancer spreads over several nodes were not measured: each wa
 
 ## When an unfinished load is forgotten
 
+- An expired load is forgotten when a new load needs its capacity, unless it is an append with rows and fingerprints.
 - An aborted append that has rows and fingerprints is kept like an expired load, so that `match_input` refuses its rerun. Either is forgotten when a load with
   its digest, or with all values of one of its fingerprint lists, finishes. A second `DELETE` forgets it too.

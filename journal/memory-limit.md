@@ -83,3 +83,6 @@ decoding. A `get` whose vectors need more reads its rows in pages while it sends
 needs more gets 413. A client that lags 30 s behind 1 MB a second while it reads such rows is disconnected. If a client reads
 them slowly and another request needs their memory, the node frees them, and reads the rest again in pages from the same snapshot. It does so for one
 client for each 8 MiB of its limit, and disconnects further ones.
+
+The budget *Other requests* covers the bodies of searches, the results of `exact` searches, responses that are not yet sent, and shares
+that only small requests can use, so that those never wait for a large one.

@@ -44,11 +44,3 @@ A limit below one write, as a pause between writes, or a limit for the whole clu
 
 A body of 128 KiB to 1 MiB shares the memory for bodies with a bulk load, and can be refused there. A write that has queued for 1 s and then meets a
 failing committer can take over 3 s.
-
-## The thresholds by size of write
-
-| Write | While the index is busy with earlier rows | If indexing fails, or no index node answers |
-| --- | --- | --- |
-| Up to 2 million components each, and as many a second on each node | Commits at once | Commits at once |
-| Others within the scan budget | Gets 429 if earlier writes keep it from being saved within 0.7 s, and becomes visible without an index if it stays pending for 1.9 s. Both times grow by 1 s for each million components. A fold or a rebuild only delays it, by half of the first time. During a table's first build it gets 429 once eight scan budgets are uncovered. | Commits without an index within 1 s |
-| Above the scan budget | Waits. A write of over a quarter of the table waits for a rebuild. | Commits without an index after 30 s, or at once if the cluster has no index node |
