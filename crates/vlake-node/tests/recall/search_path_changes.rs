@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use vlake_api::{CalibrateRequest, SearchRequest, SearchResponse};
 use vlake_core::{Metric, RowId};
-use vlake_workload::ndarray::{Axis, s};
+use vlake_workload::ndarray::{ArrayView1, Axis, s};
 use vlake_workload::{Generator, GroundTruth, Stream, Vectors};
 
 use crate::generate_noise;
@@ -131,6 +131,44 @@ async fn calibrated_searches_that_delete_their_results_keep_their_recall() {
         }
     }
     assert!(recalls.iter().sum::<f64>() >= 0.95 * recalls.len() as f64, "{recalls:.3?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn queries_between_topics_keep_their_recall_among_deleted_rows() {
+    const TOPIC_COUNT: usize = 20_000;
+    // The sum of three uniform values is nearly standard normal.
+    let generate_normal = |seed: u64, shape| {
+        let [first, second, third] = [0, 1, 2].map(|index| generate_noise(3 * seed + index, shape));
+        first + second + third
+    };
+    let centers = generate_normal(66, (TOPIC_COUNT, 48));
+    let spreads = generate_normal(67, (TOPIC_COUNT, 1)).mapv(|it| 0.2 * (0.3 * it).exp());
+    let generate_rows = |seed: u64, row_count: usize| {
+        let topics = Vec::from_iter((0..row_count).map(|index| index % TOPIC_COUNT));
+        let noise = generate_normal(seed, (row_count, 48)) * spreads.select(Axis(0), &topics);
+        let norms = generate_normal(seed + 1, (row_count, 1)).mapv(|it| (0.1 * it).exp());
+        (noise + centers.select(Axis(0), &topics)) * norms
+    };
+    let rows = generate_rows(68, 400_000);
+    let mut table = TestTable::build_with_default_monitor(Metric::L2, rows.clone()).await;
+    let usual_queries = generate_rows(70, 5000);
+    let select_queries =
+        |start, count| usual_queries.slice(s![start..start + count, ..]).to_owned();
+    calibrate_table(&table, &select_queries(0, 1200), None).await;
+    // The class admits these vectors, so only the features of their searches tell them from its samples.
+    let queries =
+        (select_queries(2000, 200) + select_queries(3000, 200) + select_queries(4000, 200)) / 3.0;
+    let find_nearest_ids = |query: ArrayView1<'_, f32>| {
+        let compute_distance = |row: ArrayView1<'_, f32>| {
+            row.iter().zip(query).map(|(left, right)| (left - right).powi(2)).sum::<f32>()
+        };
+        let mut neighbors = Vec::from_iter(rows.outer_iter().map(compute_distance).zip(0..));
+        neighbors.select_nth_unstable_by(10, |left, right| left.0.total_cmp(&right.0));
+        Vec::from_iter(neighbors[..10].iter().map(|(_, id)| *id))
+    };
+    table.delete(Vec::<i64>::from_iter(queries.outer_iter().flat_map(find_nearest_ids))).await;
+    let measurement = table.measure_recall("the nearest rows are deleted", &queries, 10).await;
+    assert!(measurement.keeps_promise(), "{measurement}");
 }
 
 #[tokio::test(start_paused = true)]

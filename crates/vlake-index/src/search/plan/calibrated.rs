@@ -17,6 +17,9 @@ use crate::search::round::Round;
 /// behind. The rank rule allows for many such rows. The first ones raise the work faster, up to this factor, because a
 /// calibrated search has no slack.
 const MAX_HIDDEN_WORK_FACTOR: f32 = 3.0;
+/// The base effort of a search among deleted rows whose features no stratum admits: that for which the rank rule was
+/// fitted. See journal/bug-deleted-neighbors-bypass-classification.md.
+const UNMEASURED_EFFORT: f32 = 1.0;
 
 /// What a search needs to take the calibrated path.
 #[derive(Clone)]
@@ -99,15 +102,16 @@ impl Search<'_> {
         let (pending, Membership { class, .. }) =
             (self.pending_admission.take()?, self.get_membership()?);
         let PendingAdmission { path, vector, vector_score, .. } = &pending;
-        // Deleted neighbors make any query look unusual, and have raised its effort already. A filter's features count.
-        if self.options.filter.is_none() && self.count_hidden_rows() >= self.attempt.rule.k {
-            return None;
-        }
         let score =
             path.classes.classes[class].score_features(&self.attempt.features).max(*vector_score);
-        let Some(Admission { membership, effort }) =
-            classify_query(path, class, [*vector_score, score], vector)
-        else {
+        let admission = classify_query(path, class, [*vector_score, score], vector);
+        // Deleted neighbors make many usual queries look unusual, so the features then decide only the effort, and
+        // neither the path nor the stratum. A filter's features count fully.
+        if self.options.filter.is_none() && self.count_hidden_rows() >= self.attempt.rule.k {
+            let effort = admission.map_or(path.effort_factor * UNMEASURED_EFFORT, |it| it.effort);
+            return self.raise_effort(query, effort);
+        }
+        let Some(Admission { membership, effort }) = admission else {
             query.set_scale(1.0);
             let (effort, parameters) =
                 (pending.conservative_effort, pending.conservative_parameters);
@@ -118,6 +122,11 @@ impl Search<'_> {
             return self.plan_round(query);
         };
         self.path = SearchPath::Calibrated(membership);
+        self.raise_effort(query, effort)
+    }
+
+    /// Returns the next round of a complete search, if `effort` exceeds its base effort and needs one.
+    fn raise_effort(&mut self, query: &Query<'_>, effort: f32) -> Option<Round> {
         if effort <= self.base_effort {
             return None;
         }
