@@ -183,13 +183,40 @@ Other changes: refused searches are sampled, because few complete in an overload
 
 With `VLAKE_RECALL_LEARNED=1`, the recall tests run on tables that have learned ordinary traffic. Of 515 sets of queries, 258 were mostly calibrated. Two were below 0.95: 50 queries whose neighbors a rebuild had removed had 0.934, which is within their sampling error, and 100 foreign queries under `dot` had 0.911 until they had arrived as a burst of 20 a second.
 
+## Step 6: learning in an overload
+
+On 1M x 768, with two query cores at 800 searches a second, the cross-modal class was not learned after 105 s. Timers around each step of the learner showed three causes.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| Most refused searches were never sampled. The server refuses them before it reads their bodies, and only the engine sampled refusals | The learner got about 260 of 800 queries a second, and was idle for three quarters of the time. With one class it got 20 to 200 | While a table's report has room (1,024 queries), the server parses a refused search of up to 32 KiB. The response is still 429 |
+| The queries of the second class counted as popular outliers of the first. Each with two searches was measured by itself, with a conservative search | 64 of them took 5 to 9 s, and such steps took most of the time after the second stratum | The threshold stays at eight searches while a class has 224 or more unmeasured outliers |
+| Urgency came from the completed conservative searches, of which few remain while the learner takes the cores. Without it, no refusal is sampled | Urgency ended twice while three quarters of the searches were refused | It continues while searches are refused and the conservative path takes more CPU time than the calibrated one |
+
+| One run of 80 s each | Before | After |
+| --- | --- | --- |
+| Stored-like class: first and second stratum, after the index was published | 32 s, 34 s | 17 s, 22 s |
+| Cross-modal class | Not learned | 40 s, 44 s |
+| Refused searches | 49,044 (77%) | 25,944 (41%) |
+| Refused in the first 40 s, and in the last 30 s | 25,352 and 17,981 | 24,381 and 0 |
+| Recall@10, stored-like and cross-modal | 0.982, 1.000 (conservative) | 0.983, 0.977 |
+
+```text
+VLAKE_MEMORY_LIMIT=6GiB vlake-bench live --store DIR --rows 1000000 --dimension 768 --file-rows 50000 --adopt float16 --seed 7301 --query-node 24-25 --index-node 26-31 \
+  --client-threads 1 --rate 800 --seconds 80 --no-rebuilds --commit-rows 100 --recall-samples 100 --no-final-checks
+```
+
+Both are `quick` builds on a shared, busy machine. The three changes were measured only together. A stratum needs the same samples and reference searches as before.
+
+**The first guess was wrong.** It was that the learner wastes its time on refused queries that a class already admits. Observing all reported queries took about 0.2 s of each second: the learner lacked samples, not time.
+I did not add a filter by the vector's score. It would drop the queries that only their features make outliers, so the outer strata would be measured on a biased sample.
+
 ## What remains
 
 1. A burst whose outlier scores are those of the first stratum is found only by audits, in seconds to minutes, and not within 500 searches.
 2. A purge drops the classes. They could serve until new ones are learned. Classes are never retired, and an outer stratum's curve only falls from one measurement to the next.
-3. Learning starts for a whole table, not for each stratum by its cost. It is slow in an overload at 768 dimensions. On 1M rows and two cores of a saturated machine, at 800 searches a second, the stored-like class took 43 s.
-   The cross-modal one was not learned after 105 s, and 71% of the searches were still refused. It is not profiled. The likely causes: the learner searches again for each refused query, also for those that a class admits, and the first
-   generation lacks the queries' offset, so each cross-modal search refines thousands of rows. At 64 dimensions (10M rows, 1,400 a second, 23 s to learn), a third of the first 70,000 searches got no answer.
+3. Learning starts for a whole table, not for each stratum by its cost. A class at 768 dimensions waits for 1,824 distinct queries, and the node refuses searches meanwhile (step 6). Refused batches are not sampled.
+   At 64 dimensions (10M rows, 1,400 a second, 23 s to learn), a third of the first 70,000 searches got no answer. That was not measured again after step 6.
 4. The planner still has its 200 constants. I kept the three checks that no test needs: they now cost only the conservative searches, and nothing has measured what they protect on a large table.
 5. Under `dot`, a tenfold table scanned 4.3 to 4.6 times the rows, and opened 1.3 to 2.2 times the clusters. The target is 1.6 and 3.2 times the CPU time. A list of rows would be cheaper than 256 clusters.
 6. Not measured after these changes: the live job's peak on 30M x 64 and 3M x 768, a peak held for 60 s, and learning on a sharded table of real size.

@@ -60,6 +60,17 @@ impl QueryEngine {
         self.searcher.resources.admission.check_capacity()
     }
 
+    /// Whether `table` has to learn from the searches that [`Self::check_admission`] refuses. In an
+    /// overload they are most of its traffic.
+    pub fn needs_refusal_samples(&self, table: &str) -> bool {
+        self.searcher.traffic.needs_refusal_samples(table)
+    }
+
+    /// Samples `request` for the learner of `table`, without a search. An invalid one is ignored.
+    pub async fn record_refused_search(&self, table: &str, request: SearchRequest) {
+        self.searcher.traffic.record_refused_request(table, request).await;
+    }
+
     /// The memory that the index takes on this node, as of the last change.
     pub fn get_memory_usage(&self) -> MemoryUsage {
         measure_memory(&self.searcher.cache)

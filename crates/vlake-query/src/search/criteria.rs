@@ -15,7 +15,7 @@ use vlake_table::Selection;
 use crate::admission::Context;
 
 /// Parsing this much takes about 100 µs.
-const MAX_INLINE_FILTER_SIZE_BYTES: usize = 1 << 10;
+pub(super) const MAX_INLINE_FILTER_SIZE_BYTES: usize = 1 << 10;
 /// A search with a longer filter uses the classes of filtered searches, but is not sampled for them.
 pub(super) const MAX_LEARNED_FILTER_SIZE_BYTES: usize = 32 << 10;
 

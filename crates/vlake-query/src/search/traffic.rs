@@ -11,16 +11,18 @@ use metrics::{Counter, counter};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
+use vlake_api::{MAX_K, SearchRequest};
 use vlake_catalog::{Purge, Snapshot};
+use vlake_core::Priority;
 use vlake_filter::ExcludedIds;
 use vlake_index::{Membership, TrafficClasses, normalize_query};
 use vlake_table::validate_vector;
 
 use super::bursts::BurstDetector;
-use super::criteria::{Criteria, SearchSpec};
+use super::criteria::{Criteria, MAX_INLINE_FILTER_SIZE_BYTES, SearchSpec};
 use super::index_search::Answer;
 use super::sampler::precedes_purge;
-use crate::admission::Resources;
+use crate::admission::{Context, Resources};
 use crate::cache::TableState;
 
 pub(crate) const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -76,12 +78,15 @@ struct TableTraffic {
     burst_detector: BurstDetector,
     search_count: u64,
     conservative_time: Duration,
+    calibrated_time: Duration,
+    has_refusal: bool,
     has_slow_search: bool,
     has_classes: bool,
     is_learning: bool,
     is_urgent: bool,
-    /// Moving averages: of the cores that conservative searches take, of all searches, and of those of each class.
+    /// Moving averages: of the cores that each path takes, of all searches, and of those of each class.
     conservative_core_count: f64,
+    calibrated_core_count: f64,
     search_rate: f64,
     class_rates: BTreeMap<usize, f64>,
 }
@@ -166,6 +171,7 @@ impl Traffic {
         traffic.search_count += 1;
         traffic.has_classes = classes.is_some();
         if let Some((membership, classes)) = answer.membership.zip(classes) {
+            traffic.calibrated_time += answer.estimated_cpu_time;
             let get_vector = || normalize_query(snapshot.get_settings().metric, vector);
             let burst = traffic.burst_detector.record_search(classes, membership, get_vector);
             if let Some(share) = burst {
@@ -184,6 +190,33 @@ impl Traffic {
         traffic.add_sample(answer.membership, max_size_bytes, create_query);
     }
 
+    /// Whether [`Self::record_refusal`] would keep a sample for `table_name`.
+    pub fn needs_refusal_samples(&self, table_name: &str) -> bool {
+        let max_size_bytes = self.resources.options.memory_bytes / REPORT_MEMORY_DIVISOR;
+        self.tables.lock().values().any(|traffic| {
+            traffic.is_urgent
+                && traffic.report.rejected_queries.len() < MAX_REJECTED_QUERY_COUNT
+                && traffic.sample_bytes < max_size_bytes
+                && traffic.table.upgrade().is_some_and(|it| it.handle.get_name() == table_name)
+        })
+    }
+
+    /// Samples a search that was refused before its `request` was parsed.
+    pub async fn record_refused_request(&self, table_name: &str, request: SearchRequest) {
+        let SearchRequest { vector, k, filter, snapshot, exact, .. } = request;
+        // The parsing of a longer filter would need the compute pool of the overloaded node.
+        let is_filter_short =
+            filter.as_ref().is_none_or(|it| it.len() <= MAX_INLINE_FILTER_SIZE_BYTES);
+        if !is_filter_short || snapshot.is_some() || exact || !(1..=MAX_K).contains(&k) {
+            return;
+        }
+        let context = Context::new(&self.resources, Priority::Foreground);
+        let path = (request.search_path, request.recall_target);
+        if let Ok(criteria) = Criteria::parse(&context, k, filter, Vec::new(), false, path).await {
+            self.record_refusal(table_name, &vector.values, &criteria);
+        }
+    }
+
     /// Samples a search that got 429, if conservative searches cause the overload. On a large table, too few of those
     /// complete to learn from.
     pub(super) fn record_refusal(&self, table_name: &str, vector: &[f32], criteria: &Criteria) {
@@ -199,6 +232,7 @@ impl Traffic {
             };
             let max_size_bytes = self.resources.options.memory_bytes / REPORT_MEMORY_DIVISOR;
             traffic.apply_purge(&head);
+            traffic.has_refusal = true;
             traffic.add_sample(None, max_size_bytes, create_query);
         }
     }
@@ -226,6 +260,10 @@ impl Traffic {
                 std::mem::take(&mut traffic.conservative_time).as_secs_f64(),
             );
             update_average(
+                &mut traffic.calibrated_core_count,
+                std::mem::take(&mut traffic.calibrated_time).as_secs_f64(),
+            );
+            update_average(
                 &mut traffic.search_rate,
                 std::mem::take(&mut traffic.search_count) as f64,
             );
@@ -237,7 +275,11 @@ impl Traffic {
             let share = traffic.conservative_core_count / thread_count;
             // A table with classes is known to be busy, and on a busy node background work hardly runs.
             let divisor = if traffic.has_classes { 2.0 } else { 1.0 };
-            report.is_urgent = share >= self.resources.options.learning_cpu_share / divisor;
+            // While the learner takes the cores, few searches complete, so `share` understates the overload.
+            let is_still_overloaded = std::mem::take(&mut traffic.has_refusal)
+                && traffic.conservative_core_count > traffic.calibrated_core_count;
+            report.is_urgent =
+                is_still_overloaded || share >= self.resources.options.learning_cpu_share / divisor;
             traffic.is_urgent = report.is_urgent;
             traffic.is_learning = report.is_urgent
                 || traffic.has_slow_search

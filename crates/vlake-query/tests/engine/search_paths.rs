@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, future};
 use tokio::time::sleep;
-use vlake_api::{CalibrateRequest, TakenPath};
+use vlake_api::{CalibrateRequest, SearchRequest, TakenPath};
 use vlake_catalog::Operation;
 use vlake_cluster::Role;
 use vlake_core::ErrorKind;
@@ -104,4 +104,59 @@ async fn generation_keeps_the_classes_if_their_measurement_stalls() {
     node.store.clear_fault_hook();
     assert!(count_calibrated_searches(&cluster, &node).await >= 36);
     assert!(cluster.compute_recall(&cluster.search_all(&node).await) >= 0.95);
+}
+
+#[tokio::test(start_paused = true)]
+async fn table_learns_from_searches_that_are_refused_before_parsing() {
+    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+    let configure = |options: &mut NodeOptions| {
+        (options.query.monitor_cpu_share, options.query.learning_cpu_share) = (0.01, 1e-9);
+    };
+    let node = cluster.start_node("query", Role::Query, configure).await;
+    let engine = node.node.get_query_engine();
+    assert!(!engine.needs_refusal_samples(TABLE));
+    assert_eq!(count_calibrated_searches(&cluster, &node).await, 0);
+    sleep(Duration::from_millis(1500)).await;
+    assert!(!engine.needs_refusal_samples("other"));
+
+    let queries = Generator::new(7, DIMENSION).generate_rows(Stream::Query, 200..2200);
+    let mut sample_count = 0;
+    for query in queries.outer_iter().take_while(|_| engine.needs_refusal_samples(TABLE)) {
+        engine.record_refused_search(TABLE, SearchRequest::new(query.to_vec(), K)).await;
+        sample_count += 1;
+    }
+    // One report bounds the requests that the server parses.
+    assert_eq!(sample_count, 1024);
+    sleep(Duration::from_secs(10)).await;
+    let count = count_calibrated_searches(&cluster, &node).await;
+    assert!(count >= 32, "{count} of 40 searches are calibrated");
+    assert!(cluster.compute_recall(&cluster.search_all(&node).await) >= 0.95);
+}
+
+#[tokio::test(start_paused = true)]
+async fn queries_of_a_pending_class_are_not_measured_alone_after_two_searches() {
+    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+    let node = cluster.start_node("query", Role::Query, |_| {}).await;
+    let calibrate_table = async |queries: Vec<Vec<f32>>| {
+        let vectors = queries.into_iter().map(Into::into).collect();
+        let request = CalibrateRequest { vectors, k: K, filter: None };
+        node.node.calibrate_table(TABLE, request).await.unwrap();
+    };
+    // The two kinds of queries use disjoint halves of the dimensions, so no stratum has both.
+    let generate_queries = |rows, zeroed_start: usize| {
+        let queries = Generator::new(7, DIMENSION).generate_rows(Stream::Query, rows);
+        let mut queries = Vec::from_iter(queries.outer_iter().map(|it| it.to_vec()));
+        queries.iter_mut().for_each(|it| it[zeroed_start..][..DIMENSION / 2].fill(0.0));
+        queries
+    };
+    calibrate_table(generate_queries(0..1500, 0)).await;
+    // These are too few for a second class.
+    cluster.queries = generate_queries(1500..1900, DIMENSION / 2);
+    calibrate_table([cluster.queries.clone(), cluster.queries.clone()].concat()).await;
+    let count = count_calibrated_searches(&cluster, &node).await;
+    assert!(count <= 100, "{count} of 400 queries are calibrated");
+
+    cluster.queries.truncate(10);
+    calibrate_table(vec![cluster.queries.clone(); 6].concat()).await;
+    assert_eq!(count_calibrated_searches(&cluster, &node).await, 10);
 }

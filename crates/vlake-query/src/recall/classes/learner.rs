@@ -24,7 +24,8 @@ const POOL_SIZES: (usize, usize) = (2560, 8192);
 const POOL_MEMORY_DIVISOR: usize = 64;
 /// The classes and their samples take at most one part in this many of it.
 const SAMPLE_MEMORY_DIVISOR: usize = 16;
-/// A rejected query is measured by itself from this many searches on: until its class has two strata, and after that.
+/// A rejected query is measured by itself from this many searches on. The second count applies once its class has two
+/// strata and fewer than [`FULL_CURVE_QUERY_COUNT`] outliers. More are another class's queries, which it would delay.
 const POPULAR_SEARCH_COUNTS: [usize; 2] = [8, 2];
 const MAX_POPULAR_QUERIES_PER_STEP: usize = 64;
 /// Of one class. The oldest make room for new ones.
@@ -247,11 +248,18 @@ impl Learner {
     }
 
     async fn measure_popular_queries(&mut self, measurer: &Measurer) -> Result<bool> {
+        let mut outlier_counts = vec![0; self.measured.classes.classes.len()];
+        for entry in self.pool.entries.iter().filter(|it| !it.is_measured_alone) {
+            if let Some(Membership { class, stratum: None }) = entry.membership {
+                outlier_counts[class] += 1;
+            }
+        }
         let is_popular = |entry: &PoolEntry| {
             let Some(Membership { class, stratum: None }) = entry.membership else { return false };
-            let has_two_strata = self.measured.classes.classes[class].strata.len() > 1;
+            let is_complete = self.measured.classes.classes[class].strata.len() > 1
+                && outlier_counts[class] < FULL_CURVE_QUERY_COUNT;
             // Near-identical vectors with different filters have different results.
-            entry.sample.search_count >= POPULAR_SEARCH_COUNTS[usize::from(has_two_strata)]
+            entry.sample.search_count >= POPULAR_SEARCH_COUNTS[usize::from(is_complete)]
                 && entry.sample.filter.is_none()
                 && !entry.is_measured_alone
         };

@@ -31,7 +31,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderValue, Method, Request, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
-use hyper::body::Incoming;
+use hyper::body::{Body as _, Incoming};
 use metrics::{Counter, Histogram};
 use metrics_exporter_prometheus::PrometheusHandle;
 use percent_encoding::percent_decode_str;
@@ -57,6 +57,9 @@ use super::injection::Injector;
 
 /// Bounds the delay of a 429 for a write with an idempotency key.
 const KEY_LOOKUP_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A refused search is sampled if its body has at most this size, and arrives within this time.
+const MAX_SAMPLE_SIZE_BYTES: u64 = 32 << 10;
+const SAMPLE_READ_TIMEOUT: Duration = Duration::from_millis(10);
 
 /// What the handlers work on.
 pub struct Services {
@@ -141,6 +144,11 @@ impl Api {
             if parts.headers.contains_key(EXPECT) {
                 return Err(error);
             }
+            if error.kind() == ErrorKind::Overloaded
+                && Box::pin(self.sample_refused_search(parts, &mut body)).await
+            {
+                return Err(error);
+            }
             return Ok(self.refuse_request(error, body));
         }
         let is_committed = || Box::pin(self.is_key_committed(parts));
@@ -176,6 +184,23 @@ impl Api {
             self.services.node.check_search_admission().await?;
         }
         check_body_headers(&parts.headers, body, &self.body_budgets)
+    }
+
+    /// Passes a refused search to the learner of its table, if that needs samples. Returns whether
+    /// `body` was read in full.
+    async fn sample_refused_search(&self, parts: &Parts, body: &mut Incoming) -> bool {
+        let engine = self.services.node.get_query_engine();
+        let is_small = body.size_hint().exact().is_some_and(|size| size <= MAX_SAMPLE_SIZE_BYTES);
+        let table =
+            search::find_table(parts).filter(|it| is_small && engine.needs_refusal_samples(it));
+        let Some(table) = table else { return false };
+        let read =
+            read_body(body, &self.body_budgets, CallKind::Search, || std::future::ready(false));
+        let Ok(Ok(body)) = timeout(SAMPLE_READ_TIMEOUT, read).await else { return false };
+        if let Ok(request) = search::parse_request(&body.content) {
+            engine.record_refused_search(table, request).await;
+        }
+        true
     }
 
     fn refuse_request(&self, error: Error, body: Incoming) -> Response {

@@ -86,7 +86,7 @@ pub fn encode_response<T: Serialize + Send + 'static>(
     response
 }
 
-fn parse_request(content: &[u8]) -> Result<SearchRequest> {
+pub fn parse_request(content: &[u8]) -> Result<SearchRequest> {
     parse_numbers_first(content).map_or_else(|| parse_json(content), Ok)
 }
 
