@@ -208,7 +208,7 @@ async fn receive_change(cache: Arc<Cache>, (origin, change): (Origin, Change)) -
             if head.snapshot.get_build().map(|build| build.id) != build_id {
                 return Err(Error::conflict("the build of the generation has ended"));
             }
-            // A repeated hint keeps the view, whose tombstones match those of a running calibration.
+            // A repeated hint keeps the view, from which those of a running calibration derive.
             let is_same = |index: &Arc<IndexView>| {
                 index.get_build_id() == build_id && *index.generation == *generation
             };

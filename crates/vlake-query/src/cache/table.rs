@@ -37,6 +37,10 @@ const RETIRED_TOMBSTONE_DIVISOR: usize = 8;
 /// keep as many tombstones as one superseded view.
 const MAX_EARLIER_VIEW_COUNT: usize = 8;
 
+/// The most snapshots for which the pending generation has a view for measurements. A new leader's measurement can
+/// overlap that of its predecessor.
+const MAX_MEASURED_VIEW_COUNT: usize = 2;
+
 /// A snapshot with the cached objects that its queries need.
 #[derive(Clone)]
 pub(crate) struct View {
@@ -70,6 +74,8 @@ struct Retained {
     earlier_ids: VecDeque<SnapshotId>,
     /// Unpublished folds by shard, and under `None` the generation of the registered build.
     pending: BTreeMap<Option<usize>, Arc<IndexView>>,
+    /// The pending generation with the tombstones of the snapshots on which peers measure its recall, oldest first.
+    measured_indexes: Vec<Arc<IndexView>>,
     /// The latest one that was announced.
     swap: Option<Arc<Swap>>,
     /// Files that a writer sent before their commit, with the time of their arrival.
@@ -215,6 +221,39 @@ impl TableState {
         self.retained.lock().pending.get(&None).cloned()
     }
 
+    /// Returns the pending generation with the tombstones of snapshot `id`, or `None` unless it has `model_path`.
+    ///
+    /// A measurement counts each row that is deleted in its snapshot as a miss, so the tombstones of the hint do not
+    /// suffice. The view is retained, because the measurement can outlast the snapshot.
+    pub async fn load_measured_index(
+        &self,
+        cache: &Cache,
+        model_path: &str,
+        id: SnapshotId,
+    ) -> Result<Option<Arc<IndexView>>> {
+        let pending = self.get_pending_generation();
+        let Some(pending) = pending.filter(|it| *it.generation.model.path == *model_path) else {
+            return Ok(None);
+        };
+        let find_index = |indexes: &[Arc<IndexView>]| {
+            let is_match = |index: &&Arc<IndexView>| {
+                index.snapshot.get_id() == id && Arc::ptr_eq(&index.generation, &pending.generation)
+            };
+            indexes.iter().chain([&pending]).find(is_match).cloned()
+        };
+        if let Some(index) = find_index(&self.retained.lock().measured_indexes) {
+            return Ok(Some(index));
+        }
+        let snapshot = &self.load_view(cache, id).await?.snapshot;
+        let indexes = &mut self.retained.lock().measured_indexes;
+        Ok(Some(find_index(indexes).unwrap_or_else(|| {
+            let index = Arc::new(IndexView::new(cache, snapshot, pending.generation.clone(), true));
+            indexes.drain(..(indexes.len() + 1).saturating_sub(MAX_MEASURED_VIEW_COUNT));
+            indexes.push(index.clone());
+            index
+        })))
+    }
+
     pub(super) fn begin_swap(&self, swap: Swap) {
         self.retained.lock().swap = Some(Arc::new(swap));
     }
@@ -242,7 +281,9 @@ impl TableState {
     }
 
     pub(super) fn reset_resolved_shards(&self) {
-        self.list_indexes().iter().for_each(|index| index.reset_resolved_shards());
+        let mut indexes = self.list_indexes();
+        indexes.extend_from_slice(&self.retained.lock().measured_indexes);
+        indexes.iter().for_each(|index| index.reset_resolved_shards());
     }
 
     /// Replaces the head's view by one that has loaded no uncovered file.
@@ -296,6 +337,10 @@ impl TableState {
                     && current.fold_round == index.generation.fold_round
                     && current.bases[shard] != index.generation.bases[shard]
             }),
+        });
+        let Retained { pending, measured_indexes, .. } = &mut *retained;
+        measured_indexes.retain(|index| {
+            pending.get(&None).is_some_and(|it| Arc::ptr_eq(&it.generation, &index.generation))
         });
         drop(retained);
         // Freeing a generation takes long, so it must not hold the lock or an I/O thread.

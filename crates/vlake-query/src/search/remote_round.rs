@@ -68,7 +68,7 @@ pub(crate) struct Reply<T> {
 struct RoundRequest {
     header: QueryHeader,
     /// Selects an unpublished generation, for its calibration, in place of the snapshot's own.
-    /// The owner uses its last hint of it, which is close enough to measure recall.
+    /// The owner takes its runs from the last hint, and the tombstones from the snapshot.
     pending_model: Option<Arc<str>>,
     /// The shards that have no other owner. The owner declines others that it has not loaded yet.
     required_shards: Vec<ShardId>,
@@ -183,9 +183,7 @@ async fn serve_round(searcher: Arc<Searcher>, request: RoundRequest) -> Result<R
     let table = searcher.cache.open_table(&header.table).await?;
     let index = match pending_model {
         None => table.load_view(&searcher.cache, header.snapshot).await?.index.clone(),
-        Some(path) => {
-            table.get_pending_generation().filter(|index| index.generation.model.path == path)
-        }
+        Some(path) => table.load_measured_index(&searcher.cache, &path, header.snapshot).await?,
     };
     let index = index.ok_or_else(|| {
         Error::unavailable(format!("node has no such generation for snapshot {}", header.snapshot))

@@ -129,6 +129,21 @@ async fn owners_that_missed_the_hint_load_the_generation_during_its_calibration(
 }
 
 #[tokio::test(start_paused = true)]
+async fn rows_deleted_after_the_hint_do_not_lower_the_measured_recall() {
+    let (mut cluster, indexer) = TestCluster::create_indexed().await;
+    indexer.node.stop().await;
+    let head = cluster.get_head().await;
+    let _nodes = cluster.start_query_nodes(6, measure_index_bytes(&head) as usize * 4 / 3).await;
+    let generation = head.get_generation().unwrap();
+    cluster.writer.node.get_query_engine().warm_generation(&head, generation).await;
+
+    cluster.delete_rows((0..head.get_row_count() as i64).step_by(5).collect()).await;
+    let (head, engine) = (cluster.get_head().await, cluster.writer.node.get_query_engine());
+    let recall = engine.calibrate_generation(&head, generation).await.unwrap();
+    assert!(recall.meets_target && !recall.classes.is_empty(), "{recall:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn next_generation_does_not_evict_the_current_one_from_the_disk_cache() {
     let (mut cluster, indexer) = TestCluster::create_indexed().await;
     let other_generation = cluster.get_head().await.get_generation().unwrap().clone();
