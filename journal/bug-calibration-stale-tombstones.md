@@ -35,7 +35,7 @@ An owner executes a round of a pending generation with the tombstones of the sna
 (`TableState::load_measured_index`), as it does for every other round. It retains that view, because the snapshot can expire
 during the measurement. An owner that cannot read the snapshot fails the call, and a replica or the coordinator executes it.
 The test `rows_deleted_after_the_hint_do_not_lower_the_measured_recall` deletes a fifth of the rows after the hint. Without the fix it
-measures a recall of 0.87. With the fix, two runs of the history check on four cores each passed.
+measures a recall of 0.87.
 
 Calibrating on the snapshot of the hint was rejected: each node receives the hint at another snapshot, and the sampled live
 queries have neighbors from later ones.
@@ -51,3 +51,7 @@ queries have neighbors from later ones.
 Two of the nine runs, which shared three cores with one or two other runs, failed because a restarted node was not ready
 after 60 s. Readiness waits for a plan in which no owned shard of any table lacks anything, and that includes pending folds and
 generations. In both runs the planner was loading changing shards throughout that minute.
+
+With the fix, two of four runs of the history check passed, and none of the four missed the recall target. The other two ran on three and four
+cores of a busy machine. In them, 6 and 8 searches on a healthy node got 503 at their deadline: in one run while another node took 47 s
+to recover from a restart, and in the other just after a node was cut from its peers. The cause is not known. A run on Ceph had the same violation before the fix.
