@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""Prints the name and the command of each test job of phase 1 or 2, with the longest jobs first.
+"""Prints the name and the command of each test job of phase 1, 2 or 3, with the longest jobs first.
 
 Together they run `cargo test --workspace`, the tests that need an S3 server, and the Python tests.
-Phase 1 has the history checks, whose calls have deadlines. Only tests that use no disk run beside
-them, because large writes of other processes stall a store's syncs for seconds.
+Phases 1 and 2 have the history checks, whose calls have deadlines. Those of phase 1 share their cores
+with an S3 server. Only tests that use no disk run beside the check on a directory, because large
+writes of other processes stall a store's syncs for seconds.
 """
 
 import json
@@ -52,18 +53,18 @@ def list_other_targets() -> Iterator[Job]:
 
 
 def list_first_jobs() -> Iterator[Job]:
-    command = f"{CARGO_TEST} --test history --"
     for server in ("minio", "ceph"):
-        yield (
-            f"history-{server}",
-            f".ci/with-{server} {command} --ignored {HISTORY_CHECK}_on_{server}",
-        )
-    yield "history-directory", f"{command} {HISTORY_CHECK}"
+        command = f"{CARGO_TEST} --test history -- --ignored {HISTORY_CHECK}_on_{server}"
+        yield f"history-{server}", f".ci/with-{server} {command}"
+
+
+def list_second_jobs() -> Iterator[Job]:
+    yield "history-directory", f"{CARGO_TEST} --test history -- {HISTORY_CHECK}"
     for target in IN_MEMORY_TARGETS:
         yield target, f"{CARGO_TEST} --test {target}"
 
 
-def list_second_jobs() -> Iterator[Job]:
+def list_third_jobs() -> Iterator[Job]:
     files = sorted(map(str, Path("python/tests").glob("test_*.py")))
     for index in range(PYTHON_SHARD_COUNT):
         shard = shlex.join(files[index::PYTHON_SHARD_COUNT])
@@ -82,5 +83,5 @@ def list_second_jobs() -> Iterator[Job]:
     yield "lint-python", ".ci/lint-python"
 
 
-for job in {"1": list_first_jobs, "2": list_second_jobs}[sys.argv[1]]():
+for job in {"1": list_first_jobs, "2": list_second_jobs, "3": list_third_jobs}[sys.argv[1]]():
     print(*job)
