@@ -17,7 +17,7 @@ pub(super) struct Budgets {
     /// For background loads, which an idle thread may hold for any time.
     pub warm_up_buffers: MemoryBudget,
     /// For the models and deltas that searches wait for.
-    foreground_buffers: MemoryBudget,
+    pub foreground_buffers: MemoryBudget,
     /// The section cache lends no memory below this capacity. The lock orders the loans.
     min_section_bytes: Mutex<u64>,
     shortage: Notify,

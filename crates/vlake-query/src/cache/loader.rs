@@ -15,6 +15,7 @@ use vlake_storage::{CacheKey, DiskCache, Store, StoreClass, StorePermit};
 use super::budgets::Budgets;
 use super::disk_writes::DiskWrites;
 use super::memory_cache::{Item, MemoryCache};
+use super::merged_reads::MergedReads;
 use super::shard::FilePart;
 use super::shared_loads::SharedLoads;
 use super::weak_map::ObjectKey;
@@ -120,6 +121,7 @@ pub(crate) struct Loader {
     pub(super) loads: Arc<SharedLoads>,
     pub(super) budgets: Budgets,
     pub(super) disk_writes: DiskWrites,
+    merged_reads: MergedReads,
 }
 
 impl Loader {
@@ -131,6 +133,7 @@ impl Loader {
             deltas: MemoryCache::new(memory.delta_cache_bytes),
             loads: SharedLoads::new(budgets.warm_up_buffers.clone()),
             disk_writes: DiskWrites::new(budgets.warm_up_buffers.clone()),
+            merged_reads: MergedReads::new(budgets.foreground_buffers.clone()),
             budgets,
             background_store: store.clone().with_class(StoreClass::Background),
             store,
@@ -165,12 +168,14 @@ impl Loader {
         path: &str,
         range: Range<u64>,
     ) -> Result<Bytes> {
-        let mut _permit = None;
-        if context.priority == Priority::Foreground {
-            let permit = self.store.reserve_capacity(get_range_size(&range) as usize);
-            _permit = Some(context.resources.read_budget.count_backlog(permit).await);
+        if context.priority == Priority::Background {
+            return self.background_store.get_range(path, range).await;
         }
-        self.select_store(context.priority).get_range(path, range).await
+        let size_bytes = get_range_size(&range) as usize;
+        let acquire_permit =
+            || context.resources.read_budget.count_backlog(self.store.reserve_capacity(size_bytes));
+        let read_span = |span| self.store.get_range(path, span);
+        self.merged_reads.read_range(path, range, acquire_permit, read_span).await
     }
 
     /// Reads `range` from the store and decodes it.

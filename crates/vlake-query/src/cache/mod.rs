@@ -13,6 +13,7 @@ mod index_view;
 mod loader;
 mod memory_cache;
 mod memory_usage;
+mod merged_reads;
 mod remote_refines;
 mod residency;
 pub(crate) mod search_time;
