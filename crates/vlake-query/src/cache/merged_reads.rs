@@ -1,4 +1,4 @@
-//! Merges the foreground reads of one object that wait for a congested store.
+//! Merges the foreground reads of one object that start together, or wait for a congested store.
 //!
 //! The store's limiter counts a small read as much as one of [`MAX_SPAN_BYTES`]. So the read whose turn
 //! has come also fetches the waiting ranges near it. See journal/merged-reads.md.
@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use tokio::task::yield_now;
 use vlake_core::{MemoryBudget, Result};
 
 const MAX_SPAN_BYTES: u64 = 1 << 20;
@@ -53,6 +54,8 @@ impl MergedReads {
     ) -> Result<Bytes> {
         let (_permit, path) = loop {
             let (registration, mut receiver) = self.register_read(path, &range);
+            // The loads of one search start together, each as a task of its own.
+            yield_now().await;
             let content = tokio::select! {
                 biased;
                 content = &mut receiver => content,
@@ -158,7 +161,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn waiting_reads_share_requests_within_the_budget_and_survive_a_failure() {
-        assert_eq!(read_objects(8 << 20, 0).await, (5, 0));
+        assert_eq!(read_objects(8 << 20, 0).await, (4, 0));
         let (request_count, error_count) = read_objects(8 << 20, 2).await;
         assert!(request_count <= 8 && error_count == 1, "{request_count}, {error_count}");
         assert_eq!(read_objects(1 << 10, 0).await, (80, 0));
