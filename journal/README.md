@@ -95,6 +95,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 
 - [The query path](query-path.md)
 - [Searching from the disk cache](disk-cache-reads.md)
+- [Merging the reads of a cold search](merged-reads.md)
 - [Loading shards without a stampede](warm-up.md)
 - [Dividing the memory limit](memory-limit.md)
 - [Stalls below capacity](stalls.md)
@@ -156,5 +157,5 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 
 ## Bugs
 
-Each file `bug-NAME.md` says who found one bug, how it showed, its cause, its fix with the cost, and its test. The
+Each file in `bugs/` says who found one bug, how it showed, its cause, its fix with the cost, and its test. [Their index](bugs/README.md) is by area, and the
 [manual](../docs/known-issues.md) lists the open ones.

@@ -28,3 +28,5 @@ run first, on eight cores each, beside tests that use no disk. Their seeds, work
 
 **Not shown.** `.ci/run` has not run on two cores. It then runs its jobs one after another, but the checks on MinIO and Ceph will probably be short of CPU.
 The [check on a directory](starved-nodes.md) passes there.
+
+**Later.** MinIO by itself used all eight cores of its history check. The checks on MinIO and Ceph now run first with 16 cores each, and the one on a directory follows with eight.
