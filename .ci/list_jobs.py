@@ -2,7 +2,7 @@
 """Prints the name and the command of each test job of phase 1, 2 or 3, with the longest jobs first.
 
 Together they run `cargo test --workspace`, the tests that need an S3 server, and the Python tests.
-Phases 1 and 2 have the history checks, whose calls have deadlines. Those of phase 1 share their cores
+Phases 1 and 2 have the history checks, whose calls have deadlines. In phase 1 they share cores
 with an S3 server. Only tests that use no disk run beside the check on a directory, because large
 writes of other processes stall a store's syncs for seconds.
 """

@@ -25,4 +25,4 @@ from an empty snapshot is now repeated after the first append, because that appe
 
 The node checks the filter after the search has succeeded, so it needs no further probe. It reads footers, newest first, until one has the column, and keeps its progress in memory.
 A search that reaches its deadline gets 503, and the next one continues. The index node commits the result for all nodes, in the same pass that
-[finds extension types](bug-period-attribute-returns-ordinals.md). A filtered search on any other table pays for a copy of its filter's text and a map lookup. None of this was timed.
+[finds extension types](bugs/python/period-attribute-returns-ordinals.md). A filtered search on any other table pays for a copy of its filter's text and a map lookup. None of this was timed.

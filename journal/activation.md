@@ -4,8 +4,8 @@
 
 A node could not tell a finished table from one that was still being copied into its store, or from a backup. It guessed: four listings before the
 first commit, a sample of 32 objects, a wait of 60 s, an orphan record, and two predicates (`is_standby_copy`, `should_defer_commits`) for the commits
-that no client had asked for. [Three kinds of partial copy](bug-table-copy-into-running-store-is-damaged.md) had exactly the bytes of a complete
-table, so no further rule could help. `verify` [committed to a backup](bug-verify-commits-to-backup-with-damaged-record.md) whose record was damaged. A
+that no client had asked for. [Three kinds of partial copy](bugs/backup/table-copy-into-running-store-is-damaged.md) had exactly the bytes of a complete
+table, so no further rule could help. `verify` [committed to a backup](bugs/backup/verify-commits-to-backup-with-damaged-record.md) whose record was damaged. A
 study of the known issues proposed an explicit step, and estimated two days. It built no prototype.
 
 ## Decision
@@ -60,13 +60,13 @@ Each case was reproduced with the released binaries, except that the second and 
 | A backup that 081f52b had made of a table of 0.1.0 was upgraded | Only entries of version 2 counted as the end of such a backup | Those of version 1 count too |
 | A store that a short standalone node of 081f52b had written stayed read-only | It has the paths and bytes of a backup | The timestamps decide, as the last evidence: only a writer stores objects and entries in turn. A table without files, or with equal timestamps, still needs `activate`. |
 
-Two cases stay open: [a copy that brings its activation](bug-partial-copy-with-its-activation-takes-commits.md), and
-[an old backup on which an old node has run](bug-old-backup-on-which-a-node-has-run-is-upgraded.md).
+Two cases stay open: [a copy that brings its activation](bugs/backup/partial-copy-with-its-activation-takes-commits.md), and
+[an old backup on which an old node has run](bugs/backup/old-backup-on-which-a-node-has-run-is-upgraded.md).
 
 ## Costs
 
 - A restore needs one command.
-- Opening a table lists its markers, beside the search for the head. That ends the [stale answers after the loss of a marked entry](bug-lost-last-entry-with-marker-passes-verify.md).
+- Opening a table lists its markers, beside the search for the head. That ends the [stale answers after the loss of a marked entry](bugs/maintenance/lost-last-entry-with-marker-passes-verify.md).
 - A query node on a backup no longer commits a higher search effort.
 - The upgrade of a table takes a request for each of its objects on every node that runs it, and writes wait for that.
 
@@ -74,7 +74,7 @@ Two cases stay open: [a copy that brings its activation](bug-partial-copy-with-i
 
 | Check | Why | Replacement |
 | --- | --- | --- |
-| The reproduction of [the refused backup](bug-refused-backup-corrupts-restored-table.md) | It appends to a backup without activating it, and now gets 409 | `commit_to_the_copy_before_any_write_of_a_backup_keeps_its_table_readable` activates the copy, and races the commit with each write of the backup |
+| The reproduction of [the refused backup](bugs/backup/refused-backup-corrupts-restored-table.md) | It appends to a backup without activating it, and now gets 409 | `commit_to_the_copy_before_any_write_of_a_backup_keeps_its_table_readable` activates the copy, and races the commit with each write of the backup |
 | `log_that_is_still_being_copied_takes_no_commit`, `copy_of_a_table_with_an_orphan_record_takes_no_commit` | They expect a commit after 60 s | The tests `copy_*` of the catalog's `activation.rs`, which refuse commits until the activation, also on the complete copy |
 
 ## Test with the released binaries

@@ -1,7 +1,7 @@
 # The store requests of an append
 
 **Problem.** An append on MinIO took eight requests in sequence: two for the probe, three for the data file and three for the log entry. It also waited for the put in flight twice,
-in the probe and in the committer's queue. At a distance of 60 ms its median was 0.76 s, against 0.39 s at 081f52b, whose shorter paths [lost data](bug-hedged-put-destroys-acknowledged-file-on-minio.md).
+in the probe and in the committer's queue. At a distance of 60 ms its median was 0.76 s, against 0.39 s at 081f52b, whose shorter paths [lost data](bugs/s3-servers/hedged-put-destroys-acknowledged-file-on-minio.md).
 
 The bound with safe uploads is three round trips for the file, two for the entry, and on average one for the put in flight: 0.36 s.
 
@@ -10,7 +10,7 @@ The bound with safe uploads is three round trips for the file, two for the entry
 | Send the probe's read and listing together | 1 | Not built. It adds a listing to each probe that finds an entry, and keeps the wait for the put in flight. |
 | Upload beside the probe, and compare the heads before the commit | Up to 3 | Not built. The probe can outlast the upload, because it pauses during a put. |
 | Run the write on the cached head, and use the probe only after a refusal | 2, and the probe's pause | Chosen, for up to 256 KiB on a node that gets announcements. To the commit, an old head looks like a slow write. |
-| Start the entry's upload at any time in advance | 1.5 | Removed earlier: an upload from before an outage [keeps the lower parity](bug-rolling-restart-of-minio-loses-acknowledged-writes.md). |
+| Start the entry's upload at any time in advance | 1.5 | Removed earlier: an upload from before an outage [keeps the lower parity](bugs/s3-servers/rolling-restart-of-minio-loses-acknowledged-writes.md). |
 | Start it beside the previous put, or with the write's permit, and abort it after five round trips | 1.5 | Chosen, only where a start takes over 20 ms. The time in which an outage can lower an entry's parity grows from two round trips to at most seven. |
 | A plain put of the data file | 2 | Rejected: a hedged put can destroy the file. |
 

@@ -17,10 +17,10 @@ Independent testers (models) found nine bugs in it, so it was designed again. Ea
 
 | Part | File |
 | --- | --- |
-| The new entries are added atomically | [bug-interrupted-backup-destroys-earlier-backup.md](bug-interrupted-backup-destroys-earlier-backup.md) |
-| Every object is read against its checksums | [bug-backup-copies-damaged-file-and-keeps-it.md](bug-backup-copies-damaged-file-and-keeps-it.md) |
-| The copy expires the snapshots that it cannot have | [bug-backup-fails-after-documented-repair.md](bug-backup-fails-after-documented-repair.md) |
-| A lease holds garbage collection | [bug-backup-of-busy-table-never-ends.md](bug-backup-of-busy-table-never-ends.md) |
+| The new entries are added atomically | [journal/bugs/backup/interrupted-backup-destroys-earlier-backup.md](bugs/backup/interrupted-backup-destroys-earlier-backup.md) |
+| Every object is read against its checksums | [journal/bugs/backup/backup-copies-damaged-file-and-keeps-it.md](bugs/backup/backup-copies-damaged-file-and-keeps-it.md) |
+| The copy expires the snapshots that it cannot have | [journal/bugs/backup/backup-fails-after-documented-repair.md](bugs/backup/backup-fails-after-documented-repair.md) |
+| A lease holds garbage collection | [journal/bugs/backup/backup-of-busy-table-never-ends.md](bugs/backup/backup-of-busy-table-never-ends.md) |
 
 ## Sources
 

@@ -5,8 +5,8 @@
 The last phase of a purge asked the members of the view to evict, and read the records of the standalone nodes that had written one in the last 20 s. The status
 was computed anew at each call. That had two faults:
 
-- A node that was [cut off from the store](bug-purge-ends-before-cut-off-node-evicts.md) for 20 s counted as stopped, so a purge was `done` while that node cached its rows.
-- A [slow standalone node](bug-short-lived-standalone-nodes-block-purge.md) turned `done` back to `caches` when it started.
+- A node that was [cut off from the store](bugs/purge/purge-ends-before-cut-off-node-evicts.md) for 20 s counted as stopped, so a purge was `done` while that node cached its rows.
+- A [slow standalone node](bugs/purge/short-lived-standalone-nodes-block-purge.md) turned `done` back to `caches` when it started.
 
 No node can tell a stopped peer from one that is cut off. So a purge must wait forever, or the peer must give up its caches by itself at a time that both know.
 

@@ -1,7 +1,7 @@
 # Writers that cannot reach each other share log entries
 
 **Problem.** A node that could not forward needed a log entry of its own, and a winner paused so that the others got their turn. The latency grew with the number of writers: with
-all links of 24 nodes cut, 9% of the appends got 503. [Eight variants of the pauses](bug-writes-fail-when-links-of-many-nodes-are-cut.md) had failed. The pause also
+all links of 24 nodes cut, 9% of the appends got 503. [Eight variants of the pauses](bugs/commits/writes-fail-when-links-of-many-nodes-are-cut.md) had failed. The pause also
 counted each writer of the last 16 entries, so a successor yielded to a dead committer for up to 900 ms after each entry.
 
 **Design.** A waiting writer posts its commands in the store, and one writer puts all posts into the next entry. [The protocol](../docs/format/catalog.md#helping) has the rules. A committer
@@ -57,7 +57,7 @@ its former pause of four puts in every 600 ms. At one commit a second, nothing i
 ## Open
 
 - A write that becomes pending needs a second commit for its release if no index node is reachable. With 64 writers and the simulator's small scan budget, such writes missed their deadline at the start of a partition.
-- Two nodes without a link, 150 ms from a store whose puts take three round trips: [one can still miss its deadline](bug-cut-off-node-starves-behind-busy-committer.md).
+- Two nodes without a link, 150 ms from a store whose puts take three round trips: [one can still miss its deadline](bugs/commits/cut-off-node-starves-behind-busy-committer.md).
 
 ## Checks
 

@@ -9,7 +9,7 @@ each entry of the slow committer extended it.
 
 | Option | Verdict |
 | --- | --- |
-| Tune the hedge's timers | [Earlier attempts](bug-cut-off-node-starves-behind-busy-committer.md) only moved the failures between nodes. |
+| Tune the hedge's timers | [Earlier attempts](bugs/commits/cut-off-node-starves-behind-busy-committer.md) only moved the failures between nodes. |
 | Each sender avoids a committer for 30 s after a hedge | A prototype's: two of seven runs had no failure, and five had 18 to 56. The senders probably chose different committers. |
 | The committer announces that its puts are slow | Not built. It cannot tell its own slowness from the store's without the others' figures, and a stalled process reports late. |
 | A hedge goes to the next node in the ranking | Not built. It saves one race, but adds a second timeout when that node is slow too. |

@@ -5,7 +5,7 @@ Two checks of `add-files` guessed, and each had an open bug that returned wrong 
 ## Whether a file belongs to a lake table
 
 An Iceberg table can keep its files outside its directory, and those hold deleted rows. The check refused a file with field ids *and* the name that Spark, Flink, PyIceberg or Trino
-choose. It [missed other writers](bug-add-files-registers-iceberg-data-path.md), [refused an export with a numeric name](bug-numeric-export-name-is-refused.md), and its remedy was to rename files.
+choose. It [missed other writers](bugs/lake-tables/add-files-registers-iceberg-data-path.md), [refused an export with a numeric name](bugs/replacing-files/numeric-export-name-is-refused.md), and its remedy was to rename files.
 
 | Option | Result |
 | --- | --- |
@@ -21,7 +21,7 @@ its batches are appends. A file that a table has imported has no ids, so that ca
 ## Whether a registered file has changed
 
 A record has the object's version tag. In a copy of the store all tags differ, so only the content can tell a copy from a rewrite. A listing compared 1 GiB of such files whole and the
-others by their footer, and remembered the results in memory. [A rewrite with the same footer passed](bug-add-files-skips-rewritten-file.md).
+others by their footer, and remembered the results in memory. [A rewrite with the same footer passed](bugs/replacing-files/add-files-skips-rewritten-file.md).
 
 Now every such file is compared whole. The bound on one call stays, because the page ends at 1 GiB and both clients already follow pages. The verified tags are committed with
 `UpdateFileTags`, so each file is read once for all nodes.

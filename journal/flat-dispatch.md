@@ -1,7 +1,7 @@
 # One loop for the calls of a round
 
 **Problem.** The dispatch was a recursion: each call held its own hedge, and each hedge and failover called the dispatch again. Each call had two timers, and nobody could tell which
-waits add up. The analysis of [one failed history check](bug-searches-time-out-beside-killed-and-resumed-nodes.md) found two that can, though they were not its cause: a call kept waiting for a peer that
+waits add up. The analysis of [one failed history check](bugs/searches/searches-time-out-beside-killed-and-resumed-nodes.md) found two that can, though they were not its cause: a call kept waiting for a peer that
 the view had marked unreachable, and after late answers had raised the median, each step of a failover could wait 1 s.
 
 ## Design

@@ -66,7 +66,7 @@ A listing reads every drive. On eight loaded servers it took 90 to 155 ms, and o
 | Option | Verdict |
 | --- | --- |
 | Another request that takes no lock | Reads of tags and of the ACL take it too. Listings with a delimiter and of versions cost the same. |
-| Start the next entry's upload in advance | Removed, because it [lowered the parity](bug-rolling-restart-of-minio-loses-acknowledged-writes.md) of an entry. By itself it gained 0 to 2 ms, because the listings slowed the other requests. |
+| Start the next entry's upload in advance | Removed, because it [lowered the parity](bugs/s3-servers/rolling-restart-of-minio-loses-acknowledged-writes.md) of an entry. By itself it gained 0 to 2 ms, because the listings slowed the other requests. |
 | Two probing nodes in place of four | Halved the appends' p50 on four servers, and leaves the listing in every search. Removed. |
 | Probers list the key's open uploads, which is cheap and takes no lock, and avoid the lock while there is one | Not built. It needs no message, but adds a request to each probe, and excludes an upload that is started in advance. |
 | An empty conditional put with the entry in its headers, rewritten afterwards | Not built. One request, but a copy of the bucket would lose an entry whose writer died in between. |
@@ -89,5 +89,5 @@ that no writer can hold the lock. A writer outside the cluster announces nothing
 
 ## The listings are gone
 
-A listing [proves no absence](bug-minio-without-read-quorum-returns-deleted-row.md), so probes read again, and pause during a put. The
-conditional completion stays, and [every other put](bug-hedged-put-destroys-acknowledged-file-on-minio.md) is now a multipart upload too.
+A listing [proves no absence](bugs/s3-servers/minio-without-read-quorum-returns-deleted-row.md), so probes read again, and pause during a put. The
+conditional completion stays, and [every other put](bugs/s3-servers/hedged-put-destroys-acknowledged-file-on-minio.md) is now a multipart upload too.

@@ -16,7 +16,7 @@ took 0.8 to 1.4 ms, and sometimes 3. Differences under a fifth mean nothing.
 | Parsing and binding | A token, a syntax node, a comparison and several sets for each element: about 2 µs each | One pass over 70 KB and a sort: 0.2 ms. Strings have 180 KB |
 | Finding the codes | 20,000 boundaries searched in the dictionary of every group, in every round | The smaller of one test for each value and group (310,000, at 1 ns), and one for each row. Then a few cache misses for each of the 10,000 matches: 1 ms |
 | Scanning for `IN` | That of any filter with 1% of the rows | 1.6 times an unfiltered search |
-| Scanning for `NOT IN` | 600,000 rows instead of 64,000, because every listed value counted as a [deleted row next to the query](bug-not-in-paging-loses-recall.md) | That of an unfiltered search |
+| Scanning for `NOT IN` | 600,000 rows instead of 64,000, because every listed value counted as a [deleted row next to the query](bugs/recall/not-in-paging-loses-recall.md) | That of an unfiltered search |
 | Sending to owners | The boundaries, in each round: 60 KB for ids below a million, and twice the text for strings | A sixth of that for numbers, as gaps, and once for each search |
 
 So the bound for `IN` with integers is already about three times an unfiltered search.

@@ -8,9 +8,9 @@ other loads with another empty delete. Each bug report added a step, and three w
 
 | Wrong answer | Cause |
 | --- | --- |
-| [A delayed batch repeats the rows of an upsert](bug-late-ingest-request-duplicates-upserted-rows.md) | A fence on every attempt starved running loads, so the fourth attempt had none |
-| [Rows with one id change their order](bug-ingest-reorders-rows-with-one-id.md) | Concurrent batches committed in any order |
-| [Python accepts a reused key](bug-python-accepts-key-of-first-part.md) | The key was bound to the first part only |
+| [A delayed batch repeats the rows of an upsert](bugs/loads/late-ingest-request-duplicates-upserted-rows.md) | A fence on every attempt starved running loads, so the fourth attempt had none |
+| [Rows with one id change their order](bugs/loads/ingest-reorders-rows-with-one-id.md) | Concurrent batches committed in any order |
+| [Python accepts a reused key](bugs/python/python-accepts-key-of-first-part.md) | The key was bound to the first part only |
 
 The node could not tell a running load from a stopped one, because it did not know that loads exist.
 
@@ -81,7 +81,7 @@ Parts that a load balancer spreads over several nodes were not measured: each wa
 
 ## What stays
 
-- A second run without a key, on another machine, [is refused for 24 hours](bug-ingest-killed-in-finish-repeats-rows.md).
+- A second run without a key, on another machine, [is refused for 24 hours](bugs/loads/ingest-killed-in-finish-repeats-rows.md).
 - Parallel commands with one input and no key add its rows once, where c75ed3f added them for each command.
 - Python refuses the key of a write in parts of c75ed3f. That key was bound to the first part only, so the input cannot be verified.
 - The request of an earlier client is a plain append, which may commit after its client's timeout.

@@ -12,7 +12,7 @@ an acknowledged row. The [soak](measurements/soak.md) has its own page.
 | `--seed 84000000 --count 2000` | `c1a3be5` | 119,495 | None |
 | `--seed 85000000 --count 2000` | `03305b8` | 119,582 | None |
 
-At `97a11bf`, a write [missed its deadline](bug-writes-miss-deadline-on-lossy-network.md) in 1 of 2,000 plain seeds, and in 8 of 1,000 with `--small-scan-budget`.
+At `97a11bf`, a write [missed its deadline](bugs/commits/writes-miss-deadline-on-lossy-network.md) in 1 of 2,000 plain seeds, and in 8 of 1,000 with `--small-scan-budget`.
 
 The history runs had `--latency-limit-seconds 3`, and `--small-thresholds` unless they say otherwise. MinIO had two drives.
 

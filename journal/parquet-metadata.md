@@ -2,7 +2,7 @@
 
 ## The problem
 
-A purge copied a file's key-value metadata. Polars lists the values of an enum there, so [the copy kept an erased value](bug-purge-keeps-enum-values.md).
+A purge copied a file's key-value metadata. Polars lists the values of an enum there, so [the copy kept an erased value](bugs/purge/purge-keeps-enum-values.md).
 A study of the known issues then showed that every other file of that enum type kept it too, and a purge did not touch those, because they had no deleted row.
 
 ## Options
@@ -31,7 +31,7 @@ with other keys, which only earlier releases have stored. A flag in the catalog 
 - **The pandas key.** PyArrow needs `columns` beside `index_columns` to restore an index. That list has names and types only, so it stays.
 - **The metadata of a column chunk.** The Parquet library skips that field, so a purge looks for it with vlake's own Thrift reader, and copies a file that has it.
 
-[The parameters of an unknown extension type need an option of the purge](bug-purge-keeps-extension-parameters.md).
+[The parameters of an unknown extension type need an option of the purge](bugs/purge/purge-keeps-extension-parameters.md).
 
 ## Extension types
 

@@ -100,7 +100,7 @@ From 60,000 to 600,000 rows, the scanned rows grow by 1.34 (stored-like) and 2.5
   And repeated queries were never audited again, and stayed at 0.834. Curves now expire with the index's growth, there is a window of 1,024 audits, and repeated queries are audited when no others arrive.
 - Paging with `id NOT IN` got 0.944 in a class that other filters had taught. Such filters are now conservative. Deleted neighbors have the same effect, so they double the effort. The cost of that on the live job, which deletes results, is not measured.
 - The same tester found that a search by id on a snapshot before a purge stored the erased vector as a sample, and that `verify` did not read the samples.
-- **`stats` now has fields that are not numbers.** The reproductions of [the emptied table's low recall](bug-low-recall-after-rebuild-of-emptied-table.md) and of the missing rebuild
+- **`stats` now has fields that are not numbers.** The reproductions of [the emptied table's low recall](bugs/recall/low-recall-after-rebuild-of-emptied-table.md) and of the missing rebuild
   after all files were replaced average all of them, and so stop with a type error. Copies that skip those fields pass.
 
 ## Step 3: the policy's share of the cost
@@ -235,8 +235,8 @@ I did not add a filter by the vector's score. It would drop the queries that onl
 5. *Stop* when each level has visited a multiple of the mean rank at which the best rows were found
    ([the stop rule](stop-rule.md)). Queries unlike the stored rows get a larger multiple, and so do
    [those](flat-queries.md) with a large `k`, deleted or excluded neighbors, or neighbors unlike the training rows.
-   Ranks say nothing about a few unusual rows, so each opened cluster's [extreme rows](bug-rare-dimension-queries-lose-recall.md)
+   Ranks say nothing about a few unusual rows, so each opened cluster's [extreme rows](bugs/recall/rare-dimension-queries-lose-recall.md)
    are scored one by one, and a query that its centroids cannot place opens all clusters that can hold a result. It scans each of their cells in which
-   a row could win by pointing along [the part of the query that no cluster accounts for](bug-rare-concept-queries-lose-recall-on-embeddings.md).
+   a row could win by pointing along [the part of the query that no cluster accounts for](bugs/recall/rare-concept-queries-lose-recall-on-embeddings.md).
 6. If the best rows are still too close to order, as around a deleted region, *rescore* them from
    the data files. If they are too many, scan the table exactly.

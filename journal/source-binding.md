@@ -53,14 +53,14 @@ A file is identified by a hash of its name and its `last-updated-ms`, which form
 
 Every fingerprint has the UUID, so `legacy.rs` derives a binding with epoch 0. Format version 2 recorded only the sequence number and the snapshot. Accepting any file with an equal
 number let a stale answer undo a rollback, and in Iceberg's format version 1 every commit, so such a file must also have that snapshot,
-and [must not precede a rollback to it](bug-stale-response-undoes-rollback-after-upgrade.md).
+and [must not precede a rollback to it](bugs/upgrade/stale-response-undoes-rollback-after-upgrade.md).
 No earlier release recorded the file's path, so the first replacement searches the 256 newest files beside the named one for it. Without that, the commits between the two were not abandoned.
 Format version 3 recorded only the file: its first sync needs the ancestry. Using the recorded time for that one sync would have kept the first of the two
 reproduced bugs. The fallback that kept the files of format version 2 when a full listing needed too much memory is gone; such a sync gets 413.
 
 ## Limits
 
-One case stays open: [a restore that no sync has seen, and that no replacement follows](bug-stale-response-restores-unseen-commits.md).
+One case stays open: [a restore that no sync has seen, and that no replacement follows](bugs/lake-tables/stale-response-restores-unseen-commits.md).
 
 ## Tests
 

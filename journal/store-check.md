@@ -18,7 +18,7 @@ Each start had a new prefix, so the record of a failure played no part. The node
 SeaweedFS 4.18 is atomic, but a put that meets a locked key sleeps before it tries again, so the number of puts in a race sets the time.
 
 - **The races run below the limiter.** Its minimum limit is 8 small requests, and a queue starts the puts of a race at different times.
-- **Only S3 pays.** A directory gets its atomicity from the kernel, and MinIO has [its own trials](bug-minio-with-two-pools-loses-acknowledged-appends.md). Both send no further request.
+- **Only S3 pays.** A directory gets its atomicity from the kernel, and MinIO has [its own trials](bugs/s3-servers/minio-with-two-pools-loses-acknowledged-appends.md). Both send no further request.
 - **A failure is recorded in the store.** moto failed 1 of 300 races (*audit*), and no check that fits in a start detects that reliably. With the record, one detection by any node stops all later starts.
 - **Throttled races are paced.** At first a round without an outcome failed the check, and the limiter began all 64 races again. On an atomic mock with a limit of 50 writes a second, the node sent
   154,000 requests, left 1,584 objects and exited after 64 s (an independent tester, a model). Now each round follows after a second, with one race more than the last one decided, and failed deletes are repeated.

@@ -8,7 +8,7 @@ An independent review (a model) read the history from 0.1.0 to format 2, and lis
 | Item | Test or rule | State |
 | --- | --- | --- |
 | A1 | Uncovered rows under many appending clients | Restored to one scan budget. Only rows that were released may exceed it, by at most the second budget that the test allowed before. |
-| A2 | Probes beside commits on a store with key locks | [Expected failure](bug-searches-pause-during-commits-on-minio.md). The model still tests a put's lock only after its upload; `minio_key_stays_usable_when_its_writer_is_cut_off` shows that on MinIO. |
+| A2 | Probes beside commits on a store with key locks | [Expected failure](bugs/s3-servers/searches-pause-during-commits-on-minio.md). The model still tests a put's lock only after its upload; `minio_key_stays_usable_when_its_writer_is_cut_off` shows that on MinIO. |
 | A3 | The simulator accepted any 429 for the index | Restored. It is a violation within the reserved rate, and unless the node's head has a build or rows that await a delta, or an earlier write of that node has committed meanwhile. |
 | A4 | No time limit for the plain repeat of a deferred write | Restored. Only an attempt that may have committed exempts a repeat, a healthy node may not fail it, and a scripted run bounds it by one rebuild. |
 | A5 | An append of 2 rows in place of 3 beside a held bulk write | A case with 3 rows was added. |
@@ -17,15 +17,15 @@ An independent review (a model) read the history from 0.1.0 to format 2, and lis
 | B1, B2 | Replaced seeds of the recall tests | The old seeds run too. |
 | B3 | The monitor's repair of filtered searches | Restored. |
 | B4 | Recovery of the limiter on a slow store | Restored to 60 s. |
-| B5 | The same when the latency grows tenfold | It runs for both classes. For background work, 30 s is an [expected failure](bug-background-work-recovers-slowly-on-slower-store.md). |
+| B5 | The same when the latency grows tenfold | It runs for both classes. For background work, 30 s is an [expected failure](bugs/s3-servers/background-work-recovers-slowly-on-slower-store.md). |
 | B6 | The rebuild on ten times the latency | Restored, with the attribute and 8 seeds. It takes 62 to 79 s of the 120 s allowed. |
-| B7 | Reads of delta entries | [Expected failure](bug-entry-reads-grow-with-delta-count.md). |
-| B8 | The number of deltas | The test's table has the real limits. The old one is an [expected failure](bug-large-deltas-are-not-merged.md). |
+| B7 | Reads of delta entries | [Expected failure](bugs/searches/entry-reads-grow-with-delta-count.md). |
+| B8 | The number of deltas | The test's table has the real limits. The old one is an [expected failure](bugs/maintenance/large-deltas-are-not-merged.md). |
 | B9 | A direct commit that loses and is forwarded | Restored. |
 | B10 | Removal races without restarts of builds | They run with and without. `files_that_arrive_before_the_finish_step_go_into_the_base_runs` keeps its setting, because a restart leaves no such files. |
 | B11 | `array_contains(tags, NULL)` | Its refusal is tested. |
 | B12 | The rows in deltas of the lifetime benchmark | The old count of 300 is wrong once a fold runs. The test bounds the rows of all runs by the live and the written rows. |
-| B13 | The overload benchmark appends only to the loaded table | It measures a new table too. The stop of ingest that it avoided [is fixed](bug-appends-refused-while-table-grows.md), and has its own test. |
+| B13 | The overload benchmark appends only to the loaded table | It measures a new table too. The stop of ingest that it avoided [is fixed](bugs/commits/appends-refused-while-table-grows.md), and has its own test. |
 | B14 | A late search on idle links | A read of 2 s must succeed. |
 
 ## Changed since 081f52b
@@ -36,10 +36,10 @@ and every line that was added inside an existing test. It also read the history 
 
 | Test | Change | State |
 | --- | --- | --- |
-| `table_recovers_from_a_lost_file` | An export with a deleted id had to be accepted, and now gets 400. | The old form is an [expected failure](bug-export-of-lost-file-is-refused.md). |
+| `table_recovers_from_a_lost_file` | An export with a deleted id had to be accepted, and now gets 400. | The old form is an [expected failure](bugs/replacing-files/export-of-lost-file-is-refused.md). |
 | `sender_finds_the_commit_of_a_committer_that_died_after_its_put` | The partition began before the request, and now begins at the put. | The old fault runs again in `sender_commits_once_if_all_messages_of_the_committer_are_lost`. |
 | The foreign objects in `test_format_fixture.py` | Any failure of the command counted as a detection. | They require the exit code 4. |
-| The rows that a search of a small table scans | The limit rose from 5,000 to 6,500. | The old limit is an [expected failure](bug-mean-query-on-topic-vectors-loses-recall.md). |
+| The rows that a search of a small table scans | The limit rose from 5,000 to 6,500. | The old limit is an [expected failure](bugs/recall/mean-query-on-topic-vectors-loses-recall.md). |
 | Probes beside commits of a writer that is cut off | The time limits rose, and lock conflicts are allowed. | The old limits are an expected failure (A2). The comparison of listings with reads is gone with the probes that it counted. |
 | `write_amplification_and_delta_count_are_bounded_at_any_size` | Seven limits look higher. | Each is lower than the old limit with its allowance for large deltas: 111 in place of 176 at 4 billion rows. |
 | `cold_start_and_commits_read_no_chunk_and_warm_path_lookups_read_nothing` | It expects 3 listings and 1 read in place of none. | These are the [checks of the log](../docs/format/catalog.md#checks-of-the-log), and the counts are exact. |

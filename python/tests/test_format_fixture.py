@@ -182,7 +182,7 @@ def test_old_tombstone_chunk_with_other_ids_of_the_same_snapshots_is_damaged(dir
             marks=pytest.mark.xfail(
                 strict=True,
                 raises=AssertionError,
-                reason="journal/bug-replaced-deletion-vectors-return-deleted-rows.md",
+                reason="journal/bugs/lake-tables/replaced-deletion-vectors-return-deleted-rows.md",
             ),
         ),
     ],

@@ -237,7 +237,7 @@ mod tests {
         assert_eq!(compute_delta_limit(&IndexerOptions::default(), FileId::MAX as usize), 192);
     }
 
-    /// An open bug: see journal/bug-large-deltas-are-not-merged.md.
+    /// An open bug: see journal/bugs/maintenance/large-deltas-are-not-merged.md.
     #[test]
     #[should_panic(expected = "the limit of 60 deltas is exceeded")]
     fn four_billion_rows_have_at_most_60_deltas() {

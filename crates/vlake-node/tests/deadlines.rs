@@ -45,7 +45,7 @@ async fn write_with_a_slow_body_ends_within_one_deadline() {
     check_write_with_slow_body(1).await;
 }
 
-/// An open bug: see journal/bug-status-and-writes-read-outside-the-deadline.md.
+/// An open bug: see journal/bugs/maintenance/status-and-writes-read-outside-the-deadline.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the write has timed out")]
 async fn large_write_with_a_slow_body_ends_within_one_deadline() {
@@ -103,7 +103,7 @@ async fn query_node_gets_ready_beside_a_table_with_a_read_error() {
         .expect("the node is not ready");
 }
 
-/// An open bug: see journal/bug-unreadable-table-keeps-node-unready.md.
+/// An open bug: see journal/bugs/maintenance/unreadable-table-keeps-node-unready.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the list of tables has failed: Unavailable")]
 async fn tables_are_listed_beside_a_table_with_a_read_error() {
@@ -131,7 +131,7 @@ async fn flush_on_a_stalled_store_fails_within_the_deadline() {
     timeout(MAX_RESPONSE_TIME, node.flush_writes(TABLE)).await.unwrap().unwrap_err();
 }
 
-/// An open bug: see journal/bug-calls-have-no-deadline.md.
+/// An open bug: see journal/bugs/commits/calls-have-no-deadline.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the list of tables has timed out")]
 async fn list_of_tables_on_a_stalled_store_fails_within_the_deadline() {
@@ -140,7 +140,7 @@ async fn list_of_tables_on_a_stalled_store_fails_within_the_deadline() {
     result.expect("the list of tables has timed out").unwrap_err();
 }
 
-/// An open bug: see journal/bug-calls-have-no-deadline.md.
+/// An open bug: see journal/bugs/commits/calls-have-no-deadline.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the purge has timed out")]
 async fn purge_of_one_stalled_file_fails_within_the_deadline() {
@@ -149,7 +149,7 @@ async fn purge_of_one_stalled_file_fails_within_the_deadline() {
     result.expect("the purge has timed out").unwrap_err();
 }
 
-/// An open bug: see journal/bug-calls-have-no-deadline.md.
+/// An open bug: see journal/bugs/commits/calls-have-no-deadline.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the backup has timed out")]
 async fn backup_of_one_stalled_file_fails_within_the_deadline() {

@@ -158,7 +158,7 @@ async fn lost_response_to_an_unhedged_part_does_not_block_other_writes() {
     }
 }
 
-/// An open bug: see journal/bug-hedged-part-fails-large-put-on-minio.md.
+/// An open bug: see journal/bugs/s3-servers/hedged-part-fails-large-put-on-minio.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the put has timed out")]
 async fn lost_response_to_a_part_delays_a_large_put_by_a_few_round_trips() {
@@ -408,7 +408,7 @@ async fn background_work_gets_a_high_limit_again_when_the_latency_grows_tenfold(
     check_recovery_from_tenfold_latency(StoreClass::Background, 60 * SECOND).await;
 }
 
-/// An open bug: see journal/bug-background-work-recovers-slowly-on-slower-store.md.
+/// An open bug: see journal/bugs/s3-servers/background-work-recovers-slowly-on-slower-store.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the limit is still low")]
 async fn background_work_soon_gets_a_high_limit_again_when_the_latency_grows_tenfold() {

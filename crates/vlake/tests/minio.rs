@@ -310,7 +310,7 @@ async fn minio_objects_whose_drives_are_offline_count_neither_as_absent_nor_as_l
 }
 
 /// The reason for an assumption of docs/guarantees.md. If this fails, GC can delete such a fragment. See
-/// journal/bug-object-on-one-minio-drive-survives-purge.md.
+/// journal/bugs/s3-servers/object-on-one-minio-drive-survives-purge.md.
 #[tokio::test]
 #[ignore = "needs the minio that .ci/run installs"]
 async fn minio_neither_lists_nor_returns_a_fragment_on_one_drive() {

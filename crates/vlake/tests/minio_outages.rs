@@ -159,7 +159,7 @@ async fn start_server() -> (Arc<Mutex<MockMinio>>, Arc<dyn Store>) {
     (server, store)
 }
 
-/// See journal/bug-killed-minio-server-blocks-writes.md.
+/// See journal/bugs/s3-servers/killed-minio-server-blocks-writes.md.
 #[tokio::test]
 #[should_panic(expected = "a leaked read lock blocks the commit")]
 async fn table_takes_commits_after_a_server_is_killed_during_a_probe() {
@@ -214,7 +214,7 @@ async fn put_that_is_delayed_over_two_outages_replaces_no_entry() {
 }
 
 /// The store breaks an assumption of docs/guarantees.md here, so the loss can only be detected. See
-/// journal/bug-rolling-restart-of-minio-loses-acknowledged-writes.md.
+/// journal/bugs/s3-servers/rolling-restart-of-minio-loses-acknowledged-writes.md.
 #[tokio::test]
 async fn entry_that_is_replaced_before_the_server_notices_an_outage_is_reported_by_its_writer() {
     let (server, store) = start_server().await;

@@ -4,7 +4,7 @@
 //! a disconnect or its node. So before a committer logs a client's write, it asks the nodes for their open
 //! write calls. A pending write that has one is concurrent with the new write, and either order is valid.
 //! Any other is *abandoned*, and the new write's submitter releases it first. A release is always
-//! correct, so a lost answer costs only speed. See journal/bug-pending-upsert-commits-after-503.md.
+//! correct, so a lost answer costs only speed. See journal/bugs/commits/pending-upsert-commits-after-503.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};

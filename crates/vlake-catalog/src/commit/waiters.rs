@@ -3,7 +3,7 @@
 //! A copy can lie in a paused committer's socket or queue for any time. So a committer asks for a
 //! confirmation before each put: after it has fixed the entry's predecessor and the commands before
 //! this one. A write that begins after the call has ended is in neither, so the copy cannot follow it.
-//! No clock is involved. See journal/bug-write-refused-with-400-commits-later.md.
+//! No clock is involved. See journal/bugs/commits/write-refused-with-400-commits-later.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -1,6 +1,6 @@
 //! Checks an object of format version 1 or 2, which has no hash of its path, against what its reference
 //! records. Backups, and tables before their upgrade, have such objects.
-//! See journal/bug-replaced-deletion-vectors-return-deleted-rows.md.
+//! See journal/bugs/lake-tables/replaced-deletion-vectors-return-deleted-rows.md.
 
 use std::any::Any;
 use std::ops::Range;

@@ -44,7 +44,7 @@ impl TombstoneChunk {
     }
 
     /// Compares the last `compared_count` of `batches` with their log entries.
-    /// See journal/bug-replaced-deletion-vectors-return-deleted-rows.md.
+    /// See journal/bugs/lake-tables/replaced-deletion-vectors-return-deleted-rows.md.
     async fn compare_with_log(
         &self,
         log: &Log,

@@ -233,7 +233,7 @@ mod tests {
         assert_eq!([7, 8].map(contains_id), [true, false]);
     }
 
-    /// An open bug: see journal/bug-rewritten-file-starves-during-upserts.md.
+    /// An open bug: see journal/bugs/replacing-files/rewritten-file-starves-during-upserts.md.
     #[test]
     #[should_panic(expected = "false positive")]
     fn filter_of_a_million_ids_matches_no_large_delete_of_other_ids() {

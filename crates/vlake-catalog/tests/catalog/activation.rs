@@ -187,7 +187,7 @@ async fn start_store_copy(original: &Fixture, last_id: u64) -> Fixture {
     copy
 }
 
-/// An open bug: see journal/bug-partial-copy-with-its-activation-takes-commits.md.
+/// An open bug: see journal/bugs/backup/partial-copy-with-its-activation-takes-commits.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the node commits to a partial copy")]
 async fn copy_that_brings_its_activation_and_lacks_only_its_last_entry_takes_no_commit() {

@@ -875,7 +875,7 @@ async fn node_that_is_cut_off_from_a_busy_committer_commits_in_time_on_a_distant
     }
 }
 
-/// An open bug: see journal/bug-cut-off-node-starves-behind-busy-committer.md.
+/// An open bug: see journal/bugs/commits/cut-off-node-starves-behind-busy-committer.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "did not complete before its deadline")]
 async fn node_that_is_cut_off_from_a_busy_committer_commits_in_time_with_a_round_trip_of_150_ms() {

@@ -148,7 +148,7 @@ async fn probes_and_commits_do_not_starve_each_other_on_a_store_whose_reads_bloc
     check_probes_beside_commits(true).await;
 }
 
-/// An open bug: see journal/bug-searches-pause-during-commits-on-minio.md.
+/// An open bug: see journal/bugs/s3-servers/searches-pause-during-commits-on-minio.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "is delayed")]
 async fn probes_and_commits_do_not_delay_each_other_on_a_store_whose_reads_block_writes() {

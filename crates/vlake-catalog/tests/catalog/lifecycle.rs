@@ -157,7 +157,7 @@ async fn first_keyed_commit_after_200_drops_ends_within_one_call() {
     check_first_keyed_commit(200, 3, false).await;
 }
 
-/// An open bug: see journal/bug-dropped-table-blocks-keyed-writes.md.
+/// An open bug: see journal/bugs/commits/dropped-table-blocks-keyed-writes.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the first keyed commit has timed out")]
 async fn first_keyed_commit_after_the_collection_of_a_long_table_ends_within_one_call() {

@@ -222,7 +222,7 @@ async fn release_shares_the_hash_tables_of_the_tombstones() {
     assert!((0..20).all(|id| is_hidden(&head, id, 20 + id as u32) == (id > 0)));
 }
 
-/// An open bug: see journal/bug-standalone-write-releases-pending-write.md.
+/// An open bug: see journal/bugs/commits/standalone-write-releases-pending-write.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the write of an open call is released")]
 async fn write_of_a_node_without_peers_leaves_the_write_of_an_open_call_pending() {

@@ -84,7 +84,7 @@ async fn replays_of_small_snapshots_overlap() {
         .await;
 }
 
-/// An open bug: see journal/bug-concurrent-earlier-snapshots-get-503.md.
+/// An open bug: see journal/bugs/searches/concurrent-earlier-snapshots-get-503.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the replays do not overlap")]
 async fn replays_of_snapshots_whose_tombstones_fill_the_cache_overlap() {
@@ -155,7 +155,7 @@ async fn replays_that_are_larger_than_all_earlier_ones_load_their_tombstones_one
     );
 }
 
-/// An open bug: see journal/bug-pinned-searches-of-several-tables-fail.md.
+/// An open bug: see journal/bugs/searches/pinned-searches-of-several-tables-fail.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the replays of 12 tables exceed the search timeout")]
 async fn earlier_snapshots_of_several_tables_load_concurrently_within_the_search_timeout() {
@@ -375,7 +375,7 @@ async fn long_verification_or_listing_does_not_block_the_listing_of_another_tabl
     }
 }
 
-/// An open bug: see journal/bug-start-with-large-deletes-exceeds-memory-limit.md.
+/// An open bug: see journal/bugs/memory/start-with-large-deletes-exceeds-memory-limit.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the reads overlap")]
 async fn opening_of_many_tables_reads_large_deletes_one_at_a_time() {

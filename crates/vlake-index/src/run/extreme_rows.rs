@@ -2,7 +2,7 @@
 //!
 //! A mean and a radius hide one unusual row among many usual ones. So a search scores these rows one by
 //! one in each cluster that it opens. They are derived from the scan section whenever it is opened, and are
-//! not stored. See journal/bug-rare-dimension-queries-lose-recall.md.
+//! not stored. See journal/bugs/recall/rare-dimension-queries-lose-recall.md.
 
 use std::sync::Arc;
 

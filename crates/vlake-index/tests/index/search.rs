@@ -194,7 +194,7 @@ fn search_finds_the_neighbors_and_estimates_their_distances() {
     check_ordinary_searches(6500);
 }
 
-/// The limit before the fixes of recall: see journal/bug-mean-query-on-topic-vectors-loses-recall.md.
+/// The limit before the fixes of recall: see journal/bugs/recall/mean-query-on-topic-vectors-loses-recall.md.
 #[test]
 #[should_panic(expected = "scanned rows exceed 5000")]
 fn search_scans_less_than_half_of_a_small_table() {

@@ -149,7 +149,7 @@ async fn backup_that_ends_with_an_entry_of_version_1_is_not_activated_automatica
     assert_eq!(error.kind(), ErrorKind::TableInactive);
 }
 
-/// An open bug: see journal/bug-old-backup-on-which-a-node-has-run-is-upgraded.md.
+/// An open bug: see journal/bugs/backup/old-backup-on-which-a-node-has-run-is-upgraded.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the backup is upgraded")]
 async fn backup_of_version_2_on_which_an_earlier_node_has_run_is_not_activated_automatically() {
@@ -216,7 +216,7 @@ async fn table_that_is_still_being_copied_when_the_first_node_starts_is_not_upgr
     check_objects(&node, TABLE).await;
 }
 
-/// An open bug: see journal/bug-partial-copy-with-its-activation-takes-commits.md.
+/// An open bug: see journal/bugs/backup/partial-copy-with-its-activation-takes-commits.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the partial copy is upgraded")]
 async fn copy_that_lacks_only_its_last_entry_when_the_first_node_starts_is_not_upgraded() {

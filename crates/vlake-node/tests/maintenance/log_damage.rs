@@ -71,7 +71,7 @@ async fn damaged_first_entry_does_not_keep_a_node_from_opening_the_table() {
     assert!(problems.iter().any(|it| it.contains(&path)), "{problems:?}");
 }
 
-/// An open bug: see journal/bug-damaged-first-entry-blocks-drop.md.
+/// An open bug: see journal/bugs/maintenance/damaged-first-entry-blocks-drop.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the drop needs log entry 1")]
 async fn table_with_a_damaged_first_entry_can_be_dropped() {

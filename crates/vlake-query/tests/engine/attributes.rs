@@ -111,7 +111,7 @@ async fn exact_searches_leave_permits_for_other_searches() {
     check_full_scans_leave_permits(true).await;
 }
 
-/// An open bug: see journal/bug-calls-have-no-deadline.md.
+/// An open bug: see journal/bugs/commits/calls-have-no-deadline.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the filtered search has timed out")]
 async fn filter_on_a_pending_attribute_ends_within_the_deadline() {
@@ -127,7 +127,7 @@ async fn filter_on_a_pending_attribute_ends_within_the_deadline() {
     result.expect("the filtered search has timed out").unwrap_err();
 }
 
-/// An open bug: see journal/bug-pending-filter-blocks-other-searches.md.
+/// An open bug: see journal/bugs/filters/pending-filter-blocks-other-searches.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a filtered search is refused")]
 async fn filters_on_a_pending_attribute_may_take_the_permits_that_are_free() {
@@ -197,7 +197,7 @@ async fn batch_that_returns_few_of_many_short_attributes_needs_no_data_file() {
     }
 }
 
-/// An open bug: see journal/bug-long-attribute-columns-read-data-files.md.
+/// An open bug: see journal/bugs/filters/long-attribute-columns-read-data-files.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a search with k 100 read from the store")]
 async fn attribute_columns_of_rows_with_long_values_need_no_data_file() {

@@ -387,7 +387,7 @@ async fn count_reads_beside_earlier_nodes(earlier_node_count: usize) -> u64 {
     cluster.count_reads(&nodes[0]).await
 }
 
-/// An open bug: see journal/bug-rolling-upgrade-refuses-searches.md.
+/// An open bug: see journal/bugs/upgrade/rolling-upgrade-refuses-searches.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a ready node reads the shards of the earlier release")]
 async fn first_upgraded_node_searches_without_store_reads() {

@@ -185,7 +185,7 @@ async fn wide_searches_wait_for_memory_beyond_their_deadline_and_the_excess_is_r
     assert!(duration > Duration::from_secs(3), "{duration:?}");
 }
 
-/// An open bug: see journal/bug-calls-have-no-deadline.md.
+/// An open bug: see journal/bugs/commits/calls-have-no-deadline.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the wide searches take")]
 async fn wide_searches_end_within_the_deadline() {
@@ -218,7 +218,7 @@ async fn measure_wide_searches() -> Duration {
     duration
 }
 
-/// An open bug: see journal/bug-cross-modal-searches-get-429-without-cache.md.
+/// An open bug: see journal/bugs/searches/cross-modal-searches-get-429-without-cache.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a concurrent search got Overloaded")]
 async fn concurrent_cross_modal_searches_succeed_on_a_node_that_cannot_cache_the_index() {

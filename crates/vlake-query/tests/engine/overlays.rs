@@ -154,7 +154,7 @@ async fn reads_of_entries_from_the_store_do_not_grow_with_the_number_of_deltas()
     assert!(2 * entry_read_counts[1] < 7 * entry_read_counts[0], "{entry_read_counts:?}");
 }
 
-/// An open bug: see journal/bug-entry-reads-grow-with-delta-count.md.
+/// An open bug: see journal/bugs/searches/entry-reads-grow-with-delta-count.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the reads grow by a factor of 2 or more")]
 async fn reads_of_entries_from_the_store_grow_by_a_factor_below_2() {

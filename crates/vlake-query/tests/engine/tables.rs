@@ -76,7 +76,7 @@ async fn models_of_many_tables_stay_within_the_memory_and_follow_the_searches() 
     }
 }
 
-/// An open bug: see journal/bug-large-model-exceeds-memory-limit.md.
+/// An open bug: see journal/bugs/memory/large-model-exceeds-memory-limit.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "routing_bytes exceeds the budget")]
 async fn model_of_the_only_table_stays_within_the_memory() {

@@ -83,7 +83,7 @@ fn bulk_write_takes_effect_after_the_writes_that_commit_while_it_is_indexed() {
     }
 }
 
-/// An open bug: see journal/bug-abandoned-write-is-released-without-index.md.
+/// An open bug: see journal/bugs/commits/abandoned-write-is-released-without-index.md.
 #[test]
 #[should_panic(expected = "rows of an abandoned write are uncovered")]
 fn abandoned_bulk_write_is_indexed_before_it_is_visible() {

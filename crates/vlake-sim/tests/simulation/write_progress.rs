@@ -90,7 +90,7 @@ fn slow_first_build_bounds_the_uncovered_rows_and_covers_them_all() {
     });
 }
 
-/// An open bug: see journal/bug-first-build-admits-unbounded-rows.md.
+/// An open bug: see journal/bugs/maintenance/first-build-admits-unbounded-rows.md.
 #[test]
 #[should_panic(expected = "uncovered rows were added to the backlog")]
 fn slow_rebuild_for_a_backlog_bounds_the_further_uncovered_rows() {
@@ -241,7 +241,7 @@ fn tombstones_retire_during_a_rebuild_although_a_registered_file_is_lost_or_rewr
     }
 }
 
-/// An open bug: see journal/bug-lost-file-blocks-tombstone-resolution.md.
+/// An open bug: see journal/bugs/maintenance/lost-file-blocks-tombstone-resolution.md.
 #[test]
 #[should_panic(expected = "a delete beside a lost uncovered file got Overloaded")]
 fn tombstones_retire_although_an_uncovered_file_is_lost() {

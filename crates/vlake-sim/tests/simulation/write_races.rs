@@ -98,7 +98,7 @@ fn appends_and_upserts_that_are_refused_as_overload_never_take_effect() {
     );
 }
 
-/// An open bug: see journal/bug-writes-miss-deadline-on-lossy-network.md.
+/// An open bug: see journal/bugs/commits/writes-miss-deadline-on-lossy-network.md.
 #[test]
 #[should_panic(expected = "blocked: write")]
 fn writes_beside_pending_writes_end_in_time_on_a_lossy_network() {

@@ -4,7 +4,7 @@
 //! two conditional writes of one key can both succeed. No response names the pools, so a store runs
 //! trials of that race. A pool can be added under a running node, so each conditional write also sends
 //! a probe, a read that MinIO answers differently once it has several pools.
-//! See journal/bug-minio-with-two-pools-loses-acknowledged-appends.md.
+//! See journal/bugs/s3-servers/minio-with-two-pools-loses-acknowledged-appends.md.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};

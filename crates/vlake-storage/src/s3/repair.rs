@@ -3,7 +3,7 @@
 //! If half of the drives hold parity, MinIO answers a GET of such an object with `NoSuchKey`, but
 //! rejects a put-if-absent of its key, and never heals it. A listing and a copy see it. So the repair
 //! reads it through a copy, and writes the same content again: somebody may have read it while a drive
-//! that lacks it was offline. See journal/bug-killed-node-blocks-table-on-minio.md.
+//! that lacks it was offline. See journal/bugs/s3-servers/killed-node-blocks-table-on-minio.md.
 
 use bytes::Bytes;
 use object_store::list::PaginatedListOptions;

@@ -326,7 +326,7 @@ fn start_nodes_with_large_file_indexes(
     (writer, server)
 }
 
-/// An open bug: see journal/bug-verify-exceeds-memory-limit.md.
+/// An open bug: see journal/bugs/memory/verify-exceeds-memory-limit.md.
 #[test]
 #[should_panic(expected = "the peak is")]
 fn repair_of_a_large_file_index_stays_within_the_limit() {

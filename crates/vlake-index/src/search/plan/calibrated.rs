@@ -18,7 +18,7 @@ use crate::search::round::Round;
 /// calibrated search has no slack.
 const MAX_HIDDEN_WORK_FACTOR: f32 = 3.0;
 /// The base effort of a search among deleted rows whose features no stratum admits: that for which the rank rule was
-/// fitted. See journal/bug-deleted-neighbors-bypass-classification.md.
+/// fitted. See journal/bugs/commits/deleted-neighbors-bypass-classification.md.
 const UNMEASURED_EFFORT: f32 = 1.0;
 
 /// What a search needs to take the calibrated path.

@@ -58,7 +58,7 @@ const NEGLIGIBLE_GROWTH: f32 = 0.12;
 /// A round reports this many to twice as many of its cells, from which ranks are estimated.
 const SAMPLED_CELL_COUNT: f32 = 128.0;
 /// For conservative targets, this many rows that a filter singles out count as one deleted row. The scan bound counts them
-/// all. See journal/bug-not-in-paging-loses-recall.md.
+/// all. See journal/bugs/recall/not-in-paging-loses-recall.md.
 const EXCLUDED_ROWS_PER_DELETED_ROW: usize = 5;
 /// The targets grow by this factor for each round that ends with fewer than `k` live rows.
 const PROBE_EXPANSION_STEP: f32 = 3.0;

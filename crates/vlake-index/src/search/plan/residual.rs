@@ -3,7 +3,7 @@
 //! Calibration measures queries that lie at about the same angle from a centroid as its rows do. Nothing in the
 //! index tells whether a few rows point along the rest of a query: they hardly move the mean or the radius of
 //! their cells. So a search assumes that any cell has such a row. See
-//! journal/bug-rare-concept-queries-lose-recall-on-embeddings.md.
+//! journal/bugs/recall/rare-concept-queries-lose-recall-on-embeddings.md.
 
 use vlake_core::Metric;
 use vlake_vector::{QuantizedQuery, compute_dot, compute_dot_f64};

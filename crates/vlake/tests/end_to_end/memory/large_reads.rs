@@ -193,7 +193,7 @@ fn cold_search_that_returns_attributes_of_rows_with_long_values_stays_within_the
     assert_eq!(response["results"][7]["columns"]["year"], 2020);
 }
 
-/// An open bug: see journal/bug-long-values-of-few-files-exceed-memory-limit.md.
+/// An open bug: see journal/bugs/memory/long-values-of-few-files-exceed-memory-limit.md.
 #[test]
 #[should_panic(expected = "the peak is")]
 fn batch_that_returns_long_ids_of_one_file_among_many_stays_within_the_limit() {

@@ -1,18 +1,0 @@
-# A source that stalls during a registration blocks large appends
-
-**Found by** an independent tester of the fixes to backups (a model). While a source did not answer, an append of 2 MB to another table waited too.
-
-**Cause.** A registration validates 32 files at once. Each reserves its memory before its reads, and together they can hold all the memory for writes.
-
-**Fix.** While a validation reads a source, or a request waits for memory, `StallMonitor` reads one byte of the file each second. If that takes over a second, it cancels the
-validation, which frees its memory and its request permits. The file is validated again once the store has answered.
-
-**Rejected:** the [share of a backup](bug-stalled-backup-blocks-appends.md). It is a quarter of that memory, and the validation of one file can need all of it.
-
-**Cost.** One small read a second for each such file, and a stall discards the work on the files in progress. An append still waits for the first 2 s of a stall. The timeout
-doubles with each stall of a call, so that the call ends on a slow store, and later stalls are noticed later.
-
-**Limit.** A source that answers reads of one byte, but no larger ones, is not noticed.
-`registration_whose_large_reads_stall_leaves_half_of_the_memory_for_writes` in `vlake-node` shows it, as an expected failure.
-
-**Tests.** `stalled_registration_leaves_half_of_the_memory_for_writes` and `registration_ends_although_every_read_is_slower_than_the_first_probe_timeout`.

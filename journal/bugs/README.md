@@ -1,0 +1,513 @@
+# Bugs by area
+
+`generate_index.py` writes this page. An open bug says so in its title.
+
+## backup
+
+- [A backup after the loss of a tombstone chunk made the earlier copy unreadable](backup/backup-after-lost-tombstone-chunk-destroys-copy.md)
+- [A backup copied a damaged file, and no later one corrected it](backup/backup-copies-damaged-file-and-keeps-it.md)
+- [A backup succeeded although the copy lacked a data file](backup/backup-does-not-replace-missing-file.md)
+- [A backup across a drop replaced the earlier backup by the new table](backup/backup-during-drop-replaces-earlier-backup.md)
+- [No backup was possible for a retention period after a repair](backup/backup-fails-after-documented-repair.md)
+- [A backup succeeded with another file at a registered path](backup/backup-keeps-other-file-of-same-size.md)
+- [A backup omitted files of its retained snapshots](backup/backup-lacks-files-of-retained-snapshots.md)
+- [A slow backup of a busy table never ended](backup/backup-of-busy-table-never-ends.md)
+- [`verify` of a backup missed a damaged file index of an earlier snapshot](backup/backup-verify-misses-earlier-file-index.md)
+- [A backup without its last log entry passed `verify`](backup/backup-without-last-entry-passes-verify.md)
+- [A backup could write into a source or into the store](backup/backup-writes-into-source.md)
+- [A backup wrote to a foreign file that half of MinIO's drives hold](backup/backup-writes-partial-foreign-file.md)
+- [`verify` passed on a backup whose record was damaged](backup/damaged-backup-record-passes-verify.md)
+- [An interrupted backup made the earlier one unreadable](backup/interrupted-backup-destroys-earlier-backup.md)
+- [The interrupted first backup of a recreated table could not be completed](backup/interrupted-backup-of-recreated-table-cannot-resume.md)
+- [A lost old log entry failed every backup](backup/lost-old-log-entry-fails-every-backup.md)
+- [A lost checkpoint root, id run or file index failed every backup](backup/lost-recomputable-object-fails-every-backup.md)
+- [A backup of 081f52b on which an earlier node has run is upgraded (open)](backup/old-backup-on-which-a-node-has-run-is-upgraded.md)
+- [A partial copy of a registered file blocked later backups](backup/partial-copy-blocks-backups.md)
+- [A partial copy of a table of registered files took writes](backup/partial-copy-of-registered-files-takes-writes.md)
+- [A partial copy that has its activation takes commits (open)](backup/partial-copy-with-its-activation-takes-commits.md)
+- [A paused backup reported losses of an intact table](backup/paused-backup-reports-false-losses.md)
+- [A query node's calibration ended the searches of older nodes, and blocked backups](backup/periodic-calibration-commits-to-standby-table.md)
+- [A refused backup corrupted the restored table](backup/refused-backup-corrupts-restored-table.md)
+- [A repeated backup overwrote a foreign file in the destination](backup/repeated-backup-overwrites-foreign-file.md)
+- [The repeat of an interrupted backup to MinIO reported a data loss](backup/repeated-backup-reports-false-data-loss.md)
+- [Writes after a restore under a running node were lost](backup/restore-under-running-node-loses-later-writes.md)
+- [A table that had lost a tombstone chunk became unreadable at its next checkpoint](backup/restored-copy-fails-after-next-checkpoint.md)
+- [A restored Iceberg table was ignored](backup/restored-iceberg-table-is-ignored.md)
+- [A restored backup of 0.1.0 refused writes after every start](backup/restored-table-refuses-writes-after-every-start.md)
+- [A stale backup lease stopped garbage collection](backup/stale-backup-lease-stops-garbage-collection.md)
+- [A backup destination that stopped answering blocked the appends to all tables](backup/stalled-backup-blocks-appends.md)
+- [An index node committed to a table that was still being copied into its store](backup/table-copy-into-running-store-is-damaged.md)
+- [A copy of a table under another name deleted the original's files](backup/table-copy-under-other-name-deletes-live-files.md)
+- [An unreadable object that the head does not need failed every backup](backup/unneeded-object-blocks-backup.md)
+- [`verify` could not restore a file chunk that 081f52b wrote](backup/verify-cannot-restore-file-chunk-of-081f52b.md)
+- [`verify` on a query node committed to a backup of 081f52b](backup/verify-commits-to-backup-of-081f52b.md)
+- [`verify` committed to a backup whose record was damaged](backup/verify-commits-to-backup-with-damaged-record.md)
+
+## commits
+
+- [An abandoned bulk write becomes visible without an index (open)](commits/abandoned-write-is-released-without-index.md)
+- [Appends got 429 until a rebuild ended](commits/appends-refused-while-table-grows.md)
+- [A write on an outdated head was acknowledged with the receipt of a dropped table (fixed)](commits/cached-head-acknowledges-write-to-dropped-table.md)
+- [Some calls have no deadline (open)](commits/calls-have-no-deadline.md)
+- [Two kinds of commit had no time left for a direct attempt](commits/calls-miss-deadline-behind-slow-committer.md)
+- [Cold searches with `k` = 1,000 exceed 3 s (not reproduced)](commits/cold-search-with-large-k-exceeds-deadline.md)
+- [Creations of an existing table blocked its appends](commits/creation-of-existing-table-blocks-appends.md)
+- [A node that was cut off starved behind a busy committer](commits/cut-off-node-starves-behind-busy-committer.md)
+- [Deleted neighbors bypassed the classification of a search (fixed)](commits/deleted-neighbors-bypass-classification.md)
+- [An S3 key with `//` gave `data_loss` for an intact table](commits/double-slash-in-s3-key-gives-data-loss.md)
+- [A drop starved behind a busy committer](commits/drop-starves-behind-busy-committer.md)
+- [Keyed writes to a recreated table got 503 while the node read the dropped ones](commits/dropped-table-blocks-keyed-writes.md)
+- [A delete that got 503 hid a later row](commits/failed-delete-hides-later-row.md)
+- [The first search after another node's append omitted the row that equals the query](commits/first-search-after-append-differs.md)
+- [A flush without an index node blocked appends](commits/flush-without-index-node-blocks-appends.md)
+- [The repeat of a committed write got 429](commits/keyed-repeat-gets-429-beside-burst.md)
+- [The repeat of a keyed write committed into the next table of that name](commits/keyed-write-commits-again-after-drop.md)
+- [On MinIO, one late request failed the creation of a table](commits/late-name-record-fails-creation.md)
+- [A late request of a killed `ingest --upsert` overwrote a later load (partly open)](commits/late-upsert-batch-overwrites-later-load.md)
+- [A committer paused for its competitors past a write's deadline](commits/pause-for-competitors-misses-deadline.md)
+- [A pending upsert that got 503 overwrote later acknowledged writes](commits/pending-upsert-commits-after-503.md)
+- [A posted write overtook the release of an abandoned one (fixed)](commits/posted-write-overtakes-a-release.md)
+- [A backup or sync that outlasted `--timeout-seconds` reported that it did nothing](commits/repeated-call-reports-no-work.md)
+- [A repeat with `defer=true` returned a snapshot without its rows](commits/repeated-key-returns-snapshot-without-its-rows.md)
+- [A resumed keyed `ingest --upsert` sets no new fence](commits/resumed-upsert-sets-no-fence.md)
+- [On a slow MinIO, probes starved the commit of a writer that was cut off](commits/slow-probes-starve-cut-off-writer.md)
+- [Slow writers delayed the rounds of healthy ones past their deadline (fixed)](commits/slow-writers-delay-helping.md)
+- [A small append got 429 beside a burst](commits/small-append-gets-429-beside-burst.md)
+- [A small chunked append reserved the largest body size](commits/small-chunked-append-waits-for-large-upload.md)
+- [Tombstones of small tables blocked all deletes for good](commits/small-tables-block-deletes-for-good.md)
+- [A write of a standalone node releases another node's pending write (open)](commits/standalone-write-releases-pending-write.md)
+- [`ingest --upsert` waits for the rebuild of another load](commits/upsert-waits-for-deferred-load.md)
+- [A commit spent its whole deadline waiting for other nodes](commits/wait-for-winner-misses-deadline.md)
+- [A write behind a stalled commit got 429 although the index was idle](commits/write-behind-stalled-commit-is-refused.md)
+- [A write that got 400 committed later](commits/write-refused-with-400-commits-later.md)
+- [Writes failed when the committer lost the store](commits/writes-fail-when-committer-loses-store.md)
+- [Writes failed when the links of many nodes were cut](commits/writes-fail-when-links-of-many-nodes-are-cut.md)
+- [Appends get 503 when a busy committer's incoming calls are cut (seen once)](commits/writes-get-503-when-busy-committer-is-cut-off.md)
+- [Writes on healthy nodes miss their deadline on a lossy network (open)](commits/writes-miss-deadline-on-lossy-network.md)
+
+## filters
+
+- [A reader took the attributes of an earlier file with the same path](filters/attribute-reader-confuses-files-with-one-path.md)
+- [A batch on rows with many short attributes read the data files](filters/batch-with-many-attributes-reads-data-files.md)
+- [A date literal with a time or an offset selected another day than DuckDB](filters/date-filter-selects-another-day.md)
+- [A `--` comment hid the text after a carriage return](filters/filter-comment-ignores-carriage-return.md)
+- [A filter comment that started with `/*!` was executed](filters/filter-comment-is-executed.md)
+- [A fraction without a leading zero was rounded](filters/filter-fraction-without-leading-zero-is-rounded.md)
+- [A filter on a new attribute was refused until a rebuild](filters/filter-refused-until-rebuild.md)
+- [A float attribute kept 32 bits after its column had got 64](filters/float-attribute-stays-narrow.md)
+- [A `float32` attribute matched other values, and returned a changed one](filters/float32-attribute-matches-other-values.md)
+- [`vlake get` failed for ids with many rows](filters/get-command-fails-for-ids-with-many-rows.md)
+- [A lookup got 413 for ids with one live row each](filters/get-refused-after-repeated-upserts.md)
+- [Two different 64-bit literals were equal in a filter](filters/integer-literals-compare-as-floats.md)
+- [Attribute columns of rows with long values are read from the data files (open)](filters/long-attribute-columns-read-data-files.md)
+- [A partition attribute kept the wrong type of format version 2 after an empty version](filters/partition-attribute-keeps-wrong-type-after-empty-version.md)
+- [The partitions `01234` and `1234` became one integer](filters/partition-attribute-loses-leading-zeros.md)
+- [Filters on a pending attribute got other searches refused](filters/pending-filter-blocks-other-searches.md)
+- [A file that had left the table blocked an attribute](filters/removed-file-blocks-attribute.md)
+
+## lake-tables
+
+- [`add-files` registered the deleted rows of an Iceberg table](lake-tables/add-files-registers-hadoop-iceberg-table.md)
+- [`add-files` registered the old files of an Iceberg table that keeps them outside its directory](lake-tables/add-files-registers-iceberg-data-path.md)
+- [A field that was added to a struct was missing in older rows](lake-tables/added-struct-field-is-missing.md)
+- [A source whose vector column was added later could not be synced](lake-tables/added-vector-column-blocks-sync.md)
+- [An Iceberg column that was renamed to `value` was null in older files](lake-tables/column-renamed-to-value-is-null.md)
+- [A column had no type after a sync of an empty source](lake-tables/column-type-is-lost-after-empty-version.md)
+- [A column had no type after all files of a source were rewritten](lake-tables/column-type-is-lost-after-rewrite.md)
+- [A compaction that renamed a column returned the replaced row](lake-tables/compaction-with-renamed-column-returns-replaced-row.md)
+- [An invalid row that the source had deleted blocked every later sync](lake-tables/deleted-invalid-row-blocks-sync.md)
+- [After an interrupted cleanup of the Delta log, every sync reported no change](lake-tables/delta-log-gap-stops-sync-silently.md)
+- [Partition columns lost their types](lake-tables/delta-partition-columns-lose-their-types.md)
+- [A Delta table that was created again within a second was never noticed](lake-tables/delta-table-recreated-on-s3-is-missed.md)
+- [A running sync attached a detached table again](lake-tables/detached-table-loses-acknowledged-delete.md)
+- [A new Iceberg column returned the values of a dropped one](lake-tables/dropped-column-values-return.md)
+- [Imported files lacked the escaped name of an Iceberg column with a vowel sign](lake-tables/escaped-alias-differs-outside-ascii.md)
+- [The escaped name of an Iceberg column was null for imported files](lake-tables/escaped-alias-is-null-for-imported-file.md)
+- [A following table kept a row that was appended during its first sync](lake-tables/first-sync-keeps-concurrent-append.md)
+- [A first sync of over 100,000 files hid rows that the table and the source both had](lake-tables/first-sync-shows-partial-version.md)
+- [A follower exited when a cleanup of the log ran during its listing](lake-tables/follower-exits-during-delta-log-cleanup.md)
+- [A follower exited while its source was being created again](lake-tables/follower-exits-while-source-is-absent.md)
+- [`--follow` exited if an outage came before its first answer](lake-tables/follower-exits-while-unreachable.md)
+- [The command line never gave up on a paused node](lake-tables/follower-hangs-on-paused-node.md)
+- [A follower reported nothing when a Delta table was created again](lake-tables/follower-omits-recreated-delta-table.md)
+- [Valid compressed Iceberg metadata was refused as truncated](lake-tables/gzip-metadata-is-truncated.md)
+- [An Iceberg column such as `content-type` was null](lake-tables/iceberg-column-with-hyphen-is-null.md)
+- [An Iceberg file that was committed twice left the table with one of its commits](lake-tables/iceberg-file-committed-twice-is-lost.md)
+- [An Iceberg column with a Hindi or Thai name was refused as renamed](lake-tables/iceberg-hindi-column-name-blocks-sync.md)
+- [An Iceberg table with the partition column `größe` could not be synced](lake-tables/iceberg-non-ascii-partition-name-blocks-sync.md)
+- [An Iceberg table that is renamed back is refused as stale](lake-tables/iceberg-table-renamed-back-is-refused.md)
+- [An identity partition on an Iceberg UUID column could not be synced](lake-tables/iceberg-uuid-partition-blocks-sync.md)
+- [An Iceberg table of format version 1 could not be synced after a partition field was removed](lake-tables/iceberg-v1-dropped-partition-blocks-sync.md)
+- [`ignore_older` ignored a switch to another Iceberg table](lake-tables/ignore-older-ignores-other-iceberg-table.md)
+- [An abandoned sync undoes a later sync that changed nothing](lake-tables/interrupted-sync-commits-after-unchanged-sync.md)
+- [An Iceberg table with tens of thousands of snapshots got 413](lake-tables/large-iceberg-metadata-gets-413.md)
+- [A late answer of the catalog undid a rollback](lake-tables/late-catalog-answer-returns-deleted-row.md)
+- [A late attempt of a detachment undid a later sync](lake-tables/late-detach-ends-later-sync.md)
+- [A late attempt of a sync undid a later sync](lake-tables/late-sync-by-file-returns-deleted-row.md)
+- [After an Iceberg table had moved, deleted rows stayed and others appeared twice](lake-tables/moved-iceberg-table-keeps-deleted-rows.md)
+- [An old `v1.metadata.json` hid the version hint of an Iceberg table](lake-tables/numbered-metadata-file-hides-version-hint.md)
+- [An old version hint hid a newer `vN.metadata.json`](lake-tables/old-version-hint-hides-numbered-metadata-file.md)
+- [A column kept its old type after the source was overwritten](lake-tables/overwritten-column-keeps-old-type.md)
+- [An Iceberg `float` that was promoted to `double` returned another value](lake-tables/promoted-float-returns-other-value.md)
+- [An Iceberg source that was created again during a delayed sync was refused](lake-tables/recreated-source-is-refused-after-node-restart.md)
+- [Two renamings over imported Iceberg files were neither refused nor applied](lake-tables/rename-over-imported-files-is-missed.md)
+- [A sync whose response is lost can apply its source twice](lake-tables/repeated-sync-applies-source-twice.md)
+- [A catalog object with the content of another one returned deleted rows](lake-tables/replaced-deletion-vectors-return-deleted-rows.md)
+- [A replacement that outlasted the retention reported a data loss](lake-tables/replacement-reports-collected-deletion-vectors.md)
+- [A file that was written again with the same size kept its old vectors](lake-tables/rewritten-source-file-keeps-old-vectors.md)
+- [Updates and Arrow scans lost the types of columns](lake-tables/row-calls-lose-column-types.md)
+- [A second follower exited at a valid version](lake-tables/second-follower-is-refused.md)
+- [A staged Iceberg table is refused after another swap](lake-tables/second-staged-iceberg-table-is-refused.md)
+- [A stale response keeps a table on the dropped source if the client's clock is behind](lake-tables/slow-client-clock-keeps-dropped-source.md)
+- [A staged Iceberg table is refused as stale](lake-tables/staged-iceberg-table-is-refused.md)
+- [A stale replica of an Iceberg catalog brought deleted rows back](lake-tables/stale-catalog-replica-returns-deleted-row.md)
+- [A stale replica of an Iceberg catalog brought a dropped table back](lake-tables/stale-catalog-replica-returns-dropped-table.md)
+- [A stale response brought a dropped Iceberg table back after a swap back](lake-tables/stale-response-after-swap-back-returns-dropped-table.md)
+- [One stale response of a catalog kept a follower on a dropped table](lake-tables/stale-response-keeps-follower-on-dropped-table.md)
+- [One stale response for an unseen Iceberg table kept a follower on it](lake-tables/stale-response-of-unseen-table-blocks-follower.md)
+- [Open without a replacement: a stale catalog replica restores abandoned Iceberg commits that no sync has seen](lake-tables/stale-response-restores-unseen-commits.md)
+- [A stale response brought back an Iceberg table that a sync had replaced](lake-tables/stale-response-returns-replaced-table.md)
+- [A stale response undoes the swap of a table that was synced under its staging name](lake-tables/stale-response-undoes-swap-of-tried-table.md)
+- [After a sync by metadata file, one stale response brought the dropped source back](lake-tables/stale-response-undoes-sync-by-file.md)
+- [A source that stalls during a registration blocks large appends](lake-tables/stalled-source-blocks-appends.md)
+- [A sync filled the table that was created again meanwhile](lake-tables/sync-commits-into-recreated-table.md)
+- [An unrelated `metadata/*.metadata.json` above the store blocked `add-files`](lake-tables/unrelated-metadata-file-blocks-add-files.md)
+- [A version hint that names a removed file failed the sync](lake-tables/version-hint-of-removed-file-fails-sync.md)
+- [A version hint with an absolute path was ignored beside an older `vN.metadata.json`](lake-tables/version-hint-with-path-is-ignored.md)
+- [1,000 files of a wide Iceberg table got 413](lake-tables/wide-iceberg-table-gets-413.md)
+
+## loads
+
+- [A delete from concatenated ids files missed a row](loads/concatenated-ids-files-miss-delete.md)
+- [Concatenated Parquet files were accepted with the rows of one](loads/concatenated-parquet-files-lose-rows.md)
+- [A dry run released deferred writes](loads/dry-run-releases-deferred-rows.md)
+- [An ids file that started with `PARE` was taken for Parquet](loads/ids-file-refused-for-first-id.md)
+- [`ingest` committed a part of an invalid input](loads/ingest-commits-part-of-invalid-input.md)
+- [`ingest` asked for a retry without its key](loads/ingest-exit-3-without-key-duplicates-rows.md)
+- [An `ingest` that was killed during its last call repeated its rows on another machine (open for a changed input)](loads/ingest-killed-in-finish-repeats-rows.md)
+- [`ingest` numbered a `.npy` file over the ids of another file](loads/ingest-numbers-npy-over-ids-of-same-command.md)
+- [`ingest` can reorder the rows that have one id](loads/ingest-reorders-rows-with-one-id.md)
+- [The unchanged rerun of `ingest` was refused after it had inferred a type](loads/ingest-rerun-refused-after-type-inference.md)
+- [The rerun of a killed `ingest` duplicated rows if a file had arrived](loads/ingest-rerun-with-new-file-duplicates-rows.md)
+- [The rerun of an interrupted `ingest` duplicated rows](loads/interrupted-ingest-duplicates-rows.md)
+- [A JSON integer of 2^127 or more lost its digits](loads/json-long-integer-is-rounded.md)
+- [A keyed rerun of `ingest` duplicated rows if its input had changed](loads/keyed-ingest-rerun-duplicates-rows.md)
+- [A keyed `.npy` append with one more file reused the ids of other rows](loads/keyed-npy-append-reuses-ids.md)
+- [A keyed `ingest` of a `.npy` file could not be repeated](loads/keyed-npy-ingest-cannot-repeat.md)
+- [A keyed `ingest --upsert` of a `.npy` file cannot be repeated](loads/keyed-npy-upsert-cannot-repeat.md)
+- [Default ids of a keyed upsert overwrote other rows](loads/keyed-npy-upsert-overwrites-rows.md)
+- [A late request of a stopped `ingest` duplicated rows](loads/late-ingest-request-duplicates-rows.md)
+- [A late request of a stopped `ingest` duplicated the rows of `--upsert`](loads/late-ingest-request-duplicates-upserted-rows.md)
+- [A load continued in a recreated table](loads/load-continues-in-recreated-table.md)
+- [A long key stopped `ingest` halfway](loads/long-key-stops-ingest-halfway.md)
+- [A long idempotency key stopped a Python write after its first part](loads/long-key-stops-split-append.md)
+- [`ingest` numbered a `.npy` file from 0 beside pending rows](loads/npy-ingest-reuses-ids-of-pending-rows.md)
+- [A pending batch of a stopped `ingest` duplicated the rows of `--upsert`](loads/pending-ingest-batch-duplicates-upserted-rows.md)
+- [A resumed `.npy` load reused the ids of other rows](loads/resumed-npy-load-reuses-ids.md)
+- [A resumed `ingest` of a pipe lost and duplicated rows](loads/resumed-piped-ingest-loses-rows.md)
+- [A revoked key blocked each rerun of `ingest`](loads/revoked-key-blocks-ingest.md)
+- [A slow body held the memory of its declared size](loads/slow-body-holds-upload-budget.md)
+- [A write whose body was in transit during a drop committed to the new table](loads/slow-upload-commits-to-recreated-table.md)
+
+## maintenance
+
+- [Bulk appends that waited for a rebuild kept their body memory](maintenance/bulk-appends-block-writes-during-rebuild.md)
+- [A table whose first log entry is damaged or lost cannot be dropped (open)](maintenance/damaged-first-entry-blocks-drop.md)
+- [A damaged first log entry failed every call, long after a checkpoint](maintenance/damaged-first-entry-blocks-table.md)
+- [Checkpoints reused a tombstone chunk whose content was damaged](maintenance/damaged-tombstone-chunk-is-reused.md)
+- [Each unavailable table delayed a node's readiness further](maintenance/each-unavailable-table-delays-readiness.md)
+- [Without an index node, an expired snapshot was answered on a slow store](maintenance/expired-snapshot-is-answered-on-slow-store.md)
+- [Without an index node, a 410 named an expired snapshot as the oldest](maintenance/expiry-error-names-expired-snapshot.md)
+- [`verify` of a damaged table exited with 0 if its output was closed](maintenance/failed-verify-exits-with-0.md)
+- [A slow first build admitted any number of uncovered rows](maintenance/first-build-admits-unbounded-rows.md)
+- [A future timestamp in `_cluster` hid the live nodes from a purge](maintenance/future-timestamp-hides-live-nodes.md)
+- [Open: a table of billions of rows has more deltas than release 0.1.0 planned](maintenance/large-deltas-are-not-merged.md)
+- [A lost creation entry stopped garbage collection, and a damaged key pointer stopped creations](maintenance/lost-creation-entry-stops-garbage-collection.md)
+- [A lost log entry of a dropped table failed every keyed write to the next table](maintenance/lost-drop-entry-blocks-keyed-writes.md)
+- [A lost or rewritten file blocked deletes during a rebuild](maintenance/lost-file-blocks-tombstone-resolution.md)
+- [The loss of the newest log entry passed `verify` and backups, although it had a marker](maintenance/lost-last-entry-with-marker-passes-verify.md)
+- [One lost log entry gave an old snapshot, and lost the next write](maintenance/lost-log-entry-gives-stale-answers.md)
+- [Nine unreadable tables keep a node unready, and stop its indexing](maintenance/nine-unreadable-tables-keep-node-unready.md)
+- [A table of constant size was never retrained](maintenance/no-rebuild-after-all-files-are-replaced.md)
+- [A panic ended one of a table's index loops silently](maintenance/panic-ends-index-loop.md)
+- [Deleted rows returned when a rebuild was published](maintenance/rebuild-returns-deleted-rows-after-fold.md)
+- [Pinned searches evicted the index of another table](maintenance/replays-evict-index.md)
+- [Searches fail during a long rebuild (not reproduced)](maintenance/searches-fail-during-long-rebuild.md)
+- [Slow listings kept a table from opening on MinIO](maintenance/slow-listing-keeps-table-from-opening.md)
+- [The first write after a start got 503 if listings were slow](maintenance/slow-listings-fail-first-write.md)
+- [A slow build on one node was abandoned while it progressed](maintenance/slow-local-build-is-abandoned-forever.md)
+- [A log that took over 30 s to load never loaded](maintenance/slow-log-replay-makes-table-unreadable.md)
+- [A slow side object and one retried request failed a listing of snapshots](maintenance/slow-side-object-fails-snapshot-listing.md)
+- [A writer with less memory than the index node waited for a build that never began](maintenance/small-writer-gets-429-forever-before-first-build.md)
+- [Without an index node, a snapshot past its retention was answered](maintenance/snapshot-past-retention-is-answered-without-index-node.md)
+- [A `verify` with a stalled source blocks those of healthy tables](maintenance/stalled-verify-blocks-other-verifies.md)
+- [A table's status and a write read the store outside their deadline](maintenance/status-and-writes-read-outside-the-deadline.md)
+- [`vlake status` failed beside an unreadable table](maintenance/status-fails-beside-unreadable-table.md)
+- [No fold began after an empty file was removed](maintenance/tombstones-stay-after-removal-of-empty-file.md)
+- [An unreadable log entry or side object before the checkpoint kept a table from opening](maintenance/unreadable-old-entry-blocks-table.md)
+- [A table with a read error kept a starting query node unready (partly open)](maintenance/unreadable-table-keeps-node-unready.md)
+- [Deletes and upserts got 429 until a rebuild ended](maintenance/upserts-refused-during-long-rebuild.md)
+- [`verify` delayed the listing of another table's snapshots](maintenance/verify-delays-listing-of-other-table.md)
+- [`verify` restored a file chunk with outdated records](maintenance/verify-restores-file-chunk-with-outdated-records.md)
+- [`verify` does not read the samples of the query classes (fixed)](maintenance/verify-skips-class-samples.md)
+
+## memory
+
+- [Appends beside searches take a node of 128 MiB over its limit (open)](memory/appends-with-searches-exceed-lowest-memory-limit.md)
+- [Searches that returned attributes exceeded the memory limit](memory/attribute-columns-exceed-memory-limit.md)
+- [A build's byte ranges are outside the memory budgets (no excess shown)](memory/byte-ranges-of-build-are-outside-budget.md)
+- [A sync that caught up took 372 of 256 MiB](memory/catching-up-exceeds-memory-limit.md)
+- [The check of a replacement's skipped files exceeded the memory limit](memory/check-of-skipped-files-exceeds-memory-limit.md)
+- [Index searches that returned attributes of tens of kilobytes exceeded the memory limit](memory/cold-searches-with-attributes-exceed-memory-limit.md)
+- [Concurrent replays of earlier snapshots exceeded the memory limit](memory/concurrent-replays-exceed-memory-limit.md)
+- [Concurrent samples exceeded the memory limit](memory/concurrent-samples-exceed-memory-limit.md)
+- [Searches of many earlier snapshots exceeded the memory limit](memory/earlier-snapshots-exceed-memory-limit.md)
+- [Concurrent exact searches that returned attributes exceeded the memory limit](memory/exact-searches-with-attributes-exceed-memory-limit.md)
+- [One filter with a long literal exceeded the memory limit](memory/filter-literal-exceeds-memory-limit.md)
+- [A `get` of an id with many rows exceeded the memory limit](memory/get-of-repeated-ids-exceeds-memory-limit.md)
+- [A `get` waited for memory that it held itself](memory/get-waits-for-its-own-memory.md)
+- [One invalid search took 20 times its size](memory/invalid-search-body-exceeds-memory-limit.md)
+- [After large deletes, `snapshots` and `verify` exceeded the memory limit](memory/large-deletes-make-tools-exceed-memory-limit.md)
+- [Searches exceeded the memory limit after a first generation with many delta rows](memory/large-deltas-exceed-memory-limit.md)
+- [One large `get` exceeded the memory limit](memory/large-get-exceeds-memory-limit.md)
+- [A model of over a third of a small node's memory exceeds its limit (open)](memory/large-model-exceeds-memory-limit.md)
+- [A listing of files with large footers exceeded the memory limit](memory/listing-of-large-footers-exceeds-memory-limit.md)
+- [A replay of large deletes exceeded the memory limit](memory/log-replay-exceeds-memory-limit.md)
+- [A batch whose results had long ids exceeded the memory limit](memory/long-ids-of-results-exceed-memory-limit.md)
+- [Long string ids exceeded the memory limit](memory/long-string-ids-exceed-memory-limit.md)
+- [Long attribute values that only a few files have exceeded the memory limit](memory/long-values-of-few-files-exceed-memory-limit.md)
+- [A pause of MinIO made a node exceed its memory limit](memory/paused-minio-exceeds-memory-limit.md)
+- [A purge exceeded the memory limit on a file with compressed text columns](memory/purge-exceeds-memory-limit.md)
+- [Learning classes of many dimensions exceeds the memory limit (fixed)](memory/query-classes-exceed-memory-limit.md)
+- [Earlier snapshots of several tables exceeded the memory limit](memory/replays-of-many-tables-exceed-memory-limit.md)
+- [A node that started on many small uncovered files exceeded its memory limit](memory/restart-with-many-uncovered-files-exceeds-memory-limit.md)
+- [Sampled filters with a long literal exceeded the memory limit](memory/sampled-filters-exceed-memory-limit.md)
+- [Slow uploads took more memory than their received bytes](memory/slow-uploads-exceed-memory-limit.md)
+- [A node that opens many tables after large deletes exceeds its memory limit (open)](memory/start-with-large-deletes-exceeds-memory-limit.md)
+- [Reads of long ids exceeded the memory limit](memory/tombstone-resolution-exceeds-memory-limit.md)
+- [The upgrade's survey of old files exceeded the memory limit](memory/upgrade-survey-exceeds-memory-limit.md)
+- [Concurrent verifications of a backup exceed the memory limit (open)](memory/verifies-of-backup-exceed-memory-limit.md)
+- [`verify` exceeded the memory limit on files that were not indexed yet](memory/verify-exceeds-memory-limit.md)
+- [Large appends that wait for a stalled backup make others fail (open)](memory/waiting-appends-keep-body-memory.md)
+
+## purge
+
+- [The backup after an interrupted one kept purged rows](purge/backup-keeps-purged-rows-after-interruption.md)
+- [The backup after a purge kept erased rows in its `_staging`](purge/backup-keeps-purged-rows-in-staging.md)
+- [A file with an empty page blocked every purge](purge/empty-page-blocks-purge-and-ingest.md)
+- [With one purge in each retention period, none ended](purge/periodic-purges-never-end.md)
+- [A search by id on an earlier snapshot stores a purged vector again (fixed)](purge/pinned-search-stores-purged-vector.md)
+- [A purge or a replacement changed the row that a search by id uses](purge/purge-changes-row-of-search-by-id.md)
+- [A purge during a backup blocked the appends to all tables](purge/purge-during-backup-blocks-appends.md)
+- [A purge ended while a node that is cut off from the store cached the rows](purge/purge-ends-before-cut-off-node-evicts.md)
+- [A purge ended before a standalone node had evicted its rows](purge/purge-ends-before-standalone-node-evicts.md)
+- [A purge kept the values of an enum in a file's schema](purge/purge-keeps-enum-values.md)
+- [A purge kept a value that is a parameter of an extension type](purge/purge-keeps-extension-parameters.md)
+- [A purge left the file index of a released write](purge/purge-leaves-file-index-of-released-write.md)
+- [A compaction put a purged row back into the index](purge/purge-leaves-row-in-delta-after-compaction.md)
+- [A purge lists a compacted file that holds no deleted row (open)](purge/purge-lists-copy-without-deleted-row.md)
+- [A purge of large pages delayed the appends to other tables](purge/purge-of-large-pages-delays-appends.md)
+- [A finished purge of a restored table left the erased row](purge/purge-of-restored-table-keeps-rows.md)
+- [The purge of a table that never had a row did not end](purge/purge-of-table-without-rows-never-ends.md)
+- [A purge did not list the concurrent compaction of a registered file](purge/purge-omits-compaction-of-registered-file.md)
+- [A purge did not list a concurrent deferred compaction](purge/purge-omits-deferred-compaction.md)
+- [A purge did not list the registered file of a concurrent compaction](purge/purge-omits-file-of-concurrent-compaction.md)
+- [A purge did not list a registered file whose deleted row had a null vector](purge/purge-omits-file-with-deleted-skipped-row.md)
+- [A purge refused a file that an append had stored](purge/purge-refuses-accepted-file.md)
+- [A purge took over 120 s to settle (did not repeat)](purge/purge-settles-slowly.md)
+- [A resumed build could store queries from before a purge](purge/resumed-build-stores-queries-from-before-purge.md)
+- [Short-lived standalone nodes kept a purge from ending](purge/short-lived-standalone-nodes-block-purge.md)
+- [After an unpublished delta, a filter on `id` returned other rows](purge/unpublished-delta-breaks-id-filter-after-purge.md)
+- [A table with a read error blocked the purges of all tables](purge/unreadable-table-blocks-other-purges.md)
+- [A purge failed on files that 0.1.0 had accepted](purge/upgraded-table-cannot-be-purged.md)
+
+## python
+
+- [A Python write failed while another thread imported pandas](python/concurrent-pandas-import-fails-write.md)
+- [A column of an Arrow extension type came back as its storage](python/extension-column-returns-storage-values.md)
+- [An attribute of pandas periods was returned as ordinals in an upgraded table, or if its files disagreed](python/period-attribute-returns-ordinals.md)
+- [A Polars list of categories aborted the interpreter](python/polars-categorical-list-aborts-interpreter.md)
+- [A nested Polars list of categoricals raised `PanicException`](python/polars-nested-categorical-list-panics.md)
+- [A nested Polars list of enums raised `PanicException`](python/polars-nested-enum-list-panics.md)
+- [The Python client took a cut response for a success](python/python-accepts-cut-response.md)
+- [Python accepts a reused key whose write equals the first part](python/python-accepts-key-of-first-part.md)
+- [The Python client changed values without an error](python/python-changes-values-silently.md)
+- [Python raised `ArrowInvalid` for chunks of a nested column](python/python-chunk-cast-raises-arrow-error.md)
+- [Python raised `ArrowTypeError` for chunks of which one had a null fixed-size list](python/python-chunks-with-null-array-fail.md)
+- [Python never repeated a call after a timeout of its only node](python/python-does-not-retry-after-timeout.md)
+- [A Python job with DuckDB nulls could not run again](python/python-duckdb-job-cannot-run-again.md)
+- [Python could not append ordinary frames with an older Polars or PyArrow](python/python-fails-with-older-libraries.md)
+- [Python's `follow` raised when another Iceberg table got the name](python/python-follower-exits-after-table-swap.md)
+- [The keyed repeat of a Python replacement from a directory got 409](python/python-keyed-directory-replacement-gets-409.md)
+- [A large Polars frame with a Categorical column raised an Arrow error](python/python-large-polars-categorical-fails.md)
+- [Python stored masked arrays of timestamps as integers](python/python-masked-arrays-lose-their-type.md)
+- [Python changed the values of two kinds of pandas column](python/python-pandas-columns-bypass-value-checks.md)
+- [A Polars column of objects was stored as memory addresses](python/python-polars-object-column-stores-addresses.md)
+- [Python refused `dict.keys()` as a column](python/python-refuses-dict-keys-column.md)
+- [Python stored a vector that was a pandas Series in the order of its labels](python/python-reorders-series-vector.md)
+- [One timestamp of 9999-12-31 turned a Python result column into strings](python/python-sentinel-timestamp-becomes-string.md)
+- [A Python sync or backup that outlasted `timeout` reported that it did nothing](python/python-slow-sync-reports-no-change.md)
+- [A split Python append could not be resumed](python/python-split-append-cannot-resume.md)
+- [Python could not append a large input to a node of 128 MiB](python/python-split-append-fails-on-small-node.md)
+- [Python split a 0-dimensional array of a string into characters](python/python-splits-array-without-dimensions.md)
+- [An Arrow table with an empty chunk was refused](python/python-table-with-empty-chunk-is-refused.md)
+- [Python truncated float16 vectors beside a list of integers](python/python-truncates-float16-vectors.md)
+- [A slice of a nested Polars column was stored with other rows' values](python/sliced-polars-array-stores-wrong-values.md)
+
+## recall
+
+- [Appended near-duplicates were dropped as copies](recall/appended-near-duplicates-are-dropped-as-copies.md)
+- [Appended near-duplicates hid the indexed row](recall/appended-near-duplicates-hide-indexed-row.md)
+- [A calibration took minutes after an owner had missed the hint](recall/calibration-reads-store-after-missed-hint.md)
+- [Fixed: deletes during the load of a generation lowered its measured recall](recall/calibration-stale-tombstones.md)
+- [Rows far larger than the median row lost their recall](recall/clamped-coordinates-lose-recall.md)
+- [A loop that deletes its results had a recall of 0.93 on one table](recall/delete-loop-loses-recall-beside-large-component.md)
+- [Under dot, long rows beyond the list of outlying clusters were missed](recall/deleted-outliers-hide-appended-rows-under-dot.md)
+- [Under `dot`, a search for a stored vector missed that row and all its near-duplicates](recall/dot-search-misses-group-of-near-duplicates.md)
+- [Searches with a large `k` read the data files and got 429](recall/large-k-rescores-unrelated-rows.md)
+- [Above 4,096 clusters, a query in a rare direction missed its rows](recall/large-tables-miss-rare-rows.md)
+- [Under dot, a few long rows displaced true results](recall/long-rows-displace-results-under-dot.md)
+- [An index that was not shown to meet the target was searched as if it did](recall/low-recall-after-rebuild-of-emptied-table.md)
+- [Means of rows lost recall on topic vectors](recall/mean-query-on-topic-vectors-loses-recall.md)
+- [Under dot, moderately long rows displaced true results](recall/moderately-long-rows-displace-results-under-dot.md)
+- [Under `dot`, a filtered search missed all matching copies of its query](recall/narrow-filter-misses-copies.md)
+- [Rows of a new topic lower the recall of the calibrated path (fixed)](recall/new-topic-lowers-calibrated-recall.md)
+- [Paging with NOT IN lost recall](recall/not-in-paging-loses-recall.md)
+- [Paging with `id NOT IN` loses recall on the calibrated path (fixed)](recall/paging-loses-calibrated-recall.md)
+- [Queries on a rare direction that is no axis had a recall of 0.65 to 0.90](recall/rare-concept-queries-lose-recall-on-embeddings.md)
+- [Queries on a rare dimension missed the rows that use it](recall/rare-dimension-queries-lose-recall.md)
+- [Repeated queries are audited only once (fixed)](recall/repeated-queries-are-not-audited.md)
+- [A search for a row's own vector sometimes omitted the row](recall/search-omits-row-of-its-own-vector.md)
+- [Cross-modal queries missed a few short rows under l2](recall/short-rows-are-missed-under-l2.md)
+- [Under dot, rows that were 4% longer were missed beside a large offset](recall/slightly-longer-appended-rows-are-missed-under-dot.md)
+- [Uncovered copies displaced indexed copies](recall/uncovered-copies-displace-indexed-copies.md)
+- [Uncovered copies displaced indexed near-duplicates](recall/uncovered-copies-displace-indexed-near-duplicates.md)
+- [A few uncovered near-duplicates displaced indexed copies of the query](recall/uncovered-near-duplicates-displace-copies.md)
+
+## replacing-files
+
+- [The new rows of an abandoned replacement survived later deletes](replacing-files/abandoned-replacement-survives-later-delete.md)
+- [`add-files` registered deleted rows below the root of a Delta table](replacing-files/add-files-below-delta-root-returns-deleted-rows.md)
+- [`add-files DIRECTORY` omitted files with exit code 0](replacing-files/add-files-omits-files-silently.md)
+- [`add-files` refused partitions with an integer, a date and a text](replacing-files/add-files-refuses-integer-date-and-text.md)
+- [`add-files DIRECTORY` registered replaced files again](replacing-files/add-files-registers-replaced-files-again.md)
+- [A replacement from a directory dropped a file whose ids and vectors another had](replacing-files/add-files-remove-drops-file-with-equal-vectors.md)
+- [A replacement from a directory lost a rewritten file with the same bytes](replacing-files/add-files-remove-drops-identical-rewritten-file.md)
+- [`add-files --remove` left out a new file that reused a name](replacing-files/add-files-remove-drops-rewritten-file.md)
+- [The rerun of `add-files` returned before its rows were visible](replacing-files/add-files-returns-before-rows-are-visible.md)
+- [The rollback of a replacement emptied the table](replacing-files/add-files-rollback-empties-table.md)
+- [`add-files` skipped a registered file that was rewritten with the same size](replacing-files/add-files-skips-rewritten-file.md)
+- [A batch without any vector was refused despite `skip_null_vectors`](replacing-files/all-null-vectors-are-not-skipped.md)
+- [A compacted file whose null vectors are filled in place returns a deleted id](replacing-files/compacted-file-filled-in-place-returns-deleted-id.md)
+- [A compaction of rows with large values got 413](replacing-files/compaction-of-large-values-gets-413.md)
+- [A compaction returned a deleted row and hid the live one](replacing-files/compaction-returns-deleted-row-with-equal-vector.md)
+- [A compaction returned a replaced row if only one file had a column](replacing-files/compaction-with-added-column-returns-replaced-row.md)
+- [A compaction that widened a column got 400](replacing-files/compaction-with-widened-column-is-refused.md)
+- [A compaction from a directory took minutes for 300,000 wide rows](replacing-files/directory-compaction-of-wide-rows-takes-minutes.md)
+- [A compaction beside its input is refused if it converts a column (open)](replacing-files/directory-compaction-with-converted-columns-is-refused.md)
+- [`add-files DIRECTORY --remove` dropped a file whose values no added file had](replacing-files/directory-replacement-drops-file-with-other-values.md)
+- [A new export of a lost or overwritten file was refused if it had a deleted id (partly open)](replacing-files/export-of-lost-file-is-refused.md)
+- [A filled null vector of a compacted file is refused after an earlier delete](replacing-files/filled-null-vector-is-refused-after-compaction.md)
+- [A filled null vector is refused after a folded delete of other ids](replacing-files/filled-null-vector-is-refused-after-unrelated-delete.md)
+- [A filled null vector is refused for a delete that preceded its row (open)](replacing-files/filled-null-vector-is-refused-for-earlier-delete.md)
+- [A rewrite that filled in a null vector returned a deleted id](replacing-files/filled-null-vector-returns-deleted-id.md)
+- [A filled null vector returned a deleted id after a compaction by 081f52b](replacing-files/filled-null-vector-returns-id-after-old-compaction.md)
+- [A flush put a new row of a deferred replacement behind later rows](replacing-files/flush-reorders-new-row-of-deferred-replacement.md)
+- [Garbage collection deleted the temporary objects of a slow replacement](replacing-files/gc-deletes-hashes-of-slow-replacement.md)
+- [A rewrite in place of a file with many null vectors is refused (open)](replacing-files/in-place-rewrite-with-many-null-vectors-is-refused.md)
+- [A file with a null vector cannot be rewritten in place after a folded delete](replacing-files/in-place-rewrite-with-null-vector-is-refused.md)
+- [A replacement that kept a skipped row hid a new row with its deleted id](replacing-files/new-row-is-taken-for-filled-row.md)
+- [An export with a numeric name was refused as an Iceberg file](replacing-files/numeric-export-name-is-refused.md)
+- [Zero-padded partitions stopped `add-files` halfway](replacing-files/padded-month-partitions-stop-add-files.md)
+- [A compaction with pandas returned a replaced row](replacing-files/pandas-compaction-returns-replaced-row.md)
+- [A delete with an earlier snapshot hid a new row of a replacement](replacing-files/replacement-loses-new-row-after-earlier-delete.md)
+- [A replacement lost a new row of an id that had a deleted and a live row](replacing-files/replacement-loses-new-row-of-deleted-id.md)
+- [The replacement of a rewritten file never ended during continuous deletes](replacing-files/replacement-retries-without-bound.md)
+- [The time of a replacement was quadratic in its rows](replacing-files/replacement-time-is-quadratic.md)
+- [A file that was rewritten in place lost a new row to an earlier delete](replacing-files/rewritten-file-loses-new-row-after-earlier-delete.md)
+- [A file that was rewritten in place lost a row whose id was deleted in another file](replacing-files/rewritten-file-loses-row-after-unrelated-delete.md)
+- [The replacement of a rewritten file never committed during upserts of other ids](replacing-files/rewritten-file-starves-during-upserts.md)
+- [The rollback of an export without rows left the table empty](replacing-files/rollback-of-empty-export-leaves-table-empty.md)
+- [`add-files` stopped at a text partition after dates](replacing-files/text-after-date-partitions-stops-add-files.md)
+
+## s3-servers
+
+- [Open: background work recovers slowly when the store becomes ten times slower](s3-servers/background-work-recovers-slowly-on-slower-store.md)
+- [A backup took an unreadable object of a degraded MinIO for absent](s3-servers/backup-trusts-miss-on-degraded-minio.md)
+- [One failed part repeated a whole put of 8 to 32 MiB on MinIO](s3-servers/failed-part-repeats-whole-put.md)
+- [A GC round got 503 on a MinIO that throttled](s3-servers/gc-fails-on-throttled-minio.md)
+- [A hedged part failed a large put on MinIO](s3-servers/hedged-part-fails-large-put-on-minio.md)
+- [A hedged put destroyed an acknowledged file on MinIO](s3-servers/hedged-put-destroys-acknowledged-file-on-minio.md)
+- [On MinIO, an interrupted creation blocked the table's name for good](s3-servers/interrupted-creation-blocks-table-name-on-minio.md)
+- [A killed MinIO server blocks the writes to a table that was searched through it (open)](s3-servers/killed-minio-server-blocks-writes.md)
+- [A killed node blocked its table on MinIO](s3-servers/killed-node-blocks-table-on-minio.md)
+- [A lost response failed a registration, and throttling hid a lake table](s3-servers/lost-listing-response-fails-registration.md)
+- [One lost response to a part failed the appends to other tables](s3-servers/lost-part-response-blocks-appends.md)
+- [The tests on MinIO's drives failed intermittently](s3-servers/minio-tests-fail-intermittently.md)
+- [A MinIO with two pools lost acknowledged appends](s3-servers/minio-with-two-pools-loses-acknowledged-appends.md)
+- [A MinIO without a read quorum gave an old snapshot](s3-servers/minio-without-read-quorum-returns-deleted-row.md)
+- [A node exited when the store throttled its start](s3-servers/node-exits-when-store-throttles-its-start.md)
+- [An object that a kill leaves on one of MinIO's drives survives a purge (an assumption)](s3-servers/object-on-one-minio-drive-survives-purge.md)
+- [On MinIO, an object with a table's name hid the table](s3-servers/object-with-table-name-hides-table-on-minio.md)
+- [The trials of MinIO's pools failed two storage tests](s3-servers/pool-trials-fail-storage-tests.md)
+- [A repeated drop destroyed the next table while MinIO was degraded](s3-servers/repeated-drop-commits-again-on-degraded-minio.md)
+- [Calls are slow on MinIO after paused nodes resume (open)](s3-servers/resumed-nodes-overload-minio.md)
+- [A rolling restart of MinIO lost acknowledged writes](s3-servers/rolling-restart-of-minio-loses-acknowledged-writes.md)
+- [Searches still fail after a stall of MinIO has ended](s3-servers/searches-fail-after-minio-stall.md)
+- [Searches pause during commits on MinIO (open)](s3-servers/searches-pause-during-commits-on-minio.md)
+- [A stalled upload was not retried](s3-servers/stalled-upload-is-not-retried.md)
+- [A standalone writer starves on MinIO (not reproduced)](s3-servers/standalone-writer-starves-on-minio.md)
+- [An index object that half of MinIO's drives have lost is not rebuilt](s3-servers/unreadable-index-on-minio-is-not-rebuilt.md)
+- [Writes get 503 when MinIO's writes are slow (partly fixed)](s3-servers/writes-fail-on-minio-that-is-short-of-cpu.md)
+
+## searches
+
+- [Concurrent searches of different earlier snapshots got 503](searches/concurrent-earlier-snapshots-get-503.md)
+- [Cross-modal searches get 429 on a node that cannot cache the index (open)](searches/cross-modal-searches-get-429-without-cache.md)
+- [Without an index node, reads of an earlier snapshot failed on a full store](searches/earlier-snapshot-fails-on-full-store.md)
+- [Open: reads of delta entries grow with the number of deltas](searches/entry-reads-grow-with-delta-count.md)
+- [Searches with `exact` got other searches refused](searches/exact-searches-take-all-permits.md)
+- [A float16 returned another value if the files disagreed on the column's type](searches/mixed-float16-returns-other-value.md)
+- [Under dot, one row with a norm of 1e13 made searches take seconds](searches/one-large-row-makes-searches-take-seconds.md)
+- [Pinned searches of several tables got 503 on a node with free memory (partly open)](searches/pinned-searches-of-several-tables-fail.md)
+- [One snapshot had different results on a node that could not hold an uncovered file](searches/results-depend-on-file-cache.md)
+- [A search with large finite values never ended](searches/search-with-large-vector-freezes-node.md)
+- [Cold searches timed out on a node that had just lost its peers (likely cause fixed)](searches/searches-time-out-beside-killed-and-resumed-nodes.md)
+- [A slow reader of a large `get` blocked other clients](searches/slow-reader-of-rows-blocks-other-clients.md)
+- [Searches exceed 3 s when nodes restart at a publication (not reproduced)](searches/slow-searches-after-restart-at-publication.md)
+
+## server
+
+- [A node without tokens answered a foreign `Host`](server/foreign-host-header-reads-rows.md)
+- [One old failure made a later load visible without an index](server/old-merge-failure-releases-healthy-load.md)
+- [A scan of all columns omitted those that the table had not recorded](server/scan-of-all-columns-omits-unrecorded-ones.md)
+- [A token with surrounding whitespace never matched](server/token-with-whitespace-never-matches.md)
+- [Updates fragmented a table with two schemas](server/updates-fragment-a-table-with-two-schemas.md)
+- [A password in an endpoint's URL appeared in errors](server/url-password-appears-in-errors.md)
+
+## upgrade
+
+- [After an upgrade, every `add-files DIRECTORY` read every registered file](upgrade/add-files-reads-all-files-after-upgrade.md)
+- [A deferred append of 081f52b returns a later snapshot when it is repeated after the upgrade (open)](upgrade/deferred-append-of-earlier-release-repeats-with-later-snapshot.md)
+- [An earlier client took a superseded sync for a successful one](upgrade/earlier-python-client-ignores-superseded-sync.md)
+- [A filled null vector returns an id that was deleted before the upgrade](upgrade/filled-null-vector-returns-id-deleted-before-upgrade.md)
+- [A keyed `ingest` of a large Parquet file by 0.1.0 gets 409 from a later command](upgrade/keyed-ingest-of-first-release-gets-409.md)
+- [A keyed `.npy` upsert with one more file overwrote a row on a node of 081f52b](upgrade/keyed-npy-upsert-overwrites-row-on-old-node.md)
+- [Ready nodes refuse searches during the rolling upgrade from 0.2.0-dev (open)](upgrade/rolling-upgrade-refuses-searches.md)
+- [An upgrade counted as the first sync of an Iceberg source](upgrade/staged-source-is-refused-after-upgrade.md)
+- [A stale response keeps an upgraded table on the dropped source, even after a current one](upgrade/stale-response-after-upgrade-and-current-response-keeps-dropped-source.md)
+- [A stale response after an upgrade kept a table on the dropped source](upgrade/stale-response-after-upgrade-keeps-dropped-source.md)
+- [After an upgrade from format version 2, a stale catalog replica undid a rollback of an Iceberg table of format version 1](upgrade/stale-response-undoes-rollback-after-upgrade.md)
+- [After the upgrade, a table with an escaped vector or id column could not be synced](upgrade/upgrade-blocks-sync-with-escaped-vector-column.md)
+- [The upgrade procedure could not tell two releases apart](upgrade/upgrade-cannot-tell-versions-apart.md)
+- [After an upgrade during a rebuild, no rebuild could run](upgrade/upgrade-during-rebuild-blocks-all-rebuilds.md)
+- [After the upgrade, filters on an escaped Iceberg attribute matched nothing](upgrade/upgrade-empties-attribute-with-escaped-name.md)
+- [After the upgrade, a struct with an escaped field name had no type](upgrade/upgrade-loses-type-of-escaped-struct.md)
+- [A new node searched the index of 0.1.0 with a recall of 0.92](upgrade/upgrade-lowers-recall-of-old-index.md)
+- [After the upgrade, a sync refused the version that the table had](upgrade/upgrade-refuses-version-that-table-has.md)
+- [A file that was absent during the upgrade lost its columns](upgrade/upgrade-with-absent-file-breaks-filters.md)
+- [After an upgrade, the partition `01234` still merged with `1234`](upgrade/upgraded-attribute-merges-partitions.md)
+- [A dot index of 081f52b missed longer rows until it was rebuilt](upgrade/upgraded-dot-index-misses-longer-rows.md)
+- [After an upgrade, a rewrite in place of a file with a null vector was refused (partly open)](upgrade/upgraded-in-place-rewrite-is-refused.md)
+- [An upgraded table kept the wrong types of its partition columns](upgrade/upgraded-partition-columns-keep-wrong-types.md)
+- [Columns of an upgraded table could not become attributes](upgrade/upgraded-table-refuses-convertible-attributes.md)

@@ -1,0 +1,17 @@
+# Concurrent searches of different earlier snapshots got 503
+
+**Found by** an independent tester of the fixes to searches and memory (a model).
+
+**Symptom.** 24 clients each searched another snapshot of a table of 50 rows, on a store with S3's latency. 14 to 18 searches got 503. 081f52b answered all within 0.73 s.
+
+**Cause.** [An earlier fix](../memory/earlier-snapshots-exceed-memory-limit.md) ran one replay at a time, whatever its size. Its cache also counted shared tombstones once for each snapshot, and so evicted early.
+
+**Fix.** Replays draw on a budget of the size of the catalog's cache, and up to 16 run at once. The size of a snapshot is unknown before its replay, so a table's first replay runs alone. A later one reserves the
+largest size so far, or that of the head's tombstones if it is larger. Callers for one snapshot share a replay. The cache counts shared ids and hash tables once.
+
+**Cost.** Snapshots whose tombstones take more than half of that budget are still replayed one at a time, and a slow store can then cause 503. That is open:
+`replays_of_snapshots_whose_tombstones_fill_the_cache_overlap` is an expected failure.
+
+**Test.** `replays_of_small_snapshots_overlap` in `crates/vlake-catalog/tests/catalog/slow_loads.rs`.
+
+The reservation is an estimate, which [a later fix](../memory/concurrent-replays-exceed-memory-limit.md) checks.
