@@ -102,6 +102,9 @@ From 60,000 to 600,000 rows, the scanned rows grow by 1.34 (stored-like) and 2.5
 - The same tester found that a search by id on a snapshot before a purge stored the erased vector as a sample, and that `verify` did not read the samples.
 - **`stats` now has fields that are not numbers.** The reproductions of [the emptied table's low recall](bugs/recall/low-recall-after-rebuild-of-emptied-table.md) and of the missing rebuild
   after all files were replaced average all of them, and so stop with a type error. Copies that skip those fields pass.
+- **A seeded test of a filter's calibrated share had two results, 0.98 and 0.95, and needs more than 0.95.** I suspected the monitor's CPU budget, but the index differed: a commit and the start of a rebuild drew from the node's
+  generator in either order, probably because [tokio's `watch` wakes tasks in a random order](simulation.md), so the rebuild had one of two seeds; that is still so outside the simulator. The share was low because a further
+  stratum rejected 3% of the queries within its maximum limit in addition to those above it, and now that the latter count toward the 3%, the two indexes give 0.9825 and 0.96.
 
 ## Step 3: the policy's share of the cost
 
