@@ -243,3 +243,9 @@ I did not add a filter by the vector's score. It would drop the queries that onl
    a row could win by pointing along [the part of the query that no cluster accounts for](bugs/recall/rare-concept-queries-lose-recall-on-embeddings.md).
 6. If the best rows are still too close to order, as around a deleted region, *rescore* them from
    the data files. If they are too many, scan the table exactly.
+
+## The main job with the new cells, kernels and policy
+
+On 30M x 64 and 8 cores, commit 8f8c78c4 had peaks of 11,500, 9,500 and 9,500 searches a second, and 081f52b had 9,500, 9,500 and 8,500. The [manual](../docs/search-paths.md#measured-speed) has the runs.
+A search scans 30,000 to 37,000 rows in place of 55,000 to 58,000, but its median CPU time is only 5% lower. So the scanned rows are not what bounds it. That was not profiled; in earlier
+profiles, opening clusters, the planner's allocations and the work outside the index were the larger parts. The later classification among deleted rows, which makes delete loops scan 16% more rows, is not in these runs.
