@@ -118,3 +118,6 @@ An independent tester (a model) read the changed tests, and judged these to be w
 | `drift_starts_a_rebuild_of_a_table_of_constant_size` | The weighting of distant rows, which it turns off, and which has tests of its own |
 
 The tester did not read one more: in simulations with row changes, a replacement of files has no limit of 3 s, because it may wait for pending updates. One seed took 4.65 s.
+
+Two tests of an entry on half of MinIO's drives expected three competing writers to get three snapshots, and one run got two. [Helping](commit-helping.md) lets such writers share an entry. The tests now
+give each write a key, and require it in the snapshot of its receipt. No independent tester has read that change.

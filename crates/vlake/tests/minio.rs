@@ -149,6 +149,27 @@ async fn delete_row(table: &Table, id: i64) -> Result<SnapshotId> {
     Ok(table.commit(&table.get_cached_head()?, operation).await?.snapshot)
 }
 
+fn create_key(id: i64) -> IdempotencyKey {
+    IdempotencyKey { key: format!("delete-{id}"), content_hash: 0 }
+}
+
+async fn delete_row_with_key(table: &Table, id: i64) -> Result<SnapshotId> {
+    let (operation, key) = (Operation::Delete { ids: [RowId::Int64(id)].into() }, create_key(id));
+    Ok(table.commit_with_key(&table.get_cached_head()?, operation, Some(&key)).await?.snapshot)
+}
+
+/// `snapshots` are the receipts of the deletes of ids 2, 3 and so on, which follow snapshot 2. Competing
+/// writers may share an entry, so the log must have each delete's key in the snapshot of its receipt.
+async fn check_deletes(table: &Table, snapshots: &[SnapshotId]) {
+    let head = table.get_fresh_head().await.unwrap();
+    assert!(snapshots.iter().all(|it| (3..=head.get_id()).contains(it)), "{snapshots:?}");
+    assert!((3..=head.get_id()).all(|it| snapshots.contains(&it)), "{snapshots:?}");
+    for (id, &snapshot) in (2..).zip(snapshots) {
+        let receipt = table.find_receipt(&head, &create_key(id)).await.unwrap();
+        assert_eq!(receipt.map(|it| it.snapshot), Some(snapshot), "id {id}");
+    }
+}
+
 #[tokio::test]
 #[ignore = "needs the minio that .ci/run installs"]
 async fn minio_entry_on_half_of_the_drives_is_repaired_by_the_next_writers() {
@@ -164,12 +185,11 @@ async fn minio_entry_on_half_of_the_drives_is_repaired_by_the_next_writers() {
     server.remove_last_entry(&[1, 3]).await;
 
     assert!(tables.iter().all(|table| table.get_cached_head().unwrap().get_id() == 1));
-    let deletes = tables.iter().zip(2..).map(|(table, id)| delete_row(table, id));
-    let mut snapshots = futures::future::try_join_all(deletes).await.unwrap();
-    snapshots.sort();
-    assert_eq!(snapshots, [3, 4, 5]);
+    let deletes = tables.iter().zip(2..).map(|(table, id)| delete_row_with_key(table, id));
+    let snapshots = futures::future::try_join_all(deletes).await.unwrap();
     assert_eq!(server.open_store().get(&path).await.unwrap(), content);
     let table = server.start_catalog().await.open_table("media").await.unwrap();
+    check_deletes(&table, &snapshots).await;
     assert_eq!(table.verify().await.unwrap().problems, [""; 0]);
 }
 
@@ -184,14 +204,13 @@ async fn minio_entry_on_half_of_the_drives_is_repaired_by_writers_that_start() {
 
     let catalogs = futures::future::join_all((0..3).map(|_| server.start_catalog())).await;
     let open_and_delete = async |(catalog, id): (&Catalog, i64)| {
-        delete_row(&catalog.open_table("media").await?, id).await
+        delete_row_with_key(&catalog.open_table("media").await?, id).await
     };
     let deletes = catalogs.iter().zip(2..).map(open_and_delete);
-    let mut snapshots = futures::future::try_join_all(deletes).await.unwrap();
-    snapshots.sort();
-    assert_eq!(snapshots, [3, 4, 5]);
+    let snapshots = futures::future::try_join_all(deletes).await.unwrap();
     assert_eq!(server.open_store().get(&path).await.unwrap(), content);
     let table = server.start_catalog().await.open_table("media").await.unwrap();
+    check_deletes(&table, &snapshots).await;
     assert_eq!(table.verify().await.unwrap().problems, [""; 0]);
 }
 
