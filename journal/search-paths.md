@@ -105,6 +105,8 @@ From 60,000 to 600,000 rows, the scanned rows grow by 1.34 (stored-like) and 2.5
 - **A seeded test of a filter's calibrated share had two results, 0.98 and 0.95, and needs more than 0.95.** I suspected the monitor's CPU budget, but the index differed: a commit and the start of a rebuild drew from the node's
   generator in either order, probably because [tokio's `watch` wakes tasks in a random order](simulation.md), so the rebuild had one of two seeds; that is still so outside the simulator. The share was low because a further
   stratum rejected 3% of the queries within its maximum limit in addition to those above it, and now that the latter count toward the 3%, the two indexes give 0.9825 and 0.96.
+  **I reverted that change:** in the next run, rare concepts had a recall of 0.922 with 18% of them admitted, and a popular outlier was not learned. I did not establish that the wider stratum caused those, and not the other
+  index. A rebuild's seed now comes from the table and the generation, so each test has one index. These tests are near their limits, and another seed may fail them.
 
 ## Step 3: the policy's share of the cost
 

@@ -161,11 +161,9 @@ impl TrafficClass {
         // The end of a stratum that begins at `start`.
         let find_end = |start: f32, scores: &[f32]| {
             let max_score = MAX_LIMIT_GROWTH * start + 1.0;
-            let count = scores.partition_point(|&score| score <= max_score);
-            // The scores above `max_score` count toward the share that the stratum rejects.
-            (FURTHER_STRATUM_SHARE * count as f32 >= MIN_CURVE_QUERY_COUNT as f32).then(|| {
-                find_quantile(scores.iter().copied(), FURTHER_STRATUM_SHARE).min(scores[count - 1])
-            })
+            let scores = &scores[..scores.partition_point(|&score| score <= max_score)];
+            (FURTHER_STRATUM_SHARE * scores.len() as f32 >= MIN_CURVE_QUERY_COUNT as f32)
+                .then(|| find_quantile(scores.iter().copied(), FURTHER_STRATUM_SHARE))
         };
         let sort_scores = |max_vector_score: f32| {
             let selected = scores.iter().filter(|(score, _)| *score <= max_vector_score);

@@ -36,7 +36,7 @@ pub struct Parameters {
 }
 
 impl Parameters {
-    pub fn encode_for_node(node: &NodeContext, min_precision: u8) -> Bytes {
+    pub fn encode_for_node(node: &NodeContext, min_precision: u8, seed: u64) -> Bytes {
         let buffer_size_bytes = node.background.get_task_memory().get_buffer_size_bytes();
         let mut options = node.options.build.clone();
         options.index.precision = options.index.precision.max(min_precision);
@@ -50,7 +50,7 @@ impl Parameters {
         }
         PARAMETERS_FORMAT.encode(&Self {
             max_local_size_bytes,
-            seed: node.environment.generate_u64(),
+            seed,
             buffer_size_bytes,
             max_fan_in: node.get_max_fan_in().min(options.max_fan_in),
             max_merge_size_bytes: node.options.max_merge_size_bytes,

@@ -128,11 +128,15 @@ pub async fn begin_build(
     head: Snapshot,
     reason: &'static str,
 ) -> Result<()> {
+    // A draw from the node's generator would depend on the order of concurrent tasks.
+    let generation_number = head.get_generation().map_or(0, |generation| generation.number);
+    let seed = head.get_uuid() as u64 ^ generation_number;
     let operation = Operation::BeginBuild {
         replaced_generation: head.get_generation().map(|generation| generation.number),
         parameters: Parameters::encode_for_node(
             &context.node,
             select_precision(&context, &head, reason),
+            seed,
         ),
     };
     context.commit(operation).await?;
