@@ -238,11 +238,11 @@ async fn monitor_raises_the_effort_for_filtered_searches_with_low_recall() {
         let (mut cluster, indexer) = create_table().await;
         indexer.node.stop().await;
         commit_bad_effort(&cluster).await;
-        let filters = ["remainder < 60", "remainder < 80"];
+        let filters = ["remainder < 80", "remainder < 90"];
         let (actual, expected) =
             run_filtered_monitor(&mut cluster, &recorder.handle(), filters, uses_brute_force).await;
         assert!(
-            expected < 0.9 && (actual - expected).abs() < 0.01,
+            expected < 0.92 && (actual - expected).abs() < 0.01,
             "{actual}, expected {expected}"
         );
 

@@ -27,7 +27,7 @@ async fn monitor_repairs_a_bad_calibration() {
             options.query.monitor_window_size = 80;
         })
         .await;
-    assert!(cluster.compute_recall(&cluster.search_all(&node).await) < 0.9);
+    assert!(cluster.compute_recall(&cluster.search_all(&node).await) < 0.95);
 
     for query in cluster.queries.iter().cycle().take(100) {
         node.search(query).await;

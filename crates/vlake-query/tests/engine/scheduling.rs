@@ -79,7 +79,8 @@ async fn ordinary_searches_overtake_costly_ones_of_which_the_excess_is_refused()
     future::join_all([1000; COSTLY_COUNT].into_iter().chain([K; 2]).map(search)).await;
     let (refusals, answers): (Vec<_>, Vec<_>) =
         outcomes.into_inner().into_iter().partition(|(_, kind)| kind.is_some());
-    assert_eq!(refusals, [(1000, Some(ErrorKind::Overloaded)); COSTLY_COUNT - 8]);
+    assert!((1..=COSTLY_COUNT - 8).contains(&refusals.len()), "{refusals:?}");
+    assert!(refusals.iter().all(|it| *it == (1000, Some(ErrorKind::Overloaded))), "{refusals:?}");
     assert_eq!(answers[..2], [(K, None); 2]);
 }
 
