@@ -72,15 +72,14 @@ async fn ordinary_searches_overtake_costly_ones_of_which_the_excess_is_refused()
     }
     let outcomes = Mutex::new(Vec::new());
     let search = async |k: usize| {
-        let request = SearchRequest::new(cluster.queries[0].clone(), k);
+        let request = SearchRequest::new(cluster.queries[1].clone(), k);
         let error = node.node.search(TABLE, request).await.err();
         outcomes.lock().push((k, error.map(|error| error.kind())));
     };
     future::join_all([1000; COSTLY_COUNT].into_iter().chain([K; 2]).map(search)).await;
     let (refusals, answers): (Vec<_>, Vec<_>) =
         outcomes.into_inner().into_iter().partition(|(_, kind)| kind.is_some());
-    assert!((1..=COSTLY_COUNT - 8).contains(&refusals.len()), "{refusals:?}");
-    assert!(refusals.iter().all(|it| *it == (1000, Some(ErrorKind::Overloaded))), "{refusals:?}");
+    assert_eq!(refusals, [(1000, Some(ErrorKind::Overloaded)); COSTLY_COUNT - 8]);
     assert_eq!(answers[..2], [(K, None); 2]);
 }
 
