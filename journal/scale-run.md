@@ -82,5 +82,5 @@ So these cores cannot judge 200 nodes. The failed runs did show two costs that g
 One machine can show counts, but not whether a search that waits for the slowest of 16 to 36 owners, on uneven machines with real disks and links, stays under 100 ms at p99. Three
 sizes are unmeasured too: the clusters that a calibrated cross-modal search opens among 2 million, the time that `calibrate` takes there, and the peak size of a large build's scratch objects.
 
-A run of 125M x 64 on 14 machines comes first. Its question: which rates do the machines' links, disks and cores give in each step? One machine has no links between its
+A run of 100M x 64 on 15 machines comes first. Its question: which rates do the machines' links, disks and cores give in each step? One machine has no links between its
 hosts, and the size and the length of the billion-row cluster follow from those rates.
