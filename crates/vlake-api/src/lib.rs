@@ -32,8 +32,9 @@ pub use operations::{
 pub use purge::{PurgePhase, PurgeRequest, PurgeResponse, PurgeStatus, ReleasedNode, UnpurgedFile};
 pub use rows::{CountRequest, CountResponse, ScanRequest, ScanResponse};
 pub use search::{
-    BatchSearchRequest, BatchSearchResponse, CalibrateRequest, CalibrateResponse, SearchPath,
-    SearchRequest, SearchResponse, SearchResult, SearchStats, TakenPath,
+    BatchSearchRequest, BatchSearchResponse, CalibrateRequest, CalibrateResponse,
+    SEARCH_STAGE_NAMES, SearchPath, SearchRequest, SearchResponse, SearchResult, SearchStats,
+    TakenPath,
 };
 pub use sync::{SourceStatus, SyncRequest, SyncResponse};
 pub use table::{

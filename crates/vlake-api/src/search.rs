@@ -240,7 +240,14 @@ pub struct SearchStats {
     /// answer for `snapshot`, but a repeat on `snapshot` may return other approximate results.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub searched_snapshot: Option<u64>,
+    /// The time in each of [`SEARCH_STAGE_NAMES`], for the server's log. Only a single search of the newest snapshot
+    /// by a vector has them.
+    #[serde(skip)]
+    pub stage_microseconds: [u32; SEARCH_STAGE_NAMES.len()],
 }
+
+pub const SEARCH_STAGE_NAMES: [&str; 7] =
+    ["queue", "local", "seed_round", "later_rounds", "rescoring", "uncovered_files", "probe"];
 
 impl SearchStats {
     /// The statistics of the searches of both, which have read the same snapshot.
@@ -254,6 +261,7 @@ impl SearchStats {
             query_class: self.query_class.filter(|name| Some(name) == other.query_class.as_ref()),
             elapsed_ms: self.elapsed_ms + other.elapsed_ms,
             searched_snapshot: self.searched_snapshot.or(other.searched_snapshot),
+            stage_microseconds: Default::default(),
         }
     }
 }

@@ -33,7 +33,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::binding::SyncBase;
 use crate::listing::Listing;
 pub use crate::locations::StoreLocation;
-use crate::reader::{LakeReader, convert_damage, create_incomplete_source_error};
+use crate::reader::{LakeReader, PathCheck, convert_damage, create_incomplete_source_error};
 
 /// How often a sync starts again because the table or the source has changed under it.
 const MAX_ATTEMPT_COUNT: usize = 10;
@@ -65,12 +65,21 @@ struct FailedAttempt {
 pub struct Synchronizer {
     node: Node,
     store_location: StoreLocation,
+    check_path: Option<PathCheck>,
     turns: Arc<Mutex<HashMap<String, Weak<Turn>>>>,
 }
 
 impl Synchronizer {
     pub fn new(node: Node, store_location: StoreLocation) -> Self {
-        Self { node, store_location, turns: Arc::default() }
+        Self { node, store_location, check_path: None, turns: Arc::default() }
+    }
+
+    /// Its syncs read and register only the paths that `check_path` accepts, whichever files the source lists.
+    pub fn with_path_check(
+        &self,
+        check_path: impl Fn(&str) -> Result<()> + Send + Sync + 'static,
+    ) -> Self {
+        Self { check_path: Some(Arc::new(check_path)), ..self.clone() }
     }
 
     /// Returns when the version is visible. A sync runs to its end even if the caller gives up, and the
@@ -165,7 +174,8 @@ impl Synchronizer {
             }
             check_attachment(&head, seen_snapshot)?;
             let (store, budget) = self.node.get_write_resources();
-            let reader = LakeReader::new(store, self.store_location.clone(), budget);
+            let reader = LakeReader::new(store, self.store_location.clone(), budget)
+                .with_path_check(self.check_path.clone());
             let previous = failure.take().filter(|it| head.is_unchanged_since(it.snapshot));
             let mut base = SyncBase::new(&head, request)?;
             // A conflict on an unchanged table means that only a full listing tells the change.

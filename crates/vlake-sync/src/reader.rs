@@ -18,8 +18,11 @@ pub(crate) const CONCURRENT_READ_COUNT: usize = 16;
 /// Memory that is kept is reserved in steps of this size.
 const RESERVATION_STEP_BYTES: usize = 64 << 10;
 
+pub(crate) type PathCheck = Arc<dyn Fn(&str) -> Result<()> + Send + Sync>;
+
 #[derive(Clone)]
 pub(crate) struct LakeReader {
+    check_path: Option<PathCheck>,
     store: Arc<dyn Store>,
     pub store_location: StoreLocation,
     runtime: Handle,
@@ -37,12 +40,25 @@ struct State {
 
 impl LakeReader {
     pub fn new(store: Arc<dyn Store>, store_location: StoreLocation, budget: MemoryBudget) -> Self {
-        Self { store, store_location, runtime: Handle::current(), budget, state: Arc::default() }
+        Self {
+            store,
+            store_location,
+            runtime: Handle::current(),
+            budget,
+            state: Arc::default(),
+            check_path: None,
+        }
+    }
+
+    pub fn with_path_check(self, check_path: Option<PathCheck>) -> Self {
+        Self { check_path, ..self }
     }
 
     /// The path under which a table has the file at `location`.
     pub fn resolve_path(&self, location: &str) -> Result<String> {
-        canonicalize_registered_path(&self.store_location.find_path(location)?)
+        let path = canonicalize_registered_path(&self.store_location.find_path(location)?)?;
+        self.check_path.iter().try_for_each(|check_path| check_path(&path))?;
+        Ok(path)
     }
 
     pub fn head(&self, location: &str) -> Result<Option<ObjectMetadata>> {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use metrics::Counter;
 use parking_lot::Mutex;
 use tokio::time::Instant;
+use vlake_api::SEARCH_STAGE_NAMES;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Stage {
@@ -22,9 +23,6 @@ pub(crate) enum Stage {
     Probe,
 }
 
-const STAGE_LABELS: [&str; 7] =
-    ["queue", "local", "seed_round", "later_rounds", "rescoring", "uncovered_files", "probe"];
-
 /// The upper end of each class of latency.
 const CLASSES: [(Duration, &str); 4] = [
     (Duration::from_millis(10), "10ms"),
@@ -36,14 +34,14 @@ const CLASSES: [(Duration, &str); 4] = [
 struct ClassCounters {
     search_count: Counter,
     repeated_count: Counter,
-    stage_micros: [Counter; STAGE_LABELS.len()],
+    stage_micros: [Counter; SEARCH_STAGE_NAMES.len()],
 }
 
 static COUNTERS: LazyLock<[ClassCounters; CLASSES.len()]> = LazyLock::new(|| {
     CLASSES.map(|(_, class)| ClassCounters {
         search_count: metrics::counter!("vlake_query_traced_searches_total", "under" => class),
         repeated_count: metrics::counter!("vlake_query_repeated_searches_total", "under" => class),
-        stage_micros: STAGE_LABELS.map(|stage| {
+        stage_micros: SEARCH_STAGE_NAMES.map(|stage| {
             metrics::counter!("vlake_query_stage_microseconds_total", "under" => class, "stage" => stage)
         }),
     })
@@ -54,7 +52,7 @@ pub(crate) struct StageTimer(Mutex<State>);
 struct State {
     stage: Stage,
     stage_started_at: Instant,
-    durations: [Duration; STAGE_LABELS.len()],
+    durations: [Duration; SEARCH_STAGE_NAMES.len()],
 }
 
 impl StageTimer {
@@ -73,6 +71,11 @@ impl StageTimer {
         state.durations[state.stage as usize] += now - state.stage_started_at;
         state.stage_started_at = now;
         std::mem::replace(&mut state.stage, stage)
+    }
+
+    /// The time in each stage that has ended.
+    pub fn get_microseconds(&self) -> [u32; SEARCH_STAGE_NAMES.len()] {
+        self.0.lock().durations.map(|it| it.as_micros().try_into().unwrap_or(u32::MAX))
     }
 
     /// `is_repeated` tells whether a commit made the search start again.

@@ -142,6 +142,7 @@ async fn search_newest_snapshot(
             let stats = SearchStats {
                 storage_read_count: context.get_read_count(),
                 searched_snapshot,
+                stage_microseconds: context.stages.get_microseconds(),
                 ..stats
             };
             let (snapshot, generation) = describe_snapshot(&view.snapshot);

@@ -116,6 +116,12 @@ pub struct NodeArguments {
     )]
     #[arg(value_delimiter = ',', value_parser = parse_token)]
     pub read_tokens: Vec<String>,
+    /// A JSON array of tokens, each with name, token_sha256, tables and access. It is reloaded when it changes
+    #[arg(long, env = "VLAKE_TOKEN_FILE", value_name = "FILE")]
+    pub token_file: Option<PathBuf>,
+    /// Log each search that takes at least this long
+    #[arg(long, env = "VLAKE_SLOW_SEARCH_MS", value_name = "MS", default_value_t = 1000)]
+    pub slow_search_ms: u64,
     /// error, warn, info or debug
     #[arg(long, env = "VLAKE_LOG_LEVEL", default_value = "info")]
     pub log_level: LevelFilter,
@@ -177,6 +183,8 @@ impl NodeArguments {
             ("VLAKE_TWO_SCAN_BITS", format(&self.two_scan_bits)),
             ("VLAKE_TOKEN", join(self.tokens)),
             ("VLAKE_READ_TOKEN", join(self.read_tokens)),
+            ("VLAKE_TOKEN_FILE", self.token_file.map(OsString::from)),
+            ("VLAKE_SLOW_SEARCH_MS", format(&self.slow_search_ms)),
             ("VLAKE_LOG_LEVEL", format(&self.log_level)),
             ("VLAKE_LOG_FORMAT", format(&format_variant(self.log_format))),
             ("VLAKE_STORE_LATENCY", format(&format_variant(self.store_latency))),

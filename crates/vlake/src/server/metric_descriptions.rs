@@ -78,6 +78,12 @@ pub const DESCRIPTIONS: &[(&str, &str)] = &[
     ("vlake_store_request_seconds", "Latency of attempts of store requests."),
     ("vlake_store_requests_total", "Attempts of store requests."),
     ("vlake_store_throttled_requests_total", "Store responses with status 429 or 503."),
+    ("vlake_slow_searches_total", "Searches that took at least --slow-search-ms."),
+    (
+        "vlake_table_search_seconds",
+        "Latency of a table's single searches, except those with a 4xx status.",
+    ),
+    ("vlake_token_file_invalid", "1 while --token-file cannot be reloaded."),
     ("vlake_table_index_lag_seconds", "Age of the oldest commit that the index does not cover."),
     ("vlake_table_uncovered_rows", "Rows that the index does not cover."),
     ("vlake_write_refusals_total", "Calls other than searches that got 429."),

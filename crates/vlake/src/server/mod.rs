@@ -35,7 +35,8 @@ use vlake_sync::{StoreLocation, Synchronizer};
 pub use self::arguments::{NodeArguments, ServeArguments};
 use self::backup::BackupDestinations;
 use self::http::{
-    Api, BodyBudgets, Listener, MEMORY_PER_SLOW_READER_BYTES, Services, Tokens, load_tls_acceptor,
+    Api, Authorizer, BodyBudgets, Listener, MEMORY_PER_SLOW_READER_BYTES, Services, Tokens,
+    load_tls_acceptor,
 };
 use self::injection::{Injector, SkewableHost, get_latency};
 use self::process::Limits;
@@ -78,14 +79,14 @@ async fn serve(arguments: ServeArguments, limits: Limits) -> Result<()> {
         (Some(certificate), Some(key)) => Some(load_tls_acceptor(certificate, key)?),
         _ => None,
     };
-    let tokens = Tokens {
-        read_write: arguments.node.tokens.clone(),
-        read_only: arguments.node.read_tokens.clone(),
-        own_addresses: arguments.advertise.iter().chain([&arguments.listen]).cloned().collect(),
-    };
+    let NodeArguments { tokens, read_tokens, token_file, slow_search_ms, .. } = &arguments.node;
+    let tokens = Tokens::load(tokens, read_tokens, token_file.as_deref())?;
     if !sockets.http.local_addr()?.ip().is_loopback() {
         let listen = &arguments.listen;
-        ensure!(!tokens.is_empty(), "--listen {listen} is not loopback, so it needs --token");
+        ensure!(
+            tokens.are_required(),
+            "--listen {listen} is not loopback, so it needs --token or --token-file"
+        );
         if tls.is_none() {
             tracing::warn!(listen, "tokens are sent unencrypted without --tls-certificate");
         }
@@ -101,7 +102,10 @@ async fn serve(arguments: ServeArguments, limits: Limits) -> Result<()> {
     };
     let node = services.node.clone();
     let plan = MemoryPlan::new(&arguments.roles, limits.memory_bytes);
-    let api = Api::new(services, tokens, BodyBudgets::new(&plan));
+    let own_addresses = arguments.advertise.iter().chain([&arguments.listen]).cloned().collect();
+    let authorizer = Authorizer::new(tokens, own_addresses);
+    let slow_search_threshold = Duration::from_millis(*slow_search_ms);
+    let api = Api::new(services, authorizer, BodyBudgets::new(&plan), slow_search_threshold);
     let listener =
         Listener { socket: sockets.http, tls, max_connection_count: limits.connection_count };
     let shutdown = CancellationToken::new();

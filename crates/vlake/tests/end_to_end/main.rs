@@ -18,3 +18,4 @@ mod recall;
 mod removal;
 mod security;
 mod support;
+mod teams;

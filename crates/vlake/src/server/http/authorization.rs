@@ -1,66 +1,50 @@
-//! Bearer tokens.
+//! Decides whether a request may run, before its body is read.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 
+use axum::http::HeaderMap;
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::request::Parts;
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, Method};
-use subtle::ConstantTimeEq;
 use vlake_core::{Error, ErrorKind, Result};
 
-use super::body::CallKind;
+use super::call::{Call, Scope};
+use super::tokens::{Access, Grant, Tokens};
 
-/// With no token at all, every call is allowed. Not `Debug`, so that no log can hold a token.
-pub struct Tokens {
-    pub read_write: Vec<String>,
-    pub read_only: Vec<String>,
+pub struct Authorizer {
+    tokens: Tokens,
     /// `--listen` and `--advertise`, whose names a node without tokens accepts in header `Host`.
-    pub own_addresses: Vec<String>,
+    own_addresses: Vec<String>,
+    /// For every call of a node without tokens, and otherwise for the public calls.
+    anonymous_grant: Arc<Grant>,
 }
 
-/// A request extension: whether the request may commit. A `GET` can do so to save later work.
-#[derive(Clone, Copy)]
-pub(super) struct MayCommit(pub bool);
-
-impl Tokens {
-    pub fn is_empty(&self) -> bool {
-        self.read_write.is_empty() && self.read_only.is_empty()
+impl Authorizer {
+    pub fn new(tokens: Tokens, own_addresses: Vec<String>) -> Self {
+        let anonymous_grant = Arc::new(Grant::for_all_tables("none".to_owned(), Access::Admin));
+        Self { tokens, own_addresses, anonymous_grant }
     }
 
-    pub(super) fn allows_commits(&self, headers: &HeaderMap) -> MayCommit {
-        let is_read_write = |token| contains_token(&self.read_write, token);
-        MayCommit(self.is_empty() || get_bearer_token(headers).is_some_and(is_read_write))
-    }
-
-    pub(super) fn authorize_request(&self, request: &Parts) -> Result<()> {
-        if self.is_empty() {
-            reject_browser_request(&request.headers)?;
+    pub(super) fn authenticate_request(
+        &self,
+        headers: &HeaderMap,
+        call: &Call,
+    ) -> Result<Arc<Grant>> {
+        if !self.tokens.are_required() {
+            reject_browser_request(headers)?;
+            if call.scope != Scope::Public {
+                self.reject_foreign_host(headers)?;
+            }
+        } else if call.scope != Scope::Public {
+            let create_error = |message| Error::new(ErrorKind::Unauthenticated, message);
+            let token = get_bearer_token(headers).ok_or_else(|| {
+                create_error("header Authorization with a Bearer token is required")
+            })?;
+            return (self.tokens.find_grant(token))
+                .ok_or_else(|| create_error("the token in header Authorization is not valid"));
         }
-        if matches!(request.uri.path(), "/healthz" | "/readyz") {
-            return Ok(());
-        }
-        if self.is_empty() {
-            return self.reject_foreign_host(&request.headers);
-        }
-        let Some(token) = get_bearer_token(&request.headers) else {
-            let message = "header Authorization with a Bearer token is required";
-            return Err(Error::new(ErrorKind::Unauthenticated, message));
-        };
-        if contains_token(&self.read_write, token) {
-            return Ok(());
-        }
-        if !contains_token(&self.read_only, token) {
-            let message = "the token in header Authorization is not valid";
-            return Err(Error::new(ErrorKind::Unauthenticated, message));
-        }
-        if matches!(request.method, Method::GET | Method::HEAD)
-            || CallKind::classify_request(request) == CallKind::Search
-        {
-            return Ok(());
-        }
-        let message = format!("a read-only token cannot {} {}", request.method, request.uri.path());
-        Err(Error::new(ErrorKind::PermissionDenied, message))
+        Ok(self.anonymous_grant.clone())
     }
 
     /// A web page whose DNS name is rebound to a loopback address sends its GET requests without
@@ -85,6 +69,18 @@ impl Tokens {
     }
 }
 
+pub(super) fn authorize_call(grant: &Grant, call: &Call, request: &Parts) -> Result<()> {
+    let reason = match (&call.scope, grant.access) {
+        (Scope::AllTables, _) if !grant.allows_all_tables() => "is limited to some tables",
+        (_, Access::Read) if call.access > Access::Read => "is read-only",
+        (_, Access::Write) if call.access > Access::Write => "lacks the access admin",
+        (Scope::Table(table), _) => return grant.check_table(table),
+        _ => return Ok(()),
+    };
+    let (method, path) = (&request.method, request.uri.path());
+    Err(grant.create_error(format_args!("{reason}, so it cannot {method} {path}")))
+}
+
 /// Any web page can make a browser on this machine send a POST to a loopback address.
 fn reject_browser_request(headers: &HeaderMap) -> Result<()> {
     let Some(origin) = headers.get(ORIGIN) else { return Ok(()) };
@@ -97,10 +93,6 @@ fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
     scheme.eq_ignore_ascii_case("bearer").then_some(token.trim())
 }
 
-fn contains_token(tokens: &[String], token: &str) -> bool {
-    tokens.iter().any(|expected| expected.as_bytes().ct_eq(token.as_bytes()).into())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -108,10 +100,10 @@ mod tests {
     #[test]
     fn own_name_is_no_foreign_host() {
         let own_addresses = vec!["node.test:7700".to_owned()];
-        let tokens = Tokens { read_write: Vec::new(), read_only: Vec::new(), own_addresses };
+        let authorizer = Authorizer::new(Tokens::load(&[], &[], None).unwrap(), own_addresses);
         for (host, is_accepted) in [("NODE.test:1", true), ("a.node.test:7700", false)] {
             let headers = HeaderMap::from_iter([(HOST, host.parse().unwrap())]);
-            assert_eq!(tokens.reject_foreign_host(&headers).is_ok(), is_accepted, "{host}");
+            assert_eq!(authorizer.reject_foreign_host(&headers).is_ok(), is_accepted, "{host}");
         }
     }
 }

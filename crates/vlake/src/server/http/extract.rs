@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
@@ -21,16 +22,23 @@ use vlake_table::WriteOptions;
 use super::Services;
 use super::body::SMALL_BODY_SIZE_BYTES;
 use super::response::{ApiError, ApiResult};
+use super::tokens::Grant;
 
+/// The table for which the request was authorized.
+#[derive(Clone)]
 pub struct TableName(pub String);
 
 impl<S: Send + Sync> FromRequestParts<S> for TableName {
     type Rejection = ApiError;
 
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
-        Ok(Self(PathParameters::from_request_parts(parts, state).await?.0))
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
+        let create_error = || Error::internal("the route is missing in find_table_rule");
+        Ok(parts.extensions.remove().ok_or_else(create_error)?)
     }
 }
+
+/// What the request's token allows.
+pub type TokenGrant = Extension<Arc<Grant>>;
 
 pub struct PathParameters<T>(pub T);
 

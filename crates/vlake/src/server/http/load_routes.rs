@@ -17,8 +17,7 @@ use super::routes::{Context, Errors, KeyHeader, TablePath};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
-struct LoadPath {
-    table: String,
+struct LoadKey {
     key: String,
 }
 
@@ -52,13 +51,14 @@ async fn list_loads(services: Context, TableName(table): TableName) -> ApiResult
 
 /// Begins a load, or resumes it with a new epoch.
 #[utoipa::path(
-    post, path = "/v1/tables/{table}/loads/{key}", params(LoadPath, KeyHeader),
+    post, path = "/v1/tables/{table}/loads/{key}", params(TablePath, LoadKey, KeyHeader),
     request_body = OpenLoadRequest,
     responses((status = 200, description = "OK", body = LoadStatus), Errors),
 )]
 async fn open_load(
     services: Context,
-    PathParameters(LoadPath { table, key }): PathParameters<LoadPath>,
+    TableName(table): TableName,
+    PathParameters(LoadKey { key }): PathParameters<LoadKey>,
     IdempotencyKey(idempotency_key): IdempotencyKey,
     JsonBody(request): JsonBody<OpenLoadRequest>,
 ) -> ApiResult<Json<LoadStatus>> {
@@ -67,13 +67,14 @@ async fn open_load(
 
 /// Ends a load that has all its rows.
 #[utoipa::path(
-    post, path = "/v1/tables/{table}/loads/{key}/finish", params(LoadPath),
+    post, path = "/v1/tables/{table}/loads/{key}/finish", params(TablePath, LoadKey),
     request_body = FinishLoadRequest,
     responses((status = 200, description = "OK", body = WriteResponse), Errors),
 )]
 async fn finish_load(
     services: Context,
-    PathParameters(LoadPath { table, key }): PathParameters<LoadPath>,
+    TableName(table): TableName,
+    PathParameters(LoadKey { key }): PathParameters<LoadKey>,
     JsonBody(request): JsonBody<FinishLoadRequest>,
 ) -> ApiResult<Json<WriteResponse>> {
     Ok(Json(services.node.finish_load(&table, &key, request).await?))
@@ -81,12 +82,13 @@ async fn finish_load(
 
 /// Ends a load early. Its committed rows stay.
 #[utoipa::path(
-    delete, path = "/v1/tables/{table}/loads/{key}", params(LoadPath, KeyHeader),
+    delete, path = "/v1/tables/{table}/loads/{key}", params(TablePath, LoadKey, KeyHeader),
     responses((status = 200, description = "OK", body = Object), Errors),
 )]
 async fn abort_load(
     services: Context,
-    PathParameters(LoadPath { table, key }): PathParameters<LoadPath>,
+    TableName(table): TableName,
+    PathParameters(LoadKey { key }): PathParameters<LoadKey>,
     IdempotencyKey(idempotency_key): IdempotencyKey,
     _: EmptyBody,
 ) -> ApiResult<Json<Value>> {

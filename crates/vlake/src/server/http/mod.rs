@@ -4,6 +4,7 @@ mod arrow_stream;
 mod authorization;
 mod body;
 mod body_budget;
+mod call;
 mod extract;
 mod json_strings;
 mod listener;
@@ -11,14 +12,15 @@ mod load_routes;
 mod node_routes;
 mod numbers;
 mod read_routes;
+mod request_log;
 mod response;
 mod routes;
 mod row_stream;
 mod search;
 mod table_routes;
+mod tokens;
 mod write_routes;
 
-use std::borrow::Cow;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,31 +30,37 @@ use axum::body::Body;
 use axum::extract::MatchedPath;
 use axum::http::header::{CONNECTION, EXPECT};
 use axum::http::request::Parts;
-use axum::http::{HeaderValue, Method, Request, StatusCode};
+use axum::http::{HeaderValue, Request, StatusCode};
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use futures::FutureExt;
 use hyper::body::{Body as _, Incoming};
 use metrics::{Counter, Histogram};
 use metrics_exporter_prometheus::PrometheusHandle;
-use percent_encoding::percent_decode_str;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use tower::ServiceExt;
 use vlake_api::IDEMPOTENCY_KEY_HEADER;
 use vlake_catalog::IdempotencyKey;
 use vlake_core::{Compute, Error, ErrorKind, Priority, Resource, Result};
 use vlake_node::Node;
 
-pub use self::authorization::Tokens;
+pub use self::authorization::Authorizer;
+use self::authorization::authorize_call;
 pub use self::body::BodyBudgets;
 use self::body::{
     CallKind, RequestBody, SMALL_BODY_SIZE_BYTES, check_body_headers, discard_body, read_body,
     reserve_response,
 };
+use self::call::Call;
+use self::extract::TableName;
 use self::json_strings::{MAX_STRING_SIZE_BYTES, check_string_sizes};
 pub use self::listener::{Listener, load_tls_acceptor};
+use self::request_log::{RequestLog, RequestRecord};
 use self::response::ApiError;
 pub use self::row_stream::MEMORY_PER_SLOW_READER_BYTES;
+use self::tokens::Grant;
+pub use self::tokens::Tokens;
 use super::injection::Injector;
 
 /// Bounds the delay of a 429 for a write with an idempotency key.
@@ -79,7 +87,8 @@ type RefusalCounters = [Counter; Resource::ALL.len()];
 pub struct Api {
     services: Arc<Services>,
     router: Router,
-    tokens: Tokens,
+    authorizer: Authorizer,
+    request_log: RequestLog,
     body_budgets: BodyBudgets,
     search_latency: Histogram,
     search_refusals: RefusalCounters,
@@ -87,7 +96,14 @@ pub struct Api {
 }
 
 impl Api {
-    pub fn new(services: Services, tokens: Tokens, body_budgets: BodyBudgets) -> Self {
+    pub fn new(
+        services: Services,
+        authorizer: Authorizer,
+        body_budgets: BodyBudgets,
+        slow_search_threshold: Duration,
+    ) -> Self {
+        let request_log =
+            RequestLog::new(services.node.get_catalog().clone(), slow_search_threshold);
         let services = Arc::new(services);
         let router = routes::create_router(services.clone());
         let search_latency = register_latency(search::ROUTE.to_owned(), StatusCode::OK);
@@ -96,7 +112,8 @@ impl Api {
         Self {
             services,
             router,
-            tokens,
+            authorizer,
+            request_log,
             body_budgets,
             search_latency,
             search_refusals,
@@ -105,15 +122,21 @@ impl Api {
     }
 
     async fn handle_request(&self, request: Request<Incoming>) -> Response {
-        let started_at = Instant::now();
         let (parts, body) = request.into_parts();
+        let call = Call::classify_request(&parts);
+        let mut record = self.request_log.start_record(&parts, &call);
         let respond = async {
-            reserve_response(self.route_request(&parts, body).await?, &self.body_budgets).await
+            reserve_response(
+                self.route_request(&parts, &call, body, &mut record).await?,
+                &self.body_budgets,
+            )
+            .await
         };
         let result = AssertUnwindSafe(respond).catch_unwind().await;
         let result =
             result.unwrap_or_else(|_| Err(Error::internal("the request handler panicked")));
-        let response = result.map_err(ApiError::from).into_response();
+        let mut response = result.map_err(ApiError::from).into_response();
+        let elapsed = record.finish_request(&mut response);
 
         if let Some(resource) = response.extensions().get::<Resource>() {
             let counters = if CallKind::classify_request(&parts) == CallKind::Search {
@@ -133,53 +156,85 @@ impl Api {
             None if status == StatusCode::OK => &self.search_latency,
             None => &register_latency(search::ROUTE.to_owned(), status),
         };
-        latency.record(started_at.elapsed());
+        latency.record(elapsed);
         response
     }
 
-    async fn route_request(&self, parts: &Parts, mut body: Incoming) -> Result<Response> {
+    async fn route_request(
+        &self,
+        parts: &Parts,
+        call: &Call<'_>,
+        mut body: Incoming,
+        record: &mut RequestRecord<'_>,
+    ) -> Result<Response> {
         let kind = CallKind::classify_request(parts);
-        if let Err(error) = self.admit_request(parts, &body, kind).await {
-            // A client that waits for `100 Continue` is not sending.
-            if parts.headers.contains_key(EXPECT) {
-                return Err(error);
+        let admit = async {
+            let grant = self.authorizer.authenticate_request(&parts.headers, call)?;
+            let grant = &*record.grant.insert(grant);
+            authorize_call(grant, call, parts)?;
+            self.admit_request(parts, &body, kind).await.map(|()| grant)
+        };
+        let grant = match admit.await {
+            Ok(grant) => grant,
+            Err(error) => {
+                // A client that waits for `100 Continue` is not sending.
+                if parts.headers.contains_key(EXPECT) {
+                    return Err(error);
+                }
+                if error.kind() == ErrorKind::Overloaded
+                    && Box::pin(self.sample_refused_search(parts, &mut body)).await
+                {
+                    return Err(error);
+                }
+                return Ok(self.refuse_request(error, body));
             }
-            if error.kind() == ErrorKind::Overloaded
-                && Box::pin(self.sample_refused_search(parts, &mut body)).await
-            {
-                return Err(error);
-            }
-            return Ok(self.refuse_request(error, body));
-        }
-        let is_committed = || Box::pin(self.is_key_committed(parts));
+        };
+        let table = call.get_table();
+        let is_committed = || Box::pin(self.is_key_committed(parts, table));
         let read = read_body(&mut body, &self.body_budgets, kind, is_committed);
-        let read = match find_written_table(parts) {
-            Some(table) => Box::pin(self.services.node.receive_write(&table, read)).await,
+        let read = match table.filter(|_| call.writes_rows()) {
+            Some(table) => Box::pin(self.services.node.receive_write(table, read)).await,
             None => read.await,
         };
         let RequestBody { content, _reservation } = match read {
             Ok(body) => body,
             Err(error) => return Ok(self.refuse_request(error, body)),
         };
-        if let Some(table) = search::find_table(parts)
+        self.dispatch_request(parts, table, grant, content).await
+    }
+
+    /// Runs the handler of an authorized request on `table`.
+    async fn dispatch_request(
+        &self,
+        parts: &Parts,
+        table: Option<&str>,
+        grant: &Arc<Grant>,
+        content: Bytes,
+    ) -> Result<Response> {
+        if let Some(table) = table
+            && search::find_table(parts).is_some()
             && content.len() <= SMALL_BODY_SIZE_BYTES
         {
             let id_format = extract::parse_id_format(parts)?;
             return search::search(&self.services.node, table, &content, id_format).await;
         }
-        if kind != CallKind::Rows && content.len() > MAX_STRING_SIZE_BYTES {
+        if content.len() > MAX_STRING_SIZE_BYTES
+            && CallKind::classify_request(parts) != CallKind::Rows
+        {
             let content = content.clone();
             let check = move || check_string_sizes(&content);
             self.services.compute.run(Priority::Foreground, check).await?;
         }
         let mut request = Request::from_parts(parts.clone(), Body::from(content));
-        request.extensions_mut().insert(self.tokens.allows_commits(&parts.headers));
+        request.extensions_mut().insert(grant.clone());
+        if let Some(table) = table {
+            request.extensions_mut().insert(TableName(table.to_owned()));
+        }
         let Ok(response) = self.router.clone().oneshot(request).await;
         Ok(response)
     }
 
     async fn admit_request(&self, parts: &Parts, body: &Incoming, kind: CallKind) -> Result<()> {
-        self.tokens.authorize_request(parts)?;
         if kind == CallKind::Search {
             self.services.node.check_search_admission().await?;
         }
@@ -212,12 +267,11 @@ impl Api {
     }
 
     /// Whether the table has a commit with the request's idempotency key, whatever its content.
-    async fn is_key_committed(&self, parts: &Parts) -> bool {
+    async fn is_key_committed(&self, parts: &Parts, table: Option<&str>) -> bool {
         let look_up_key = async {
             let key = parts.headers.get(IDEMPOTENCY_KEY_HEADER)?.as_bytes();
             let key = IdempotencyKey { key: str::from_utf8(key).ok()?.to_owned(), content_hash: 0 };
-            let (name, _) = parts.uri.path().strip_prefix("/v1/tables/")?.split_once('/')?;
-            let table = self.services.node.get_catalog().open_table(name).await.ok()?;
+            let table = self.services.node.get_catalog().open_table(table?).await.ok()?;
             let head = table.get_fresh_head().await.ok()?;
             Some(match table.find_receipt(&head, &key).await {
                 Ok(receipt) => receipt.is_some(),
@@ -226,14 +280,6 @@ impl Api {
         };
         timeout(KEY_LOOKUP_TIMEOUT, look_up_key).await == Ok(Some(true))
     }
-}
-
-/// The table whose rows the request changes.
-fn find_written_table(parts: &Parts) -> Option<Cow<'_, str>> {
-    let (table, call) = parts.uri.path().strip_prefix("/v1/tables/")?.split_once('/')?;
-    let is_write = matches!(call, "append" | "upsert" | "files" | "delete" | "sync");
-    (is_write && parts.method == Method::POST)
-        .then(|| percent_decode_str(table).decode_utf8_lossy())
 }
 
 fn register_refusals(name: &'static str) -> RefusalCounters {

@@ -2,19 +2,19 @@
 
 use std::sync::Arc;
 
+use axum::Json;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use axum::{Extension, Json};
 use serde_json::{Value, json};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use vlake_api::*;
 
 use super::Services;
-use super::authorization::MayCommit;
-use super::extract::{JsonBody, Parameters};
+use super::extract::{JsonBody, Parameters, TokenGrant};
 use super::response::ApiResult;
 use super::routes::{Context, Errors};
+use super::tokens::Access;
 use crate::server::telemetry;
 
 pub fn create_router() -> OpenApiRouter<Arc<Services>> {
@@ -36,9 +36,12 @@ pub fn create_router() -> OpenApiRouter<Arc<Services>> {
 )]
 async fn list_store_files(
     services: Context,
-    Extension(MayCommit(may_commit)): Extension<MayCommit>,
+    grant: TokenGrant,
     Parameters(request): Parameters<ListStoreFilesRequest>,
 ) -> ApiResult<Json<StoreFileList>> {
+    grant.check_path(&request.prefix)?;
+    request.table.as_deref().map(|table| grant.check_table(table)).transpose()?;
+    let may_commit = grant.access >= Access::Write;
     Ok(Json(services.node.list_store_files(request, may_commit).await?))
 }
 

@@ -21,7 +21,7 @@ use super::extract::{JsonBody, Parameters, ResponseIdFormat, TableName};
 use super::response::ApiResult;
 use super::routes::{Context, Errors, IdFormatHeader, TablePath};
 use super::row_stream::stream_rows;
-use super::search::{answer_search, encode_response, measure_elapsed_ms};
+use super::search::{answer_search, attach_stats, encode_response, measure_elapsed_ms};
 
 pub fn create_router() -> OpenApiRouter<Arc<Services>> {
     OpenApiRouter::new()
@@ -156,7 +156,8 @@ async fn search_batch(
     let mut answer = services.node.search_batch(&table, request).await?;
     answer.stats.elapsed_ms = measure_elapsed_ms(started_at);
     id_format.format_ids(answer.results.iter_mut().flatten().map(|result| &mut result.id));
-    Ok(encode_response(answer, |answer| &answer.results))
+    let stats = answer.stats.clone();
+    Ok(attach_stats(encode_response(answer, |answer| &answer.results), stats))
 }
 
 /// Measures sample queries, so that searches like them take the calibrated path.

@@ -10,7 +10,7 @@ use axum::response::Response;
 use bytes::Bytes;
 use serde::Serialize;
 use tokio::time::Instant;
-use vlake_api::{IdFormat, SearchRequest, SearchResult};
+use vlake_api::{IdFormat, SearchRequest, SearchResult, SearchStats};
 use vlake_core::{Result, RowId};
 use vlake_node::Node;
 
@@ -49,7 +49,14 @@ pub async fn answer_search(
     let mut answer = node.search(table, request).await?;
     answer.stats.elapsed_ms = measure_elapsed_ms(started_at);
     id_format.format_ids(answer.results.iter_mut().map(|result| &mut result.id));
-    Ok(encode_response(answer, |answer| std::slice::from_ref(&answer.results)))
+    let stats = answer.stats.clone();
+    Ok(attach_stats(encode_response(answer, |answer| std::slice::from_ref(&answer.results)), stats))
+}
+
+/// For the log line of a slow search.
+pub fn attach_stats(mut response: Response, stats: SearchStats) -> Response {
+    response.extensions_mut().insert(stats);
+    response
 }
 
 pub fn measure_elapsed_ms(started_at: Instant) -> f64 {

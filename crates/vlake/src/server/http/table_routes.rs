@@ -10,7 +10,7 @@ use utoipa_axum::routes;
 use vlake_api::*;
 
 use super::Services;
-use super::extract::{EmptyBody, IdempotencyKey, JsonBody, Parameters, TableName};
+use super::extract::{EmptyBody, IdempotencyKey, JsonBody, Parameters, TableName, TokenGrant};
 use super::response::ApiResult;
 use super::routes::{Context, Errors, KeyHeader, TablePath};
 
@@ -35,19 +35,23 @@ pub fn create_router() -> OpenApiRouter<Arc<Services>> {
 )]
 async fn create_table(
     services: Context,
+    grant: TokenGrant,
     IdempotencyKey(key): IdempotencyKey,
     JsonBody(request): JsonBody<CreateTableRequest>,
 ) -> ApiResult<(StatusCode, Json<TableStatus>)> {
+    grant.check_table(&request.name)?;
     Ok((StatusCode::CREATED, Json(services.node.create_table(request, key).await?)))
 }
 
-/// Lists the names of the tables.
+/// Lists the names of the tables that the token may read.
 #[utoipa::path(
     get, path = "/v1/tables",
     responses((status = 200, description = "OK", body = Vec<String>), Errors),
 )]
-async fn list_tables(services: Context) -> ApiResult<Json<Vec<String>>> {
-    Ok(Json(services.node.list_tables().await?))
+async fn list_tables(services: Context, grant: TokenGrant) -> ApiResult<Json<Vec<String>>> {
+    let mut names = services.node.list_tables().await?;
+    names.retain(|name| grant.allows_table(name));
+    Ok(Json(names))
 }
 
 /// Returns a table's settings and the state of its newest snapshot.
@@ -168,8 +172,10 @@ async fn verify_table(
 async fn back_up_table(
     services: Context,
     TableName(table): TableName,
+    grant: TokenGrant,
     JsonBody(request): JsonBody<BackupRequest>,
 ) -> ApiResult<Json<BackupResponse>> {
+    grant.check_path(&request.to)?;
     // Opening a destination creates its directory.
     services.node.get_table_status(&table).await?;
     let (store, guard) = services.backup_destinations.open_destination(&request.to, &table)?;

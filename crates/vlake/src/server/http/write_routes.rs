@@ -10,7 +10,9 @@ use vlake_core::Error;
 use vlake_node::ChangeOptions;
 
 use super::Services;
-use super::extract::{EmptyBody, IdempotencyKey, JsonBody, Parameters, RowWrite, Rows, TableName};
+use super::extract::{
+    EmptyBody, IdempotencyKey, JsonBody, Parameters, RowWrite, Rows, TableName, TokenGrant,
+};
 use super::load_routes::LoadPartHeaders;
 use super::response::ApiResult;
 use super::routes::{Context, Errors, KeyHeader, TablePath};
@@ -74,8 +76,10 @@ async fn add_files(
     services: Context,
     TableName(table): TableName,
     RowWrite(options): RowWrite,
+    grant: TokenGrant,
     JsonBody(request): JsonBody<AddFilesRequest>,
 ) -> ApiResult<Json<WriteResponse>> {
+    request.paths.iter().try_for_each(|path| grant.check_path(path))?;
     let mut change = vlake_table::FileChange::from_paths(request.paths, request.remove);
     change.allows_field_ids = request.allow_field_ids;
     Ok(Json(services.node.change_files(&table, change, options).await?))
@@ -160,9 +164,11 @@ async fn sync_table(
     services: Context,
     TableName(table): TableName,
     IdempotencyKey(key): IdempotencyKey,
+    grant: TokenGrant,
     JsonBody(request): JsonBody<SyncRequest>,
 ) -> ApiResult<Json<SyncResponse>> {
-    Ok(Json(services.synchronizer.sync_table(&table, request, key).await?))
+    let synchronizer = services.synchronizer.with_path_check(move |path| grant.check_path(path));
+    Ok(Json(synchronizer.sync_table(&table, request, key).await?))
 }
 
 /// Ends the following of a Delta or an Iceberg table. The table keeps its rows, and accepts writes again.
