@@ -87,6 +87,9 @@ pub struct Arguments {
     /// of searches and then of appends. Only the searches in between run beside rebuilds.
     #[arg(long, requires_all = ["find_peak", "no_rebuilds", "query_nodes"])]
     overload: bool,
+    /// First passes this many queries of each class to `calibrate`. No search uses them.
+    #[arg(long, default_value_t = 0)]
+    calibration_queries: usize,
     /// Offers --rate for this long first, while the nodes move their shards. Not reported.
     #[arg(long, default_value_t = 0)]
     warmup_seconds: u64,
@@ -188,6 +191,11 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     ensure!(!target.addresses.is_empty(), "neither --address nor --query-node is given");
     let (mut table, setup) = setup::prepare_table(arguments, target.clone()).await?;
     table.load_query_pool(arguments.query_pool);
+    table
+        .calibrate_queries(
+            arguments.query_pool..arguments.query_pool + arguments.calibration_queries,
+        )
+        .await?;
     let file_hashes = match arguments.no_final_checks {
         true => None,
         false => Some(FileHashes::compute(arguments, &table).await?),

@@ -14,13 +14,14 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use vlake_client::{
-    Client, ClientError, ClientOptions, CreateTableRequest, ErrorCode, FileList, ListFilesRequest,
-    MAX_PAGE_SIZE, RowFormat, TableStatus, UploadWindow,
+    CalibrateRequest, Client, ClientError, ClientOptions, CreateTableRequest, ErrorCode, FileList,
+    ListFilesRequest, MAX_CALIBRATION_VECTOR_COUNT, MAX_PAGE_SIZE, RowFormat, TableStatus,
+    UploadWindow,
 };
 use vlake_core::SnapshotId;
 
-use super::{History, QueryPool};
-use crate::{Dataset, RowSource, Vectors};
+use super::{History, K, QueryPool};
+use crate::{Dataset, QueryClass, RowSource, Vectors};
 
 const RETENTION_SECONDS: u64 = 60;
 /// Of a call's first attempt. It doubles whenever it expires.
@@ -162,6 +163,21 @@ impl LiveTable {
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Passes the queries `rows` of each class to `calibrate`.
+    pub async fn calibrate_queries(&self, rows: Range<usize>) -> Result<()> {
+        for class in [QueryClass::InDistribution, QueryClass::CrossModal] {
+            let queries =
+                self.dataset.read_queries(class, if rows.is_empty() { 0 } else { rows.end });
+            let vectors: Vec<_> =
+                queries.outer_iter().skip(rows.start).map(|query| query.to_vec().into()).collect();
+            for vectors in vectors.chunks(MAX_CALIBRATION_VECTOR_COUNT) {
+                let request = CalibrateRequest { vectors: vectors.to_vec(), k: K, filter: None };
+                self.clients[0].calibrate_table(self.get_name(), &request).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the problems that the server finds in the table's objects, and any difference
