@@ -42,6 +42,12 @@ async fn run_blocking<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'stati
     join_task(tokio::task::spawn_blocking(job)).await
 }
 
+/// Whether `path` is on a file system that is all in memory, so that no call waits for a disk.
+fn is_on_tmpfs(path: &std::path::Path) -> std::io::Result<bool> {
+    const TMPFS_MAGIC: u64 = 0x0102_1994;
+    Ok(cfg!(target_os = "linux") && rustix::fs::statfs(path)?.f_type as u64 == TMPFS_MAGIC)
+}
+
 /// The directory of the temporary objects with which a node tests its store.
 const CHECK_PREFIX: &str = "_checks/";
 

@@ -243,3 +243,15 @@ async fn disk_that_is_slower_than_the_store_is_bypassed() {
         (None, true, true)
     );
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn non_blocking_read_succeeds_on_tmpfs() {
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let cache = DiskCache::open(directory.path(), CAPACITY_BYTES).unwrap();
+    let (key, value, mut output) = (create_key("key"), create_value(0, 2000), Vec::new());
+    assert!(cache.put(&key, value.clone()).await);
+    let reader = cache.open_reader(&key, ReadMode::Blocking).unwrap();
+    assert!(reader.read_ranges(&[0..1000, 1000..2000], ReadMode::NonBlocking, &mut output));
+    assert_eq!(output, value);
+}

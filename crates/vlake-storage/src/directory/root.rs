@@ -36,8 +36,6 @@ const CLEANUP_INTERVAL: Duration = Duration::from_secs(600);
 const DURABLE_DIRECTORY_CACHE_SIZE: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 /// A delete removes empty directories, so a put may have to create its directory again.
 const MAX_PUBLISH_ATTEMPT_COUNT: usize = 100;
-#[cfg(target_os = "linux")]
-const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 
 pub struct Root {
     pub path: PathBuf,
@@ -81,7 +79,7 @@ impl Root {
             identity: get_identity(&staging_handle.metadata()?),
             _staging_handle: staging_handle,
             #[cfg(target_os = "linux")]
-            is_in_memory: rustix::fs::statfs(&path)?.f_type == TMPFS_MAGIC,
+            is_in_memory: crate::is_on_tmpfs(&path)?,
             path,
             durable_directories: Mutex::new(LruCache::new(DURABLE_DIRECTORY_CACHE_SIZE)),
             cleaned_at: Mutex::default(),

@@ -76,10 +76,13 @@ impl ValueFile {
         Ok(Self { entry, file: File::open(path)? })
     }
 
-    /// For a file that is read in small ranges.
-    pub fn disable_readahead(&self) {
+    /// Disables readahead, and the update of the access time by each read.
+    pub fn prepare_small_reads(&self) {
         #[cfg(target_os = "linux")]
-        rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random).ok();
+        {
+            rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random).ok();
+            rustix::fs::fcntl_setfl(&self.file, rustix::fs::OFlags::NOATIME).ok();
+        }
     }
 
     /// See [`super::CacheReader::read_ranges`].

@@ -59,6 +59,8 @@ pub struct DiskCache {
 
 struct Shared {
     directory: PathBuf,
+    /// On tmpfs, which never waits for a disk, and rejects the reads that forbid it.
+    is_in_memory: bool,
     index: Mutex<Index>,
     health: Health,
     injected_delay_micros: AtomicU64,
@@ -227,7 +229,16 @@ impl Shared {
         let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let open_files = Cache::new((descriptor_limit / 2).min(MAX_OPEN_FILE_COUNT) as usize);
         let (index, (health, injected_delay_micros)) = (index.into(), Default::default());
-        Ok(Self { directory, index, open_files, health, injected_delay_micros, _lock: lock })
+        let is_in_memory = crate::is_on_tmpfs(&directory)?;
+        Ok(Self {
+            directory,
+            is_in_memory,
+            index,
+            open_files,
+            health,
+            injected_delay_micros,
+            _lock: lock,
+        })
     }
 
     /// Runs one read, after the injected delay.
@@ -261,7 +272,7 @@ impl Shared {
 
     fn add_open_file(&self, key: &CacheKey) -> Option<Arc<OpenFile>> {
         let file = self.open_file(self.find(key)?)?;
-        file.disable_readahead();
+        file.prepare_small_reads();
         let open_file = Arc::new(OpenFile { file, is_used: AtomicBool::new(false) });
         let index = self.index.lock();
         if index.sizes.contains(&key.0) {
@@ -281,6 +292,7 @@ impl Shared {
     ) -> bool {
         if mode == ReadMode::NonBlocking {
             let is_slow = self.injected_delay_micros.load(Ordering::Relaxed) > 0;
+            let mode = if self.is_in_memory { ReadMode::Blocking } else { mode };
             return !is_slow && file.read_ranges(ranges, mode, output);
         }
         let is_read = self.time_read(priority, || file.read_ranges(ranges, mode, output));
