@@ -125,3 +125,6 @@ give each write a key, and require it in the snapshot of its receipt. No indepen
 The seed from the table gave the engine's tests another index, and three of them lost their preconditions. `monitor_repairs_a_bad_calibration` and `monitor_raises_the_effort_for_filtered_searches_with_low_recall`
 now begin with a recall below 0.95 and 0.92, not below 0.9, and the latter has wider filters. `ordinary_searches_overtake_costly_ones_of_which_the_excess_is_refused` keeps its assertions, with another query:
 two of the first query's searches with a large `k` were not treated as costly. The first two tests are weaker, and no independent tester has read these changes.
+
+`node_that_takes_over_a_damaged_build_publishes_a_correct_index` waits for a scratch object of one kind at random times. A build now deletes those after their steps, so the first node's deletes
+fail in that test, and it chooses among the same objects as before. No independent tester has read that change.

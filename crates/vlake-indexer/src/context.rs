@@ -72,6 +72,9 @@ pub struct Context {
     pub swap_lock: Mutex<()>,
     /// A generation's number, and its precision after a build of it has missed the recall target here.
     pub retry_precision: parking_lot::Mutex<Option<(u64, u8)>>,
+    /// The model object and the encoder of the generation that this node is publishing. Its first delta would
+    /// otherwise wait for a read of the cell map.
+    pub built_encoder: parking_lot::Mutex<Option<(ObjectRef, Encoder)>>,
     pub observations: parking_lot::Mutex<Observations>,
     /// Lets concurrent work share one read of the model.
     model_lock: Mutex<()>,
@@ -92,6 +95,7 @@ impl Context {
             uuid,
             swap_lock: Mutex::new(()),
             retry_precision: None.into(),
+            built_encoder: None.into(),
             observations: Default::default(),
             model_lock: Mutex::new(()),
         }
@@ -162,9 +166,22 @@ impl Context {
         }
     }
 
+    /// Moves `built_encoder` to the node's cache if its generation is published.
+    pub fn adopt_built_encoder(&self) {
+        let generation = self.get_head().ok().and_then(|head| head.get_generation().cloned());
+        let mut built_encoder = self.built_encoder.lock();
+        if let Some((object, Encoder { model, cell_map })) =
+            built_encoder.take_if(|(object, _)| generation.is_some_and(|it| it.model == *object))
+        {
+            self.node.models.insert_model(self.uuid, object.clone(), model);
+            self.node.models.insert_cell_map(&object, cell_map);
+        }
+    }
+
     /// Returns the model of the current generation, which is stored as `object`.
     pub async fn get_model(&self, object: &ObjectRef) -> Result<Arc<Model>> {
         let _guard = self.model_lock.lock().await;
+        self.adopt_built_encoder();
         if let Some(model) = self.node.models.get_model(object) {
             return Ok(model);
         }

@@ -95,6 +95,8 @@ pub struct ResourcePool {
     budget: MemoryBudget,
     /// The part of `budget` that samples and spills in memory may take from the tasks.
     spill_budget: MemoryBudget,
+    /// See [`Resources::reserve_threads`].
+    encoding_budget: MemoryBudget,
     /// The sum of all [`HeldMemory`].
     held_size_bytes: AtomicUsize,
 }
@@ -107,14 +109,23 @@ impl ResourcePool {
         capacity_bytes: usize,
     ) -> Self {
         let spill_capacity_bytes = capacity_bytes.saturating_sub(MIN_TASK_CAPACITY_BYTES) / 4 * 3;
-        Self {
+        let mut pool = Self {
             environment,
             store,
             priority,
             budget: MemoryBudget::new(capacity_bytes),
             spill_budget: MemoryBudget::new(spill_capacity_bytes),
+            encoding_budget: MemoryBudget::new(capacity_bytes),
             held_size_bytes: AtomicUsize::new(0),
-        }
+        };
+        pool.encoding_budget =
+            MemoryBudget::new(pool.get_computing_task_count() * pool.get_task_size_bytes());
+        pool
+    }
+
+    /// This many tasks keep all threads busy.
+    fn get_computing_task_count(&self) -> usize {
+        2 + self.environment.get_compute().get_thread_count() / 4
     }
 
     /// A task spreads its jobs over all threads. Several run at once so that the serial part of
@@ -125,7 +136,7 @@ impl ResourcePool {
         let capacity_bytes = self.budget.get_capacity_bytes();
         let useful_count = (capacity_bytes / MIN_OVERLAPPED_TASK_SIZE_BYTES)
             .min(UPLOADS_PER_THREAD * thread_count)
-            .max(2 + thread_count / 4);
+            .max(self.get_computing_task_count());
         let min_size_bytes = MIN_TASK_SIZE_BYTES + get_min_upload_size_bytes(&*self.store);
         (capacity_bytes / min_size_bytes).clamp(1, useful_count)
     }
@@ -199,6 +210,8 @@ impl ResourcePool {
         let size_bytes = size_bytes.min(self.get_task_size_bytes());
         Arc::new(Resources {
             _reservation: self.budget.reserve(size_bytes).await,
+            size_bytes,
+            encoding_budget: self.encoding_budget.clone(),
             environment: self.environment.clone(),
             store: self.store.clone(),
             spill_store,
@@ -230,6 +243,8 @@ impl Drop for HeldMemory<'_> {
 /// What one task may use. The memory returns to the pool when the task's last job has ended.
 pub struct Resources {
     _reservation: Reservation,
+    size_bytes: usize,
+    encoding_budget: MemoryBudget,
     pub environment: Environment,
     pub store: Arc<dyn Store>,
     /// Holds block runs and samples. It is `store`, unless a rebuild keeps them in memory.
@@ -246,6 +261,12 @@ pub struct Job<F> {
 }
 
 impl Resources {
+    /// Waits until few other tasks fill their buffers. Tasks that all shared the threads would end together, and
+    /// then upload together while the threads are idle. Drop the result before the upload.
+    pub async fn reserve_threads(&self) -> Reservation {
+        self.encoding_budget.reserve(self.size_bytes).await
+    }
+
     pub fn create_upload(&self, store: &Arc<dyn Store>, path: &str) -> Upload {
         Upload::new(&self.environment, store.clone(), path, self.memory.upload_size_bytes)
     }

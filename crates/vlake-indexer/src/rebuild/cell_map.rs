@@ -14,7 +14,6 @@ use vlake_index::{CellMap, Model, ShardId};
 use super::spill_merge::{Partition, open_shard};
 use super::tasks::Step;
 use super::{Phase, Rebuild};
-use crate::resources::Resources;
 use crate::rows::RowRange;
 use crate::run::{Encoder, EntryUse, encode_rows, train_cell_map_part};
 
@@ -26,17 +25,17 @@ fn create_step(name: String, fractions: Range<f64>, task_count: usize) -> Step {
 }
 
 impl Rebuild {
-    /// Returns the encoder of the new generation, and the object of its cell map if it has one.
+    /// Returns the encoder of the new generation.
     pub(super) async fn train_cell_map(
         self: &Arc<Self>,
         model: Arc<Model>,
         ranges: &[RowRange],
-    ) -> Result<(Encoder, Option<ObjectRef>)> {
+    ) -> Result<Encoder> {
         let parameters = &self.plan.parameters;
         let mut encoder = Encoder { model: model.clone(), cell_map: None };
         let max_size_bytes = parameters.max_cell_map_size_bytes;
         let Some(cell_row_count) = CellMap::choose_cell_row_count(&model, max_size_bytes) else {
-            return Ok((encoder, None));
+            return Ok(encoder);
         };
         let pass_count = parameters.options.cell_pass_count;
         let get_fraction = |position: f64| {
@@ -46,7 +45,6 @@ impl Rebuild {
             let [start, middle, end] = [0.0, 0.6, 1.0].map(|it| get_fraction(pass as f64 + it));
             let step = create_step(format!("cell-assign-{pass}"), start..middle, ranges.len());
             let spills = self.spill_rows(step, encoder, ranges).await?;
-            let mut paths: Vec<_> = spills.iter().map(|spill| spill.path.clone()).collect();
             let merge = (&*format!("cell-merge-{pass}"), Phase::Train, middle);
             let partitions: Arc<[Partition]> =
                 self.merge_spills(merge, &model, spills).await?.into();
@@ -60,21 +58,23 @@ impl Rebuild {
             };
             let step = create_step(format!("cells-{pass}"), middle..end, model.get_shard_count());
             let parts: Vec<Bytes> = self.run_step(step, train).await?;
-            paths.extend(partitions.iter().flat_map(|it| &*it.spills).map(|it| it.path.clone()));
-            self.spills.release_objects(paths).await?;
+            self.release_spills(&partitions).await;
             let (compute, shared_model) =
                 (self.context.node.environment.get_compute(), model.clone());
             let join = move || CellMap::from_parts(&shared_model, parts);
             let cell_map = Arc::new(compute.run(Priority::Background, join).await?);
             encoder = Encoder { model: model.clone(), cell_map: Some(cell_map) };
         }
-        let Some(cell_map) = encoder.cell_map.clone() else { return Ok((encoder, None)) };
-        let write = |_, resources: Arc<Resources>| {
-            let (cell_map, path) = (cell_map.clone(), self.create_output_path(ObjectKind::CellMap));
-            async move { resources.write_object(path, cell_map.encode()).await }
-        };
-        let step = create_step("cell-map".into(), FRACTIONS.end..FRACTIONS.end, 1);
-        Ok((encoder, self.run_step(step, write).await?.pop()))
+        Ok(encoder)
+    }
+
+    /// Only the table's leader reads the object, and only after the publication.
+    pub(super) async fn write_cell_map(&self, encoder: &Encoder) -> Result<Option<ObjectRef>> {
+        let Some(cell_map) = &encoder.cell_map else { return Ok(None) };
+        let pool = &self.context.node.background;
+        let resources = pool.reserve(cell_map.get_size_bytes() as u64).await;
+        let path = self.create_output_path(ObjectKind::CellMap);
+        Ok(Some(resources.write_object(path, cell_map.encode()).await?))
     }
 
     async fn spill_rows(

@@ -113,7 +113,15 @@ impl Claim {
             () = task.as_mut() => {}
             never = self.renew_forever() => match never {},
         }
-        let output = task.take_output().expect("the task has ended")?;
+        let output = match task.take_output().expect("the task has ended") {
+            // The inputs of a step are deleted when all of its tasks have markers.
+            Err(error)
+                if error.is_damage() && self.store.confirm_presence(&self.marker_path).await? =>
+            {
+                return Ok(None);
+            }
+            outcome => outcome?,
+        };
         let outcome =
             self.store.put_if_absent(&self.marker_path, MARKER_FORMAT.encode(&output)).await?;
         Ok((outcome == PutOutcome::Created).then_some(output))

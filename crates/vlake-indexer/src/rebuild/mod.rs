@@ -120,6 +120,8 @@ async fn join_build(
         outcome = work => outcome.err(),
         error = activity.wait_for_stall(&context.node, &scratch_directory) => Some(error),
     };
+    context.adopt_built_encoder();
+    *context.built_encoder.lock() = None;
     let Some(error) = error else {
         let (table, generation) = (context.table.get_name(), build.generation);
         tracing::info!(table, generation, elapsed = ?started_at.elapsed(), "rebuild ended");
@@ -178,7 +180,7 @@ impl Rebuild {
         // The plan does not know the size of attribute values.
         let memory_size_bytes =
             plan.spill_size_bytes.filter(|_| !plan.is_shared && head.get_attributes().is_empty());
-        let spills = SpillStore::new(context.node.clone(), memory_size_bytes).await;
+        let spills = SpillStore::new(context.clone(), memory_size_bytes).await;
         Ok(Arc::new(Self {
             context: context.clone(),
             build: build.clone(),
@@ -204,20 +206,16 @@ impl Rebuild {
             let samples = self.sample_rows(&ranges).await?;
             let (model_object, scan) =
                 futures::try_join!(self.train_model(&samples), self.select_queries(&samples))?;
-            self.release_samples(&samples).await?;
+            self.release_samples(&samples).await;
             let model = self.context.read_model(&model_object).await?;
             self.spills.fit_next_step(self.measure_spills(&model, self.build.row_count)).await;
-            let (encoder, cell_map) = self.train_cell_map(model, &ranges).await?;
+            let encoder = self.train_cell_map(model, &ranges).await?;
             let (name, task_count) = ("assign".into(), ranges.len());
             let step = Step { name, phase: Phase::Assign, fractions: 0.42..0.68, task_count };
-            Result::<_>::Ok((
-                self.assign_rows(step, &encoder, &scan, &ranges).await?,
-                (model_object, cell_map),
-                encoder,
-                scan,
-            ))
+            let assignment = self.assign_rows(step, &encoder, &scan, &ranges).await?;
+            Result::<_>::Ok((assignment, model_object, encoder, scan))
         };
-        let ((mut assignment, files), (model_object, cell_map), encoder, scan) = tokio::select! {
+        let ((mut assignment, files), model_object, encoder, scan) = tokio::select! {
             biased;
             () = self.wait_until_outgrown(restart_deadline) => return self.abandon_outgrown_build().await,
             outcome = train_and_assign => outcome?,
@@ -234,7 +232,7 @@ impl Rebuild {
             self.finish_shards(model, partitions, self.get_base_files(&extension)).await?;
         let mut output = BuildOutput {
             model: model_object,
-            cell_map,
+            cell_map: None,
             search_effort: 1.0,
             calibration: Calibration {
                 precision: self.plan.parameters.options.index.precision,

@@ -29,7 +29,12 @@ impl Rebuild {
         output.calibration.ground_truth = Some(ObjectRef { path, size_bytes });
 
         let started_at = Instant::now();
-        let recall = self.calibrate_generation(&self.build.create_generation(&output)).await?;
+        let generation = self.build.create_generation(&output);
+        let (recall, cell_map) = futures::try_join!(
+            self.calibrate_generation(&generation),
+            self.write_cell_map(encoder)
+        )?;
+        output.cell_map = cell_map;
         let (elapsed, precision) = (started_at.elapsed(), output.calibration.precision);
         tracing::info!(table, ?elapsed, precision, ?recall, "loading and calibration ended");
         // Without a measurement the effort stays, because the recall monitor may have raised it.
@@ -54,6 +59,7 @@ impl Rebuild {
             }
         }
         let _guard = self.finish_catch_up(encoder, &mut output).await?;
+        *context.built_encoder.lock() = Some((output.model.clone(), encoder.clone()));
         context.commit(Operation::PublishGeneration { build_id: self.build.id, output }).await
     }
 

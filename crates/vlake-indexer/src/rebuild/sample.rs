@@ -95,7 +95,7 @@ impl Rebuild {
         Ok([samples, self.run_step(step, write_placeholder).await?].concat())
     }
 
-    pub(super) async fn release_samples(&self, samples: &[Sample]) -> Result<()> {
+    pub(super) async fn release_samples(&self, samples: &[Sample]) {
         self.spills
             .release_objects(samples.iter().map(|sample| sample.path.clone()).collect())
             .await

@@ -150,6 +150,8 @@ impl Rebuild {
         let select_files = move |rebuild: &Self, head: &Snapshot| {
             rebuild.select_catch_up_files(head, base_files, base_files)
         };
-        self.run_step_and_select_files(step, select_files, finish).await
+        let output = self.run_step_and_select_files(step, select_files, finish).await?;
+        self.release_spills(&partitions).await;
+        Ok(output)
     }
 }

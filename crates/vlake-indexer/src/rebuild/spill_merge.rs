@@ -3,6 +3,7 @@
 //! A task merges a range of shards from a group of adjacent spills. The more bytes a group has, the
 //! more ranges it is divided into, so that no task or object grows with the table.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -104,6 +105,10 @@ pub(super) fn collect_partitions(tasks: &[MergeTask], outputs: Vec<RunObject>) -
     tasks.chunk_by(|left, right| left.shards == right.shards).map(collect).collect()
 }
 
+fn list_paths(partitions: &[Partition]) -> BTreeSet<Arc<str>> {
+    partitions.iter().flat_map(|it| &*it.spills).map(|spill| spill.path.clone()).collect()
+}
+
 impl Rebuild {
     /// The names of its steps start with `step_name`, and they begin at `fraction` of the rebuild.
     pub(super) async fn merge_spills(
@@ -137,8 +142,15 @@ impl Rebuild {
             let size_bytes: u64 = merges.iter().map(|task| task.output_size_bytes).sum();
             tracing::debug!(step = name, task_count, size_bytes, "merging spills");
             let step = Step { name, phase, fractions: fraction..fraction + 0.01, task_count };
-            partitions = collect_partitions(&tasks, self.run_step(step, merge).await?);
+            let merged = collect_partitions(&tasks, self.run_step(step, merge).await?);
+            let paths = &list_paths(&partitions) - &list_paths(&merged);
+            self.spills.release_objects(Vec::from_iter(paths)).await;
+            partitions = merged;
         }
         Ok(partitions)
+    }
+
+    pub(super) async fn release_spills(&self, partitions: &[Partition]) {
+        self.spills.release_objects(Vec::from_iter(list_paths(partitions))).await;
     }
 }

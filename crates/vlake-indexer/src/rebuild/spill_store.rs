@@ -2,16 +2,20 @@
 
 use std::sync::Arc;
 
+use futures::future::RemoteHandle;
+use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
-use vlake_core::Result;
 use vlake_storage::{MemoryStore, Store};
 
-use crate::context::NodeContext;
+use crate::context::Context;
 use crate::resources::SpillReservation;
 
+const DELETE_CONCURRENCY: usize = 16;
+
 pub(super) struct SpillStore {
-    node: Arc<NodeContext>,
+    context: Arc<Context>,
     memory: Mutex<Option<Memory>>,
+    deletions: Mutex<Vec<RemoteHandle<()>>>,
 }
 
 #[derive(Default)]
@@ -23,8 +27,9 @@ struct Memory {
 
 impl SpillStore {
     /// Uses memory if `size_bytes` is given and fits.
-    pub async fn new(node: Arc<NodeContext>, size_bytes: Option<u64>) -> Self {
-        let spills = Self { node, memory: Mutex::new(size_bytes.map(|_| Memory::default())) };
+    pub async fn new(context: Arc<Context>, size_bytes: Option<u64>) -> Self {
+        let memory = Mutex::new(size_bytes.map(|_| Memory::default()));
+        let spills = Self { context, memory, deletions: Mutex::default() };
         spills.fit_next_step(size_bytes.unwrap_or(0)).await;
         spills
     }
@@ -32,7 +37,7 @@ impl SpillStore {
     pub fn get_store(&self) -> Arc<dyn Store> {
         match &*self.memory.lock() {
             Some(memory) => memory.store.clone(),
-            None => self.node.background.store.clone(),
+            None => self.context.node.background.store.clone(),
         }
     }
 
@@ -40,14 +45,20 @@ impl SpillStore {
         self.memory.lock().is_some()
     }
 
-    /// Frees the objects at `paths` if they are in memory. In the store, a late attempt of a task may still read them.
-    pub async fn release_objects(&self, paths: Vec<Arc<str>>) -> Result<()> {
+    /// Deletes the objects at `paths`. All tasks that read them must have their markers. In the store, the leader
+    /// deletes them while the next step runs, and GC deletes those that it misses.
+    pub async fn release_objects(&self, paths: Vec<Arc<str>>) {
+        let store = self.get_store();
+        let delete = move |path: Arc<str>| {
+            let store = store.clone();
+            async move { drop(store.delete(&path).await) }
+        };
+        let deletion = stream::iter(paths).for_each_concurrent(DELETE_CONCURRENCY, delete);
         if self.is_in_memory() {
-            for path in paths {
-                self.get_store().delete(&path).await?;
-            }
+            deletion.await;
+        } else if self.context.is_leader() {
+            self.deletions.lock().push(self.context.node.environment.spawn_scoped(deletion));
         }
-        Ok(())
     }
 
     /// Returns whether `total_size_bytes` fit. In the store they always do.
@@ -57,7 +68,7 @@ impl SpillStore {
         if size_bytes == 0 {
             return true;
         }
-        let Some(reservation) = self.node.background.reserve_spills(size_bytes).await else {
+        let Some(reservation) = self.context.node.background.reserve_spills(size_bytes).await else {
             return false;
         };
         if let Some(memory) = &mut *self.memory.lock() {

@@ -113,7 +113,7 @@ impl Rebuild {
             let task_count = branch_count.div_ceil(group_size);
             let step = create_step(&format!("branch-{round}"), middle..end, task_count);
             let branches: Vec<Vec<Branch>> = self.run_step(step, train).await?;
-            self.release_samples(&partitions).await?;
+            self.release_samples(&partitions).await;
             model =
                 Some(Arc::new(self.create_model(&root, branches.into_iter().flatten().collect())));
         }

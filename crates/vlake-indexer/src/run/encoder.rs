@@ -90,6 +90,7 @@ pub async fn encode_rows(
         output_row_size_bytes: entry_size_bytes + size_of::<usize>(),
         has_attributes,
     };
+    let threads = resources.reserve_threads().await;
     let mut jobs =
         map_batches(context, resources, range, deletes, Subsample::ALL_ROWS, sizes, encode)?;
     let mut output = EncodedRows::default();
@@ -110,6 +111,7 @@ pub async fn encode_rows(
             }
         }
     }
+    drop(threads);
     output.runs.push(write_run(buffer).await?);
     Ok(output)
 }

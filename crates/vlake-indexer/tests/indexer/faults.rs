@@ -10,6 +10,7 @@ use futures::FutureExt;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 use vlake_cluster::Service;
 use vlake_indexer::{IndexerOptions, RunCursor, verify_runs};
@@ -259,6 +260,40 @@ async fn failed_merge_does_not_count_as_a_stall_after_a_rebuild_has_replaced_its
     assert!(!is_stalled().await);
 }
 
+#[tokio::test(start_paused = true)]
+async fn late_attempt_whose_inputs_are_deleted_does_not_abandon_the_build() {
+    let mut harness = Harness::new(3).await;
+    harness.append(1000).await;
+    let first = harness.start_node(create_throttled_options()).await;
+    let head = harness.wait_until(|head| head.get_build().is_some()).await;
+    let build_id = head.get_build().unwrap().id;
+    let (resume, resumed) = watch::channel(false);
+    let (pause, mut paused) = watch::channel(false);
+    first.store.set_fault_hook(move |request| {
+        let is_input = request.kind == RequestKind::Get && request.path.ends_with(".sample");
+        pause.send_modify(|is_paused| *is_paused |= is_input);
+        let mut resumed = resumed.clone();
+        let wait = async move { drop(resumed.wait_for(|is_resumed| *is_resumed).await) };
+        pause.borrow().then(|| Fault::PauseBefore(wait.boxed()))
+    });
+    paused.wait_for(|is_paused| *is_paused).await.unwrap();
+    first.set_isolated(true);
+
+    let _second = harness.start_node(create_throttled_options()).await;
+    let directory = format!("{}/spills", head.get_scratch_directory(build_id));
+    loop {
+        assert!(harness.wait_until(|_| true).await.get_generation().is_none());
+        let objects = harness.store.list_all(&directory).await.unwrap();
+        if objects.iter().all(|object| object.path.ends_with(".spill")) {
+            break;
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+    resume.send_replace(true);
+    harness.wait_for_generation(1).await;
+    assert_eq!(harness.get_generation().bases[0].applied_snapshot, build_id);
+}
+
 async fn damage_object(harness: &Harness, path: &str) {
     let mut content = harness.store.get(path).await.unwrap().to_vec();
     let index = content.len() / 3;
@@ -296,6 +331,8 @@ async fn node_that_takes_over_a_damaged_build_publishes_a_correct_index() {
         let mut harness = Harness::new(seed as u64).await;
         harness.append(1000).await;
         let first = harness.start_node(create_throttled_options()).await;
+        // The objects of all steps remain to be chosen.
+        first.store.set_fault_hook(|it| (it.kind == RequestKind::Delete).then_some(Fault::Fail));
         let head = harness.wait_until(|head| head.get_build().is_some()).await;
         let directory = head.get_scratch_directory(head.get_build().unwrap().id);
         let path = loop {
