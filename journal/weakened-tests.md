@@ -128,3 +128,4 @@ two of the first query's searches with a large `k` were not treated as costly. T
 
 `node_that_takes_over_a_damaged_build_publishes_a_correct_index` waits for a scratch object of one kind at random times. A build now deletes those after their steps, so the first node's deletes
 fail in that test, and it chooses among the same objects as before. No independent tester has read that change.
+With that change, `tombstones_retire_during_a_rebuild_although_a_registered_file_is_lost_or_rewritten` lost its precondition: the rebuild ended although one put was held. It now holds two, as the test before it does.

@@ -68,7 +68,8 @@ impl SpillStore {
         if size_bytes == 0 {
             return true;
         }
-        let Some(reservation) = self.context.node.background.reserve_spills(size_bytes).await else {
+        let Some(reservation) = self.context.node.background.reserve_spills(size_bytes).await
+        else {
             return false;
         };
         if let Some(memory) = &mut *self.memory.lock() {

@@ -220,6 +220,8 @@ fn tombstones_retire_during_a_rebuild_although_a_registered_file_is_lost_or_rewr
             let content = store.get(&path).await?;
             // The build has read the file, so its runs have the rows that are deleted below.
             let (trap, hold) = hold_request(simulation, match_put("/builds/", ".base"));
+            // Both index nodes may start the task, and the first put may be that of the one that loses the claim.
+            let second_hold = hold_request(simulation, match_put("/builds/", ".base"));
             simulation.request_rebuild().await;
             trap.wait_for_hit().await?;
             sleep(2 * SECOND).await;
@@ -234,7 +236,7 @@ fn tombstones_retire_during_a_rebuild_although_a_registered_file_is_lost_or_rewr
                 false => store.replace_content(&path, content),
             }
             simulation.search_every_machine().await?;
-            drop(hold);
+            drop((hold, second_hold));
             wait_for_generation(simulation, 2).await?;
             simulation.search_every_machine().await
         });
