@@ -35,7 +35,7 @@ const NEAR_IDENTICAL_SHARE: f64 = 0.06;
 pub(crate) const FEATURE_COUNT: usize = 8;
 
 /// What a complete search has measured. Each value is higher for a query that needs more work.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct SearchFeatures(pub(crate) [f32; FEATURE_COUNT]);
 
 /// Searches of different kinds never share a class.

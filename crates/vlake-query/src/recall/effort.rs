@@ -8,33 +8,40 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use vlake_catalog::{ClassRecall, MeasuredRecall, QueryClass};
-use vlake_cluster::Role;
 use vlake_core::Result;
+use vlake_filter::Predicate;
 use vlake_index::{Calibration, PROMISED_K, StopParameters};
-use vlake_table::TestQuery;
+use vlake_table::{Selection, TestQuery};
 
 use super::evaluator::{Evaluator, MIN_CLASS_SIZE, list_classes};
-use crate::search::Searcher;
-
-/// The searches in flight for each thread of the cluster's query nodes, and their limit. On a busy
-/// cluster each round of a search waits for the background threads of its slowest owner.
-const SEARCHES_PER_THREAD: usize = 2;
-const MAX_CONCURRENT_SEARCH_COUNT: usize = 128;
+use super::tasks::{Task, compute_task_concurrency};
 
 /// A table with classes has few conservative searches, each of which may read the whole index. Its calibration adds no
 /// stored or live query after this many, once those have taken this estimated CPU time.
 const MIN_QUERY_COUNT: usize = 96;
 const MAX_CPU_TIME: Duration = Duration::from_millis(500);
 
-pub(super) fn count_query_nodes(searcher: &Searcher) -> usize {
-    searcher.peers.cluster.get_view().filter_members(Role::Query).count().max(1)
+/// See [`Evaluator::measure_recall`]. It has the fields that `query` does not serialize.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct MeasureRecall {
+    query: TestQuery,
+    filter: Option<Predicate>,
+    is_search_by_id: bool,
+    effort: f32,
 }
 
-/// The number of searches that a measurement runs at once.
-pub(super) fn compute_search_concurrency(searcher: &Searcher) -> usize {
-    let thread_count = count_query_nodes(searcher) * searcher.resources.get_thread_count();
-    MAX_CONCURRENT_SEARCH_COUNT.min(SEARCHES_PER_THREAD * thread_count)
+impl Task for MeasureRecall {
+    type Output = (TestQuery, (f64, Duration));
+    const SERVICE_NAME: &'static str = "query.measure_recall.v1";
+
+    async fn run(self, evaluator: &Evaluator<'_>) -> Result<Self::Output> {
+        let Self { mut query, filter, is_search_by_id, effort } = self;
+        (query.selection, query.is_search_by_id) = (Selection::new(filter, false), is_search_by_id);
+        let measurement = evaluator.measure_recall(&mut query, effort).await?;
+        Ok((query, measurement))
+    }
 }
 
 impl Evaluator<'_> {
@@ -77,7 +84,8 @@ impl Evaluator<'_> {
             tracing::debug!(effort, read_count, ?measurement, "calibration trial ended");
             calibration.record_trial(min_recall, measurement);
             let Some(effort) = calibration.get_trial_effort() else { break };
-            let searches = queries.iter_mut().map(|query| self.measure_recall(query, effort));
+            let searches = (queries.iter_mut().enumerate())
+                .map(|(index, query)| self.run_recall_task(index, query, effort));
             recalls =
                 self.run_searches(searches.collect()).await?.into_iter().map(|it| it.0).collect();
         }
@@ -115,7 +123,7 @@ impl Evaluator<'_> {
             {
                 return Ok(None);
             }
-            let (recall, cpu_time) = self.measure_recall(&mut query, effort).await?;
+            let (recall, cpu_time) = self.run_recall_task(index, &mut query, effort).await?;
             *total_cpu_time.lock() += cpu_time;
             Ok(Some((query, recall)))
         };
@@ -123,12 +131,28 @@ impl Evaluator<'_> {
         Ok(self.run_searches(searches).await?.into_iter().flatten().unzip())
     }
 
+    /// As [`Self::measure_recall`], on the node that `task_index` selects.
+    async fn run_recall_task(
+        &self,
+        task_index: usize,
+        query: &mut TestQuery,
+        effort: f32,
+    ) -> Result<(f64, Duration)> {
+        let (selection, is_search_by_id) = (query.selection.clone(), query.is_search_by_id);
+        let filter = selection.get_filter().map(|it| Predicate::clone(it));
+        let task = MeasureRecall { query: query.clone(), filter, is_search_by_id, effort };
+        let measurement;
+        (*query, measurement) = self.run_task(task_index, task).await?;
+        (query.selection, query.is_search_by_id) = (selection, is_search_by_id);
+        Ok(measurement)
+    }
+
     /// Returns the results in the order of `searches`. A slow one does not delay the start of others.
     async fn run_searches<T>(
         &self,
         searches: Vec<impl Future<Output = Result<T>>>,
     ) -> Result<Vec<T>> {
-        let concurrency = compute_search_concurrency(self.searcher);
+        let concurrency = compute_task_concurrency(self.searcher);
         let mut indexed_searches = Vec::new();
         for (index, search) in searches.into_iter().enumerate() {
             indexed_searches.push(async move { Result::<_>::Ok((index, search.await?)) });

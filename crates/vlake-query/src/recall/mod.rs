@@ -7,6 +7,7 @@
 //! - `purge` drops those queries, and the cached objects, after a purge.
 //! - `effort` tries efforts until each class of queries passes.
 //! - `evaluator` runs the searches of all these, and `brute_force` scans data files for them.
+//! - `tasks` spreads those searches over the query nodes.
 
 mod brute_force;
 mod calibration;
@@ -16,6 +17,7 @@ mod evaluator;
 mod monitor;
 mod purge;
 mod samples;
+mod tasks;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -54,6 +56,7 @@ impl RecallMonitor {
         let monitor =
             Arc::new(Self { searcher, samples, learners, sample_added, calibration_permits });
         calibration::register_service(&monitor);
+        tasks::register_task::<effort::MeasureRecall>(&monitor.searcher);
         classes::register_services(&monitor);
         samples::register_service(&monitor);
         let resources = &monitor.searcher.resources;

@@ -1,11 +1,14 @@
 //! A sharded table learns from the searches of all its coordinators, and they all use what it has learned.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{FutureExt, future};
+use parking_lot::Mutex;
 use tokio::time::sleep;
 use vlake_api::{CalibrateRequest, SearchRequest, TakenPath};
-use vlake_catalog::Operation;
+use vlake_catalog::{ClassSummary, Operation, Snapshot};
 use vlake_cluster::Role;
 use vlake_core::ErrorKind;
 use vlake_node::NodeOptions;
@@ -159,4 +162,56 @@ async fn queries_of_a_pending_class_are_not_measured_alone_after_two_searches() 
     cluster.queries.truncate(10);
     calibrate_table(vec![cluster.queries.clone(); 6].concat()).await;
     assert_eq!(count_calibrated_searches(&cluster, &node).await, 10);
+}
+
+/// Calibrates a table that three nodes share, and rebuilds it. Returns its classes after each step, with the number of
+/// nodes that have read exact vectors for it.
+async fn measure_on_three_nodes(min_wide_cluster_count: usize) -> Vec<(Vec<ClassSummary>, usize)> {
+    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+    let index_bytes = measure_index_bytes(&cluster.get_head().await) as usize;
+    let (mut nodes, readers) = (Vec::new(), Arc::new(Mutex::new(BTreeSet::new())));
+    for index in 0..3 {
+        let configure = |options: &mut NodeOptions| {
+            options.query.max_index_bytes = index_bytes;
+            options.query.min_wide_cluster_count = min_wide_cluster_count;
+        };
+        let node = cluster.start_node(&format!("query-{index}"), Role::Query, configure).await;
+        let readers = readers.clone();
+        node.store.set_fault_hook(move |request| {
+            readers.lock().extend(request.path.ends_with(".parquet").then_some(index));
+            None
+        });
+        nodes.push(node);
+    }
+    sleep(Duration::from_secs(10)).await;
+    let describe_step = |head: Snapshot| {
+        let classes = head.get_generation().unwrap().calibration.classes.clone().unwrap();
+        (classes.summaries, std::mem::take(&mut *readers.lock()).len())
+    };
+    let samples = Generator::new(7, DIMENSION).generate_rows(Stream::Query, 200..1200);
+    let vectors = samples.outer_iter().map(|query| query.to_vec().into()).collect();
+    let request = CalibrateRequest { vectors, k: K, filter: None };
+    readers.lock().clear();
+    nodes[0].node.calibrate_table(TABLE, request).await.unwrap();
+    let calibrated = describe_step(cluster.get_head().await);
+
+    // The samples need new references for these rows.
+    cluster.append_rows(BASE_ROW_COUNT..BASE_ROW_COUNT + 250).await;
+    cluster.wait_until_covered().await;
+    readers.lock().clear();
+    let head = cluster.rebuild_index().await;
+    assert!(head.get_generation().unwrap().compute_unmeasured_growth() < 1.01);
+    let rebuilt = describe_step(head);
+    assert!(count_calibrated_searches(&cluster, &nodes[1]).await >= 36);
+    assert!(cluster.compute_recall(&cluster.search_all(&nodes[2]).await) >= 0.95);
+    vec![calibrated, rebuilt]
+}
+
+#[tokio::test(start_paused = true)]
+async fn all_query_nodes_measure_a_large_table_with_the_results_of_one() {
+    let (small, large) =
+        (measure_on_three_nodes(usize::MAX).await, measure_on_three_nodes(1).await);
+    for ((expected, small_count), (actual, large_count)) in small.into_iter().zip(large) {
+        assert_eq!((actual, small_count, large_count), (expected, 1, 3));
+    }
 }

@@ -14,7 +14,7 @@ use super::learner::Learner;
 use crate::admission::Context;
 use crate::cache::TableState;
 use crate::recall::RecallMonitor;
-use crate::recall::effort::count_query_nodes;
+use crate::recall::tasks::count_query_nodes;
 use crate::search::traffic::{LiveQuery, TrafficReport};
 
 /// A stratum fails if the mean of its last audits, in any of these numbers, lies too far below the target.
@@ -234,7 +234,8 @@ impl RecallMonitor {
             learning.inbox.lock().audit_queries.entry(reported).or_insert(others);
         }
         drop(learner);
-        let Some((membership, sample, recall)) = measurer.audit_query(context, query).await? else {
+        let audit = measurer.get_evaluator(context).audit_query(query).await?;
+        let Some((membership, sample, recall)) = audit else {
             return Ok(());
         };
         let purge = measurer.view.snapshot.get_purge().map(|it| it.snapshot);

@@ -13,8 +13,9 @@ use vlake_index::{
 use vlake_table::TestQuery;
 
 use super::audit::AuditHistory;
-use super::measurer::{Measurer, QueryRecalls, Sample};
+use super::measurer::Measurer;
 use super::pool::{Pool, PoolEntry};
+use super::sample::{QueryRecalls, Sample};
 use super::stored::{MeasuredClasses, read_classes, write_classes};
 use crate::search::MAX_ROW_GROWTH;
 use crate::search::traffic::LiveQuery;

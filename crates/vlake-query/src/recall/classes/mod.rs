@@ -1,13 +1,14 @@
 //! Learns the classes of a table's live traffic, and keeps them true. See journal/search-paths.md.
 //!
 //! Each coordinator reports samples of its searches to the table's calibrating node. There, the `learner` collects the
-//! rejected queries in its `pool`, has the `measurer` find the recall of each stratum that they fill, and commits the
+//! rejected queries in its `pool`, has the `measurer` find the recall of each `sample` of a stratum, and commits the
 //! result (`stored`). The admitted queries go to the `audit`, which disables a stratum that has changed.
 
 mod audit;
 mod learner;
 mod measurer;
 mod pool;
+mod sample;
 mod stored;
 
 use std::collections::BTreeMap;
@@ -24,8 +25,10 @@ use vlake_index::Membership;
 
 use self::learner::Learner;
 use self::measurer::Measurer;
+use self::sample::{MeasureCurve, Observe, Validate};
 use super::RecallMonitor;
 use super::calibration::{call_calibrating_node, select_calibrating_nodes};
+use super::tasks::register_task;
 use crate::cache::hints::Origin;
 use crate::cache::{IndexView, TableState};
 use crate::fan_out::{LongService, Peers};
@@ -152,6 +155,9 @@ pub(crate) async fn request_learning(
 }
 
 pub(super) fn register_services(monitor: &Arc<RecallMonitor>) {
+    register_task::<Observe>(&monitor.searcher);
+    register_task::<Validate>(&monitor.searcher);
+    register_task::<MeasureCurve>(&monitor.searcher);
     let peers = &monitor.searcher.peers;
     peers.register_handler(&REPORT_TRAFFIC, monitor, RecallMonitor::accept_report);
     peers.register_long_handler(

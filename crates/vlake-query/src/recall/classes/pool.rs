@@ -2,7 +2,7 @@
 
 use vlake_index::{FULL_CURVE_QUERY_COUNT, Membership, Observation, TrafficClasses};
 
-use super::measurer::Sample;
+use super::sample::Sample;
 
 pub(super) struct PoolEntry {
     pub sample: Sample,

@@ -11,7 +11,8 @@ use vlake_index::{
 };
 use vlake_storage::is_damaged_or_unreadable;
 
-use super::measurer::{Measurer, Sample};
+use super::measurer::Measurer;
+use super::sample::Sample;
 
 #[derive(Clone, Default)]
 pub(super) struct MeasuredClasses {
