@@ -65,6 +65,9 @@ pub const MAX_IDEMPOTENCY_KEY_SIZE_BYTES: usize = 256;
 
 pub const MAX_BODY_SIZE_BYTES: usize = 256 << 20;
 pub const MAX_K: usize = 1_000;
+/// Of the rows or groups that the earlier pages of a search have returned.
+pub const MAX_PAGED_RESULT_COUNT: usize = 20_000;
+pub const MAX_CURSOR_SIZE_BYTES: usize = 4 << 20;
 pub const MAX_BATCH_VECTOR_COUNT: usize = 1_000;
 pub const MAX_CALIBRATION_VECTOR_COUNT: usize = 10_000;
 pub const MIN_RECALL_TARGET: f64 = 0.8;

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
 use crate::id::Id;
@@ -10,11 +12,26 @@ use crate::list::deserialize_truncated;
 use crate::vector::EncodedVector;
 use crate::{
     ClassRecallStatus, ColumnValues, MAX_BATCH_VECTOR_COUNT, MAX_CALIBRATION_VECTOR_COUNT,
-    MAX_COLUMN_COUNT, RowId, Vector, is_default,
+    MAX_COLUMN_COUNT, MAX_K, RowId, Vector, VectorEncoding, is_default,
 };
 
 fn get_default_k() -> usize {
     10
+}
+
+/// A value beyond the limits counts as the nearest one within them. The query engine refuses it.
+fn count_results(k: usize, group_size: Option<usize>) -> usize {
+    k.saturating_mul(group_size.unwrap_or(1)).clamp(1, MAX_K)
+}
+
+/// The parser of `serde_json` can be off by one unit in the last place, so a limit that equals the distance of a
+/// result would leave that result out.
+fn deserialize_exactly<'de, D: Deserializer<'de>>(input: D) -> Result<Option<f64>, D::Error> {
+    let parse_number = |text: Box<RawValue>| {
+        let number = text.get().parse().ok().filter(|number: &f64| number.is_finite());
+        number.ok_or_else(|| D::Error::custom(format!("{:.40} is not a finite number", text.get())))
+    };
+    Option::deserialize(input)?.map(parse_number).transpose()
 }
 
 /// The paths that a search may take.
@@ -100,6 +117,24 @@ pub struct SearchRequest {
     /// The mean recall of a search on the calibrated path, 0.8 to 0.99. By default 0.95.
     #[serde(default, skip_serializing_if = "is_default")]
     pub recall_target: Option<f64>,
+    /// Leaves out the rows beyond this distance. Near it, the exact distance decides.
+    #[serde(default, skip_serializing_if = "is_default", deserialize_with = "deserialize_exactly")]
+    pub max_distance: Option<f64>,
+    /// An attribute, or the id. `k` then counts groups of rows with one value, ordered by their nearest rows.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub group_by: Option<String>,
+    /// The most rows of a group, by default 1. `k` times it is at most 1,000.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub group_size: Option<usize>,
+    /// Gives each result its `vector`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub include_vectors: bool,
+    /// Of the results' vectors. By default `numbers`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub vector_encoding: Option<VectorEncoding>,
+    /// `start`, or the `next_cursor` of the previous page.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub cursor: Option<String>,
 }
 
 impl SearchRequest {
@@ -116,7 +151,18 @@ impl SearchRequest {
             columns: Vec::new(),
             search_path: SearchPath::Auto,
             recall_target: None,
+            max_distance: None,
+            group_by: None,
+            group_size: None,
+            include_vectors: false,
+            vector_encoding: None,
+            cursor: None,
         }
+    }
+
+    /// The most results that the response can have.
+    pub fn get_max_result_count(&self) -> usize {
+        count_results(self.k, self.group_size)
     }
 
     pub fn for_row(id: RowId, k: usize) -> Self {
@@ -128,9 +174,14 @@ impl SearchRequest {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct BatchSearchRequest {
+    /// Required, unless `ids` is given.
     #[schema(value_type = Vec<EncodedVector>)]
-    #[serde(deserialize_with = "deserialize_truncated::<MAX_BATCH_VECTOR_COUNT, _, _>")]
+    #[serde(default, deserialize_with = "deserialize_truncated::<MAX_BATCH_VECTOR_COUNT, _, _>")]
     pub vectors: Vec<Vector>,
+    /// In place of `vectors`. Each is like the `id` of a single search.
+    #[serde(default, skip_serializing_if = "is_default", with = "crate::id::list")]
+    #[schema(value_type = Vec<Id>)]
+    pub ids: Vec<RowId>,
     #[serde(default = "get_default_k")]
     pub k: usize,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -150,19 +201,60 @@ pub struct BatchSearchRequest {
     /// The mean recall of a search on the calibrated path, 0.8 to 0.99. By default 0.95.
     #[serde(default, skip_serializing_if = "is_default")]
     pub recall_target: Option<f64>,
+    /// Leaves out the rows beyond this distance. Near it, the exact distance decides.
+    #[serde(default, skip_serializing_if = "is_default", deserialize_with = "deserialize_exactly")]
+    pub max_distance: Option<f64>,
+    /// An attribute, or the id. `k` then counts groups of rows with one value, ordered by their nearest rows.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub group_by: Option<String>,
+    /// The most rows of a group, by default 1. `k` times it is at most 1,000.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub group_size: Option<usize>,
+    /// Gives each result its `vector`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub include_vectors: bool,
+    /// Of the results' vectors. By default `numbers`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub vector_encoding: Option<VectorEncoding>,
 }
 
 impl BatchSearchRequest {
-    /// The most `vectors` that this request may have, which bounds the size of its response.
+    /// The most `vectors` or `ids` that this request may have, which bounds the size of its response.
     pub fn get_max_vector_count(&self) -> usize {
-        let max_result_count = if self.columns.is_empty() { 100_000 } else { 4_000 };
-        (max_result_count / self.k.max(1)).clamp(1, MAX_BATCH_VECTOR_COUNT)
+        let has_values = !self.columns.is_empty() || self.include_vectors;
+        let max_result_count = if has_values { 4_000 } else { 100_000 };
+        (max_result_count / self.get_max_result_count()).clamp(1, MAX_BATCH_VECTOR_COUNT)
+    }
+
+    /// The most results that each search can have.
+    pub fn get_max_result_count(&self) -> usize {
+        count_results(self.k, self.group_size)
+    }
+
+    /// The single search for `vector` with the same options.
+    pub fn create_search(&self, vector: Vector) -> SearchRequest {
+        SearchRequest {
+            filter: self.filter.clone(),
+            snapshot: self.snapshot,
+            exact: self.exact,
+            rescore: self.rescore,
+            columns: self.columns.clone(),
+            search_path: self.search_path,
+            recall_target: self.recall_target,
+            max_distance: self.max_distance,
+            group_by: self.group_by.clone(),
+            group_size: self.group_size,
+            include_vectors: self.include_vectors,
+            vector_encoding: self.vector_encoding,
+            ..SearchRequest::new(vector, self.k)
+        }
     }
 
     pub fn new(vectors: impl IntoIterator<Item = impl Into<Vector>>, k: usize) -> Self {
         let vectors = vectors.into_iter().map(Into::into).collect();
         Self {
             vectors,
+            ids: Vec::new(),
             k,
             filter: None,
             snapshot: None,
@@ -171,6 +263,11 @@ impl BatchSearchRequest {
             columns: Vec::new(),
             search_path: SearchPath::Auto,
             recall_target: None,
+            max_distance: None,
+            group_by: None,
+            group_size: None,
+            include_vectors: false,
+            vector_encoding: None,
         }
     }
 }
@@ -180,8 +277,11 @@ pub struct SearchResponse {
     pub snapshot: u64,
     /// Null before the table's first index generation.
     pub generation: Option<u64>,
-    /// Nearest first.
+    /// Nearest first, or group by group.
     pub results: Vec<SearchResult>,
+    /// Null after the last page, and without `cursor`.
+    #[serde(default)]
+    pub next_cursor: Option<String>,
     /// Describes the type of each of `columns` that has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
@@ -214,6 +314,10 @@ pub struct SearchResult {
     pub file: Arc<str>,
     /// The position in the data file.
     pub row: u32,
+    /// Present with `include_vectors`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<EncodedVector>)]
+    pub vector: Option<Vector>,
     /// Present if the request named columns.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]

@@ -1,4 +1,4 @@
-//! A query vector in JSON: an array of numbers, or base64 of little-endian float32 values.
+//! A vector in JSON: an array of numbers, or base64 of little-endian float32 values.
 
 use std::fmt;
 
@@ -13,7 +13,8 @@ pub struct Vector {
     pub encoding: VectorEncoding,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
 pub enum VectorEncoding {
     /// Half the size of `Numbers`, and much cheaper to write and parse.
     #[default]

@@ -18,5 +18,8 @@ pub use attribute::{
     decode_float, encode_float, parse_timestamp,
 };
 pub use batch::{AttributeBatch, BatchBuilder, Column, ColumnBuilder, List, encode_row, read_row};
-pub use predicate::{Comparison, ExcludedIds, Predicate, RangeSet, RowMask, Test, TextPattern};
+pub use predicate::{
+    Comparison, ExcludedIds, ExcludedRows, Exclusions, Predicate, RangeSet, RowMask, Test,
+    TextPattern,
+};
 pub use sql::{Filter, MAX_FILTER_SIZE_BYTES};

@@ -5,7 +5,7 @@ use std::time::Duration;
 use metrics::{Counter, counter};
 use tokio::time::sleep;
 use vlake_api::{
-    BatchSearchRequest, BatchSearchResponse, GetRequest, GetResponse, MAX_GET_ROW_COUNT, MAX_K,
+    BatchSearchRequest, BatchSearchResponse, GetRequest, GetResponse, MAX_GET_ROW_COUNT,
     SearchRequest, SearchResponse, SearchStats,
 };
 use vlake_core::{Deadline, Error, ErrorKind, Reservation, Result, RowId};
@@ -19,6 +19,10 @@ use crate::{Node, Shared, run_call};
 const RESULT_SIZE_BYTES: usize = 1 << 10;
 /// Each byte of a filter can be a token, and the parser holds all tokens and the syntax tree.
 pub(crate) const FILTER_EXPANSION_FACTOR: usize = 128;
+/// A cursor is held decoded, as a condition, and as the next cursor.
+const CURSOR_EXPANSION_FACTOR: usize = 16;
+/// A component of a result's vector is held as a number, and as JSON text.
+const COMPONENT_SIZE_BYTES: usize = 16;
 /// Smaller searches never wait behind a large one. The limit on their number bounds their memory.
 const MIN_RESERVATION_BYTES: usize = 128 << 10;
 /// Leaves a search most of its time.
@@ -45,7 +49,12 @@ impl Node {
     }
 
     pub async fn search(&self, table: &str, request: SearchRequest) -> Result<SearchResponse> {
-        let size_bytes = estimate_search_bytes(1, request.k, request.filter.as_deref());
+        let result_count = request.get_max_result_count();
+        let mut size_bytes = estimate_search_bytes(result_count, request.filter.as_deref())
+            + request.cursor.as_ref().map_or(0, String::len) * CURSOR_EXPANSION_FACTOR;
+        if request.include_vectors {
+            size_bytes += Box::pin(self.estimate_vector_bytes(table, result_count)).await?;
+        }
         let (_reservation, deadline) = self.reserve_results(size_bytes, request.exact).await?;
         let check = FilterCheck::new(&request.filter, request.snapshot, request.exact, deadline);
         let response = self.shared.query_engine.search(table, request, deadline).await?;
@@ -59,15 +68,11 @@ impl Node {
         table: &str,
         request: BatchSearchRequest,
     ) -> Result<BatchSearchResponse> {
-        let (vector_count, max_count, k) =
-            (request.vectors.len(), request.get_max_vector_count(), request.k);
-        if vector_count > max_count {
-            let columns = if request.columns.is_empty() { "" } else { " and columns" };
-            let message =
-                format!("vectors has more than the {max_count} elements that k {k}{columns} allow");
-            return Err(Error::invalid_argument(message));
+        let result_count = count_searches(&request)? * request.get_max_result_count();
+        let mut size_bytes = estimate_search_bytes(result_count, request.filter.as_deref());
+        if request.include_vectors {
+            size_bytes += self.estimate_vector_bytes(table, result_count).await?;
         }
-        let size_bytes = estimate_search_bytes(vector_count, k, request.filter.as_deref());
         let (_reservation, deadline) = self.reserve_results(size_bytes, request.exact).await?;
         let check = FilterCheck::new(&request.filter, request.snapshot, request.exact, deadline);
         let response = self.shared.query_engine.search_batch(table, request, deadline).await?;
@@ -116,10 +121,19 @@ impl Node {
     }
 
     async fn estimate_row_size_bytes(&self, table: &str, request: &GetRequest) -> Result<usize> {
+        Ok(request.estimate_row_size_bytes(self.get_dimension(table).await?))
+    }
+
+    /// The memory of the vectors of `result_count` results. Fails if the node cannot hold them.
+    async fn estimate_vector_bytes(&self, table: &str, result_count: usize) -> Result<usize> {
+        let size_bytes = result_count * self.get_dimension(table).await? * COMPONENT_SIZE_BYTES;
+        self.check_row_memory(size_bytes).map(|()| size_bytes)
+    }
+
+    async fn get_dimension(&self, table: &str) -> Result<usize> {
         let handle = run_call("opening the table", self.shared.catalog.open_table(table)).await?;
         // The query engine reports a table that is dropped.
-        let dimension = handle.get_cached_head().map_or(0, |head| head.get_settings().dimension);
-        Ok(request.estimate_row_size_bytes(dimension))
+        Ok(handle.get_cached_head().map_or(0, |head| head.get_settings().dimension))
     }
 
     async fn get_reserved_rows(
@@ -149,6 +163,18 @@ impl Node {
         result_budget.get_capacity_bytes() + write_budget.get_capacity_bytes() / 4 * 3
     }
 
+    fn check_row_memory(&self, size_bytes: usize) -> Result<()> {
+        let max_bytes = self.get_max_row_memory_bytes();
+        if size_bytes > max_bytes {
+            let message = format!(
+                "the rows need {size_bytes} bytes of memory, and this node's --memory-limit leaves \
+                 {max_bytes} for them: request fewer rows"
+            );
+            return Err(Error::new(ErrorKind::TooLarge, message));
+        }
+        Ok(())
+    }
+
     /// What exceeds the budget of results comes from that of decoding.
     pub(crate) async fn reserve_rows(
         &self,
@@ -160,14 +186,7 @@ impl Node {
         }
         let Shared { result_budget, write_budget, .. } = &*self.shared;
         let result_bytes = size_bytes.min(result_budget.get_capacity_bytes());
-        let max_bytes = self.get_max_row_memory_bytes();
-        if size_bytes > max_bytes {
-            let message = format!(
-                "the rows need {size_bytes} bytes of memory, and this node's --memory-limit leaves \
-                 {max_bytes} for them: request fewer rows"
-            );
-            return Err(Error::new(ErrorKind::TooLarge, message));
-        }
+        self.check_row_memory(size_bytes)?;
         let mut reservations = Vec::new();
         for (budget, part_bytes) in
             [(result_budget, result_bytes), (write_budget, size_bytes - result_bytes)]
@@ -204,9 +223,28 @@ impl Node {
     }
 }
 
-fn estimate_search_bytes(vector_count: usize, k: usize, filter: Option<&str>) -> usize {
+/// Fails if the response could be too large.
+fn count_searches(request: &BatchSearchRequest) -> Result<usize> {
+    let (search_count, max_count) =
+        (request.vectors.len().max(request.ids.len()), request.get_max_vector_count());
+    if search_count <= max_count {
+        return Ok(search_count);
+    }
+    let options = [
+        (request.group_size.is_some(), " and group_size"),
+        (!request.columns.is_empty(), " and columns"),
+        (request.include_vectors, " and include_vectors"),
+    ];
+    let options = String::from_iter(options.iter().filter(|it| it.0).map(|it| it.1));
+    let (name, k) = (if request.ids.is_empty() { "vectors" } else { "ids" }, request.k);
+    let message =
+        format!("{name} has more than the {max_count} elements that k {k}{options} allow");
+    Err(Error::invalid_argument(message))
+}
+
+fn estimate_search_bytes(result_count: usize, filter: Option<&str>) -> usize {
     let filter_size_bytes = filter.map_or(0, |filter| filter.len().min(MAX_FILTER_SIZE_BYTES));
-    vector_count * k.min(MAX_K) * RESULT_SIZE_BYTES + filter_size_bytes * FILTER_EXPANSION_FACTOR
+    result_count * RESULT_SIZE_BYTES + filter_size_bytes * FILTER_EXPANSION_FACTOR
 }
 
 pub(crate) struct SearchCounters {

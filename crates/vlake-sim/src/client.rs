@@ -88,7 +88,14 @@ impl Machine {
             self.record_search(
                 min_snapshot,
                 request,
-                SearchResponse { snapshot, generation, results, column_types: None, stats },
+                SearchResponse {
+                    snapshot,
+                    generation,
+                    results,
+                    next_cursor: None,
+                    column_types: None,
+                    stats,
+                },
             );
         }
         Ok(())

@@ -135,6 +135,7 @@ impl Machine {
             id: row.id,
             file: row.file,
             row: row.row,
+            vector: None,
             columns: row.columns,
         };
         let mut results: Vec<_> = response.rows.into_iter().map(convert_row).collect();
@@ -146,8 +147,14 @@ impl Machine {
             ..SearchRequest::new(query, usize::MAX)
         };
         let (snapshot, stats) = (response.snapshot, Default::default());
-        let response =
-            SearchResponse { snapshot, generation: None, results, column_types: None, stats };
+        let response = SearchResponse {
+            snapshot,
+            generation: None,
+            results,
+            next_cursor: None,
+            column_types: None,
+            stats,
+        };
         self.record_selection(Condition::Ids(ids), min_snapshot, request, response);
         Ok((snapshot, last_row))
     }

@@ -1,5 +1,6 @@
 """Conversion of the JSON of results to Arrow, with the types that the response describes."""
 
+import base64
 import contextlib
 import importlib
 import json
@@ -33,7 +34,9 @@ def convert_results(
     if row_counts is not None:
         arrays["query_index"] = pa.array(np.repeat(np.arange(len(row_counts)), row_counts))
     for name, data_type in field_types.items():
-        arrays[name] = pa.array([row[name] for row in rows], data_type)
+        values = [row[name] for row in rows]
+        is_encoded = name == "vector" and values and isinstance(values[0], str)
+        arrays[name] = _decode_vectors(values) if is_encoded else pa.array(values, data_type)
     if list(columns) == ["*"]:
         names = rows[0]["columns"] if rows else responses[0].get("column_types", {})
         has_other_ids = any(row["columns"].get("id") != row["id"] for row in rows)
@@ -47,7 +50,14 @@ def convert_results(
     metadata = {b"snapshot": b"%d" % responses[0]["snapshot"]}
     if (searched_snapshot := responses[0].get("stats", {}).get("searched_snapshot")) is not None:
         metadata[b"searched_snapshot"] = b"%d" % searched_snapshot
+    if next_cursor := responses[0].get("next_cursor"):
+        metadata[b"next_cursor"] = next_cursor.encode()
     return pa.Table.from_arrays(list(arrays.values()), list(arrays), metadata=metadata)
+
+
+def _decode_vectors(texts: list[str]) -> Any:
+    values = np.frombuffer(b"".join(map(base64.b64decode, texts)), "<f4")
+    return pa.FixedSizeListArray.from_arrays(pa.array(values), len(values) // len(texts))
 
 
 def _select_description(name: str, responses: Sequence[Mapping[str, Any]]) -> Any:

@@ -295,6 +295,7 @@ class Table:
         k: int = 10,
         *,
         id: int | str | None = None,
+        ids: Iterable[int] | Iterable[str] | None = None,
         filter: str | None = None,
         snapshot: int | None = None,
         exact: bool = False,
@@ -302,42 +303,62 @@ class Table:
         columns: Sequence[str] = (),
         search_path: str = "auto",
         recall_target: float | None = None,
+        max_distance: float | None = None,
+        group_by: str | None = None,
+        group_size: int | None = None,
+        include_vectors: bool = False,
+        cursor: str | bytes | None = None,
     ) -> pa.Table:
         """Return the `k` nearest rows to one vector, or to each row of a matrix, nearest first.
 
         A column of vectors counts as a matrix. With `id` in place of `vectors`, search with that
-        row's vector and leave the row out. `filter` is a SQL condition on attributes and the id.
-        The result has the columns `id`, `distance`, `file`, `row` and `columns`, and for a matrix
-        also `query_index`. All of it is from one snapshot, which its schema metadata names.
+        row's vector and leave the row out, and with `ids` do so for each. `filter` is a SQL
+        condition on attributes and the id. The result has the columns `id`, `distance`, `file`,
+        `row`, `vector` with `include_vectors`, and `columns`. For a matrix or `ids` it also has
+        `query_index`. All of it is from one snapshot, which its schema metadata names.
         `exact` searches by brute force, and `rescore` replaces estimated distances by exact ones.
         `search_path="conservative"` keeps the search off the calibrated path, on which
         `recall_target` (0.8 to 0.99) selects the mean recall.
+
+        `max_distance` leaves out farther rows. With the attribute `group_by`, `k` counts groups of
+        up to `group_size` rows. `cursor="start"` begins a paged search: the schema metadata of
+        each page but the last has the `next_cursor`.
         """
-        if (vectors is None) == (id is None):
-            raise InvalidArgumentError("search takes either vectors or id")
+        if [vectors is None, id is None, ids is None].count(False) != 1:
+            raise InvalidArgumentError("search takes either vectors or id or ids")
         columns = convert_list("columns", columns)
         request: dict[str, Any] = {"k": k, "exact": exact, "rescore": rescore, "columns": columns}
         request |= {"snapshot": snapshot} | ({} if filter is None else {"filter": filter})
         request |= {"search_path": search_path, "recall_target": recall_target}
+        options = {"max_distance": max_distance, "group_by": group_by, "group_size": group_size}
+        options["cursor"] = cursor.decode() if isinstance(cursor, bytes) else cursor
+        request |= {name: value for name, value in options.items() if value is not None}
+        field_types: dict[str, Any] = {"id": self._id_type, "distance": pa.float64()}
+        field_types |= {"file": pa.string(), "row": pa.int64()}
+        if include_vectors:
+            request |= {"include_vectors": True, "vector_encoding": "base64"}
+            field_types["vector"] = pa.list_(pa.float32(), self._dimension)
         matrix = None if vectors is None else convert_queries(vectors)
         row_counts = None
-        if matrix is None or matrix.ndim == 1:
+        if ids is None and (matrix is None or matrix.ndim == 1):
             request |= {"id": id} if matrix is None else {"vector": encode_vector(matrix)}
             responses = [self._transport.read(f"{self._path}/search", request)]
             rows = responses[0]["results"]
         else:
-            limit = _MAX_BATCH_RESULT_COUNT_WITH_COLUMNS if columns else _MAX_BATCH_RESULT_COUNT
-            batch_size = min(max(limit // max(k, 1), 1), _MAX_BATCH_VECTOR_COUNT)
-            request["vectors"] = list(map(encode_vector, matrix))
-            responses = self._read_batches("search-batch", request, "vectors", batch_size)
+            if cursor is not None:
+                raise InvalidArgumentError("cursor needs a single vector or id")
+            has_values = columns or include_vectors
+            limit = _MAX_BATCH_RESULT_COUNT_WITH_COLUMNS if has_values else _MAX_BATCH_RESULT_COUNT
+            result_count = max(k * (group_size or 1), 1)
+            batch_size = min(max(limit // result_count, 1), _MAX_BATCH_VECTOR_COUNT)
+            name = "vectors" if ids is None else "ids"
+            queries = ids if matrix is None else map(encode_vector, matrix)
+            request[name] = convert_list(name, [] if queries is None else queries)
+            responses = self._read_batches("search-batch", request, name, batch_size)
             results = [rows for response in responses for rows in response["results"]]
             rows, row_counts = [row for rows in results for row in rows], list(map(len, results))
         return convert_results(
-            rows,
-            {"id": self._id_type, "distance": pa.float64(), "file": pa.string(), "row": pa.int64()},
-            columns=columns,
-            responses=responses,
-            row_counts=row_counts,
+            rows, field_types, columns=columns, responses=responses, row_counts=row_counts
         )
 
     def calibrate(

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use futures::future::try_join_all;
 use serde::Serialize;
-use vlake_client::{BatchSearchRequest, RowId, SearchRequest};
+use vlake_client::{BatchSearchRequest, RowId};
 use vlake_core::Environment;
 use vlake_node::Node;
 use vlake_workload::{Dataset, QueryClass, Vectors};
@@ -163,30 +163,8 @@ async fn run_client(
         let mut request = template.clone();
         request.vectors = vectors.by_ref().take(template.vectors.len()).collect();
         let stats = if let [_] = request.vectors[..] {
-            let BatchSearchRequest {
-                mut vectors,
-                k,
-                filter,
-                snapshot,
-                exact,
-                rescore,
-                columns,
-                search_path,
-                recall_target,
-            } = request;
-            let vector = vectors.remove(0);
-            let request = SearchRequest {
-                vector,
-                id: None,
-                k,
-                filter,
-                snapshot,
-                exact,
-                rescore,
-                columns,
-                search_path,
-                recall_target,
-            };
+            let vector = request.vectors.remove(0);
+            let request = request.create_search(vector);
             embedded::retry_refusals(|| node.search(TABLE, request.clone())).await?.stats
         } else {
             embedded::retry_refusals(|| node.search_batch(TABLE, request.clone())).await?.stats

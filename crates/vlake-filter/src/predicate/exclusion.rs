@@ -1,4 +1,4 @@
-//! The ids that a filter excludes one by one, as `id NOT IN (...)` does.
+//! The ids that a filter excludes one by one, as `id NOT IN (...)` does, and the rows of earlier pages.
 //!
 //! An index search tests only its candidates against them, as it does against tombstones. That needs no
 //! column of ids, and tells it how many excluded rows are near the query. See journal/list-filters.md.
@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use vlake_core::RowIdRef;
+use vlake_core::{FileId, RowIdRef};
 
 use super::{Predicate, Test};
 use crate::ID_ATTRIBUTE;
@@ -34,6 +34,35 @@ impl ExcludedIds {
 
     pub fn contains(&self, id: RowIdRef<'_>) -> bool {
         !self.0.matches_row(&|_| id.into())
+    }
+}
+
+/// The positions of the rows that earlier pages of a search have returned. Cheap to clone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExcludedRows(Arc<[(FileId, u32)]>);
+
+impl ExcludedRows {
+    pub fn new(mut positions: Vec<(FileId, u32)>) -> Self {
+        positions.sort_unstable();
+        Self(positions.into())
+    }
+
+    pub fn contains(&self, file_id: FileId, row: u32) -> bool {
+        self.0.binary_search(&(file_id, row)).is_ok()
+    }
+}
+
+/// The rows that an index search treats like deleted ones.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Exclusions {
+    pub ids: Option<ExcludedIds>,
+    pub rows: Option<ExcludedRows>,
+}
+
+impl Exclusions {
+    pub fn contains(&self, id: RowIdRef<'_>, file_id: FileId, row: u32) -> bool {
+        self.ids.as_ref().is_some_and(|ids| ids.contains(id))
+            || self.rows.as_ref().is_some_and(|rows| rows.contains(file_id, row))
     }
 }
 

@@ -14,9 +14,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttributeBatch, AttributeId, AttributeType, Column, NANOS_PER_DAY, Value, encode_float,
+    AttributeBatch, AttributeId, AttributeType, Column, ID_ATTRIBUTE, NANOS_PER_DAY, Value,
+    encode_float,
 };
-pub use exclusion::ExcludedIds;
+pub use exclusion::{ExcludedIds, ExcludedRows, Exclusions};
 pub use mask::RowMask;
 pub use range_set::RangeSet;
 pub use text::TextPattern;
@@ -122,6 +123,40 @@ impl Orderings {
 impl Predicate {
     pub fn create_constant(value: bool) -> Self {
         if value { Self::And(Vec::new()) } else { Self::Or(Vec::new()) }
+    }
+
+    /// Matches the rows whose value is among `values` if `expected`, and otherwise all other rows. Unlike in SQL, a
+    /// null is a value. The `values` are distinct, and ascend.
+    pub fn compare_with_values(
+        attribute_id: AttributeId,
+        values: &[Value<'_>],
+        expected: bool,
+    ) -> Self {
+        let (mut numbers, mut strings) = (Vec::new(), Vec::new());
+        for value in values {
+            match *value {
+                Value::Number(number) => numbers.push(number..number.saturating_add(1)),
+                Value::String(text) => strings.push(text.into()..format!("{text}\0").into()),
+                Value::Null | Value::List(_) => {}
+            }
+        }
+        let mut tests = Vec::new();
+        if !numbers.is_empty() {
+            let minimum = (!expected).then_some(i128::MIN);
+            tests
+                .push(Test::Numbers(RangeSet::from_ascending_ranges(minimum, numbers.into_iter())));
+        } else if !strings.is_empty() {
+            let minimum = (!expected).then(Box::default);
+            tests
+                .push(Test::Strings(RangeSet::from_ascending_ranges(minimum, strings.into_iter())));
+        } else if !expected {
+            tests.push(Test::IsNotNull);
+        }
+        if attribute_id != ID_ATTRIBUTE && values.contains(&Value::Null) == expected {
+            tests.push(Test::IsNull);
+        }
+        let conditions = tests.into_iter().map(|test| Self::Condition { attribute_id, test });
+        Self::combine(false, conditions.collect())
     }
 
     /// The conjunction or disjunction of `operands`, with one condition for the ranges of each attribute.

@@ -155,6 +155,11 @@ pub struct Estimate {
 }
 
 impl Estimate {
+    /// Bounds the error of the distance, with the margin that a search keeps below its k-th row.
+    pub fn compute_max_error(&self) -> f64 {
+        self.bias + f64::from(CODE_DEVIATION_COUNT) * self.deviation
+    }
+
     fn get_min_distance(&self) -> f64 {
         self.neighbor.distance - self.bias - f64::from(ROW_DEVIATION_COUNT) * self.deviation
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use vlake_filter::Predicate;
+use vlake_filter::{ExcludedRows, Predicate};
 
 use super::execute::Matches;
 use super::round::{Probe, Round};
@@ -22,6 +22,8 @@ pub(crate) const MAX_LISTED_ROW_COUNT: u32 = 8;
 #[derive(Clone, Debug, Default)]
 pub struct RowOptions {
     pub filter: Option<Arc<Predicate>>,
+    /// The caller hides them when it executes the rounds.
+    pub excluded_rows: Option<ExcludedRows>,
     /// Whether the results get [`vlake_core::Neighbor::attributes`].
     pub returns_attributes: bool,
     /// Equal codes usually mean copies, of which a search returns `k` and one more. If the exact distances of

@@ -143,7 +143,7 @@ pub fn run_search(index: &Index, vector: &[f32], request: Request<'_>) -> (Vec<N
         .with_row_options(RowOptions {
             filter: request.filter.cloned(),
             returns_attributes: request.returns_attributes,
-            keeps_equal_codes: false,
+            ..RowOptions::default()
         });
     while let Some(round) = search.plan_round(&mut query) {
         let mut result = RoundResult::default();

@@ -52,8 +52,12 @@ impl Scans {
     ) -> Vec<Vec<(usize, Neighbor)>> {
         let scan_group = |QueryGroup { selection, scan, .. }: &QueryGroup| {
             let rows = batch.get_rows();
-            let is_match =
-                selection.create_matcher(batch.get_attributes(), rows.start, rows.len())?;
+            let is_match = selection.create_matcher(
+                file_id,
+                batch.get_attributes(),
+                rows.start,
+                rows.len(),
+            )?;
             let rows = batch.iter().filter(|&(row, id, _)| is_match(id, row) && is_live(id, row));
             Some(scan.scan_rows(rows.map(|(row, id, vector)| (file_id, row, id, vector))))
         };

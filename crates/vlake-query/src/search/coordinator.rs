@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use vlake_api::{
     BatchSearchRequest, BatchSearchResponse, ColumnValues, MAX_BATCH_VECTOR_COUNT, MAX_K,
-    SearchRequest, SearchResponse, SearchResult, SearchStats, TakenPath,
+    SearchRequest, SearchResponse, SearchResult, SearchStats, TakenPath, Vector,
 };
 use vlake_catalog::{ClassSummary, Snapshot};
 use vlake_core::{
@@ -18,10 +18,15 @@ use super::Searcher;
 use super::attempts::Attempts;
 use super::brute_force::{admit_and_search_all_files, lacks_filter_values, search_all_files};
 use super::criteria::{Criteria, SearchSpec};
+use super::cursor::Cursor;
 use super::data_files::{locate_neighbors, read_columns, rescore_neighbors};
-use super::get::read_query_row;
+use super::distance_limit::limit_distance;
+use super::get::{find_query_rows, read_row_vectors};
+use super::groups::GroupPlan;
 use super::id_memory::{IdMemory, SHORT_ATTRIBUTES_SIZE_BYTES};
 use super::index_search::Answer;
+use super::query_search::QuerySearch;
+use super::result_options::ResultOptions;
 use super::sampler::precedes_purge;
 use super::speculation::{FreshAnswer, search_fresh_head};
 use super::view_search::search_view;
@@ -37,37 +42,56 @@ struct Parameters {
     criteria: Criteria,
     snapshot: Option<SnapshotId>,
     rescore: bool,
+    /// Only a single search has one.
+    cursor: Option<Cursor>,
 }
 
 enum Queries {
     Vectors(Arc<Vec<Vec<f32>>>),
-    /// The vector of the row with this id.
-    Row(RowId),
+    /// The vectors of the rows with these ids, and the name of the request's field that has them.
+    Rows(Vec<RowId>, &'static str),
+}
+
+impl Queries {
+    fn get_count(&self) -> usize {
+        match self {
+            Self::Vectors(vectors) => vectors.len(),
+            Self::Rows(ids, _) => ids.len(),
+        }
+    }
 }
 
 /// The searches of a request on one snapshot.
 struct Plan {
     vectors: Arc<Vec<Vec<f32>>>,
-    /// Its `k` has room for `query_row`.
+    /// Its `k` has room for a query's own row. With `groups`, it is that of their first pass.
     spec: SearchSpec,
-    /// The file id and the row that the results leave out.
-    query_row: Option<(FileId, u32)>,
+    /// For each search by id, the file id and the row that its results leave out.
+    query_rows: Vec<(FileId, u32)>,
+    groups: Option<GroupPlan>,
 }
 
 struct Outcome {
-    /// Without their columns, which are read for all searches of a request together.
+    /// Without their columns and vectors, which are read for all searches of a request together.
     results: Vec<SearchResult>,
-    /// The file id, the row and the encoded attributes of each result, if the request has columns.
+    /// The file id, the row and the encoded attributes of each result, if the request has columns or `include_vectors`.
     rows: Vec<((FileId, u32), Option<Bytes>)>,
     stats: SearchStats,
+    next_cursor: Option<String>,
 }
 
 pub(crate) async fn search(
     searcher: &Arc<Searcher>,
     table_name: &str,
-    request: SearchRequest,
+    mut request: SearchRequest,
     deadline: Deadline,
 ) -> Result<SearchResponse> {
+    let _permit = admit_search(searcher, request.k)?;
+    let context = Context::for_search(&searcher.resources, deadline, true);
+    let cursor = match request.cursor.take() {
+        Some(text) => Some(Box::pin(Cursor::parse(&context, text, &request)).await?),
+        None => None,
+    };
     let SearchRequest {
         vector,
         id,
@@ -79,16 +103,28 @@ pub(crate) async fn search(
         columns,
         search_path,
         recall_target,
+        max_distance,
+        group_by,
+        group_size,
+        include_vectors,
+        vector_encoding,
+        cursor: _,
     } = request;
-    let _permit = admit_search(searcher, k)?;
-    let context = Context::for_search(&searcher.resources, deadline, true);
-    let criteria =
+    let mut criteria =
         Criteria::parse(&context, k, filter, columns, exact, (search_path, recall_target)).await?;
-    let (parameters, vector) = (Parameters { criteria, snapshot, rescore }, vector.values);
+    criteria.options = ResultOptions::new(
+        k,
+        max_distance,
+        (group_by, group_size),
+        (include_vectors, vector_encoding),
+    )?;
+    let snapshot = cursor.as_ref().and_then(Cursor::get_snapshot).or(snapshot);
+    let is_single_pass = cursor.is_none() && criteria.options.grouping.is_none();
+    let (parameters, vector) = (Parameters { criteria, snapshot, rescore, cursor }, vector.values);
     if vector.is_empty() == id.is_none() {
         return Err(Error::invalid_argument("a search takes either a vector with values or an id"));
     }
-    if snapshot.is_none() && !exact && id.is_none() {
+    if snapshot.is_none() && !exact && id.is_none() && is_single_pass {
         let attempt = search_newest_snapshot(searcher, &context, table_name, &vector, &parameters);
         match context.run_until_deadline(attempt.boxed()).await {
             Err(error) if error.kind() == ErrorKind::SnapshotExpired => {}
@@ -99,12 +135,16 @@ pub(crate) async fn search(
             result => return result,
         }
     }
-    let queries = id.map_or_else(|| Queries::Vectors(Arc::new(vec![vector])), Queries::Row);
+    let queries = match id {
+        Some(id) => Queries::Rows(vec![id], "id"),
+        None => Queries::Vectors(Arc::new(vec![vector])),
+    };
     let search =
         search_one_snapshot(searcher, table_name, queries, parameters, context.get_deadline());
-    let BatchSearchResponse { snapshot, generation, mut results, column_types, stats } =
-        Box::pin(search).await?;
-    Ok(SearchResponse { snapshot, generation, results: results.remove(0), column_types, stats })
+    let (response, next_cursor) = Box::pin(search).await?;
+    let BatchSearchResponse { snapshot, generation, mut results, column_types, stats } = response;
+    let results = results.remove(0);
+    Ok(SearchResponse { snapshot, generation, results, next_cursor, column_types, stats })
 }
 
 async fn search_newest_snapshot(
@@ -128,7 +168,9 @@ async fn search_newest_snapshot(
     let FreshAnswer { view, answer, searched_snapshot } =
         search_fresh_head(searcher, context, table, vector, &parameters.criteria).await?;
     let outcome = async {
-        let mut outcomes = [complete_answer(context, &view, vector, parameters, answer?).await?];
+        let mut answer = answer?;
+        refine_distances(context, &view, vector, parameters, &mut answer).await?;
+        let mut outcomes = [complete_answer(context, &view, parameters, answer).await?];
         if let Some(memory) = &mut id_memory {
             memory.add_results(&outcomes[0].results).await?;
         }
@@ -146,7 +188,14 @@ async fn search_newest_snapshot(
                 ..stats
             };
             let (snapshot, generation) = describe_snapshot(&view.snapshot);
-            Ok(SearchResponse { snapshot, generation, results, column_types, stats })
+            Ok(SearchResponse {
+                snapshot,
+                generation,
+                results,
+                next_cursor: None,
+                column_types,
+                stats,
+            })
         }
         Err(error) => Err(Box::pin(table.handle.explain_read_error(&view.snapshot, error)).await),
     }
@@ -160,6 +209,7 @@ pub(crate) async fn search_batch(
 ) -> Result<BatchSearchResponse> {
     let BatchSearchRequest {
         vectors,
+        ids,
         k,
         filter,
         snapshot,
@@ -168,20 +218,37 @@ pub(crate) async fn search_batch(
         columns,
         search_path,
         recall_target,
+        max_distance,
+        group_by,
+        group_size,
+        include_vectors,
+        vector_encoding,
     } = request;
     let _permit = admit_search(searcher, k)?;
-    if vectors.len() > MAX_BATCH_VECTOR_COUNT {
+    let queries = match (vectors.is_empty(), ids.is_empty()) {
+        (_, true) => Queries::Vectors(Arc::new(vectors.into_iter().map(|it| it.values).collect())),
+        (true, false) => Queries::Rows(ids, "ids"),
+        (false, false) => {
+            return Err(Error::invalid_argument("a batch takes either vectors or ids"));
+        }
+    };
+    if queries.get_count() > MAX_BATCH_VECTOR_COUNT {
         return Err(Error::invalid_argument(format!(
-            "vectors has {} elements, but the limit is {MAX_BATCH_VECTOR_COUNT}",
-            vectors.len()
+            "the batch has {} searches, but the limit is {MAX_BATCH_VECTOR_COUNT}",
+            queries.get_count()
         )));
     }
     let context = Context::for_search(&searcher.resources, deadline, true);
-    let criteria =
+    let mut criteria =
         Criteria::parse(&context, k, filter, columns, exact, (search_path, recall_target)).await?;
-    let queries = Queries::Vectors(Arc::new(vectors.into_iter().map(|it| it.values).collect()));
-    let parameters = Parameters { criteria, snapshot, rescore };
-    search_one_snapshot(searcher, table_name, queries, parameters, deadline).await
+    criteria.options = ResultOptions::new(
+        k,
+        max_distance,
+        (group_by, group_size),
+        (include_vectors, vector_encoding),
+    )?;
+    let parameters = Parameters { criteria, snapshot, rescore, cursor: None };
+    Ok(search_one_snapshot(searcher, table_name, queries, parameters, deadline).await?.0)
 }
 
 /// The search counts as running until the result is dropped.
@@ -197,24 +264,24 @@ fn describe_snapshot(snapshot: &Snapshot) -> (SnapshotId, Option<u64>) {
 }
 
 /// Waits for the probe first: a batch, a brute-force search or a pinned one gains little from
-/// overlapping it.
+/// overlapping it. Also returns the next cursor.
 async fn search_one_snapshot(
     searcher: &Arc<Searcher>,
     table_name: &str,
     queries: Queries,
     parameters: Parameters,
     deadline: Deadline,
-) -> Result<BatchSearchResponse> {
+) -> Result<(BatchSearchResponse, Option<String>)> {
     let mut attempts = Attempts::new(searcher, table_name, parameters.snapshot, deadline);
     let parameters = Arc::new(parameters);
-    let search_count = if let Queries::Vectors(vectors) = &queries { vectors.len() } else { 1 };
+    let search_count = queries.get_count();
     loop {
         let (context, table, view) = attempts.open_view().await?;
         let search = async {
             // First, because it decides whether the plan's results hold attributes.
             let id_memory =
                 IdMemory::reserve(&context, &view, search_count, &parameters.criteria).await?;
-            let plan = plan_searches(&context, &table, &view, &queries, &parameters.criteria);
+            let plan = plan_searches(&context, &table, &view, &queries, &parameters);
             let plan = Arc::new(context.run_until_deadline(plan).await?);
             search_vectors(searcher, &context, &table, &view, &plan, &parameters, id_memory).await
         };
@@ -234,17 +301,31 @@ async fn plan_searches(
     table: &TableState,
     view: &View,
     queries: &Queries,
-    criteria: &Criteria,
+    Parameters { criteria, cursor, .. }: &Parameters,
 ) -> Result<Plan> {
-    let spec = criteria.bind(&view.snapshot)?;
-    Ok(match queries {
-        Queries::Vectors(vectors) => Plan { vectors: vectors.clone(), spec, query_row: None },
-        Queries::Row(id) => {
-            let (row, vector) = read_query_row(context, table, view, id).boxed().await?;
-            let spec = SearchSpec { k: spec.k + 1, ..spec };
-            Plan { vectors: Arc::new(vec![vector]), spec, query_row: Some(row) }
+    let snapshot = &view.snapshot;
+    cursor.iter().try_for_each(|cursor| cursor.check_table(snapshot))?;
+    let mut spec = criteria.bind(snapshot)?;
+    if let Some(rows) = cursor.as_ref().and_then(Cursor::list_returned_rows) {
+        // No class has measured such searches.
+        let selection = spec.selection.with_excluded_rows(rows);
+        spec = SearchSpec { selection, recall_target: None, ..spec };
+    }
+    let returned_groups = cursor.as_ref().map_or(&[][..], Cursor::get_returned_groups);
+    let groups = GroupPlan::new(snapshot, criteria, &spec, returned_groups)?;
+    if let Some(groups) = &groups {
+        spec = groups.plan_first_pass();
+    }
+    let (vectors, query_rows) = match queries {
+        Queries::Vectors(vectors) => (vectors.clone(), Vec::new()),
+        Queries::Rows(ids, field_name) => {
+            let rows =
+                find_query_rows(context, table, view, ids.clone(), field_name).boxed().await?;
+            spec.k += 1;
+            (Arc::new(read_row_vectors(context, view, rows.clone()).boxed().await?), rows)
         }
-    })
+    };
+    Ok(Plan { vectors, spec, query_rows, groups })
 }
 
 async fn search_vectors(
@@ -255,7 +336,7 @@ async fn search_vectors(
     plan: &Arc<Plan>,
     parameters: &Arc<Parameters>,
     mut id_memory: IdMemory,
-) -> Result<BatchSearchResponse> {
+) -> Result<(BatchSearchResponse, Option<String>)> {
     let (snapshot, vectors) = (&view.snapshot, &plan.vectors);
     for (index, vector) in vectors.iter().enumerate() {
         validate_vector(snapshot.get_settings(), vector).map_err(|error| match vectors.len() {
@@ -274,9 +355,8 @@ async fn search_vectors(
     } else if parameters.criteria.is_exact {
         let _scan_permit = searcher.resources.admission.admit_full_scan()?;
         search_all_files(searcher, context, view, vectors, &plan.spec).await?
-    } else if context
-        .run_until_deadline(lacks_filter_values(context, table, view, &plan.spec))
-        .await?
+    } else if plan.groups.as_ref().is_some_and(|groups| !groups.is_indexed(snapshot))
+        || context.run_until_deadline(lacks_filter_values(context, table, view, &plan.spec)).await?
     {
         admit_and_search_all_files(searcher, context, view, vectors, &plan.spec).await?
     } else {
@@ -298,7 +378,7 @@ async fn search_vectors(
                 Context::for_search(&task_searcher.resources, deadline, !has_waited && index == 0);
             let vector = &plan.vectors[index];
             let search = async {
-                let mut answer = match exact_neighbors {
+                let answer = match exact_neighbors {
                     Some(neighbors) => Answer { neighbors, is_exact: true, ..Answer::default() },
                     None => {
                         context.expect_scan(value_count);
@@ -309,9 +389,17 @@ async fn search_vectors(
                             .await?
                     }
                 };
-                answer.neighbors.retain(|it| Some((it.file_id, it.row)) != plan.query_row);
-                answer.neighbors.truncate(parameters.criteria.k);
-                complete_answer(&context, &view, vector, &parameters, answer).await
+                let search = QuerySearch {
+                    searcher: &task_searcher,
+                    context: &context,
+                    table: &table,
+                    view: &view,
+                    vector,
+                    query_row: plan.query_rows.get(index).copied(),
+                    max_distance: parameters.criteria.options.max_distance,
+                    is_exact,
+                };
+                select_results(search, &plan, &parameters, answer).await
             };
             context.run_until_deadline(Box::pin(search)).await
         })
@@ -355,19 +443,60 @@ async fn search_vectors(
             table,
             vectors,
             &parameters.criteria,
-            plan.query_row.is_some(),
+            !plan.query_rows.is_empty(),
         );
     }
+    let next_cursor = outcomes.first_mut().and_then(|outcome| outcome.next_cursor.take());
     let results = outcomes.into_iter().map(|outcome| outcome.results).collect();
     let (snapshot, generation) = describe_snapshot(snapshot);
-    Ok(BatchSearchResponse { snapshot, generation, results, column_types, stats })
+    Ok((BatchSearchResponse { snapshot, generation, results, column_types, stats }, next_cursor))
 }
 
-/// Adds what comes from the catalog and the data files: paths, positions and exact distances.
-async fn complete_answer(
+/// `answer` is that of the search with the plan's `spec`.
+async fn select_results(
+    search: QuerySearch<'_>,
+    plan: &Plan,
+    parameters: &Parameters,
+    mut answer: Answer,
+) -> Result<Outcome> {
+    let (QuerySearch { context, view, vector, .. }, k) = (search, parameters.criteria.k);
+    search.remove_query_row(&mut answer, plan.spec.k);
+    let mut group_keys = Vec::new();
+    if let Some(groups) = &plan.groups {
+        Box::pin(groups.find_groups(search, &mut answer)).await?;
+    }
+    refine_distances(context, view, vector, parameters, &mut answer).await?;
+    if let Some(groups) = &plan.groups {
+        group_keys = groups.arrange_rows(&mut answer.neighbors)?;
+    }
+    let page_size = if plan.groups.is_some() { group_keys.len() } else { answer.neighbors.len() };
+    let cursor = parameters.cursor.as_ref().filter(|_| page_size == k);
+    let next_cursor =
+        cursor.map(|it| it.format_next(&view.snapshot, &answer.neighbors, group_keys));
+    Ok(Outcome { next_cursor, ..complete_answer(context, view, parameters, answer).await? })
+}
+
+/// Applies `rescore` and `max_distance`.
+async fn refine_distances(
     context: &Context<'_>,
     view: &View,
     vector: &[f32],
+    Parameters { criteria, rescore, .. }: &Parameters,
+    answer: &mut Answer,
+) -> Result<()> {
+    if *rescore && !criteria.is_exact {
+        Box::pin(rescore_neighbors(context, view, vector, &mut answer.neighbors)).await?;
+    }
+    match criteria.options.max_distance {
+        Some(limit) => Box::pin(limit_distance(context, view, vector, limit, answer)).await,
+        None => Ok(()),
+    }
+}
+
+/// Adds what comes from the catalog: paths and positions.
+async fn complete_answer(
+    context: &Context<'_>,
+    view: &View,
     parameters: &Parameters,
     answer: Answer,
 ) -> Result<Outcome> {
@@ -375,11 +504,10 @@ async fn complete_answer(
         mut neighbors, probed_cluster_count, scanned_row_count, membership, is_exact, ..
     } = answer;
     let snapshot = &view.snapshot;
-    if parameters.rescore && !parameters.criteria.is_exact {
-        Box::pin(rescore_neighbors(context, view, vector, &mut neighbors)).await?;
-    }
     let mut rows = Vec::new();
-    if !parameters.criteria.columns.is_empty() {
+    if !parameters.criteria.columns.is_empty()
+        || parameters.criteria.options.vector_encoding.is_some()
+    {
         rows.extend(neighbors.iter_mut().map(|it| ((it.file_id, it.row), it.attributes.take())));
         let encoded_rows = rows.iter_mut().filter_map(|(_, attributes)| attributes.as_mut());
         let long_rows = encoded_rows.filter(|row| row.len() > SHORT_ATTRIBUTES_SIZE_BYTES);
@@ -393,7 +521,7 @@ async fn complete_answer(
     let mut results = Vec::with_capacity(neighbors.len());
     for (Neighbor { id, row, distance, .. }, path) in neighbors.into_iter().zip(paths) {
         let file = path.into();
-        results.push(SearchResult { id, distance, file, row, columns: None });
+        results.push(SearchResult { id, distance, file, row, vector: None, columns: None });
     }
     let scanned_row_count = scanned_row_count + snapshot.get_uncovered_row_count();
     let search_path = match membership {
@@ -409,10 +537,10 @@ async fn complete_answer(
         query_class,
         ..create_stats(context, snapshot)
     };
-    Ok(Outcome { results, rows, stats })
+    Ok(Outcome { results, rows, stats, next_cursor: None })
 }
 
-/// Returns the description of the columns' types.
+/// Also adds the vectors. Returns the description of the columns' types.
 async fn add_columns(
     context: &Context<'_>,
     view: &View,
@@ -420,6 +548,13 @@ async fn add_columns(
     outcomes: &mut [Outcome],
     reservations: &[Reservation],
 ) -> Result<Option<ColumnValues>> {
+    if let Some(encoding) = parameters.criteria.options.vector_encoding {
+        let positions = outcomes.iter().flat_map(|it| &it.rows).map(|(position, _)| *position);
+        let vectors = read_row_vectors(context, view, positions.collect()).boxed().await?;
+        for (result, values) in outcomes.iter_mut().flat_map(|it| &mut it.results).zip(vectors) {
+            result.vector = Some(Vector { values, encoding });
+        }
+    }
     let columns = &parameters.criteria.columns;
     if columns.is_empty() {
         return Ok(None);

@@ -52,6 +52,7 @@ pub(super) async fn search_covered_files(
     let Some(index) = &view.index else { return Ok(Answer::default()) };
     let mut options = RowOptions {
         filter: spec.selection.get_filter().cloned(),
+        excluded_rows: spec.selection.get_excluded_rows().cloned(),
         returns_attributes: spec.selection.returns_attributes(),
         keeps_equal_codes: false,
     };

@@ -1,17 +1,19 @@
 //! The filter and the columns of a request, and their meaning on a snapshot.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vlake_api::{MAX_RECALL_TARGET, MIN_RECALL_TARGET, SearchPath};
+use vlake_api::{ALL_COLUMNS, MAX_RECALL_TARGET, MIN_RECALL_TARGET, SearchPath};
 use vlake_catalog::Snapshot;
 use vlake_core::{Error, Result};
 use vlake_filter::{Attribute, Filter, encode_row, read_row};
 use vlake_index::PROMISED_RECALL;
-use vlake_table::Selection;
+use vlake_table::{Selection, expand_columns};
 
+use super::result_options::ResultOptions;
 use crate::admission::Context;
 
 /// Parsing this much takes about 100 µs.
@@ -43,6 +45,7 @@ pub(super) struct Criteria {
     pub is_exact: bool,
     /// Set if the results' attributes do not fit in memory. `columns` then come from the data files.
     pub omits_attributes: AtomicBool,
+    pub options: ResultOptions,
 }
 
 impl Criteria {
@@ -78,6 +81,7 @@ impl Criteria {
             columns,
             is_exact,
             omits_attributes: false.into(),
+            options: ResultOptions::default(),
         })
     }
 
@@ -92,6 +96,14 @@ impl Criteria {
         })
     }
 
+    /// `columns`, with `*` expanded. If that fails, so does the read of the columns.
+    fn list_columns(&self, snapshot: &Snapshot) -> Cow<'_, [String]> {
+        match self.columns == [ALL_COLUMNS] {
+            true => expand_columns(snapshot, &self.columns).unwrap_or_default().into(),
+            false => Cow::Borrowed(&self.columns),
+        }
+    }
+
     /// Whether each candidate holds all attributes of its row.
     pub fn returns_attributes(&self, snapshot: &Snapshot) -> bool {
         let is_available = |id| self.is_exact || snapshot.is_attribute_indexed(id);
@@ -100,7 +112,8 @@ impl Criteria {
             let id = attributes.iter().find(|it| *it.name == **name)?.id;
             (!snapshot.may_have_undescribed_extensions(name)).then_some(id)
         };
-        let names = self.columns.iter().filter(|name| **name != snapshot.get_settings().id_column);
+        let columns = self.list_columns(snapshot);
+        let names = columns.iter().filter(|name| **name != snapshot.get_settings().id_column);
         let mut ids = names.map(find_id).peekable();
         ids.peek().is_some()
             && ids.all(|id| id.is_some_and(is_available))
@@ -113,7 +126,8 @@ impl Criteria {
         snapshot: &Snapshot,
         encoded_rows: impl Iterator<Item = &'a mut Bytes>,
     ) {
-        let is_requested = |it: &&Attribute| self.columns.iter().any(|name| **name == *it.name);
+        let columns = self.list_columns(snapshot);
+        let is_requested = |it: &&Attribute| columns.iter().any(|name| **name == *it.name);
         let ids =
             Vec::from_iter(snapshot.get_attributes().iter().filter(is_requested).map(|it| it.id));
         for row in encoded_rows {
@@ -138,14 +152,17 @@ fn bind_selection(
         return Ok(Selection::new(None, returns_attributes));
     };
     let names = list_filter_attributes(snapshot);
-    // An application may search its table before the first write.
-    filter.check_presence(&names, |attribute| {
-        attribute.value_type.is_none()
-            && snapshot.get_row_count() > 0
-            && !snapshot.needs_upgrade()
-            && snapshot.get_columns().is_absent_attribute(&attribute.name)
-    })?;
+    filter.check_presence(&names, |attribute| is_absent_attribute(snapshot, attribute))?;
     Ok(Selection::new(Some(filter.bind(&names)?), returns_attributes))
+}
+
+/// Whether no file has `attribute`, whose name is then probably misspelled.
+pub(super) fn is_absent_attribute(snapshot: &Snapshot, attribute: &Attribute) -> bool {
+    // An application may search its table before the first write.
+    attribute.value_type.is_none()
+        && snapshot.get_row_count() > 0
+        && !snapshot.needs_upgrade()
+        && snapshot.get_columns().is_absent_attribute(&attribute.name)
 }
 
 /// The attributes and the id column, under each name that a filter may use.

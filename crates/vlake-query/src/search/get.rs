@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future;
+use rustc_hash::FxHashMap;
 use vlake_api::{ColumnValues, GetRequest, GetResponse, MAX_GET_ROW_COUNT, Row};
-use vlake_catalog::{DataFile, RowPosition};
+use vlake_catalog::DataFile;
 use vlake_core::{
     Deadline, Error, ErrorKind, FileId, MemoryBudget, Reservation, Result, RowId, RowIdRef,
 };
@@ -190,23 +191,39 @@ async fn create_rows(
     Ok((ids.into_iter().zip(descriptions).map(create_row).collect(), column_types))
 }
 
-/// The live row with `id` that was written last, and its vector.
-pub(super) async fn read_query_row(
+/// For each of `ids`, the live row with it that was written last. `field_name` is that of the request.
+pub(super) async fn find_query_rows(
     context: &Context<'_>,
     table: &TableState,
     view: &View,
-    id: &RowId,
-) -> Result<((FileId, u32), Vec<f32>)> {
-    let (snapshot, ids) = (&view.snapshot, &mut [id.clone()]);
-    convert_ids(snapshot.get_settings().id_type, ids, "id")?;
-    let Some((_, RowPosition { file_id, row })) = find_rows(context, table, view, ids).await?.pop()
-    else {
-        let id = RowIdRef::from(id).to_string();
-        let message = format!("{snapshot:?} has no live row with id {id:.256}");
-        return Err(Error::new(ErrorKind::RowNotFound, message));
+    mut ids: Vec<RowId>,
+    field_name: &str,
+) -> Result<Vec<(FileId, u32)>> {
+    let snapshot = &view.snapshot;
+    convert_ids(snapshot.get_settings().id_type, &mut ids, field_name)?;
+    let found = find_rows(context, table, view, &ids).await?;
+    let last_rows: FxHashMap<_, _> =
+        found.into_iter().map(|(index, it)| (&ids[index], (it.file_id, it.row))).collect();
+    let get_row = |id: &RowId| {
+        last_rows.get(id).copied().ok_or_else(|| {
+            let id = RowIdRef::from(id).to_string();
+            let message = format!("{snapshot:?} has no live row with id {id:.256}");
+            Error::new(ErrorKind::RowNotFound, message)
+        })
     };
-    let file = snapshot.get_file(file_id).await?;
-    Ok(((file_id, row), read_vectors(context, view, &file, &[row]).await?.remove(0)))
+    ids.iter().map(get_row).collect()
+}
+
+/// The vector of the row at each of `positions`.
+pub(super) async fn read_row_vectors(
+    context: &Context<'_>,
+    view: &View,
+    positions: Vec<(FileId, u32)>,
+) -> Result<Vec<Vec<f32>>> {
+    let read = |_, file: DataFile, rows: Vec<u32>| async move {
+        read_vectors(context, view, &file, &rows).await
+    };
+    read_rows(view, positions, read).await
 }
 
 async fn read_vectors(

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future;
-use vlake_api::SearchResult;
+use vlake_api::{MAX_K, SearchResult};
 use vlake_catalog::{DataFile, Snapshot};
 use vlake_core::{
     Deadline, Error, ErrorKind, FileId, IdType, MemoryBudget, Reservation, Result, RowId,
@@ -55,7 +55,12 @@ impl IdMemory {
         criteria: &Criteria,
     ) -> Result<Self> {
         let snapshot = &view.snapshot;
-        let result_count = search_count * snapshot.get_row_count().min(criteria.k as u64) as usize;
+        let limit_count = |count: usize| snapshot.get_row_count().min(count as u64) as usize;
+        let grouping = criteria.options.grouping.as_ref();
+        let result_count = match grouping {
+            None => search_count * limit_count(criteria.k),
+            Some(it) => (search_count * limit_count(criteria.k * it.size)).max(limit_count(MAX_K)),
+        };
         let budget = context.resources.options.column_budgets.overflow.clone();
         let mut memory = Self {
             budget,
@@ -77,7 +82,7 @@ impl IdMemory {
             memory.check_capacity(text_bytes)?;
             memory.grow_to(text_bytes).await?;
         }
-        if criteria.returns_attributes(snapshot) {
+        if grouping.is_some() || criteria.returns_attributes(snapshot) {
             let measure_file = |file: &DataFile| {
                 Reader::estimate_long_attribute_bytes(file, snapshot.get_attributes())
                     * file.row_count as usize

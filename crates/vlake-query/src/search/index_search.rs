@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use vlake_core::{Error, Neighbor, Priority, Result};
-use vlake_filter::ExcludedIds;
+use vlake_filter::{ExcludedIds, Exclusions};
 use vlake_index::{
     CalibratedPath, Estimate, MAX_AMBIGUOUS_ROW_COUNT, Membership, Query, RowOptions, Search,
     SearchFeatures, StopParameters,
@@ -57,6 +57,8 @@ pub(crate) struct Answer {
     pub imprecise_rows: Vec<Neighbor>,
     /// See [`Search::list_estimates`]. Empty once `neighbors` have exact distances.
     pub estimates: Vec<Estimate>,
+    /// Bounds the errors in the distances of `neighbors`, once `estimates` have been taken.
+    pub max_distance_error: f64,
 }
 
 pub(crate) async fn search_index(
@@ -68,8 +70,9 @@ pub(crate) async fn search_index(
     IndexPlan { k, effort, parameters, mut options, path }: IndexPlan,
 ) -> Result<Answer> {
     let report_error = |error: &Error| table.report_index_error(context.resources, index, error);
-    let excluded_ids = ExcludedIds::take_from(&mut options.filter);
-    let executor = Executor::load(context, index, vector, excluded_ids);
+    let ids = ExcludedIds::take_from(&mut options.filter);
+    let exclusions = Exclusions { ids, rows: options.excluded_rows.take() };
+    let executor = Executor::load(context, index, vector, exclusions);
     let executor = executor.await.inspect_err(report_error)?;
     let mut query = Query::new(&executor.model, vector);
     let search = Search::with_parameters(&query, k, effort, parameters)
@@ -157,5 +160,6 @@ pub(crate) async fn search_index(
         is_inconclusive,
         imprecise_rows,
         estimates,
+        max_distance_error: 0.0,
     })
 }

@@ -6,6 +6,7 @@
 //! What this node holds in memory it scans itself; the rest goes to the owners, and in the last resort is
 //! read from the store.
 //! `criteria` binds a filter to the snapshot, and `brute_force` searches without the index.
+//! `result_options` select among the rows, with `distance_limit`, `groups` and `cursor`.
 //! `id_lookup` finds rows by their ids, for `get`.
 
 mod attempts;
@@ -15,14 +16,19 @@ mod calibrated_path;
 mod coordinator;
 mod covered_search;
 mod criteria;
+mod cursor;
 mod data_files;
+mod distance_limit;
 mod executor;
 mod get;
+mod groups;
 mod id_lookup;
 mod id_memory;
 mod index_search;
+mod query_search;
 mod remote_round;
 mod rescore;
+mod result_options;
 mod sample_queries;
 pub(crate) mod sampler;
 mod shared_scan;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use vlake_catalog::Snapshot;
 use vlake_cluster::{Address, Delivery, Service};
 use vlake_core::{Deadline, Error, Priority, Result, SnapshotId};
-use vlake_filter::ExcludedIds;
+use vlake_filter::Exclusions;
 use vlake_index::{Round, RoundResult, ShardId};
 
 use super::Searcher;
@@ -17,7 +17,7 @@ use crate::admission::{Context, Resources};
 use crate::cache::{IndexView, TableState};
 use crate::fan_out::{Peers, Placement, Work, distribute_work};
 
-const SCAN_ROUND: Service<RoundRequest, RoundReply> = Service::new("query.execute_round.v7");
+const SCAN_ROUND: Service<RoundRequest, RoundReply> = Service::new("query.execute_round.v8");
 
 /// What every request to an owner names. The owner answers for exactly this snapshot.
 #[derive(Clone, Serialize, Deserialize)]
@@ -73,7 +73,7 @@ struct RoundRequest {
     /// The shards that have no other owner. The owner declines others that it has not loaded yet.
     required_shards: Vec<ShardId>,
     round: Round,
-    excluded_ids: Option<ExcludedIds>,
+    exclusions: Exclusions,
 }
 
 /// With the shards that the owner has declined.
@@ -156,7 +156,7 @@ impl Work for RoundWork<'_> {
             pending_model: is_pending.then(|| generation.model.path.clone()),
             required_shards,
             round: self.create_round(&shards),
-            excluded_ids: self.executor.excluded_ids.clone(),
+            exclusions: self.executor.exclusions.clone(),
         };
         let (reply, cpu_time) = self
             .peers
@@ -178,7 +178,7 @@ pub(crate) fn register_service(searcher: &Arc<Searcher>) {
 }
 
 async fn serve_round(searcher: Arc<Searcher>, request: RoundRequest) -> Result<RoundReply> {
-    let RoundRequest { header, pending_model, required_shards, mut round, excluded_ids } = request;
+    let RoundRequest { header, pending_model, required_shards, mut round, exclusions } = request;
     let context = header.create_context(&searcher.resources);
     let table = searcher.cache.open_table(&header.table).await?;
     let index = match pending_model {
@@ -191,7 +191,7 @@ async fn serve_round(searcher: Arc<Searcher>, request: RoundRequest) -> Result<R
     let mut declined_shards = Vec::new();
     let scan = async {
         let executor =
-            Executor::load(&context, &index, &header.decode_vector(), excluded_ids).await?;
+            Executor::load(&context, &index, &header.decode_vector(), exclusions).await?;
         round.probes.retain(|probe| {
             let shard = executor.model.get_shard(probe.cluster);
             let slot = &index.slots[shard as usize];

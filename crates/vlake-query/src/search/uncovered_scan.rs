@@ -22,7 +22,7 @@ use crate::cache::uncovered_files::{
 use crate::cache::{View, split_by_size};
 use crate::fan_out::{Work, distribute_work, select_remote_owners};
 
-const SCAN_FILES: Service<FilesRequest, Reply<Vec<Neighbor>>> = Service::new("query.scan_files.v3");
+const SCAN_FILES: Service<FilesRequest, Reply<Vec<Neighbor>>> = Service::new("query.scan_files.v4");
 
 /// An 8-bit code costs this many times as much to scan as the index's 1-bit code, and the index
 /// skips most cells of a cluster.
@@ -248,7 +248,8 @@ fn scan_loaded(
     let (snapshot, SearchSpec { k, selection, .. }) = (&view.snapshot, spec);
     let mut search = ExactSearch::new(snapshot.get_settings().metric, vector, *k, max_distance);
     for file in files {
-        let Some(is_match) = selection.create_matcher(&file.attributes, 0, file.row_count as usize)
+        let Some(is_match) =
+            selection.create_matcher(file.id, &file.attributes, 0, file.row_count as usize)
         else {
             continue;
         };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future;
 use vlake_core::{FileId, Neighbor, Result};
-use vlake_index::{compute_max_uncovered_distance, list_unresolved_rows};
+use vlake_index::{Estimate, compute_max_uncovered_distance, list_unresolved_rows};
 use vlake_table::{merge_neighbors, validate_vector};
 
 use super::Searcher;
@@ -124,6 +124,8 @@ impl Candidates {
         let Self { index_answer: mut answer, mut uncovered_rows } = self;
         // Only some scans return farther rows, so those must not decide whether the search rescores.
         uncovered_rows.retain(|row| row.distance <= max_distance);
+        answer.max_distance_error =
+            answer.estimates.iter().map(Estimate::compute_max_error).fold(0.0, f64::max);
         let (estimates, neighbors) = (std::mem::take(&mut answer.estimates), &mut answer.neighbors);
         merge_neighbors(neighbors, uncovered_rows.clone(), spec.k);
         let unresolved_rows = list_unresolved_rows(estimates, neighbors, &uncovered_rows);

@@ -9,6 +9,7 @@ mod load;
 mod lookups;
 mod overlays;
 mod recall;
+mod result_options;
 mod results;
 mod scale_out;
 mod scans;

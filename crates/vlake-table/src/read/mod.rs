@@ -266,7 +266,8 @@ impl Reader {
             // By row. The pass has reserved the memory of one copy, whatever `query_count` is.
             let mut encoded_attributes = FxHashMap::default();
             for FileSearch { queries, k, is_hidden, selection } in &searches {
-                let Some(is_match) = selection.create_matcher(&attributes, rows.start, rows.len())
+                let Some(is_match) =
+                    selection.create_matcher(file_id, &attributes, rows.start, rows.len())
                 else {
                     results.extend(repeat_n(Vec::new(), queries.len()));
                     continue;

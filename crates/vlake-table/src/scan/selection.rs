@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use vlake_core::{Neighbor, RowIdRef};
-use vlake_filter::{Attribute, AttributeBatch, ID_ATTRIBUTE, Predicate};
+use vlake_core::{FileId, Neighbor, RowIdRef};
+use vlake_filter::{Attribute, AttributeBatch, ExcludedRows, ID_ATTRIBUTE, Predicate};
 
 /// Which rows a search may return, and what it returns of them. It is bound to one snapshot.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Selection {
     filter: Option<Arc<Predicate>>,
+    excluded_rows: Option<ExcludedRows>,
     returns_attributes: bool,
     is_id_filtered: bool,
     needs_attributes: bool,
@@ -21,10 +22,19 @@ impl Selection {
         let ids = filter.as_ref().map(Predicate::list_attribute_ids).unwrap_or_default();
         Self {
             filter: filter.map(Arc::new),
+            excluded_rows: None,
             returns_attributes,
             is_id_filtered: ids.contains(&ID_ATTRIBUTE),
             needs_attributes: returns_attributes || ids.iter().any(|&id| id != ID_ATTRIBUTE),
         }
+    }
+
+    pub fn with_excluded_rows(self, rows: ExcludedRows) -> Self {
+        Self { excluded_rows: Some(rows), ..self }
+    }
+
+    pub fn get_excluded_rows(&self) -> Option<&ExcludedRows> {
+        self.excluded_rows.as_ref()
     }
 
     pub fn get_filter(&self) -> Option<&Arc<Predicate>> {
@@ -51,6 +61,7 @@ impl Selection {
     /// row does. `attributes` starts at `first_row`, and may be empty unless they are needed.
     pub fn create_matcher<'a>(
         &'a self,
+        file_id: FileId,
         attributes: &'a AttributeBatch,
         first_row: u32,
         row_count: usize,
@@ -65,6 +76,9 @@ impl Selection {
         Some(move |row_id: RowIdRef<'_>, row: u32| {
             let index = (row - first_row) as usize;
             match (&mask, filter) {
+                _ if self.excluded_rows.as_ref().is_some_and(|it| it.contains(file_id, row)) => {
+                    false
+                }
                 (Some(mask), _) => mask.contains(index),
                 (None, None) => true,
                 (None, Some(filter)) => filter.matches_row(&|id| match id {

@@ -161,9 +161,23 @@ mod tests {
     async fn classify_with(snapshot: u64, is_returned: fn(&SearchRequest) -> bool) -> Outcome {
         let search = async |request: SearchRequest| {
             let id = RowId::Int64(if is_returned(&request) { 7 } else { 8 });
-            let result = SearchResult { id, distance: 0.0, file: "".into(), row: 0, columns: None };
+            let result = SearchResult {
+                id,
+                distance: 0.0,
+                file: "".into(),
+                row: 0,
+                vector: None,
+                columns: None,
+            };
             let (results, stats) = (vec![result], Default::default());
-            Ok(SearchResponse { snapshot, generation: Some(1), results, column_types: None, stats })
+            Ok(SearchResponse {
+                snapshot,
+                generation: Some(1),
+                results,
+                next_cursor: None,
+                column_types: None,
+                stats,
+            })
         };
         classify_row(7, 5, SearchRequest::new(vec![1.0], K), search).await.unwrap()
     }

@@ -70,15 +70,10 @@ impl Command for Recall {
         };
 
         let request = BatchSearchRequest {
-            vectors: Vec::new(),
-            k: k + usize::from(!own_rows.is_empty()),
             filter: self.filter,
             snapshot,
             exact: true,
-            rescore: false,
-            search_path: Default::default(),
-            recall_target: None,
-            columns: Vec::new(),
+            ..BatchSearchRequest::new(Vec::<Vec<f32>>::new(), k + usize::from(!own_rows.is_empty()))
         };
         let expected = search_all(client, &self.table, &queries, &request).await?;
         let condition = if request.filter.is_some() { " that match the filter" } else { "" };

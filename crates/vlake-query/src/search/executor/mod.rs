@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use vlake_core::{FileId, ReadMode, Result, RowIdRef};
-use vlake_filter::ExcludedIds;
+use vlake_filter::Exclusions;
 use vlake_index::{ListCache, Model, Query, Round, RoundResult};
 
 use crate::admission::Context;
@@ -27,8 +27,7 @@ pub(super) struct Executor {
     pub index: Arc<IndexView>,
     pub model: Arc<Model>,
     pub vector: Arc<[f32]>,
-    /// Their rows count as deleted ones.
-    pub excluded_ids: Option<ExcludedIds>,
+    pub exclusions: Exclusions,
     lists: Arc<ListCache>,
 }
 
@@ -37,14 +36,14 @@ impl Executor {
         context: &Context<'_>,
         index: &Arc<IndexView>,
         vector: &[f32],
-        excluded_ids: Option<ExcludedIds>,
+        exclusions: Exclusions,
     ) -> Result<Self> {
         let model = index.load_model(context).await?;
         Ok(Self {
             index: index.clone(),
             model,
             vector: vector.into(),
-            excluded_ids,
+            exclusions,
             lists: Arc::default(),
         })
     }
@@ -134,6 +133,6 @@ impl Executor {
 
     fn is_hidden(&self, id: RowIdRef<'_>, file_id: FileId, row: u32) -> bool {
         self.index.snapshot.is_hidden(id, file_id, row)
-            || self.excluded_ids.as_ref().is_some_and(|ids| ids.contains(id))
+            || self.exclusions.contains(id, file_id, row)
     }
 }

@@ -20,6 +20,8 @@ use super::numbers;
 pub const ROUTE: &str = "POST /v1/tables/{table}/search";
 /// A result without its path and its columns is usually smaller.
 const RESULT_SIZE_BYTES: usize = 128;
+/// Of a vector's component as a number, with its comma.
+const COMPONENT_SIZE_BYTES: usize = 12;
 /// The fields before `vector` fit in this. It avoids a scan of a base64 body.
 const MAX_HEAD_SIZE_BYTES: usize = 128;
 
@@ -80,6 +82,7 @@ pub fn encode_response<T: Serialize + Send + 'static>(
         RESULT_SIZE_BYTES
             + if let RowId::String(id) = &result.id { id.len() } else { 0 }
             + result.file.len()
+            + result.vector.as_ref().map_or(0, |vector| COMPONENT_SIZE_BYTES * vector.values.len())
             + result.columns.as_ref().map_or(0, |columns| columns.get_text().len())
     };
     let size_bytes: usize = list_results(&answer).iter().flatten().map(measure_result).sum();
