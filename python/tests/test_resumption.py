@@ -300,7 +300,8 @@ def test_split_upsert_waits_for_a_running_load(create_table, commit_faults, monk
     def finish_append(_):
         table.append(rows, idempotency_key="job")
 
-    monkeypatch.setattr(_writes, "time", SimpleNamespace(monotonic=lambda: 0, sleep=finish_append))
+    monkeypatch.setattr(_writes, "time", SimpleNamespace(monotonic=lambda: 0))
+    monkeypatch.setattr(_writes, "sleep", finish_append)
     assert table.upsert(rows).row_count == table.get(range(3000)).num_rows == 3000
 
 

@@ -1,5 +1,6 @@
-"""The Python client of vlake. Start with `connect`."""
+"""The Python client of vlake. Start with `connect` or `connect_async`."""
 
+from vlake._async import AsyncBatchReader, AsyncConnection, AsyncTable, connect_async
 from vlake._connection import Connection, connect
 from vlake._errors import (
     InvalidArgumentError,
@@ -34,6 +35,9 @@ from vlake._sync import SourceStatus, SyncResult
 from vlake._table import Table
 
 __all__ = [
+    "AsyncBatchReader",
+    "AsyncConnection",
+    "AsyncTable",
     "BackupResult",
     "CalibrationResult",
     "ClassRecall",
@@ -64,4 +68,5 @@ __all__ = [
     "VlakeError",
     "WriteResult",
     "connect",
+    "connect_async",
 ]

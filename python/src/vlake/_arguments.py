@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 import numpy.typing as npt
+import pyarrow as pa
 
 from vlake._arrow import is_scalar
 from vlake._errors import InvalidArgumentError
@@ -15,6 +16,9 @@ Paths = str | os.PathLike[str] | Iterable[str | os.PathLike[str]]
 
 
 def convert_queries(vectors: npt.ArrayLike) -> npt.NDArray[np.float32]:
+    vectors = convert_scalar(vectors)
+    if isinstance(vectors, list | tuple) and vectors and isinstance(vectors[0], pa.Scalar):
+        vectors = list(map(convert_scalar, vectors))
     rows = vectors if isinstance(vectors, list | tuple) else [vectors]
     if any(isinstance(row, np.ma.MaskedArray) and np.ma.is_masked(row) for row in rows):
         raise InvalidArgumentError("vectors has a masked value")
@@ -29,6 +33,11 @@ def convert_queries(vectors: npt.ArrayLike) -> npt.NDArray[np.float32]:
     if matrix.ndim > 2:
         raise InvalidArgumentError(f"vectors has shape {matrix.shape}, but must be 1-D or 2-D")
     return matrix
+
+
+def convert_scalar(value: Any) -> Any:
+    """Return the Python value of an element of an Arrow column, and any other value as it is."""
+    return value.as_py() if isinstance(value, pa.Scalar) else value
 
 
 def encode_vector(vector: npt.NDArray[np.float32]) -> str:
@@ -51,5 +60,5 @@ def convert_list(name: str, values: Iterable[Any]) -> list[Any]:
     # Arrow, NumPy and pandas columns convert themselves to Python values.
     for method_name in ("to_pylist", "tolist"):
         if convert := getattr(values, method_name, None):
-            values = convert()
-    return list(values)
+            return list(convert())
+    return list(map(convert_scalar, values))

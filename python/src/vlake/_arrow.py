@@ -170,6 +170,7 @@ def _convert_vectors(vectors: list[Any], data_type: Any, *, is_nan_null: bool = 
         vectors = [
             it.reset_index(drop=True) if isinstance(it, pandas.Series) else it for it in vectors
         ]
+    vectors = list(map(_widen_floats, vectors))
     array = pa.array(vectors, data_type, from_pandas=is_nan_null)
     if not (pa.types.is_list(array.type) and pa.types.is_integer(array.type.value_type)):
         return array
@@ -181,6 +182,12 @@ def _convert_vectors(vectors: list[Any], data_type: Any, *, is_nan_null: bool = 
     return pa.array(
         [np.asarray(it, np.float32) if is_present else None for it, is_present in pairs]
     )
+
+
+def _widen_floats(vector: Any) -> Any:
+    """PyArrow lacks the types of `ml_dtypes`, such as bfloat16. float32 holds their values."""
+    is_foreign = isinstance(vector, np.ndarray) and vector.dtype.type.__module__ == "ml_dtypes"
+    return vector.astype(np.float32) if is_foreign else vector
 
 
 def _replace_masked_arrays(values: Iterable[Any]) -> list[Any]:

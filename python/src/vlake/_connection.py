@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 from typing import Literal
 
 from vlake._errors import InvalidArgumentError
+from vlake._event_loop import run_blocking
 from vlake._local_node import LocalNode
 from vlake._records import parse_status
 from vlake._table import Table, describe_attributes, get_table_path
@@ -35,7 +36,7 @@ def connect(
                 f"location {location!r} needs http:// before it, or ./ if it is a directory"
             )
         if not location.startswith(_URL_SCHEMES):
-            node = LocalNode(os.path.expanduser(location))
+            node = run_blocking(LocalNode, os.path.expanduser(location))
             return Connection(Transport([node.url], node.token, timeout, retry_timeout), node)
         location = [location]
     if not location or not all(url.startswith(_URL_SCHEMES) for url in location):
@@ -51,6 +52,9 @@ class Connection:
         self._transport = transport
         self._local_node = local_node
 
+    def __reduce__(self) -> tuple[object, ...]:
+        return Connection, (self._transport, None)
+
     def __enter__(self) -> "Connection":
         return self
 
@@ -61,7 +65,7 @@ class Connection:
         """Close the sockets, and stop the local node if `connect` started one."""
         self._transport.close()
         if self._local_node is not None:
-            self._local_node.stop()
+            run_blocking(self._local_node.stop)
 
     def create_table(
         self,

@@ -3,6 +3,7 @@
 This uses `http.client` directly: urllib3 on top of it doubles the CPU time of a request.
 """
 
+import asyncio
 import contextlib
 import http.client
 import selectors
@@ -12,7 +13,17 @@ from collections.abc import Iterator
 from typing import Any
 from urllib.parse import urlsplit
 
+from vlake._event_loop import (
+    EventLoopSocket,
+    is_on_event_loop,
+    run_blocking,
+    wait_for,
+    wait_until_ready,
+)
+
 _CONNECT_TIMEOUT_SECONDS = 2.0
+# Further tasks wait, so that thousands of them do not exhaust the file descriptors.
+_MAX_TASK_CONNECTION_COUNT = 64
 
 
 class StalledAttempts:
@@ -48,13 +59,15 @@ class StalledAttempts:
 
 def _wait_until_readable(connection: http.client.HTTPConnection, timeout: float) -> bool:
     """Unlike a read that times out, this leaves `connection` usable."""
+    if is_on_event_loop():
+        return wait_until_ready(connection.sock.fileno(), timeout)
     with selectors.DefaultSelector() as selector:
         selector.register(connection.sock, selectors.EVENT_READ)
         return bool(selector.select(timeout))
 
 
 class ConnectionPool:
-    """Safe to use from threads."""
+    """Safe to use from threads, or from the tasks of one event loop at a time."""
 
     def __init__(self, url: str, timeout: float) -> None:
         self._url = urlsplit(url)
@@ -62,6 +75,7 @@ class ConnectionPool:
         self._timeout = timeout
         self._tls_context = ssl.create_default_context() if self._url.scheme == "https" else None
         self._idle_connections: list[http.client.HTTPConnection] = []
+        self._task_permits: tuple[asyncio.AbstractEventLoop, asyncio.Semaphore] | None = None
 
     def __del__(self) -> None:
         self.close()
@@ -81,6 +95,19 @@ class ConnectionPool:
     ) -> tuple[int, bytes]:
         """Return the status and the body of the response. The request may be sent twice."""
         request = (method, path, body, headers, stalled_attempts)
+        if not is_on_event_loop():
+            return self._send_on_any_connection(*request)
+        loop = asyncio.get_running_loop()
+        if self._task_permits is None or self._task_permits[0] is not loop:
+            self._task_permits = loop, asyncio.Semaphore(_MAX_TASK_CONNECTION_COUNT)
+        permits = self._task_permits[1]
+        wait_for(permits.acquire())
+        try:
+            return self._send_on_any_connection(*request)
+        finally:
+            permits.release()
+
+    def _send_on_any_connection(self, *request: Any) -> tuple[int, bytes]:
         try:
             connection = self._idle_connections.pop()
         except IndexError:
@@ -99,8 +126,11 @@ class ConnectionPool:
             connection = http.client.HTTPSConnection(
                 self._url.netloc, timeout=timeout, context=self._tls_context
             )
-        connection.connect()
-        connection.sock.settimeout(self._timeout)
+        run_blocking(connection.connect)
+        if is_on_event_loop():
+            connection.sock = EventLoopSocket(connection.sock, self._timeout)
+        else:
+            connection.sock.settimeout(self._timeout)
         return connection
 
     def _exchange(

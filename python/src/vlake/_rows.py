@@ -6,13 +6,14 @@ import decimal
 import math
 import uuid
 from collections.abc import Iterator, Mapping, Sequence
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 import pyarrow as pa
 
 from vlake._arrow import Rows, convert_rows
 from vlake._errors import InvalidArgumentError
+from vlake._event_loop import is_on_event_loop
 from vlake._transport import Transport, encode_json
 from vlake._values import convert_values, is_missing
 
@@ -48,6 +49,9 @@ def scan_rows(
     first_page = read_page("start", 0)
     snapshot = (first_page.schema.metadata or {})[b"snapshot"]
     schema = first_page.schema.with_metadata({b"snapshot": snapshot})
+    if is_on_event_loop():
+        # Arrow's reader would block the loop, so `AsyncTable.scan` makes its own from these.
+        return cast(pa.RecordBatchReader, (schema, iterate_batches(first_page)))
     return pa.RecordBatchReader.from_batches(schema, iterate_batches(first_page))
 
 

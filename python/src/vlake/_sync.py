@@ -10,6 +10,7 @@ from vlake._errors import (
     SourceNotFoundError,
     StaleMetadataError,
 )
+from vlake._event_loop import run_blocking
 from vlake._transport import Transport, encode_json
 
 # How often a failed sync is repeated because the catalog has a newer version.
@@ -101,7 +102,7 @@ def is_source_absent(error: Exception) -> bool:
 
 
 def _load_metadata_location(source: CatalogTable) -> str:
-    source.refresh()
+    run_blocking(source.refresh)
     return source.metadata_location
 
 

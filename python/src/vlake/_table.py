@@ -11,9 +11,17 @@ import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
 
-from vlake._arguments import Paths, convert_list, convert_paths, convert_queries, encode_vector
+from vlake._arguments import (
+    Paths,
+    convert_list,
+    convert_paths,
+    convert_queries,
+    convert_scalar,
+    encode_vector,
+)
 from vlake._arrow import Rows, convert_rows
 from vlake._errors import InvalidArgumentError, StaleMetadataError, TooLargeError, VlakeError
+from vlake._event_loop import run_blocking, sleep
 from vlake._records import (
     BackupResult,
     CalibrationResult,
@@ -81,6 +89,9 @@ class Table:
 
     def __repr__(self) -> str:
         return f"vlake.Table({self.name!r})"
+
+    def __getstate__(self) -> dict[str, Any]:
+        return self.__dict__ | {"_owner": None}
 
     def append(
         self,
@@ -245,7 +256,7 @@ class Table:
                 if result.is_changed or result.source != source:
                     source = result.source
                     yield result
-            time.sleep(interval_seconds)
+            sleep(interval_seconds)
 
     def detach_source(self) -> TableStatus:
         """Stop following a lake table. The table keeps its rows, and accepts writes again."""
@@ -282,7 +293,7 @@ class Table:
         Each of up to 100,000 `rows` has an id and its new values, in any form that `append` takes.
         Otherwise the rows that match `filter` get `values`. `None` clears a value.
         """
-        body = encode_update(rows, filter, values, self._vector_column)
+        body = run_blocking(encode_update, rows, filter, values, self._vector_column)
         return self._change_rows("update", body, dry_run, idempotency_key)
 
     def _change_rows(self, call: str, body: bytes, dry_run: bool, key: str | None) -> WriteResult:
@@ -341,6 +352,7 @@ class Table:
         matrix = None if vectors is None else convert_queries(vectors)
         row_counts = None
         if ids is None and (matrix is None or matrix.ndim == 1):
+            id = convert_scalar(id)
             request |= {"id": id} if matrix is None else {"vector": encode_vector(matrix)}
             responses = [self._transport.read(f"{self._path}/search", request)]
             rows = responses[0]["results"]
@@ -570,12 +582,12 @@ class Table:
                     f"table {self.name!r} is not {goal} after {timeout} s, and has "
                     f"{status.uncovered_file_count} uncovered files"
                 )
-            time.sleep(min(0.01 + elapsed_seconds / 10, _MAX_POLL_INTERVAL_SECONDS))
+            sleep(min(0.01 + elapsed_seconds / 10, _MAX_POLL_INTERVAL_SECONDS))
         return status
 
     def _write_rows(
         self, call: str, rows: Rows, flags: dict[str, bool], key: str | None
     ) -> WriteResult:
         writer = TableWriter(self._transport, self._path, **flags)
-        table = convert_rows(rows, self._vector_column)
+        table = run_blocking(convert_rows, rows, self._vector_column)
         return parse_record(WriteResult, writer.write_rows(call, table, self._id_column, key))

@@ -26,6 +26,7 @@ from vlake._errors import (
     VlakeError,
     create_error,
 )
+from vlake._event_loop import sleep
 from vlake._http import ConnectionPool, StalledAttempts
 from vlake._upload_window import UploadWindow
 
@@ -87,10 +88,14 @@ class Transport:
         self._urls = urls
         self._timeout = timeout
         self.retry_timeout = retry_timeout
+        self._token = token
         self._headers = {"Authorization": f"Bearer {token.strip()}"} if token else {}
         self._call_numbers = itertools.count(random.SystemRandom().randrange(len(urls)))
         self._is_closed = False
         self._open_nodes()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Transport, (self._urls, self._token, self._timeout, self.retry_timeout)
 
     def _open_nodes(self) -> None:
         self._nodes = [_Node(url, ConnectionPool(url, self._timeout)) for url in self._urls]
@@ -219,7 +224,7 @@ class Transport:
                 raise error_type(
                     f"no node answered within {self.retry_timeout} s: {node.url}: {failure}"
                 ) from failure
-            time.sleep(backoff_seconds * random.SystemRandom().uniform(0.5, 1.0))
+            sleep(backoff_seconds * random.SystemRandom().uniform(0.5, 1.0))
             backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
 
     def _order_nodes(self) -> list[_Node]:

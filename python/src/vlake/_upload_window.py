@@ -5,6 +5,10 @@ import threading
 from collections.abc import Callable
 from http import HTTPStatus
 
+from vlake._event_loop import is_on_event_loop, sleep
+
+_POLL_INTERVAL_SECONDS = 0.01
+
 
 class UploadWindow:
     """Has no limit until an upload gets 429.
@@ -21,9 +25,9 @@ class UploadWindow:
 
     def run_attempt(self, send_request: Callable[[], tuple[int, bytes]]) -> tuple[int, bytes]:
         """Wait until the window has room, and return the status and body of `send_request`."""
-        with self._condition:
-            self._condition.wait_for(lambda: self._in_flight_count < self._limit)
-            self._in_flight_count += 1
+        # The uploads in flight may need the event loop, so a task must not wait for the condition.
+        while not self._start_attempt(0 if is_on_event_loop() else None):
+            sleep(_POLL_INTERVAL_SECONDS)
         status = None
         try:
             status, content = send_request()
@@ -39,3 +43,9 @@ class UploadWindow:
                     if self._success_count >= self._limit:
                         self._limit, self._success_count = self._limit + 1, 0
                 self._condition.notify_all()
+
+    def _start_attempt(self, timeout: float | None) -> bool:
+        with self._condition:
+            is_open = self._condition.wait_for(lambda: self._in_flight_count < self._limit, timeout)
+            self._in_flight_count += is_open
+            return is_open

@@ -19,6 +19,7 @@ from vlake._errors import (
     UnavailableError,
     VlakeError,
 )
+from vlake._event_loop import run_blocking, sleep
 from vlake._ipc import ARROW_STREAM_TYPE, encode_table, inline_values, split_table
 from vlake._transport import Transport, encode_json, select_key
 
@@ -48,7 +49,7 @@ class TableWriter:
     def write_rows(self, call: str, rows: pa.Table, id_column: str, key: str | None) -> Response:
         """Send `rows` in one commit if the node takes them, and otherwise as a load."""
         key = select_key(key)
-        rows = inline_values(rows)
+        rows = run_blocking(inline_values, rows)
         try:
             with _explain_resumption("stopped without a response", key, UnavailableError):
                 return self._send_rows(call, rows, key)
@@ -61,7 +62,7 @@ class TableWriter:
                 raise
             with _explain_resumption("stopped before the first part", key, UnavailableError):
                 parts = self._split_rows(call, rows, id_column)
-        return self._load_parts(call, parts, _compute_digest(rows), key)
+        return self._load_parts(call, parts, run_blocking(_compute_digest, rows), key)
 
     def _load_parts(self, call: str, parts: list[pa.Table], digest: str, key: str) -> Response:
         """Commit the rows of `parts` that the load `key` lacks."""
@@ -110,7 +111,7 @@ class TableWriter:
                     if progress == earlier_progress or progress & (earlier_progress or set()):
                         raise
                     earlier_progress, check_time = progress, time.monotonic() + timeout
-            time.sleep(_POLL_INTERVAL_SECONDS)
+            sleep(_POLL_INTERVAL_SECONDS)
 
     def add_files(
         self, paths: list[str], remove: list[str], allow_field_ids: bool, key: str | None
@@ -194,7 +195,7 @@ class TableWriter:
     ) -> Response:
         response: Response = self._transport.write(
             self._format_path(call, **flags),
-            encode_table(rows),
+            run_blocking(encode_table, rows),
             idempotency_key=key,
             content_type=ARROW_STREAM_TYPE,
             headers=headers,
