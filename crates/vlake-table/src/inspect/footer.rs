@@ -18,6 +18,10 @@ use crate::layout::{Extent, ExtentContent};
 use crate::page::{ByteReader, Codec, ColumnType, MaxLevels, ValueType, visit_integers};
 use crate::schema::{FileSchema, Leaf, LeafType, Node, RangeIndex, Shape};
 
+const SPARK_VECTOR_FIELDS: [&str; 4] = ["type", "size", "indices", "values"];
+const ID_COLUMN_ADVICE: &str = "`vlake create-table --id-column` names the id column, and \
+                                `vlake ingest --first-id` numbers the rows of a file without one";
+const VECTOR_COLUMN_ADVICE: &str = "`vlake create-table --vector-column` names the vector column";
 /// The memory of a decoded footer, for each of its bytes.
 pub(crate) const FOOTER_EXPANSION_FACTOR: usize = 8;
 /// The footer's length and the magic bytes.
@@ -217,7 +221,7 @@ pub(super) fn create_column_inspectors(
         }
         Some(_) => return Err(create_id_type_error(settings, "a pandas RangeIndex")),
         None => {
-            let node = find_column(schema, &settings.id_column)?;
+            let node = find_column(schema, &settings.id_column, ID_COLUMN_ADVICE)?;
             let value_type = convert_id_type(schema, node, settings.id_type);
             let value_type = value_type.ok_or_else(|| create_id_type_error(settings, node))?;
             create_ids(Some(node.leaves.start), value_type)
@@ -237,7 +241,8 @@ pub(super) fn create_column_inspectors(
             None => Ok([ids, create_vectors(None, ValueType::Float32, MaxLevels::default())]),
         };
     }
-    let node = find_column(schema, &settings.vector_column)?;
+    let node =
+        select_vector_list(find_column(schema, &settings.vector_column, VECTOR_COLUMN_ADVICE)?);
     let value_type = match &node.shape {
         Shape::List(element) => get_leaf(schema, element).and_then(convert_number_type),
         _ => None,
@@ -245,16 +250,28 @@ pub(super) fn create_column_inspectors(
     let value_type = value_type.ok_or_else(|| {
         let name = &settings.vector_column;
         Error::invalid_argument(format!(
-            "column {name:?} is {node}, but must be a list of floats or integers"
+            "column {name:?} is {node}, but must be a list of floats or integers. {VECTOR_COLUMN_ADVICE}"
         ))
     })?;
     Ok([ids, create_vectors(Some(node.leaves.start), value_type, node.levels)])
 }
 
-fn find_column<'a>(schema: &'a FileSchema, name: &str) -> Result<&'a Node> {
+/// Spark ML stores a vector as a struct. The `values` of a sparse one are too few, so its row is refused.
+fn select_vector_list(node: &Node) -> &Node {
+    match &node.shape {
+        Shape::Struct(fields) if fields.iter().map(|(name, _)| name).eq(SPARK_VECTOR_FIELDS) => {
+            &fields[3].1
+        }
+        _ => node,
+    }
+}
+
+fn find_column<'a>(schema: &'a FileSchema, name: &str, advice: &str) -> Result<&'a Node> {
     schema.find_column(name).ok_or_else(|| {
         let names = format_column_names(schema.list_names().into_iter());
-        Error::invalid_argument(format!("column {name:?} is missing; the columns are {names}"))
+        Error::invalid_argument(format!(
+            "column {name:?} is missing; the columns are {names}. {advice}"
+        ))
     })
 }
 
@@ -292,6 +309,7 @@ fn create_id_type_error(settings: &TableSettings, actual_type: impl std::fmt::Di
     };
     let name = &settings.id_column;
     Error::invalid_argument(format!(
-        "column {name:?} is {actual_type}, but must be {expected_type}"
+        "column {name:?} is {actual_type}, but must be {expected_type}. \
+         `vlake create-table` sets that with --id-type, and the column with --id-column"
     ))
 }

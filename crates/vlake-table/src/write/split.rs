@@ -21,7 +21,7 @@ use parquet::file::properties::WriterPropertiesPtr;
 use parquet::file::reader::{ChunkReader, FileReader, SerializedFileReader};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
-use vlake_core::{Error, Result};
+use vlake_core::{Error, IdType, Result};
 use vlake_filter::{AttributeType, decode_float};
 
 use super::leaf_buffer::{
@@ -37,6 +37,12 @@ use crate::{ConstantColumn, InputRules};
 enum AddedColumn {
     Constant(ConstantColumn),
     Index(RangeIndex),
+    /// The ids from `first_id` on, as integers or as their text.
+    Ids {
+        name: String,
+        first_id: i64,
+        id_type: IdType,
+    },
 }
 
 /// Yields Parquet files, each with the position of its first row. A file that is small and needs no
@@ -70,7 +76,25 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
         constants: &[ConstantColumn],
         size_bytes: usize,
     ) -> Result<Self> {
-        catch_decoder_panic(|| Self::open(rules, file, constants, size_bytes))
+        Self::with_first_id(rules, file, constants, size_bytes, None)
+    }
+
+    /// As [`Self::new`]. With `first_id`, a file without the id column gets one that counts from it.
+    pub fn with_first_id(
+        rules: &InputRules,
+        file: R,
+        constants: &[ConstantColumn],
+        size_bytes: usize,
+        first_id: Option<i64>,
+    ) -> Result<Self> {
+        catch_decoder_panic(|| Self::open(rules, file, constants, size_bytes, first_id))
+    }
+
+    /// The rows that get their ids from `first_id`.
+    pub fn count_numbered_rows(&self) -> Option<u64> {
+        let is_numbered = self.added_columns.iter().any(|it| matches!(it, AddedColumn::Ids { .. }));
+        is_numbered
+            .then(|| self.get_metadata().row_groups().iter().map(|it| it.num_rows() as u64).sum())
     }
 
     /// Fails if the file is a concatenation of files, which the validation of its pieces cannot detect.
@@ -102,6 +126,7 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
         file: R,
         constants: &[ConstantColumn],
         size_bytes: usize,
+        first_id: Option<i64>,
     ) -> Result<Self> {
         let read_range =
             |start, end| file.get_bytes(start, (end - start) as usize).map_err(convert_error);
@@ -118,6 +143,14 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
         let mut added_columns: Vec<_> = constants
             .filter(|column| !schema.list_names().contains(&&**column.get_field().name()))
             .collect();
+        let (name, id_type) = (rules.settings.id_column.clone(), rules.settings.id_type);
+        let has_ids = schema.list_names().contains(&&*name)
+            || added_columns.iter().any(|it| *it.get_field().name() == name);
+        added_columns.extend(first_id.filter(|_| !has_ids).map(|first_id| AddedColumn::Ids {
+            name,
+            first_id,
+            id_type,
+        }));
 
         let decoded_bytes =
             metadata.row_groups().iter().map(|group| group.total_byte_size() as u64);
@@ -226,6 +259,16 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
                     let values = positions.clone().map(|position| Some(index.get_value(position)));
                     write_flat_chunk::<Int64Type>(&mut row_group, values)
                 }
+                AddedColumn::Ids { first_id, id_type, .. } => {
+                    let ids = positions.clone().map(|it| first_id.checked_add_unsigned(it));
+                    match id_type {
+                        IdType::Int64 => write_flat_chunk::<Int64Type>(&mut row_group, ids),
+                        IdType::String => {
+                            let texts = ids.map(|id| Some(id?.to_string().into_bytes().into()));
+                            write_flat_chunk::<ByteArrayType>(&mut row_group, texts)
+                        }
+                    }
+                }
             }?;
         }
         row_group.close()?;
@@ -249,6 +292,8 @@ impl AddedColumn {
         let (name, value_type) = match self {
             Self::Constant(column) => (&column.name, column.value_type),
             Self::Index(index) => (&index.name, AttributeType::Integer),
+            Self::Ids { name, id_type: IdType::Int64, .. } => (name, AttributeType::Integer),
+            Self::Ids { name, .. } => (name, AttributeType::String),
         };
         let arrow_type = match value_type {
             AttributeType::Boolean => ArrowType::Boolean,

@@ -47,7 +47,8 @@ pub struct Ingest {
     /// Abort the table's other open loads, which would otherwise block --upsert
     #[arg(long, requires = "upsert")]
     abort_load: bool,
-    /// Number the rows of .npy files from this id. The default on an empty table is 0
+    /// Number the rows of .npy files, and of Parquet files without the id column, from this id. For .npy
+    /// files and an empty table, the default is 0
     #[arg(long, allow_negative_numbers = true)]
     first_id: Option<i64>,
     /// The ids of the rows of .npy files, one on each line
@@ -213,12 +214,24 @@ impl Ingest {
 
     fn select_ids(&self, table: &TableStatus, files: &[InputFile]) -> Result<IdSource> {
         let has_npy = files.iter().any(|file| file.format == FileFormat::Npy);
-        ensure!(has_npy || !self.has_id_flag(), "--first-id and --ids-file need a .npy file");
+        ensure!(has_npy || self.ids_file.is_none(), "--ids-file needs a .npy file");
+        if self.first_id.is_some() && !has_npy {
+            let rules = InputRules::new(get_settings(table));
+            let result =
+                files.iter().map(|file| file.lacks_ids(&rules)).find(|it| !matches!(it, Ok(false)));
+            let id_column = &table.id_column;
+            result.with_context(|| {
+                format!("--first-id needs a .npy file, or Parquet without the column {id_column:?}")
+            })??;
+        }
         if let Some(path) = &self.ids_file {
             let ids = InputFile::open(path)?.read_ids(table.id_type)?.into();
             return Ok(IdSource::Listed { ids, next_index: 0 });
         }
-        Ok(IdSource::Consecutive { next_id: self.first_id.unwrap_or(0) })
+        Ok(IdSource::Consecutive {
+            next_id: self.first_id.unwrap_or(0),
+            is_requested: self.first_id.is_some(),
+        })
     }
 
     /// Fails if ids that count from 0 could be those of other rows.

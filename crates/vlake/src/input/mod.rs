@@ -121,7 +121,22 @@ impl InputFile {
         Some(path.canonicalize().ok()?.display().to_string())
     }
 
-    /// Splits the file into batches of about `size_bytes`. Only a `.npy` file draws on `ids`.
+    /// Whether `--first-id` would number the file's rows.
+    pub fn lacks_ids(&self, rules: &InputRules) -> Result<bool> {
+        if self.format != FileFormat::Parquet {
+            return Ok(self.format == FileFormat::Npy);
+        }
+        let pieces = ParquetSplitter::with_first_id(
+            rules,
+            self.source.open_file()?,
+            &self.constants,
+            0,
+            Some(0),
+        );
+        Ok(pieces.with_context(|| self.name.clone())?.count_numbered_rows().is_some())
+    }
+
+    /// Splits the file into batches of about `size_bytes`. Only a `.npy` file, and Parquet without the id column, draw on `ids`.
     pub fn read_batches<'a>(
         &self,
         rules: &'a InputRules,
@@ -130,12 +145,14 @@ impl InputFile {
     ) -> Result<Batches<'a>> {
         match self.format {
             FileFormat::Parquet => {
-                let pieces = ParquetSplitter::new(
+                let pieces = ParquetSplitter::with_first_id(
                     rules,
                     self.source.open_file()?,
                     &self.constants,
                     size_bytes,
+                    ids.find_requested_id(),
                 )?;
+                pieces.count_numbered_rows().map(|count| ids.take_range(count)).transpose()?;
                 pieces.reject_concatenation()?;
                 if rules.rejects_field_ids {
                     pieces.reject_field_ids()?;
@@ -364,7 +381,7 @@ fn concurrent_readers_of_a_pipe_return_all_its_rows() {
     let file =
         InputFile { name: "-".into(), format: FileFormat::Text, source, constants: Vec::new() };
     let rules = InputRules::new(vlake_catalog::TableSettings::new(1));
-    let mut ids = [0, 0].map(|next_id| IdSource::Consecutive { next_id });
+    let mut ids = [0, 0].map(|next_id| IdSource::Consecutive { next_id, is_requested: false });
     let [first, second] =
         ids.each_mut().map(|ids| file.read_batches(&rules, ids, 1 << 16).unwrap());
     let mut row_count = 0;

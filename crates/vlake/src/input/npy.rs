@@ -20,21 +20,39 @@ use vlake_catalog::TableSettings;
 
 use super::{Batch, Batches, FileReader, format_id};
 
-/// The ids of the rows of `.npy` files, which hold none.
+/// The ids of the rows of files that hold none.
 #[derive(Clone)]
 pub enum IdSource {
-    Consecutive { next_id: i64 },
-    Listed { ids: Arc<[RowId]>, next_index: usize },
+    /// Only with `is_requested` does it also number Parquet files, whose id column may just have another name.
+    Consecutive {
+        next_id: i64,
+        is_requested: bool,
+    },
+    Listed {
+        ids: Arc<[RowId]>,
+        next_index: usize,
+    },
 }
 
 impl IdSource {
+    /// The next id of `--first-id`.
+    pub fn find_requested_id(&self) -> Option<i64> {
+        match self {
+            Self::Consecutive { next_id, is_requested: true } => Some(*next_id),
+            _ => None,
+        }
+    }
+
+    /// Takes the next `count` consecutive ids.
+    pub fn take_range(&mut self, count: u64) -> Result<Range<i64>> {
+        let Self::Consecutive { next_id, .. } = self else { bail!("the ids are not consecutive") };
+        let end = next_id.checked_add_unsigned(count).context("the ids overflow int64")?;
+        Ok(std::mem::replace(next_id, end)..end)
+    }
+
     fn take_ids(&mut self, count: usize, id_type: IdType) -> Result<ArrayRef> {
         let ids: Vec<RowId> = match self {
-            Self::Consecutive { next_id } => {
-                let first_id = *next_id;
-                *next_id = first_id.checked_add(count as i64).context("the ids overflow int64")?;
-                (first_id..*next_id).map(RowId::Int64).collect()
-            }
+            Self::Consecutive { .. } => self.take_range(count as u64)?.map(RowId::Int64).collect(),
             Self::Listed { ids, next_index } => {
                 *next_index += count;
                 let ids = ids.get(*next_index - count..*next_index).with_context(|| {

@@ -19,8 +19,13 @@ pub fn read_vectors(file: FileReader, vector_column: &str) -> Result<Vec<Vec<f32
     let projection = ProjectionMask::roots(builder.parquet_schema(), [column_index]);
     let mut vectors = Vec::new();
     for batch in builder.with_projection(projection).build()? {
-        let lists =
-            arrow_cast::cast(batch?.column(0), &DataType::new_list(DataType::Float32, true));
+        let column = batch?.column(0).clone();
+        // Spark ML stores a vector as a struct.
+        let values = column.as_struct_opt().and_then(|it| it.column_by_name("values"));
+        let lists = arrow_cast::cast(
+            values.unwrap_or(&column),
+            &DataType::new_list(DataType::Float32, true),
+        );
         let lists = lists
             .ok()
             .with_context(|| format!("column {vector_column:?} is not a list of numbers"))?;
