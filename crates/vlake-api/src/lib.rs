@@ -3,6 +3,7 @@
 //! The server, the client and the in-process `Node` share these types. Requests reject unknown
 //! fields; responses accept them, so that an older client can read a newer server.
 
+mod alias;
 mod columns;
 mod error;
 mod get;
@@ -18,6 +19,7 @@ mod table;
 mod vector;
 mod write;
 
+pub use alias::{Alias, AliasList, RESOLVED_TABLE_HEADER, SetAliasRequest};
 pub use columns::ColumnValues;
 pub use error::{ErrorBody, ErrorCode, ErrorResponse};
 pub use get::{GetRequest, GetResponse, Row};

@@ -256,6 +256,7 @@ impl Catalog {
             Ok(!matches!(result, Ok(Ok(()))) || table.get_cached_head().is_ok())
         };
         names.extend(self.list_open_tables(poll_if_absent).await?);
+        names.retain(|name| name != paths::ALIAS_LOG_NAME);
         names.sort_unstable();
         names.dedup();
         Ok(names)
@@ -270,7 +271,9 @@ impl Catalog {
         let find_name = |table: Table| async move {
             Ok::<_, Error>(is_listed(table.clone()).await?.then(|| table.get_name().to_owned()))
         };
-        let names = stream::iter(self.list_open_logs()).map(find_name);
+        let mut tables = self.list_open_logs();
+        tables.retain(|table| table.get_name() != paths::ALIAS_LOG_NAME);
+        let names = stream::iter(tables).map(find_name);
         let names: Vec<_> = names.buffered(REQUEST_CONCURRENCY).boxed().try_collect().await?;
         Ok(names.into_iter().flatten().collect())
     }
@@ -368,7 +371,7 @@ impl Catalog {
 }
 
 pub(crate) async fn has_log(store: &dyn Store, name: &str) -> Result<bool> {
-    if paths::validate_table_name(name).is_err() {
+    if paths::validate_table_name(name).is_err() && name != paths::ALIAS_LOG_NAME {
         return Ok(false);
     }
     // The first entry may be lost.

@@ -12,12 +12,14 @@
 //! | `forwarding` | Calls between nodes, which only reduce latency |
 //! | `gc` | Expiry, leases, reachability, deletion and verification |
 //! | `activation` | Which tables accept commits, and the upgrade of those of earlier releases |
+//! | `aliases` | Other names of tables |
 //! | [`copy`] | What `vlake-backup` needs to copy a table to another store |
 //! | `legacy` | Decoders of earlier format versions |
 //!
 //! `docs/format/catalog.md` specifies the objects and the protocol.
 
 mod activation;
+mod aliases;
 mod catalog;
 mod commit;
 pub mod copy;
@@ -33,6 +35,7 @@ mod table;
 #[cfg(test)]
 mod unit_tests;
 
+pub use aliases::Aliases;
 pub use catalog::{Catalog, TombstoneUsage};
 pub use commit::open_writes::WriteCall;
 pub use commit::row_lock::RowLocker;
@@ -42,7 +45,7 @@ pub use gc::lease::FenceLease;
 pub use gc::verify::{VerifyReport, VerifyScope};
 pub use log::delete_history::DeleteBatch;
 pub use log::files::DeletionVectors;
-pub use log::paths::{ObjectKind, canonicalize_registered_path, is_managed_path};
+pub use log::paths::{ALIAS_LOG_NAME, ObjectKind, canonicalize_registered_path, is_managed_path};
 pub use log::probe::ProbeMark;
 pub use options::CatalogOptions;
 pub use snapshot::Snapshot;

@@ -1,7 +1,8 @@
 //! Sends requests to one node, with authentication and retries.
 
+use std::collections::BTreeMap;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,10 +10,12 @@ use futures::FutureExt;
 use futures::future::{MaybeDone, maybe_done, select_all};
 use reqwest::header::RETRY_AFTER;
 use reqwest::redirect::Policy;
-use reqwest::{Certificate, Method, RequestBuilder, Url};
+use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
-use vlake_api::{ErrorBody, ErrorCode, ErrorResponse, IDEMPOTENCY_KEY_HEADER};
+use vlake_api::{
+    ErrorBody, ErrorCode, ErrorResponse, IDEMPOTENCY_KEY_HEADER, RESOLVED_TABLE_HEADER,
+};
 
 use crate::{ClientError, Result, UploadWindow};
 
@@ -48,6 +51,8 @@ pub(crate) struct Connection {
     /// Whether a stalled attempt stays open beside its repeat.
     keeps_stalled_attempts: bool,
     upload_window: Arc<UploadWindow>,
+    /// The table that has served the first call through each alias.
+    pub pinned_aliases: Option<Arc<Mutex<BTreeMap<String, String>>>>,
 }
 
 impl Connection {
@@ -80,11 +85,19 @@ impl Connection {
             stall_timeout,
             keeps_stalled_attempts: false,
             upload_window: Arc::default(),
+            pinned_aliases: None,
         })
     }
 
     /// Each of `segments` is percent-encoded.
     pub fn create_request(&self, method: Method, segments: &[&str]) -> RequestBuilder {
+        let aliases = self.pinned_aliases.as_ref().map(|it| it.lock().expect("no holder panics"));
+        let mut segments = segments.to_vec();
+        if let (["v1", "tables", name, ..], Some(aliases)) = (&mut segments[..], &aliases)
+            && let Some(table) = aliases.get(*name)
+        {
+            *name = table;
+        }
         let mut url = self.url.clone();
         url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(segments);
         let request = self.http.request(method, url);
@@ -166,12 +179,14 @@ impl Connection {
     /// Behind a load balancer the probe may reach another node, so its success does not show that the
     /// request is in progress.
     async fn run_attempt(&self, request: RequestBuilder) -> Result<Bytes> {
-        let Some(mut stall_timeout) = self.stall_timeout else { return fetch_once(request).await };
+        let Some(mut stall_timeout) = self.stall_timeout else {
+            return self.fetch_once(request).await;
+        };
         let probe_timeout = stall_timeout.min(MAX_PROBE_TIMEOUT);
         // In the order of their start. Each has its result once it has ended.
         let mut attempts: Vec<Pin<Box<MaybeDone<_>>>> = Vec::new();
         while let Some(attempt) = request.try_clone() {
-            attempts.push(Box::pin(maybe_done(fetch_once(attempt))));
+            attempts.push(Box::pin(maybe_done(self.fetch_once(attempt))));
             let first_end = select_all(attempts.iter_mut()).map(drop);
             if timeout(stall_timeout, first_end).await.is_ok() {
                 // A repeat finds the work done, and may answer just before the attempt that did it.
@@ -185,23 +200,35 @@ impl Connection {
             self.create_request(Method::GET, &["readyz"]).timeout(probe_timeout).send().await?;
             stall_timeout = stall_timeout.saturating_mul(2);
         }
-        fetch_once(request).await
+        self.fetch_once(request).await
     }
-}
 
-pub(crate) async fn fetch_once(request: RequestBuilder) -> Result<Bytes> {
-    let response = request.send().await?;
-    let status = response.status();
-    if status.is_success() {
-        return Ok(response.bytes().await?);
+    pub async fn fetch_once(&self, request: RequestBuilder) -> Result<Bytes> {
+        let response = request.send().await?;
+        let status = response.status();
+        if status.is_success() {
+            self.pin_alias(&response);
+            return Ok(response.bytes().await?);
+        }
+        let retry_after = response.headers().get(RETRY_AFTER);
+        let retry_after = retry_after.and_then(|value| value.to_str().ok()?.parse().ok());
+        let ErrorBody { code, message } = match serde_json::from_slice(&response.bytes().await?) {
+            Ok(ErrorResponse { error }) => error,
+            // A proxy answered, or another server.
+            Err(_) => {
+                ErrorBody { code: ErrorCode::Internal, message: format!("HTTP status {status}") }
+            }
+        };
+        let retry_after = retry_after.map(Duration::from_secs);
+        Err(ClientError::Api { status: status.as_u16(), code, message, retry_after })
     }
-    let retry_after = response.headers().get(RETRY_AFTER);
-    let retry_after = retry_after.and_then(|value| value.to_str().ok()?.parse().ok());
-    let ErrorBody { code, message } = match serde_json::from_slice(&response.bytes().await?) {
-        Ok(ErrorResponse { error }) => error,
-        // A proxy answered, or another server.
-        Err(_) => ErrorBody { code: ErrorCode::Internal, message: format!("HTTP status {status}") },
-    };
-    let retry_after = retry_after.map(Duration::from_secs);
-    Err(ClientError::Api { status: status.as_u16(), code, message, retry_after })
+
+    fn pin_alias(&self, response: &Response) -> Option<()> {
+        let table = response.headers().get(RESOLVED_TABLE_HEADER)?.to_str().ok()?;
+        // The characters of a valid name need no encoding.
+        let alias = response.url().path().split_once("/v1/tables/")?.1.split('/').next()?;
+        let mut aliases = self.pinned_aliases.as_ref()?.lock().expect("no holder panics");
+        aliases.entry(alias.to_owned()).or_insert_with(|| table.to_owned());
+        Some(())
+    }
 }

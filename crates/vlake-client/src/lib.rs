@@ -25,7 +25,7 @@ use serde::de::IgnoredAny;
 pub use vlake_api::*;
 
 pub use crate::connection::ClientOptions;
-use crate::connection::{Connection, fetch_once};
+use crate::connection::Connection;
 pub use crate::error::ClientError;
 pub use crate::window::UploadWindow;
 
@@ -62,6 +62,13 @@ impl Client {
     /// A client that sends `write_parameters` with its appends, upserts and registrations.
     pub fn with_write_parameters(&self, write_parameters: WriteParameters) -> Self {
         Self { write_parameters, ..self.clone() }
+    }
+
+    /// A client for one job of several calls. After its first call through an alias, it keeps to the table that
+    /// has served that call.
+    pub fn with_pinned_aliases(mut self) -> Self {
+        self.connection.pinned_aliases = Some(Default::default());
+        self
     }
 
     /// The client for a load of about `row_count` rows into `table`. For a large one, its writes
@@ -105,6 +112,22 @@ impl Client {
     pub async fn drop_table(&self, table: &str) -> Result<()> {
         let request = self.connection.create_request(Method::DELETE, &["v1", "tables", table]);
         self.connection.write::<IgnoredAny>(request, None).await.map(drop)
+    }
+
+    pub async fn set_alias(&self, alias: &str, table: &str) -> Result<Alias> {
+        let request = self.connection.create_request(Method::PUT, &["v1", "aliases", alias]);
+        self.connection
+            .write(request.json(&SetAliasRequest { table: table.to_owned() }), None)
+            .await
+    }
+
+    pub async fn delete_alias(&self, alias: &str) -> Result<()> {
+        let request = self.connection.create_request(Method::DELETE, &["v1", "aliases", alias]);
+        self.connection.write::<IgnoredAny>(request, None).await.map(drop)
+    }
+
+    pub async fn list_aliases(&self) -> Result<AliasList> {
+        self.connection.fetch_json(self.create_get(&["v1", "aliases"])).await
     }
 
     pub async fn get_table_status(&self, table: &str) -> Result<TableStatus> {
@@ -372,7 +395,7 @@ impl Client {
 
     /// Whether this node is up and should get traffic. Never retries.
     pub async fn is_ready(&self) -> bool {
-        fetch_once(self.create_get(&["readyz"])).await.is_ok()
+        self.connection.fetch_once(self.create_get(&["readyz"])).await.is_ok()
     }
 
     /// This node's metrics as Prometheus text.

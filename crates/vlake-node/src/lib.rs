@@ -3,6 +3,7 @@
 //! [`Node`] has one method for each call of the API. The server, the simulator and the benchmark
 //! all run it, each with its own environment, store and transport.
 
+mod aliases;
 mod attributes;
 mod backup;
 mod cache_lease;

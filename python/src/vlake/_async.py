@@ -52,10 +52,12 @@ def _wrap_generator(
     method: Callable[Concatenate[Any, Parameters], Iterator[Result]],
 ) -> Callable[Concatenate[Any, Parameters], AsyncIterator[Result]]:
     @functools.wraps(method)
-    def run_method(
+    async def run_method(
         self: Any, /, *args: Parameters.args, **kwargs: Parameters.kwargs
     ) -> AsyncIterator[Result]:
-        return _iterate_on_event_loop(method(self._blocking, *args, **kwargs))
+        items = await run_on_event_loop(method, self._blocking, *args, **kwargs)
+        async for item in _iterate_on_event_loop(items):
+            yield item
 
     return run_method
 
@@ -131,7 +133,10 @@ class AsyncConnection:
 
     close = _wrap_method(Connection.close)
     create_table = _wrap_and_convert(Connection.create_table, AsyncTable)
+    delete_alias = _wrap_method(Connection.delete_alias)
     drop_table = _wrap_method(Connection.drop_table)
+    list_aliases = _wrap_method(Connection.list_aliases)
     list_tables = _wrap_method(Connection.list_tables)
     open_table = _wrap_and_convert(Connection.open_table, AsyncTable)
     release_node = _wrap_method(Connection.release_node)
+    set_alias = _wrap_method(Connection.set_alias)

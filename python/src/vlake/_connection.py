@@ -98,10 +98,25 @@ class Connection:
         return Table(self._transport, parse_status(response), self)
 
     def open_table(self, name: str) -> Table:
-        """Return an existing table, or raise `TableNotFoundError`."""
-        return Table(
-            self._transport, parse_status(self._transport.read(get_table_path(name))), self
-        )
+        """Return an existing table, or raise `TableNotFoundError`.
+
+        If `name` is an alias, each call reaches the table that the alias has then.
+        """
+        status = parse_status(self._transport.read(get_table_path(name)))
+        return Table(self._transport, status, self, name)
+
+    def set_alias(self, alias: str, table: str) -> None:
+        """Create `alias`, or point it to another table in one atomic step."""
+        body = encode_json({"table": table})
+        self._transport.write(get_table_path(alias, "aliases"), body, method="PUT")
+
+    def delete_alias(self, alias: str) -> None:
+        """Delete `alias`. Its table stays."""
+        self._transport.write(get_table_path(alias, "aliases"), method="DELETE")
+
+    def list_aliases(self) -> dict[str, str]:
+        """Return the table of each alias."""
+        return {it["alias"]: it["table"] for it in self._transport.read("/v1/aliases")["aliases"]}
 
     def list_tables(self) -> list[str]:
         """Return the sorted table names."""

@@ -35,8 +35,13 @@ def convert_results(
         arrays["query_index"] = pa.array(np.repeat(np.arange(len(row_counts)), row_counts))
     for name, data_type in field_types.items():
         values = [row[name] for row in rows]
-        is_encoded = name == "vector" and values and isinstance(values[0], str)
-        arrays[name] = _decode_vectors(values) if is_encoded else pa.array(values, data_type)
+        if name != "vector" or not values:
+            arrays[name] = pa.array(values, data_type)
+        elif isinstance(values[0], str):
+            arrays[name] = _decode_vectors(values)
+        else:
+            # An alias may have changed to a table of another dimension.
+            arrays[name] = pa.array(values, pa.list_(pa.float32(), len(values[0])))
     if list(columns) == ["*"]:
         names = rows[0]["columns"] if rows else responses[0].get("column_types", {})
         has_other_ids = any(row["columns"].get("id") != row["id"] for row in rows)

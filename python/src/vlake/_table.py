@@ -1,10 +1,11 @@
 """The calls on one table."""
 
+import functools
 import logging
 import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from typing import Any
+from typing import Any, Concatenate
 from urllib.parse import quote
 
 import numpy as np
@@ -21,7 +22,7 @@ from vlake._arguments import (
 )
 from vlake._arrow import Rows, convert_rows
 from vlake._errors import InvalidArgumentError, StaleMetadataError, TooLargeError, VlakeError
-from vlake._event_loop import run_blocking, sleep
+from vlake._event_loop import Parameters, Result, run_blocking, sleep
 from vlake._records import (
     BackupResult,
     CalibrationResult,
@@ -61,11 +62,25 @@ def describe_attributes(names: Sequence[str], types: Mapping[str, str] | None) -
     return {"attributes": convert_list("attributes", names), "attribute_types": dict(types or {})}
 
 
-def get_table_path(name: str) -> str:
-    """Return the URL path of a table."""
+def get_table_path(name: str, resource: str = "tables") -> str:
+    """Return the URL path of a table or an alias."""
     if not name.strip("."):
         raise InvalidArgumentError(f"table name {name!r} is not valid")
-    return f"/v1/tables/{quote(name, safe='')}"
+    return f"/v1/{resource}/{quote(name, safe='')}"
+
+
+def _on_one_table(
+    method: Callable[Concatenate["Table", Parameters], Result],
+) -> Callable[Concatenate["Table", Parameters], Result]:
+    """For a method with several requests or retries, between which an alias may change."""
+
+    @functools.wraps(method)
+    def run_method(
+        table: "Table", /, *args: Parameters.args, **kwargs: Parameters.kwargs
+    ) -> Result:
+        return method(table._resolve_alias(), *args, **kwargs)
+
+    return run_method
 
 
 class Table:
@@ -76,10 +91,13 @@ class Table:
     safe to repeat from another process.
     """
 
-    def __init__(self, transport: Transport, status: TableStatus, owner: object) -> None:
-        self.name = status.name
+    def __init__(
+        self, transport: Transport, status: TableStatus, owner: object, name: str | None = None
+    ) -> None:
+        self.name = name or status.name
+        self._is_alias = self.name != status.name
         self._transport = transport
-        self._path = get_table_path(status.name)
+        self._path = get_table_path(self.name)
         self._dimension = status.dimension
         self._id_column = status.id_column
         self._vector_column = status.vector_column
@@ -89,6 +107,9 @@ class Table:
 
     def __repr__(self) -> str:
         return f"vlake.Table({self.name!r})"
+
+    def _resolve_alias(self) -> "Table":
+        return Table(self._transport, self.get_status(), self._owner) if self._is_alias else self
 
     def __getstate__(self) -> dict[str, Any]:
         return self.__dict__ | {"_owner": None}
@@ -119,6 +140,7 @@ class Table:
             "upsert", rows, {"skip_null_vectors": skip_null_vectors}, idempotency_key
         )
 
+    @_on_one_table
     def add_files(
         self,
         paths: Paths = (),
@@ -160,6 +182,7 @@ class Table:
         """End the load `key`, so that none of its parts commits later. Its committed rows stay."""
         self._transport.write(f"{self._path}/loads/{quote(key, safe='')}", method="DELETE")
 
+    @_on_one_table
     def backup(self, to: str | os.PathLike[str]) -> BackupResult:
         """Copy the table to another store, or what an earlier copy there lacks.
 
@@ -181,6 +204,7 @@ class Table:
         path = f"{self._path}/activate?force={str(force).lower()}"
         return int(self._transport.run_job(path, b"", "snapshot")["snapshot"])
 
+    @_on_one_table
     def sync(
         self,
         *,
@@ -224,6 +248,7 @@ class Table:
         source = parse_record(SourceStatus, response["source"])
         return parse_record(SyncResult, response | {"source": source})
 
+    @_on_one_table
     def follow(
         self,
         *,
@@ -296,6 +321,7 @@ class Table:
         body = run_blocking(encode_update, rows, filter, values, self._vector_column)
         return self._change_rows("update", body, dry_run, idempotency_key)
 
+    @_on_one_table
     def _change_rows(self, call: str, body: bytes, dry_run: bool, key: str | None) -> WriteResult:
         path = f"{self._path}/{call}{'?dry_run=true' if dry_run else ''}"
         return parse_record(WriteResult, self._transport.write(path, body, idempotency_key=key))
@@ -373,6 +399,7 @@ class Table:
             rows, field_types, columns=columns, responses=responses, row_counts=row_counts
         )
 
+    @_on_one_table
     def calibrate(
         self, vectors: npt.ArrayLike, k: int = 10, *, filter: str | None = None
     ) -> CalibrationResult:
@@ -424,6 +451,7 @@ class Table:
         request = {"filter": filter, "snapshot": snapshot}
         return int(self._transport.read(f"{self._path}/count", request)["row_count"])
 
+    @_on_one_table
     def scan(
         self,
         filter: str | None = None,
@@ -447,11 +475,14 @@ class Table:
     ) -> list[Any]:
         """Send the list `request[list_name]` in one or more batches, which read one snapshot."""
         items, responses, start = request[list_name], list[Any](), 0
+        table = self
         while start < len(items) or not responses:
             batch = items[start : start + batch_size]
+            if len(batch) < len(items):
+                table = table._resolve_alias()
             try:
                 response = self._transport.read(
-                    f"{self._path}/{call}", request | {list_name: batch}
+                    f"{table._path}/{call}", request | {list_name: batch}
                 )
             except TooLargeError:
                 # The rows exceed the node's memory.
@@ -473,6 +504,7 @@ class Table:
         body = encode_json({"retention_seconds": retention_seconds})
         return parse_status(self._transport.write(self._path, body, method="PATCH"))
 
+    @_on_one_table
     def purge(
         self,
         *,
@@ -530,6 +562,7 @@ class Table:
         body = encode_json(describe_attributes(attributes, attribute_types))
         return parse_status(self._transport.write(self._path, body, method="PATCH"))
 
+    @_on_one_table
     def request_rebuild(self, *, wait: bool = False, timeout: float | None = None) -> None:
         """Request an index generation with new centroids. The indexer also does so by itself.
 
@@ -541,6 +574,7 @@ class Table:
                 lambda status: status.rebuild is None or status.row_count == 0, snapshot, timeout
             )
 
+    @_on_one_table
     def wait_until_indexed(self, timeout: float | None = None) -> TableStatus:
         """Wait until the index covers the files that the table has now, and all attributes.
 
@@ -585,6 +619,7 @@ class Table:
             sleep(min(0.01 + elapsed_seconds / 10, _MAX_POLL_INTERVAL_SECONDS))
         return status
 
+    @_on_one_table
     def _write_rows(
         self, call: str, rows: Rows, flags: dict[str, bool], key: str | None
     ) -> WriteResult:

@@ -23,8 +23,11 @@ const MAX_NAME_LENGTH: usize = 128;
 
 /// The names directly below a table's directory that vlake manages.
 const MANAGED_NAMES: [&str; 5] = ["log", "markers", "clock", "data", "objects"];
+/// The name of the table whose state has the store's aliases.
+pub const ALIAS_LOG_NAME: &str = "_aliases";
 /// The directories at the store's root in which vlake writes and deletes objects of no table.
-const RESERVED_DIRECTORIES: [&str; 4] = ["_active", "_cluster", "_checks", "_staging"];
+const RESERVED_DIRECTORIES: [&str; 5] =
+    [ALIAS_LOG_NAME, "_active", "_cluster", "_checks", "_staging"];
 
 pub(crate) fn format_clock_path(index: u32) -> String {
     format!("_cluster/clock-{index}")

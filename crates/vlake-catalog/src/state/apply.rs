@@ -224,6 +224,9 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
         Operation::LockRows { owner, timeout_ms, expired_snapshot } => {
             state.lock_rows(*owner, *timeout_ms, *expired_snapshot)?;
         }
+        Operation::SetAlias { alias, table } => {
+            crate::aliases::apply_alias(&mut state.aliases, alias, table.as_ref())?
+        }
         Operation::RequestRebuild => state.is_rebuild_requested = true,
         Operation::RequestPurge => state.request_purge(),
         Operation::UpdateSettings { retention_seconds, attributes } => {

@@ -118,6 +118,7 @@ impl Command {
                 | Operation::UpdateFileTags { .. }
                 | Operation::BeginFold { .. }
                 | Operation::RequestRebuild
+                | Operation::SetAlias { .. }
                 | Operation::UpdateSettings { .. }
                 | Operation::TruncateIdRuns { .. }
                 | Operation::BeginBuild { .. }

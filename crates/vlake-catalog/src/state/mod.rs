@@ -153,6 +153,9 @@ pub(crate) struct State {
     pub build: Option<Build>,
     pub is_rebuild_requested: bool,
     pub build_failure: Option<BuildFailure>,
+    /// Empty, except in the table [`crate::ALIAS_LOG_NAME`].
+    #[serde(default, skip_serializing_if = "std::collections::BTreeMap::is_empty")]
+    pub aliases: crate::Aliases,
 
     /// The keys up to `checkpoint.snapshot`, oldest run first.
     pub key_runs: Arc<Vec<KeyRun>>,
@@ -208,6 +211,7 @@ impl State {
             build: None,
             is_rebuild_requested: false,
             build_failure: None,
+            aliases: Arc::default(),
             key_runs: Arc::default(),
             recent_keys: imbl::OrdMap::new(),
         }

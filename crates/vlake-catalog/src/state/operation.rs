@@ -167,6 +167,9 @@ pub enum Operation {
     /// Takes the lock on updates and deletes by filter. Another owner's lock must be the one that
     /// `expired_snapshot` has taken.
     LockRows { owner: u64, timeout_ms: u32, expired_snapshot: Option<SnapshotId> },
+
+    /// Points `alias` to `table`, or deletes it. Only for the table [`crate::ALIAS_LOG_NAME`].
+    SetAlias { alias: String, table: Option<Arc<str>> },
 }
 
 impl Operation {
@@ -202,6 +205,7 @@ impl Operation {
                 None => "replace_files",
             },
             Self::LockRows { .. } => "lock_rows",
+            Self::SetAlias { .. } => "set_alias",
             Self::RequestPurge => "request_purge",
             Self::ResolveTombstones { .. } => "resolve_tombstones",
             Self::ReplaceColumns { .. } => "replace_columns",

@@ -1,6 +1,7 @@
 //! The commands that are clients of the HTTP API.
 
 mod add_files;
+mod aliases;
 mod backup;
 mod bulk;
 mod calibrate;
@@ -41,6 +42,12 @@ pub enum ClientCommand {
     UpdateTable(Invocation<tables::UpdateTable>),
     /// Drop a table. Its files are deleted after its retention window
     DropTable(Invocation<tables::DropTable>),
+    /// Create an alias, or point it to another table in one atomic step
+    SetAlias(Invocation<aliases::SetAlias>),
+    /// Delete an alias. Its table stays
+    DeleteAlias(Invocation<aliases::DeleteAlias>),
+    /// List the aliases
+    Aliases(Invocation<aliases::Aliases>),
     /// Append or upsert the rows of Parquet, .npy or JSON Lines files
     Ingest(Invocation<ingest::Ingest>),
     /// List a table's unfinished loads, or abort one
@@ -95,6 +102,9 @@ impl ClientCommand {
             Self::CreateTable(invocation) => invocation.run().await,
             Self::UpdateTable(invocation) => invocation.run().await,
             Self::DropTable(invocation) => invocation.run().await,
+            Self::SetAlias(invocation) => invocation.run().await,
+            Self::DeleteAlias(invocation) => invocation.run().await,
+            Self::Aliases(invocation) => invocation.run().await,
             Self::Ingest(invocation) => invocation.run().await,
             Self::Loads(invocation) => invocation.run().await,
             Self::AddFiles(invocation) => invocation.run().await,
@@ -170,7 +180,7 @@ impl<T: Command> Invocation<T> {
             retry_timeout: Duration::from_secs(self.retry_seconds.into()),
             ca_certificates: self.ca_certificate.map(read_certificates).transpose()?,
         };
-        let client = Client::with_options(&self.url, options)?;
+        let client = Client::with_options(&self.url, options)?.with_pinned_aliases();
         self.command.run(&client, Output { is_json: self.json }).await
     }
 }

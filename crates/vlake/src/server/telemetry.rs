@@ -21,14 +21,17 @@ const DURATION_BUCKETS: [f64; 20] = [
 ];
 const COUNT_BUCKETS: [f64; 9] = [0.0, 1.0, 2.0, 4.0, 16.0, 64.0, 256.0, 1024.0, 16_384.0];
 /// Counters of rare events start at zero, or an alert on their increase would miss the first one.
-const RARE_EVENT_COUNTERS: [&str; 7] = [
+const RARE_EVENT_COUNTERS: [&str; 10] = [
+    "vlake_cache_lease_losses_total",
     "vlake_catalog_checkpoint_failures_total",
     "vlake_catalog_commit_retries_total",
     "vlake_gc_failures_total",
     "vlake_indexer_failures_total",
+    "vlake_indexer_recall_misses_total",
     "vlake_indexer_repairs_total",
     "vlake_query_failovers_total",
     "vlake_query_hedges_total",
+    "vlake_released_rows_total",
 ];
 /// Histogram samples stay in memory until they are sorted into buckets.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -56,6 +59,9 @@ pub fn install_metrics_recorder() -> Result<PrometheusHandle> {
     }
     for name in RARE_EVENT_COUNTERS {
         metrics::counter!(name).increment(0);
+    }
+    for name in ["vlake_node_degraded", "vlake_token_file_invalid"] {
+        metrics::gauge!(name).set(0);
     }
     let upkeep_handle = handle.clone();
     tokio::spawn(async move {

@@ -48,6 +48,11 @@ fn operations_examples_run() {
 }
 
 #[test]
+fn alias_examples_run() {
+    run_examples(include_str!("../../../../docs/aliases.md"));
+}
+
+#[test]
 fn erasure_examples_run() {
     run_examples(include_str!("../../../../docs/erasure.md"));
 }

@@ -2,6 +2,7 @@
 
 #![allow(clippy::disallowed_methods)]
 
+mod aliases;
 mod api;
 mod bulk_load;
 mod cli;

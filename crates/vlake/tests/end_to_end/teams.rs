@@ -83,6 +83,7 @@ fn no_documented_call_lets_a_token_reach_another_table() {
     let expected = [
         "get /healthz",
         "get /readyz",
+        "get /v1/aliases",
         "get /v1/cluster",
         "get /v1/store/files",
         "get /v1/tables",
@@ -95,6 +96,37 @@ fn no_documented_call_lets_a_token_reach_another_table() {
     for name in ["ads", "ads-2"] {
         let reply = cluster.send("admin", "POST /v1/tables", json!({"name": name, "dimension": 1}));
         reply.expect_error(403, "permission_denied", "token \"admin\"");
+    }
+}
+
+#[test]
+fn alias_gives_no_access_to_its_table() {
+    let cluster = Cluster::start(&[]);
+    let set_alias = |token_name, alias, table: &str| {
+        cluster
+            .send(token_name, &format!("PUT /v1/aliases/{alias}"), json!({"table": table}))
+            .status
+    };
+    let search = || cluster.send("read", "POST /v1/tables/news/search", json!({"vector": [1]}));
+    let list_aliases =
+        || cluster.send("read", "GET /v1/aliases", Value::Null).body["aliases"].take();
+    assert_eq!(set_alias("admin", "news", "ads"), 403);
+    assert_eq!(set_alias("write", "news", "news-1"), 403);
+    assert_eq!(set_alias("root", "other", "news-1"), 200);
+    assert_eq!(set_alias("admin", "news", "news-1"), 200);
+    search().expect_status(200);
+    assert_eq!(list_aliases(), json!([{"alias": "news", "table": "news-1"}]));
+    cluster.send("write", "POST /v1/tables/news/delete", json!({"ids": [1]})).expect_status(200);
+    assert_eq!(cluster.read_log("audit").pop().unwrap()["table"], "news-1");
+
+    assert_eq!(set_alias("root", "news", "ads"), 200);
+    assert_eq!(list_aliases(), json!([]));
+    let calls = ["GET /v1/tables/news", "GET /v1/store/files?prefix=incoming/news&table=news"];
+    for reply in
+        calls.map(|call| cluster.send("admin", call, Value::Null)).into_iter().chain([search()])
+    {
+        assert!(!format!("{:?} {}", reply.headers, reply.body).contains("ads"));
+        reply.expect_status(403);
     }
 }
 

@@ -74,7 +74,7 @@ pub(super) fn authorize_call(grant: &Grant, call: &Call, request: &Parts) -> Res
         (Scope::AllTables, _) if !grant.allows_all_tables() => "is limited to some tables",
         (_, Access::Read) if call.access > Access::Read => "is read-only",
         (_, Access::Write) if call.access > Access::Write => "lacks the access admin",
-        (Scope::Table(table), _) => return grant.check_table(table),
+        (Scope::Table(name) | Scope::Alias(name), _) => return grant.check_table(name),
         _ => return Ok(()),
     };
     let (method, path) = (&request.method, request.uri.path());

@@ -15,6 +15,8 @@ pub enum Scope<'a> {
     AnyToken,
     /// Handlers get their table from here, and cannot read it from the path.
     Table(Cow<'a, str>),
+    /// The call changes this alias.
+    Alias(Cow<'a, str>),
     AllTables,
 }
 
@@ -41,10 +43,17 @@ impl<'a> Call<'a> {
                 let scope = Scope::Table(percent_decode_str(table).decode_utf8_lossy());
                 find_table_rule(method, name).map(|rule| (scope, rule))
             }
+            None if let Some(alias) = path.strip_prefix("/v1/aliases/") => {
+                let scope = Scope::Alias(percent_decode_str(alias).decode_utf8_lossy());
+                (!is_get).then_some((scope, (Admin, true)))
+            }
             None => match path {
                 "/healthz" | "/readyz" => Some((Scope::Public, (Read, false))),
                 "/v1/tables" if !is_get => Some((Scope::AnyToken, (Admin, true))),
-                "/v1/tables" | "/v1/cluster" | "/v1/store/files" | "/openapi.json" if is_get => {
+                "/v1/tables" | "/v1/aliases" | "/v1/cluster" | "/v1/store/files"
+                | "/openapi.json"
+                    if is_get =>
+                {
                     Some((Scope::AnyToken, (Read, false)))
                 }
                 _ => None,

@@ -1,5 +1,7 @@
 //! The HTTP API. A request is authorized, admitted and read in full before it is routed.
 
+mod alias_resolution;
+mod alias_routes;
 mod arrow_stream;
 mod authorization;
 mod body;
@@ -30,7 +32,7 @@ use axum::body::Body;
 use axum::extract::MatchedPath;
 use axum::http::header::{CONNECTION, EXPECT};
 use axum::http::request::Parts;
-use axum::http::{HeaderValue, Request, StatusCode};
+use axum::http::{HeaderValue, Method, Request, StatusCode};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::FutureExt;
@@ -41,10 +43,11 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tower::ServiceExt;
 use vlake_api::IDEMPOTENCY_KEY_HEADER;
-use vlake_catalog::IdempotencyKey;
+use vlake_catalog::{ALIAS_LOG_NAME, IdempotencyKey};
 use vlake_core::{Compute, Error, ErrorKind, Priority, Resource, Result};
 use vlake_node::Node;
 
+use self::alias_resolution::{Resolver, Target};
 pub use self::authorization::Authorizer;
 use self::authorization::authorize_call;
 pub use self::body::BodyBudgets;
@@ -168,28 +171,46 @@ impl Api {
         record: &mut RequestRecord<'_>,
     ) -> Result<Response> {
         let kind = CallKind::classify_request(parts);
+        let (node, table_name) = (&self.services.node, call.get_table());
+        let RequestRecord { grant, alias_target, .. } = record;
         let admit = async {
-            let grant = self.authorizer.authenticate_request(&parts.headers, call)?;
-            let grant = &*record.grant.insert(grant);
+            let grant = &*grant.insert(self.authorizer.authenticate_request(&parts.headers, call)?);
             authorize_call(grant, call, parts)?;
-            self.admit_request(parts, &body, kind).await.map(|()| grant)
+            // A copy of the aliases needs an activation too.
+            let activates_aliases = call.name == "activate" && table_name == Some(ALIAS_LOG_NAME);
+            let resolver = table_name.filter(|_| !activates_aliases).map(|name| Resolver {
+                node,
+                grant,
+                name,
+            });
+            // A search needs its table only after its body, and `Resolver::run_call` checks the name.
+            let is_search = call.name == "search" && table_name != Some(ALIAS_LOG_NAME);
+            *alias_target = match &resolver {
+                Some(resolver) if is_search => resolver.find_cached_target(),
+                Some(resolver) => resolver.resolve_name().await?,
+                None => None,
+            };
+            let is_speculative = is_search && alias_target.is_some();
+            self.admit_request(parts, &body, kind).await?;
+            Ok::<_, Error>((grant, resolver, is_speculative))
         };
-        let grant = match admit.await {
-            Ok(grant) => grant,
+        let admission = admit.await;
+        let table = alias_target.as_deref().or(table_name);
+        let (grant, resolver, is_speculative) = match admission {
+            Ok(admission) => admission,
             Err(error) => {
                 // A client that waits for `100 Continue` is not sending.
                 if parts.headers.contains_key(EXPECT) {
                     return Err(error);
                 }
                 if error.kind() == ErrorKind::Overloaded
-                    && Box::pin(self.sample_refused_search(parts, &mut body)).await
+                    && Box::pin(self.sample_refused_search(parts, table, &mut body)).await
                 {
                     return Err(error);
                 }
                 return Ok(self.refuse_request(error, body));
             }
         };
-        let table = call.get_table();
         let is_committed = || Box::pin(self.is_key_committed(parts, table));
         let read = read_body(&mut body, &self.body_budgets, kind, is_committed);
         let read = match table.filter(|_| call.writes_rows()) {
@@ -200,7 +221,22 @@ impl Api {
             Ok(body) => body,
             Err(error) => return Ok(self.refuse_request(error, body)),
         };
-        self.dispatch_request(parts, table, grant, content).await
+        let content = &content;
+        let dispatch = move |target: Target| async move {
+            self.dispatch_request(parts, target.as_deref().or(table_name), grant, content.clone())
+                .await
+        };
+        match resolver {
+            // The drop of an alias must not reach its table.
+            Some(Resolver { name, .. })
+                if call.name.is_empty() && parts.method == Method::DELETE =>
+            {
+                Box::pin(node.check_table_drop(name)).await?;
+                Box::pin(dispatch(None)).await
+            }
+            Some(resolver) => resolver.run_call(alias_target, is_speculative, dispatch).await,
+            None => Box::pin(dispatch(None)).await,
+        }
     }
 
     /// Runs the handler of an authorized request on `table`.
@@ -243,11 +279,17 @@ impl Api {
 
     /// Passes a refused search to the learner of its table, if that needs samples. Returns whether
     /// `body` was read in full.
-    async fn sample_refused_search(&self, parts: &Parts, body: &mut Incoming) -> bool {
+    async fn sample_refused_search(
+        &self,
+        parts: &Parts,
+        table: Option<&str>,
+        body: &mut Incoming,
+    ) -> bool {
         let engine = self.services.node.get_query_engine();
         let is_small = body.size_hint().exact().is_some_and(|size| size <= MAX_SAMPLE_SIZE_BYTES);
-        let table =
-            search::find_table(parts).filter(|it| is_small && engine.needs_refusal_samples(it));
+        let table = table.filter(|it| {
+            is_small && search::find_table(parts).is_some() && engine.needs_refusal_samples(it)
+        });
         let Some(table) = table else { return false };
         let read =
             read_body(body, &self.body_budgets, CallKind::Search, || std::future::ready(false));

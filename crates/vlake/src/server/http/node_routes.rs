@@ -11,6 +11,7 @@ use utoipa_axum::routes;
 use vlake_api::*;
 
 use super::Services;
+use super::alias_resolution::Resolver;
 use super::extract::{JsonBody, Parameters, TokenGrant};
 use super::response::ApiResult;
 use super::routes::{Context, Errors};
@@ -37,10 +38,14 @@ pub fn create_router() -> OpenApiRouter<Arc<Services>> {
 async fn list_store_files(
     services: Context,
     grant: TokenGrant,
-    Parameters(request): Parameters<ListStoreFilesRequest>,
+    Parameters(mut request): Parameters<ListStoreFilesRequest>,
 ) -> ApiResult<Json<StoreFileList>> {
     grant.check_path(&request.prefix)?;
-    request.table.as_deref().map(|table| grant.check_table(table)).transpose()?;
+    if let Some(name) = &request.table {
+        grant.check_table(name)?;
+        let target = Resolver { node: &services.node, grant: &grant, name }.resolve_name().await?;
+        request.table = target.as_deref().map(String::from).or(request.table);
+    }
     let may_commit = grant.access >= Access::Write;
     Ok(Json(services.node.list_store_files(request, may_commit).await?))
 }

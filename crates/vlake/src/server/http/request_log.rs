@@ -10,9 +10,10 @@ use axum::response::Response;
 use metrics::{Counter, Histogram};
 use parking_lot::{Mutex, RwLock};
 use tokio::time::Instant;
-use vlake_api::{SEARCH_STAGE_NAMES, SearchStats};
+use vlake_api::{RESOLVED_TABLE_HEADER, SEARCH_STAGE_NAMES, SearchStats};
 use vlake_catalog::Catalog;
 
+use super::alias_resolution::Target;
 use super::call::Call;
 use super::tokens::Grant;
 use crate::format_variant;
@@ -57,6 +58,7 @@ impl RequestLog {
             id: id.unwrap_or_else(generate_request_id),
             started_at: Instant::now(),
             grant: None,
+            alias_target: None,
             is_finished: false,
         }
     }
@@ -99,23 +101,28 @@ pub struct RequestRecord<'a> {
     started_at: Instant,
     /// `None` unless the request is authenticated.
     pub grant: Option<Arc<Grant>>,
+    pub alias_target: Target,
     is_finished: bool,
 }
 
 impl RequestRecord<'_> {
-    /// Adds the request id to `response`, and returns the request's latency.
+    /// Adds the request id and the table of an alias to `response`, and returns the request's latency.
     pub fn finish_request(&mut self, response: &mut Response) -> Duration {
         self.is_finished = true;
         let latency = self.record_outcome(Some(response.status()), response.extensions().get());
         let id = std::mem::replace(&mut self.id, HeaderValue::from_static(""));
         response.headers_mut().insert(REQUEST_ID_HEADER, id);
+        if let Some(Ok(table)) = self.alias_target.as_deref().map(HeaderValue::from_str) {
+            response.headers_mut().insert(RESOLVED_TABLE_HEADER, table);
+        }
         latency
     }
 
     fn record_outcome(&self, status: Option<StatusCode>, stats: Option<&SearchStats>) -> Duration {
         let (latency, log) = (self.started_at.elapsed(), self.log);
         let Some(grant) = &self.grant else { return latency };
-        let (table, call_name) = (self.call.get_table(), self.call.name);
+        let (table, call_name) =
+            (self.alias_target.as_deref().or(self.call.get_table()), self.call.name);
         if let (Some(table), "search") = (table, call_name)
             && !status.is_some_and(|it| it.is_client_error())
         {

@@ -16,7 +16,7 @@ use vlake_core::Error;
 
 use super::Services;
 use super::response::ApiError;
-use super::{load_routes, node_routes, read_routes, table_routes, write_routes};
+use super::{alias_routes, load_routes, node_routes, read_routes, table_routes, write_routes};
 
 pub type Context = State<Arc<Services>>;
 
@@ -63,6 +63,7 @@ pub enum Errors {
 pub fn create_router(services: Arc<Services>) -> Router {
     let (router, mut document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
         .merge(table_routes::create_router())
+        .merge(alias_routes::create_router())
         .merge(write_routes::create_router())
         .merge(load_routes::create_router())
         .merge(read_routes::create_router())

@@ -40,6 +40,7 @@ async fn create_table(
     JsonBody(request): JsonBody<CreateTableRequest>,
 ) -> ApiResult<(StatusCode, Json<TableStatus>)> {
     grant.check_table(&request.name)?;
+    services.node.check_table_creation(&request.name).await?;
     Ok((StatusCode::CREATED, Json(services.node.create_table(request, key).await?)))
 }
 

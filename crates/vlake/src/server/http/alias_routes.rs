@@ -1,0 +1,70 @@
+//! The handlers of the `aliases` resource.
+
+use std::sync::Arc;
+
+use axum::Json;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use utoipa::IntoParams;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+use vlake_api::*;
+
+use super::Services;
+use super::extract::{EmptyBody, IdempotencyKey, JsonBody, PathParameters, TokenGrant};
+use super::response::ApiResult;
+use super::routes::{Context, Errors, KeyHeader};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+struct AliasPath {
+    alias: String,
+}
+
+pub fn create_router() -> OpenApiRouter<Arc<Services>> {
+    OpenApiRouter::new().routes(routes!(list_aliases)).routes(routes!(set_alias, delete_alias))
+}
+
+/// Lists the aliases that the token may use.
+#[utoipa::path(
+    get, path = "/v1/aliases",
+    responses((status = 200, description = "OK", body = AliasList), Errors),
+)]
+async fn list_aliases(services: Context, grant: TokenGrant) -> ApiResult<Json<AliasList>> {
+    let mut aliases = services.node.list_aliases().await?;
+    aliases.retain(|it| grant.allows_table(&it.alias) && grant.allows_table(&it.table));
+    Ok(Json(AliasList { aliases }))
+}
+
+/// Creates an alias, or points it to another table. Every later call through it reaches that table.
+#[utoipa::path(
+    put, path = "/v1/aliases/{alias}", params(AliasPath, KeyHeader),
+    request_body = SetAliasRequest,
+    responses((status = 200, description = "OK", body = Alias), Errors),
+)]
+async fn set_alias(
+    services: Context,
+    grant: TokenGrant,
+    PathParameters(AliasPath { alias }): PathParameters<AliasPath>,
+    IdempotencyKey(key): IdempotencyKey,
+    JsonBody(SetAliasRequest { table }): JsonBody<SetAliasRequest>,
+) -> ApiResult<Json<Alias>> {
+    grant.check_table(&table)?;
+    services.node.set_alias(&alias, &table, key).await?;
+    Ok(Json(Alias { alias, table }))
+}
+
+/// Deletes an alias. Its table stays.
+#[utoipa::path(
+    delete, path = "/v1/aliases/{alias}", params(AliasPath, KeyHeader),
+    responses((status = 200, description = "OK", body = Object), Errors),
+)]
+async fn delete_alias(
+    services: Context,
+    PathParameters(AliasPath { alias }): PathParameters<AliasPath>,
+    IdempotencyKey(key): IdempotencyKey,
+    _: EmptyBody,
+) -> ApiResult<Json<Value>> {
+    services.node.delete_alias(&alias, key).await?;
+    Ok(Json(json!({})))
+}

@@ -1,0 +1,151 @@
+//! Aliases. The second node of each test is standalone, so it learns of changes only from the store.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+/// Creates the tables `v1` and `v2`, each with one row whose id is its number.
+fn start_nodes() -> (Server, Server) {
+    let server = Server::start(&["--small-thresholds"]);
+    for number in [1, 2] {
+        let settings = json!({"name": format!("v{number}"), "dimension": 1});
+        server.post("/v1/tables", settings).expect_status(201);
+        let rows = json!({"rows": [{"id": number, "vector": [1]}]});
+        server.post(&format!("/v1/tables/v{number}/append"), rows).expect_status(200);
+    }
+    let peer = server.start_peer(&["--standalone"]);
+    (server, peer)
+}
+
+fn set_alias(server: &Server, alias: &str, table: &str) -> Reply {
+    let request = server.create_request(Method::PUT, &format!("/v1/aliases/{alias}"));
+    send_request(request.json(&json!({"table": table})))
+}
+
+fn send_delete(server: &Server, path: &str) -> Reply {
+    send_request(server.create_request(Method::DELETE, path))
+}
+
+#[test]
+fn change_is_seen_by_the_next_call_on_any_node_and_fails_no_search() {
+    let (server, peer) = start_nodes();
+    set_alias(&server, "t", "v1").expect_status(200);
+    let search = json!({"vector": [1]});
+    let is_done = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let switch_tables = scope.spawn(|| {
+            // Enough changes for a checkpoint.
+            for number in [2, 1].into_iter().cycle().take(200) {
+                set_alias(&server, "t", &format!("v{number}")).expect_status(200);
+                assert_eq!(peer.search_ids(search.clone()), [number]);
+            }
+            set_alias(&server, "t", "v2").expect_status(200);
+            assert_eq!(peer.get_status()["name"], "v2");
+        });
+        let search_constantly = || {
+            while !is_done.load(Ordering::Relaxed) {
+                let reply = server.post("/v1/tables/t/search", search.clone());
+                let table = reply.headers["vlake-table"].to_str().unwrap().to_owned();
+                assert_eq!(format!("v{}", reply.expect_status(200)["results"][0]["id"]), table);
+            }
+        };
+        scope.spawn(search_constantly);
+        let result = switch_tables.join();
+        is_done.store(true, Ordering::Relaxed);
+        result.unwrap();
+    });
+    let new_node = server.start_peer(&["--standalone"]);
+    assert_eq!(new_node.search_ids(search), [2]);
+    assert_eq!(new_node.get("/v1/tables").expect_status(200), json!(["v1", "v2"]));
+}
+
+#[test]
+fn name_can_pass_between_a_table_and_an_alias() {
+    let (server, peer) = start_nodes();
+    let count_rows = |name| peer.post(&format!("/v1/tables/{name}/count"), json!({}));
+    server.create_table(1);
+    assert_eq!(count_rows("t").body["row_count"], 0);
+    set_alias(&server, "t", "v1").expect_error(409, "table_exists", "name of a table");
+
+    send_delete(&server, "/v1/tables/t").expect_status(200);
+    set_alias(&server, "t", "v1").expect_status(200);
+    let rows = json!({"rows": [{"id": 3, "vector": [1]}]});
+    peer.post("/v1/tables/t/append", rows).expect_status(200);
+    assert_eq!(count_rows("v1").body["row_count"], 2);
+    peer.post("/v1/tables", json!({"name": "t", "dimension": 1})).expect_error(
+        409,
+        "table_exists",
+        "alias",
+    );
+
+    send_delete(&server, "/v1/aliases/t").expect_status(200);
+    server.create_table(1);
+    assert_eq!(peer.search_ids(json!({"vector": [1]})), [Value::Null; 0]);
+}
+
+#[test]
+fn invalid_calls_change_nothing() {
+    let (server, peer) = start_nodes();
+    send_delete(&server, "/v1/aliases/t").expect_error(404, "table_not_found", "alias");
+    set_alias(&server, "t", "v1").expect_status(200);
+    set_alias(&peer, "t", "absent").expect_error(404, "table_not_found", "absent");
+    set_alias(&peer, "u", "t").expect_error(400, "invalid_argument", "is an alias");
+    set_alias(&peer, "a%20b", "v1").expect_error(400, "invalid_argument", "alias");
+    set_alias(&peer, "u", "_aliases").expect_status(404);
+    send_delete(&peer, "/v1/tables/t").expect_error(400, "invalid_argument", "is an alias");
+    send_delete(&peer, "/v1/tables/v1").expect_error(400, "invalid_argument", "set-alias");
+    send_delete(&peer, "/v1/tables/_aliases").expect_status(404);
+    peer.post("/v1/tables/_aliases/search", json!({"vector": [1]})).expect_status(404);
+    let expected = json!({"aliases": [{"alias": "t", "table": "v1"}]});
+    assert_eq!(peer.run_json_command("aliases"), expected);
+    assert_eq!(peer.search_ids(json!({"vector": [1]})), [1]);
+}
+
+#[test]
+fn repeated_request_does_not_undo_a_later_change() {
+    let (server, peer) = start_nodes();
+    let send = |server: &Server, method, key: &str, body: Value| {
+        let request = server.create_request(method, "/v1/aliases/t").header("idempotency-key", key);
+        send_request(request.json(&body)).expect_status(200);
+    };
+    send(&server, Method::PUT, "first", json!({"table": "v1"}));
+    send(&server, Method::DELETE, "second", json!({}));
+    send(&peer, Method::DELETE, "second", json!({}));
+    send(&server, Method::PUT, "third", json!({"table": "v2"}));
+    send(&peer, Method::PUT, "first", json!({"table": "v1"}));
+    send(&peer, Method::DELETE, "second", json!({}));
+    assert_eq!(server.get_status()["name"], "v2");
+}
+
+#[test]
+fn copied_aliases_resolve_and_change_after_their_activation() {
+    let (server, _peer) = start_nodes();
+    set_alias(&server, "t", "v1").expect_status(200);
+    let copy = Server::start(&[]);
+    let directories =
+        ["v1", "v2", "_aliases"].map(|it| server.get_directory().join("store").join(it));
+    let mut command = std::process::Command::new("cp");
+    let status =
+        command.arg("-r").args(directories).arg(copy.get_directory().join("store")).status();
+    assert!(status.unwrap().success());
+    assert_eq!(copy.search_ids(json!({"vector": [1]})), [1]);
+    set_alias(&copy, "t", "v2").expect_error(409, "table_inactive", "vlake activate _aliases");
+    copy.run_json_command("activate _aliases");
+    set_alias(&copy, "t", "v2").expect_status(200);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn client_of_a_command_keeps_to_the_first_table_of_an_alias() {
+    let (server, _peer) = tokio::task::block_in_place(start_nodes);
+    let client = vlake_client::Client::new(&server.url).unwrap();
+    let pinned_client = client.clone().with_pinned_aliases();
+    for table in ["v1", "v2"] {
+        client.set_alias("t", table).await.unwrap();
+        assert_eq!(client.get_table_status("t").await.unwrap().name, table);
+        assert_eq!(pinned_client.get_table_status("t").await.unwrap().name, "v1");
+    }
+    tokio::task::block_in_place(|| drop((server, _peer)));
+}

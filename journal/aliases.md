@@ -1,0 +1,22 @@
+# Aliases
+
+**Problem.** In a user trial, a change of the embedding model meant deploying every client again. An alias must change atomically and be as fresh as a commit. It must
+cost a search of a plain table nothing, and a search through it no round trip.
+
+None of the rejected options was built.
+
+| Option | Why not |
+| --- | --- |
+| One object for each alias, replaced by a put | A put that times out may be applied at any later time, and undo a newer change. On MinIO, constant reads of a key starve its writer, and a cancelled put can destroy the object. |
+| A small log of its own | It needs the shared probes, the MinIO entry locks, the idempotency keys and the checkpoints again. |
+| An alias as a state in the log of its name | A table and an alias could never have one name. But every holder of a table handle would have to expect a head that is an alias, and one that forgot would answer from an empty table. |
+| An alias that hides a table of its name | Clients of a table could move without a new name. But then every search of every table must probe the aliases. |
+| **One hidden table whose state has the map** | Chosen. It takes one change type and one field. |
+
+The price is that names are checked across two logs, so a race can create a table and an alias with one name. The table then wins.
+
+A search runs on the cached table of its alias while the probe of the aliases runs, and again if that finds a change. For a name that is not a cached alias, the aliases are read only
+after the call has found no table. Other calls resolve the name first, because a write cannot be taken back.
+
+**Calls of several requests.** The first design resolved the alias in each request. A batch of searches pins the snapshot number of its first response, and after a switch that number
+is an old snapshot of the other table, with deleted rows. So responses name their table, the command line keeps to the first one, and Python resolves the alias before such a call.
