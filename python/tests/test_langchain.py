@@ -1,0 +1,73 @@
+"""`VlakeVectorStore` passes LangChain's standard tests, and filters on attributes."""
+
+import pytest
+from conftest import CreateTable
+from langchain_core.documents import Document
+from langchain_core.embeddings import Embeddings
+from langchain_tests.integration_tests import VectorStoreIntegrationTests
+
+import vlake
+from vlake.langchain import VlakeVectorStore
+
+
+class TestStandardSuite(VectorStoreIntegrationTests):
+    @pytest.fixture
+    def vectorstore(self, create_table: CreateTable) -> VlakeVectorStore:
+        embedding = self.get_embeddings()
+        table = create_table(len(embedding.embed_query("")), id_type="string")
+        return VlakeVectorStore(table, embedding)
+
+
+class LiteralEmbeddings(Embeddings):
+    """The text "0.6 0.8" has the vector [0.6, 0.8]."""
+
+    def embed_query(self, text: str) -> list[float]:
+        return list(map(float, text.split()))
+
+    def embed_documents(self, texts: list[str]) -> list[list[float]]:
+        return list(map(self.embed_query, texts))
+
+
+def list_ids(documents: list[Document]) -> list[str | None]:
+    return [document.id for document in documents]
+
+
+def test_metadata_returns_unchanged_and_attributes_filter(create_table: CreateTable) -> None:
+    table = create_table(2, attributes=["tenant", "row"])
+    metadatas = [
+        {"tenant": "o'neil", "row": 1, "id": "x", "text": None, "nested": {"a": [1, "b"]}},
+        {"tenant": "b", "nested": 2},
+        {},
+    ]
+    texts, ids = ["1 0", "0.8 0.6", "0 1"], ["1", "2", "3"]
+    store = VlakeVectorStore.from_texts(texts, LiteralEmbeddings(), metadatas, ids=ids, table=table)
+    assert [it.metadata for it in store.similarity_search("1 0")] == metadatas
+    filters = [
+        ({"tenant": "o'neil", "row": 1}, "1"),
+        ("tenant = 'b'", "2"),
+        ({"tenant": None}, "3"),
+    ]
+    for filter, expected in filters:
+        assert list_ids(store.similarity_search("1 0", filter=filter)) == [expected]
+    with pytest.raises(vlake.InvalidArgumentError, match="nested"):
+        store.similarity_search("1 0", filter={"nested": 2})
+    for filter in [None, {}]:
+        with pytest.raises(vlake.InvalidArgumentError, match="either ids or filter"):
+            store.delete(filter=filter)
+    store.delete(filter={"tenant": "b"})
+    assert list_ids(store.get_by_ids(ids)) == ["1", "3"]
+
+
+@pytest.mark.parametrize("metric", ["cosine", "l2", "dot"])
+def test_retrievers_apply_thresholds_and_diversity(create_table: CreateTable, metric: str) -> None:
+    store = VlakeVectorStore(create_table(2, metric=metric, id_type="string"), LiteralEmbeddings())
+    store.add_texts(["0 1", "1 0", "0.96 0.28", "0.6 -0.8"], ids=["a", "a", "b", "c"])
+    scores = [score for _, score in store.similarity_search_with_relevance_scores("1 0")]
+    assert scores == pytest.approx([1, 0.96, 0.6], abs=0.02)
+    cases = [
+        ("similarity_score_threshold", {"score_threshold": 0.9}, ["a", "b"]),
+        ("mmr", {"k": 2, "lambda_mult": 0.2}, ["a", "c"]),
+    ]
+    for search_type, arguments, expected in cases:
+        retriever = store.as_retriever(search_type=search_type, search_kwargs=arguments)
+        assert list_ids(retriever.invoke("1 0")) == expected
