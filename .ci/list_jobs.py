@@ -80,6 +80,7 @@ def list_third_jobs() -> Iterator[Job]:
     files = ["python/tests/test_table.py", "python/tests/test_filters.py"]
     old_libraries = f"env PYTHONPATH={Path('.tools/old-libraries').resolve()}"
     yield "python-old-libraries", f"{old_libraries} {PYTEST} --numprocesses 2 {shlex.join(files)}"
+    yield "deploy", f"{PYTEST} --config-file python/pyproject.toml --numprocesses 2 deploy"
     yield "lint-python", ".ci/lint-python"
 
 
