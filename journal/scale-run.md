@@ -70,7 +70,7 @@ and started at once.
 | 75 | The cores are saturated, and 33 searches of the warm-up got no answer |
 | 200 | Not all nodes were ready after 200 s. No search was sent |
 
-So these cores cannot judge 200 nodes. The failed runs did show two costs that grow with the square of the nodes. Neither is fixed.
+So these cores cannot judge 200 nodes. The failed runs did show two costs that grow with the square of the nodes. Both were [fixed later](store-proofs.md).
 
 - **Each pair of nodes runs its own proof of the shared store,** which takes five requests, three of them writes. A proof that times out leaves its object, and is repeated. After these runs
   the store had 30,697 such objects. A simultaneous start of 120 nodes can need 14,280 proofs, so the benchmark starts its nodes 200 ms apart. One challenge for each process, with one response for each peer, would still be quadratic. Accepting

@@ -83,6 +83,10 @@ pub(crate) struct Shared {
     registry: Registry,
     pub peers: Mutex<Peers>,
     view: watch::Sender<Arc<View>>,
+    /// Until the first check of each peer that had a heartbeat at the start has ended.
+    pub is_joining: AtomicBool,
+    /// Held during a proof, for at most `ping_timeout`.
+    pub proof_lock: tokio::sync::Mutex<()>,
     /// The start and the end of the last put of [`Cluster::is_store_faster_than`].
     last_test_put: tokio::sync::Mutex<Option<Range<Instant>>>,
     is_incoming_blocked: AtomicBool,
@@ -121,6 +125,7 @@ impl Cluster {
             has_heartbeat: false,
             has_left: false,
             incarnation,
+            group_id: incarnation,
             sequence: 0,
         });
         let view = View { version: 0, members: peers.list_members() };
@@ -134,6 +139,8 @@ impl Cluster {
             registry: Registry::default(),
             peers: Mutex::new(peers),
             view: watch::Sender::new(Arc::new(view)),
+            is_joining: AtomicBool::new(true),
+            proof_lock: Default::default(),
             last_test_put: None.into(),
             is_incoming_blocked: AtomicBool::new(false),
             is_outgoing_blocked: AtomicBool::new(false),

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future;
 use vlake_core::envelope::Format;
 use vlake_core::{Error, Result};
 use vlake_storage::{ObjectMetadata, Store};
@@ -21,6 +22,8 @@ const FORMAT: Format = Format { name: "heartbeat", magic: *b"VLHB", version: 1 }
 /// A heartbeat or a challenge is deleted at this multiple of the timeout. A live node writes its
 /// heartbeat again.
 const DELETION_AGE_FACTOR: u32 = 10;
+/// The most objects that one round deletes. It waits for them, so more could make the heartbeat fail.
+const MAX_DELETION_COUNT: usize = 32;
 
 /// Writes the heartbeat of `address`, and returns the other addresses whose heartbeat is younger
 /// than `timeout`. The put comes first, so of two nodes that join at once, one finds the other.
@@ -31,7 +34,12 @@ pub async fn exchange_heartbeats(
 ) -> Result<Vec<Address>> {
     let own_path = get_path(address);
     store.put(&own_path, create_content()).await?;
-    let mut addresses = select_live_nodes(store, &own_path, timeout).await?;
+    let (mut addresses, expired_paths) = classify_objects(store, &own_path, timeout).await?;
+    // The live node with the lowest address deletes what dead nodes have left.
+    if addresses.iter().all(|other| **other >= *address) {
+        let paths = expired_paths.iter().take(MAX_DELETION_COUNT);
+        future::join_all(paths.map(|path| store.delete(path))).await;
+    }
     addresses.retain(|other| **other != *address);
     Ok(addresses)
 }
@@ -53,24 +61,24 @@ async fn list_ages(store: &dyn Store, time_path: &str) -> Result<Vec<(ObjectMeta
     Ok(objects.into_iter().zip(ages).collect())
 }
 
-/// Also deletes what dead nodes have left.
-async fn select_live_nodes(
+/// Returns the addresses of the live nodes, and the paths of the expired heartbeats and challenges.
+async fn classify_objects(
     store: &dyn Store,
     time_path: &str,
     timeout: Duration,
-) -> Result<Vec<Address>> {
-    let mut addresses = Vec::new();
+) -> Result<(Vec<Address>, Vec<String>)> {
+    let (mut addresses, mut expired_paths) = (Vec::new(), Vec::new());
     for (object, age) in list_ages(store, time_path).await? {
         match object.path.rsplit_once('/') {
             _ if is_earlier_heartbeat(&object) && age <= timeout => {}
             Some((PREFIX, address)) if age <= timeout => addresses.push(address.into()),
             Some((PREFIX | proof::PREFIX, _)) if age > timeout * DELETION_AGE_FACTOR => {
-                store.delete(&object.path).await?;
+                expired_paths.push(object.path);
             }
             _ => {}
         }
     }
-    Ok(addresses)
+    Ok((addresses, expired_paths))
 }
 
 /// Whether any heartbeat is younger than `timeout`. It writes nothing, so `now` is the caller's time.

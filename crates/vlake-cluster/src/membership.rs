@@ -1,32 +1,53 @@
 //! The tasks that keep the view current: heartbeats, pings, and the proof that admits a peer.
 //!
 //! Every request names the incarnation of the process that it is for, and no other process serves
-//! it. A node names an incarnation only after the proof, or after a ping from it, which follows that
-//! peer's proof. So no call is ever served by a process on another store.
+//! it. A node names an incarnation only after a ping from it, or once a chain of proofs links the two
+//! processes. So no call is ever served by a process on another store.
+//!
+//! Linked processes form a *group*. Each process begins with its incarnation as its group id, and adopts any
+//! lower one of a linked peer. Group ids exist only in memory, so a process that names one of this node's is
+//! linked to it, and needs no proof of its own. See journal/store-proofs.md.
+
+use std::pin::pin;
+use std::sync::atomic::Ordering;
 
 use futures::future;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use vlake_core::{Error, Result};
 
 use crate::cluster::ANY_INCARNATION;
 use crate::peers::Announcement;
 use crate::proof::Challenge;
-use crate::{Cluster, Delivery, Service, heartbeat};
+use crate::{Address, Cluster, Delivery, Service, heartbeat};
 
-/// Answers with the incarnation. It is the only service that is called without a proof, so its
-/// version keeps the nodes of different releases from calling each other.
-const IDENTIFY: Service<(), u64> = Service::new("cluster.identify.v2");
+/// The only service that is called without a proof, so its version keeps the nodes of different releases from
+/// calling each other.
+const IDENTIFY: Service<(), Identity> = Service::new("cluster.identify.v3");
 /// Takes the nonce of a [`Challenge`].
 const RESPOND: Service<u128, ()> = Service::new("cluster.respond.v1");
-const PING: Service<Announcement, Announcement> = Service::new("cluster.ping.v4");
+const PING: Service<Announcement, Announcement> = Service::new("cluster.ping.v5");
 
 /// A joining node waits this many `ping_timeout`s for its proofs, which take four store requests.
 const JOIN_TIMEOUT_FACTOR: u32 = 4;
 
+#[derive(Serialize, Deserialize)]
+struct Identity {
+    incarnation: u64,
+    group_id: u64,
+    is_joining: bool,
+}
+
 impl Cluster {
     pub(crate) fn register_membership_services(&self) {
-        let incarnation = self.shared.incarnation;
-        self.register(&IDENTIFY, move |()| future::ready(Ok(incarnation)));
+        let cluster = self.clone();
+        self.register(&IDENTIFY, move |()| {
+            future::ready(Ok(Identity {
+                incarnation: cluster.shared.incarnation,
+                group_id: cluster.shared.peers.lock().local.group_id,
+                is_joining: cluster.is_joining(),
+            }))
+        });
         let store = self.shared.store.clone();
         self.register(&RESPOND, move |nonce| {
             let store = store.clone();
@@ -42,9 +63,18 @@ impl Cluster {
     /// Returns when each peer with a live heartbeat knows this node or has timed out.
     pub(crate) async fn contact_all_peers(&self) {
         self.exchange_heartbeats().await;
-        let addresses = self.shared.peers.lock().list_addresses();
-        let checks = future::join_all(addresses.iter().map(|address| self.check_peer(address)));
-        timeout(self.shared.options.ping_timeout * JOIN_TIMEOUT_FACTOR, checks).await.ok();
+        let targets = self.shared.peers.lock().select_all_peers();
+        let cluster = self.clone();
+        let mut checks = self.shared.environment.spawn_scoped(async move {
+            future::join_all(targets.into_iter().map(|it| cluster.clone().check_peer(it))).await;
+            cluster.shared.is_joining.store(false, Ordering::Relaxed);
+        });
+        timeout(self.shared.options.ping_timeout * JOIN_TIMEOUT_FACTOR, &mut checks).await.ok();
+        checks.forget();
+    }
+
+    fn is_joining(&self) -> bool {
+        self.shared.is_joining.load(Ordering::Relaxed)
     }
 
     /// A heartbeat is early when that of a peer fails, to find out whether the store is at fault. If it
@@ -92,11 +122,7 @@ impl Cluster {
             self.update_peers(|peers| peers.remove_unreachable(options));
             let targets = self.shared.peers.lock().select_ping_targets(options);
             for address in targets {
-                let cluster = self.clone();
-                self.shared.environment.spawn(async move {
-                    cluster.check_peer(&address).await;
-                    cluster.shared.peers.lock().record_check_end(&address);
-                });
+                self.shared.environment.spawn(self.clone().check_peer(address));
             }
         }
     }
@@ -107,31 +133,55 @@ impl Cluster {
         future::join_all(addresses.iter().map(|address| self.ping_known_peer(address))).await;
     }
 
-    /// Pings the peer at `address`, after a proof if another process runs there now.
-    async fn check_peer(&self, address: &str) {
-        if self.ping_known_peer(address).await {
-            return;
-        }
-        let options = &self.shared.options;
-        let identify = self.call_incarnation(address, ANY_INCARNATION, &IDENTIFY, &());
-        let Ok(Ok(incarnation)) = timeout(options.ping_timeout, identify).await else { return };
-        if self.shared.peers.lock().find_incarnation(address) == Some(incarnation) {
-            return;
-        }
-        match timeout(options.heartbeat_interval, self.run_proof(address, incarnation)).await {
-            Ok(Ok(true)) => {
-                let local = self.shared.peers.lock().local.clone();
-                let ping = self.call_incarnation(address, incarnation, &PING, &local);
-                if let Ok(Ok(announcement)) = timeout(options.ping_timeout, ping).await {
-                    self.update_peers(|peers| peers.record_announcement(announcement));
-                }
+    /// Pings the peer at `address`, and admits it first if another process runs there now.
+    async fn check_peer(self, address: Address) {
+        if !self.ping_known_peer(&address).await
+            && let Some(incarnation) = self.admit_process(&address).await
+        {
+            let local = self.shared.peers.lock().local.clone();
+            let ping = self.call_incarnation(&address, incarnation, &PING, &local);
+            if let Ok(Ok(announcement)) = timeout(self.shared.options.ping_timeout, ping).await {
+                self.update_peers(|peers| peers.record_announcement(announcement));
             }
-            Ok(Ok(false)) => {
-                tracing::warn!(%address, "ignoring a node that uses another copy of the store");
-                self.update_peers(|peers| peers.remove(address));
-            }
-            Ok(Err(_)) | Err(_) => {}
         }
+        self.shared.peers.lock().record_check_end(&address);
+    }
+
+    /// Returns the incarnation of the process at `address`, if it is new to this node and uses its store.
+    async fn admit_process(&self, address: &str) -> Option<u64> {
+        let (ping_timeout, peers) = (self.shared.options.ping_timeout, &self.shared.peers);
+        let (identity, proof_guard) = loop {
+            let identify = self.call_incarnation(address, ANY_INCARNATION, &IDENTIFY, &());
+            let identity = timeout(ping_timeout, identify).await.ok()?.ok()?;
+            if peers.lock().find_incarnation(address) == Some(identity.incarnation) {
+                return None;
+            } else if peers.lock().has_group_id(identity.group_id) {
+                return Some(identity.incarnation);
+            } else if identity.is_joining && !self.is_joining() {
+                // Its own proof with any member links it to all.
+                return None;
+            }
+            match self.shared.proof_lock.try_lock() {
+                Ok(guard) => break (identity, guard),
+                // The running proof may link this process too.
+                Err(_) => drop(self.shared.proof_lock.lock().await),
+            }
+        };
+        let mut proof = pin!(self.run_proof(address, &identity));
+        let result = match timeout(ping_timeout, &mut proof).await {
+            Ok(result) => result,
+            // A peer that is cut off from the store must not delay the proofs with the others.
+            Err(_) => {
+                drop(proof_guard);
+                proof.await
+            }
+        };
+        if !result.ok()? {
+            tracing::warn!(%address, "ignoring a node that uses another copy of the store");
+            self.update_peers(|peers| peers.remove(address));
+            return None;
+        }
+        Some(identity.incarnation)
     }
 
     /// Returns false if the process at `address` may be one that this node does not know.
@@ -157,18 +207,23 @@ impl Cluster {
         !is_refused
     }
 
-    /// Returns whether the process `incarnation` at `address` uses this node's store.
-    async fn run_proof(&self, address: &str, incarnation: u64) -> Result<bool> {
-        let store = &*self.shared.store;
-        let challenge = Challenge { nonce: self.shared.environment.generate_id() };
-        challenge.write(store).await?;
-        let result = async {
-            self.call_incarnation(address, incarnation, &RESPOND, &challenge.nonce).await?;
-            challenge.has_response(store).await
+    /// Returns whether the process `identity` at `address` uses this node's store, and links the two if so.
+    async fn run_proof(&self, address: &str, identity: &Identity) -> Result<bool> {
+        let (store, environment) = (self.shared.store.clone(), &self.shared.environment);
+        let challenge = Challenge { nonce: environment.generate_id() };
+        let exchange = async {
+            challenge.write(&*store).await?;
+            self.call_incarnation(address, identity.incarnation, &RESPOND, &challenge.nonce)
+                .await?;
+            challenge.has_response(&*store).await
         };
-        let (result, store) = (result.await, self.shared.store.clone());
+        let result = timeout(self.shared.options.heartbeat_interval, exchange).await;
         // A heartbeat round deletes a challenge that stays behind.
-        self.shared.environment.spawn(async move { drop(challenge.remove(&*store).await) });
-        result
+        environment.spawn(async move { drop(challenge.remove(&*store).await) });
+        let is_proved = result.map_err(|_| Error::unavailable("the proof timed out"))??;
+        if is_proved {
+            self.shared.peers.lock().add_group_id(identity.group_id);
+        }
+        Ok(is_proved)
     }
 }

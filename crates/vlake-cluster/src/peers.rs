@@ -4,7 +4,7 @@
 //! unanswered, and otherwise in rotation, so a node's ping rate does not grow with the cluster. When several
 //! peers fail at once, all others are pinged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,8 @@ pub struct Announcement {
     pub has_left: bool,
     /// Random for each process.
     pub incarnation: u64,
+    /// The lowest incarnation that the node knows to have used its store.
+    pub group_id: u64,
     /// Orders the announcements of one incarnation.
     pub sequence: u64,
 }
@@ -74,11 +76,23 @@ struct Peer {
 pub struct Peers {
     pub local: Announcement,
     peers: BTreeMap<Address, Peer>,
+    /// Those that this node or a linked process has had.
+    group_ids: BTreeSet<u64>,
 }
 
 impl Peers {
     pub fn new(local: Announcement) -> Self {
-        Self { local, peers: BTreeMap::new() }
+        Self { group_ids: [local.group_id].into(), local, peers: BTreeMap::new() }
+    }
+
+    /// `group_id` comes from a process that is known to use this node's store.
+    pub fn add_group_id(&mut self, group_id: u64) {
+        self.group_ids.insert(group_id);
+        self.local.group_id = self.local.group_id.min(group_id);
+    }
+
+    pub fn has_group_id(&self, group_id: u64) -> bool {
+        self.group_ids.contains(&group_id)
     }
 
     /// Applies a listing of live heartbeats that began at `listed_at`.
@@ -102,6 +116,7 @@ impl Peers {
     }
 
     pub fn record_announcement(&mut self, announcement: Announcement) -> bool {
+        self.add_group_id(announcement.group_id);
         let is_known = self.peers.contains_key(&announcement.address);
         if announcement.address == self.local.address || !(is_known || announcement.has_heartbeat) {
             return false;
@@ -210,6 +225,12 @@ impl Peers {
             (peer.pinged_at, peer.is_ping_in_flight) = (Some(now), true);
         }
         targets.into_iter().map(|(address, _)| address.clone()).collect()
+    }
+
+    /// Marks the pings of all peers as in flight, and returns their addresses.
+    pub fn select_all_peers(&mut self) -> Vec<Address> {
+        self.peers.values_mut().for_each(|peer| peer.is_ping_in_flight = true);
+        self.list_addresses()
     }
 
     pub fn is_connected(&self) -> bool {

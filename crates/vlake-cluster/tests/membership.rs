@@ -11,7 +11,10 @@ use vlake_cluster::{
     Role, Service, View, list_live_leases,
 };
 use vlake_core::{Environment, Error, ErrorKind};
-use vlake_storage::{InstrumentedStore, MemoryStore, RequestKind, S3Options, Store, open_store};
+use vlake_storage::{
+    Fault, InstrumentedStore, LatencyProfile, MemoryStore, RequestKind, S3Options, Store,
+    open_store,
+};
 
 const SECOND: Duration = Duration::from_secs(1);
 const HALVE: Service<u32, u32> = Service::new("halve");
@@ -46,8 +49,13 @@ impl Fixture {
     }
 
     async fn start_node(&self, index: usize) -> Node {
+        self.start_node_with_latency(index, None).await
+    }
+
+    async fn start_node_with_latency(&self, index: usize, latency: Option<LatencyProfile>) -> Node {
         let (environment, address) = (&self.environment, format!("host:{index:03}"));
         let store = InstrumentedStore::new(Arc::new(self.store.clone()), environment.clone());
+        store.set_latency(latency);
         let transport = self.network.create_transport(environment, &address);
         let options = ClusterOptions::default();
         let cluster = Cluster::new(
@@ -260,6 +268,58 @@ async fn idle_traffic_of_a_node_is_bounded_in_a_cluster_of_200() {
     let pings_per_node_second = message_count.load(Ordering::Relaxed) / 2 / 200 / 10;
     assert_eq!(pings_per_node_second, 20);
     assert_eq!(count_requests(), [put_count + 2, list_count + 2, get_count]);
+}
+
+/// Only a proof deletes an object, until a dead node's heartbeat has expired.
+fn count_deletions(nodes: &[Node]) -> u64 {
+    nodes.iter().map(|node| node.store.get_totals(RequestKind::Delete).request_count).sum()
+}
+
+#[tokio::test(start_paused = true)]
+async fn proofs_grow_linearly_with_the_nodes() {
+    const NODE_COUNT: usize = 130;
+    let fixture = Fixture::new();
+    fixture.network.set_link_hook(|_, _| Some(SECOND / 1000));
+    let start_node = |index| fixture.start_node_with_latency(index, Some(LatencyProfile::S3));
+    let mut nodes = join_all((0..NODE_COUNT).map(start_node)).await;
+    assert!(nodes.iter().all(|node| node.cluster.get_view().members.len() == NODE_COUNT));
+    sleep(2 * SECOND).await;
+    let proof_count = count_deletions(&nodes);
+    assert!((NODE_COUNT - 1..4 * NODE_COUNT).contains(&(proof_count as usize)), "{proof_count}");
+
+    // All others ping the address of a dead node, and so meet its successor before it has joined.
+    nodes[7].cluster.stop();
+    join_all(nodes.iter().map(|node| node.call(&nodes[7], 2))).await;
+    sleep(SECOND).await;
+    nodes.push(start_node(7).await);
+    assert!(nodes[8..].iter().all(|node| node.is_reachable(&nodes[7]) == Some(true)));
+    sleep(2 * SECOND).await;
+    assert_eq!(count_deletions(&nodes), proof_count + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn peer_whose_store_hangs_does_not_keep_a_new_node_from_the_others() {
+    let fixture = Fixture::new();
+    let nodes = fixture.start_nodes(3).await;
+    nodes[0].store.set_fault_hook(|_| Some(Fault::PauseBefore(Box::pin(std::future::pending()))));
+    let joined = fixture.start_node(3).await;
+    assert!(nodes[1..].iter().all(|node| joined.is_reachable(node) == Some(true)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_node_deletes_each_expired_object() {
+    const OBJECT_COUNT: u64 = 100;
+    let fixture = Fixture::new();
+    for index in 0..OBJECT_COUNT {
+        fixture.store.put(&format!("_cluster/proofs/{index}"), "".into()).await.unwrap();
+    }
+    let start_node = |index| fixture.start_node_with_latency(index, Some(LatencyProfile::S3));
+    let nodes = join_all((0..10).map(start_node)).await;
+    sleep(10 * SECOND).await;
+    let proof_count = count_deletions(&nodes);
+    sleep(230 * SECOND).await;
+    assert_eq!(fixture.store.list_all("_cluster/proofs").await.unwrap(), []);
+    assert_eq!(count_deletions(&nodes) - proof_count, OBJECT_COUNT);
 }
 
 #[tokio::test]
