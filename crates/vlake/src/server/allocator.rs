@@ -12,8 +12,8 @@ use std::ffi::c_long;
 use std::time::Duration;
 
 use bytesize::GIB;
+use memory_stats::memory_stats;
 use mimalloc::sys::mi_option_purge_delay;
-use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
 /// Below this limit, partly used huge pages would be a large part of it.
 const MIN_HUGE_PAGE_LIMIT_BYTES: u64 = 2 * GIB;
@@ -44,12 +44,9 @@ pub fn configure_allocator(limit_bytes: u64) {
 
 /// Returns only if a measurement fails.
 fn control_purging(threshold_bytes: u64) -> Option<()> {
-    let (process_id, mut system) = (sysinfo::get_current_pid().ok()?, System::new().ok()?);
-    let kind = ProcessRefreshKind::nothing().without_tasks().with_memory();
-    let mut measure_free_bytes = || {
-        system.refresh_processes_specifics(ProcessesToUpdate::Some(&[process_id]), false, kind);
-        Some(threshold_bytes.saturating_sub(system.process(process_id)?.memory()))
-    };
+    // One read of `/proc/self/statm`. A small node measures a hundred times a second.
+    let measure_free_bytes =
+        || Some(threshold_bytes.saturating_sub(memory_stats()?.physical_mem as u64));
     let mut retention_time = Duration::ZERO;
     loop {
         if retention_time >= RETENTION_INTERVAL {
