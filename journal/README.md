@@ -11,6 +11,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Commits on a saturated store](commit-forwarding.md)
 - [A damaged checkpoint](checkpoint-damage.md)
 - [A node on a copy of the store](store-copies.md)
+- [Proofs of the store that do not grow with the square of the nodes](store-proofs.md)
 - [Idle tables](idle-tables.md)
 - [Removing files](file-removal.md)
 - [Following Delta and Iceberg tables](lake-sync.md)
@@ -118,6 +119,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [One peer limit and one retry budget](peer-limit.md)
 - [One loop for the calls of a round](flat-dispatch.md)
 - [A sharded live table on one machine](sharded-live.md)
+- [The loss of a node under load](failover.md)
 - [A node on cores that other processes saturate](starved-nodes.md)
 
 ## Clients

@@ -351,7 +351,7 @@ async fn warm_up(
     }
     drop(boost);
     cluster.set_state(MemberState::Ready).await;
-    timeout(OPTIONAL_SHARD_TIMEOUT, query_engine.wait_until_warm()).await.ok();
+    timeout(OPTIONAL_SHARD_TIMEOUT, query_engine.wait_for_optional_shards()).await.ok();
     is_ready.send_replace(true);
 }
 

@@ -120,13 +120,18 @@ impl QueryEngine {
         search::FoundRows::new(&self.searcher, table, request, positions)
     }
 
-    /// Returns when this node has loaded its share of every table, as far as its memory allows.
+    /// Returns when this node serves its share of every table's current index, from memory as far as that allows.
     /// Queries are answered meanwhile. Does not return while the store is unavailable.
     pub async fn wait_for_own_shards(&self) {
-        self.searcher.cache.wait_until_warm(ResidencyPriority::Owned).await;
+        self.searcher.cache.wait_until_serving(ResidencyPriority::Owned).await;
     }
 
     /// As [`Self::wait_for_own_shards`], and also for all other shards if the whole index fits.
+    pub async fn wait_for_optional_shards(&self) {
+        self.searcher.cache.wait_until_serving(ResidencyPriority::Optional).await;
+    }
+
+    /// Returns when nothing is left to load, which a table under constant maintenance may never reach.
     pub async fn wait_until_warm(&self) {
         self.searcher.cache.wait_until_warm(ResidencyPriority::Optional).await;
     }

@@ -142,6 +142,15 @@ impl Cache {
     }
 
     pub async fn wait_until_warm(self: &Arc<Self>, need: ResidencyPriority) {
+        self.wait_for_tables(self.planner.wait_until_loaded(need)).await;
+    }
+
+    pub async fn wait_until_serving(self: &Arc<Self>, need: ResidencyPriority) {
+        self.wait_for_tables(self.planner.wait_until_serving(need)).await;
+    }
+
+    /// Opens all tables, awaits `shard_loads`, and loads what the heads have added.
+    async fn wait_for_tables(self: &Arc<Self>, shard_loads: impl Future<Output = ()>) {
         if !self.peers.is_query_node {
             return;
         }
@@ -157,7 +166,7 @@ impl Cache {
             }
             sleep(self.resources.options.retry_interval).await;
         }
-        self.planner.wait_until_loaded(need).await;
+        shard_loads.await;
         for table in self.list_open_tables() {
             table.load_head(self).await;
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use serde_json::json;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use vlake_api::SearchRequest;
 use vlake_cluster::{MemberState, Role};
@@ -115,6 +115,33 @@ async fn new_node_reads_the_store_if_the_earlier_owner_is_lost() {
         (source != "old" && destination != "old").then_some(Duration::ZERO)
     });
     assert_eq!(cluster.search_all(&new_node).await, results);
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_node_is_ready_while_it_loads_the_next_generation() {
+    let (cluster, _indexer) = TestCluster::create_indexed().await;
+    let current_bases = cluster.get_head().await.get_generation().unwrap().bases.clone();
+    let environment = Environment::for_test(77);
+    let store = Arc::new(InstrumentedStore::new(cluster.store.clone(), environment.clone()));
+    let transport = cluster.network.create_transport(&environment, "new");
+    // The current shards arrive after the first read of a pending one, and the pending ones never.
+    let pending_read = CancellationToken::new();
+    let hook_pending_read = pending_read.clone();
+    store.set_fault_hook(move |request| {
+        if current_bases.iter().any(|base| *base.object.path == *request.path) {
+            return Some(Fault::Hold(hook_pending_read.clone().cancelled_owned().boxed()));
+        }
+        request.path.ends_with(".base").then(|| {
+            hook_pending_read.cancel();
+            Fault::Hold(std::future::pending().boxed())
+        })
+    });
+    let options = create_options("new", Role::Query);
+    let node = Node::start(environment, store.clone(), transport, options).await.unwrap();
+    cluster.writer.node.request_rebuild(TABLE, None).await.unwrap();
+    timeout(Duration::from_secs(60), pending_read.cancelled()).await.unwrap();
+    timeout(Duration::from_secs(5), node.wait_until_ready()).await.unwrap();
+    assert_eq!(cluster.count_reads(&TestNode { node, store }).await, 0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,4 +1,4 @@
-//! Generation swaps on nodes that have the memory for 1.3 generations.
+//! Generation swaps and failures on nodes that have the memory for 1.3 generations.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -150,6 +150,26 @@ async fn swap_survives_the_loss_of_a_node_or_a_zone() {
     for lost_indexes in [&[3][..], &[2, 3]] {
         let mut cluster = SwapCluster::start(&TWO_ZONES, true).await;
         assert_eq!(cluster.swap_generation(lost_indexes).await, 0, "lost {lost_indexes:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_of_a_dead_nodes_shards_evicts_no_shard_that_is_served() {
+    for (dead_index, successor_index) in [(0, 1), (1, 0)] {
+        let swap = SwapCluster::start(&TWO_ZONES, true).await;
+        let successor = &swap.nodes[successor_index];
+        let get_scan_bytes = || successor.node.get_query_engine().get_memory_usage().scan_bytes;
+        let initial_bytes = get_scan_bytes();
+        let dead_address = format!("query-{dead_index}");
+        swap.cluster.network.set_link_hook(move |source, destination| {
+            (source != dead_address && destination != dead_address).then_some(Duration::ZERO)
+        });
+        for _ in 0..3000 {
+            sleep(Duration::from_millis(20)).await;
+            assert!(get_scan_bytes() >= initial_bytes, "{} < {initial_bytes}", get_scan_bytes());
+        }
+        assert!(get_scan_bytes() > initial_bytes);
+        assert_eq!(swap.cluster.count_reads(successor).await, 0);
     }
 }
 

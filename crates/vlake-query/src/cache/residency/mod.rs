@@ -53,6 +53,8 @@ struct Backlog {
     request_number: u64,
     /// By the id of the slot.
     needs: FxHashMap<usize, ResidencyPriority>,
+    /// The most urgent need among the current shards that the node does not serve yet.
+    cold_need: Option<ResidencyPriority>,
 }
 
 /// Requests for a plan are numbered, so that a caller can wait for one that began after its own.
@@ -82,7 +84,13 @@ impl Planner {
 
     /// Returns when nothing as urgent as `need` is left to load.
     pub async fn wait_until_loaded(&self, need: ResidencyPriority) {
-        self.wait_for_backlog(|needs| needs.values().all(|other| *other > need)).await;
+        self.wait_for_backlog(|it| it.needs.values().all(|other| *other > need)).await;
+    }
+
+    /// Returns when the node serves each current shard that is as urgent as `need`. Other loads may never end:
+    /// those of pending runs, and those that follow each change of the grants.
+    pub async fn wait_until_serving(&self, need: ResidencyPriority) {
+        self.wait_for_backlog(|it| it.cold_need.is_none_or(|other| other > need)).await;
     }
 
     pub fn record_table_listing(&self, is_complete: bool) {
@@ -93,21 +101,18 @@ impl Planner {
         self.knows_all_tables.load(Ordering::Relaxed)
     }
 
-    async fn wait_for_backlog(
-        &self,
-        is_done: impl Fn(&FxHashMap<usize, ResidencyPriority>) -> bool,
-    ) {
+    async fn wait_for_backlog(&self, is_done: impl Fn(&Backlog) -> bool) {
         self.request_plan();
         let (requested, mut backlogs) = (*self.requested.borrow(), self.backlog.subscribe());
-        drop(backlogs.wait_for(|it| it.request_number >= requested && is_done(&it.needs)).await);
+        drop(backlogs.wait_for(|it| it.request_number >= requested && is_done(it)).await);
     }
 }
 
 impl Cache {
     /// Returns when nothing is left to load of `slots`, however long that takes while loads progress.
     pub(super) async fn wait_for_slots(&self, slots: &[Arc<ShardSlot>]) -> Result<()> {
-        let is_done = |needs: &FxHashMap<_, _>| {
-            slots.iter().all(|slot| !needs.contains_key(&get_slot_id(slot)))
+        let is_done = |backlog: &Backlog| {
+            slots.iter().all(|slot| !backlog.needs.contains_key(&get_slot_id(slot)))
         };
         loop {
             let progress = self.loader.get_progress();
@@ -149,7 +154,10 @@ pub(super) async fn run_planner(cache: Arc<Cache>) {
         };
         let get_id = |load: &Load| get_slot_id(load.demand.get_slot());
         let needs = loads.iter().map(|load| (get_id(load), load.demand.need)).collect();
-        cache.planner.backlog.send_replace(Backlog { request_number, needs });
+        let demands = loads.iter().map(|load| &load.demand);
+        let cold_demands = demands.filter(|it| !it.index.is_pending && !it.get_slot().is_warm());
+        let cold_need = cold_demands.map(|demand| demand.need).min();
+        cache.planner.backlog.send_replace(Backlog { request_number, needs, cold_need });
 
         let first_need = loads.iter().map(|load| load.demand.need).min();
         loads.retain(|load| Some(load.demand.need) == first_need);

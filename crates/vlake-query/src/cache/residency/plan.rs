@@ -181,7 +181,11 @@ pub(super) fn plan_loads(cache: &Cache) -> (Vec<Release>, Vec<Load>) {
             plan.grant_shards(owned.iter().copied(), grant);
             replaced_slots.iter().for_each(|slot| plan.keep_loaded(slot, grant));
         }
-        owned.sort_by_key(|demand| demand.tier);
+        // A shard that the node takes over must not evict one that it serves. See journal/failover.md.
+        owned.sort_by_cached_key(|demand| {
+            let loaded_level = plan.grants.get_allocation(demand.get_slot()).get_loaded().level;
+            (demand.tier, demand.index.is_pending, Reverse(loaded_level.max(Level::Heads)))
+        });
         for tier in owned.chunk_by_mut(|left, right| left.tier == right.tier) {
             interleave_generations(tier);
             for &grant in &steps[BASIC_STEP_COUNT..] {
