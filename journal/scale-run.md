@@ -82,5 +82,30 @@ So these cores cannot judge 200 nodes. The failed runs did show two costs that g
 One machine can show counts, but not whether a search that waits for the slowest of 16 to 36 owners, on uneven machines with real disks and links, stays under 100 ms at p99. Three
 sizes are unmeasured too: the clusters that a calibrated cross-modal search opens among 2 million, the time that `calibrate` takes there, and the peak size of a large build's scratch objects.
 
-A run of 100M x 64 on 15 machines comes first. Its question: which rates do the machines' links, disks and cores give in each step? One machine has no links between its
-hosts, and the size and the length of the billion-row cluster follow from those rates.
+## 100M rows on 15 machines
+
+Its question: which rates do the machines' links, disks and cores give in each step? One machine has no links between its hosts, and the size of the billion-row cluster follows from
+those rates. The machines were virtual, with AMD EPYC cores, and their traffic went through tunnels that use those cores. A round trip took 1.5 ms, and 7 ms at p99. Four query nodes
+of 8 cores in two zones held the index in RAM, and four index nodes had 4 cores each. The code was `cd05b5c6`, and the seed 7301.
+
+The first build took 190 s, and `calibrate` 28 s for 40,000 queries. No answer was wrong, and no write was lost. Recall was 0.976 to 0.984, and 0.968 to 0.979 for cross-modal queries.
+
+| Phase of 30 s | Searches/s | p50, ms | p99, ms | Worst 5 s | Refused | CPU ms a search |
+| --- | --- | --- | --- | --- | --- | --- |
+| Cold | 2,000 | 30 | 126 | 204 | 0 | 1.9 |
+| Steady | 2,000; 4,000 | 25; 26 | 91; 88 | 107; 112 | 0 | 2.1; 1.5 |
+| | 7,000 | 29 | 139 | 230 | 1.1%, by the peer limit | 1.4 |
+| Five, during a rebuild | 2,000 | 24 to 31 | 83 to 95 | 100 to 132 | 0 | 2.1 to 2.4 |
+| Three, while the nodes load and swap | 2,000 | 27; 50; 87 | 135; 229; 494 | 549 | 0 | 2.7 to 4.5 |
+
+**Wrong guess: the owners set the tail.** The slow searches waited for the freshness probe, and their rounds took 7 to 15 ms. No second had a p99 under 58 ms, where
+[a simulation](catalog-freshness.md#probes-beside-commits) of the same store has 46 ms. During the swap, the probes of 41% of the searches took 200 ms, and the commits took 100 ms longer too, so the log's host
+itself was slow. It waited for its physical host's CPUs longer than it ran. Two changes to the benchmark followed:
+
+- The injected S3 latency now includes the request's real duration, as S3's own figure includes the network. It had been added to it.
+- The log's host keeps its records in RAM. The guess is that its syncs shared a physical disk with the nodes that were filling their caches.
+
+## 1 billion rows
+
+The question is the one above: with 14 owners in each zone, does a search stay under 100 ms at 10,000 a second, through a rebuild and a destroyed node, and what do `calibrate` and a swap take among
+500,000 clusters? The disks set the number of machines. Each has 24 GB free, so two generations in two zones need 28 query hosts, and the store needs 24 chunk hosts.
