@@ -5,9 +5,9 @@
         --steps peak faults costly
 
 The first argument has the programs vlake and vlake-bench. The first run creates the table in
-DIRECTORY, and later ones continue with it. The store has S3 latency. Each node has a disk cache,
-and memory for 1.3 times the scan codes of its shards. `vlake-bench live` sends the load, and checks
-every answer. Each line of output is one run.
+DIRECTORY and calibrates it, and later ones continue with it. The store has S3 latency. Each node
+has a disk cache, and memory for 1.3 times the scan codes of its shards. `vlake-bench live` sends
+the load, and checks every answer. Each line of output is one run.
 
   peak    Finds the highest rate with no refusal and a p99 under --max-p99-ms, then holds it.
   faults  Offers 70% of that rate, while one node is killed and restarted, and another is paused.
@@ -29,8 +29,8 @@ from local_nodes import start_node
 
 ZONE_COUNT = 2
 GENERATIONS_IN_MEMORY = 1.3
-# The section cache takes this share of --index-cache-limit.
-SECTION_CACHE_SHARE = 1 / 12
+# Shards get this share of --index-cache-limit, up to 4 GiB. The rest is for buffers and caches.
+SHARD_MEMORY_SHARE = 22.5 / 32
 LOAD_FACTOR = 0.7
 FAULT_EVENTS = "5:kill:1,20:start:1,32:pause:2,37:resume:2"
 FAULT_SECONDS = 45
@@ -59,6 +59,7 @@ def create_table(options: argparse.Namespace) -> None:
     flags = ["--query-node", cores, "--index-node", cores, "--adopt", "float16", "--no-rebuilds"]
     flags += ["--file-rows", str(FILE_VALUE_COUNT // options.dimension), "--recall-samples", "0"]
     flags += ["--rate", "10", "--seconds", "1"]
+    flags += ["--calibration-queries", str(options.calibration_queries)]
     run_live(options, cores, *flags, VLAKE_MEMORY_LIMIT=options.setup_memory_limit)
 
 
@@ -82,7 +83,7 @@ def compute_index_limit_bytes(options: argparse.Namespace) -> int:
     sizes: dict[str, float] = json.loads(path.read_text())
     zone_node_count = len(options.query_cores) // ZONE_COUNT
     share_bytes = sizes["routing"] + (sizes["scan"] + sizes["attribute"]) / zone_node_count
-    return round(GENERATIONS_IN_MEMORY * share_bytes / (1 - SECTION_CACHE_SHARE))
+    return round(GENERATIONS_IN_MEMORY * share_bytes / SHARD_MEMORY_SHARE)
 
 
 def run_cluster(options: argparse.Namespace, name: str, *flags: object) -> Any:
@@ -151,6 +152,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--memory-limit", default="8GiB", help="of each node")
     parser.add_argument("--setup-memory-limit", default="24GiB", help="holds all scan codes")
     parser.add_argument("--cache-root", type=Path, help="by default in DIRECTORY")
+    parser.add_argument("--calibration-queries", type=int, default=2000, help="of each class")
     parser.add_argument("--rate", type=int, default=4000, help="the peak, without the peak step")
     parser.add_argument("--max-p99-ms", type=float, default=70)
     parser.add_argument("--warmup-seconds", type=int, default=60, help="of the peak step")
