@@ -4,6 +4,7 @@
 
 use std::cmp::{Ordering, Reverse};
 use std::collections::BinaryHeap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -98,17 +99,17 @@ impl CellMask {
 }
 
 impl Round {
-    /// The part of the round that concerns the selected clusters, which must be whole shards.
-    pub fn select(&self, is_selected: impl Fn(ClusterId) -> bool) -> Self {
-        let probes = self.probes.iter().filter(|probe| is_selected(probe.cluster));
-        let masks = self.scanned_masks.iter().filter(|mask| is_selected(mask.cluster));
+    /// The part of the round that concerns `shards`, which are sorted.
+    pub fn select(&self, model: &Model, shards: &[ShardId]) -> Self {
+        let is_selected = |cluster| shards.binary_search(&model.get_shard(cluster)).is_ok();
+        let ranges = Vec::from_iter(shards.iter().map(|&shard| model.get_shard_clusters(shard)));
         Self {
-            probes: probes.copied().collect(),
-            scanned_masks: masks.copied().collect(),
+            probes: copy_ranges(&self.probes, &ranges, |probe| probe.cluster),
+            scanned_masks: copy_ranges(&self.scanned_masks, &ranges, |mask| mask.cluster),
             dense_clusters: self.dense_clusters.clone(),
             best_keys: self.best_keys.clone(),
             projection: self.projection.clone(),
-            filter: self.filter.as_ref().map(|filter| filter.select(&is_selected)),
+            filter: self.filter.as_ref().map(|filter| filter.select(is_selected)),
             ..*self
         }
     }
@@ -136,6 +137,22 @@ impl Round {
         let masks = self.scanned_masks[start..].iter();
         masks.take_while(move |mask| (mask.cluster, mask.segment_ordinal) == (cluster, ordinal))
     }
+}
+
+/// The `items` whose cluster is in one of `ranges`. Both are sorted. It does not visit the other items, which each
+/// owner of a round would do again.
+fn copy_ranges<T: Copy>(
+    mut items: &[T],
+    ranges: &[Range<ClusterId>],
+    get_cluster: impl Fn(&T) -> ClusterId,
+) -> Vec<T> {
+    let mut slices = Vec::with_capacity(ranges.len());
+    for range in ranges {
+        items = &items[items.partition_point(|item| get_cluster(item) < range.start)..];
+        let count = items.iter().take_while(|item| get_cluster(item) < range.end).count();
+        slices.extend(items.split_off(..count));
+    }
+    slices.concat()
 }
 
 /// What a search, or a part of one, has read.

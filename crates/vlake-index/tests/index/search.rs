@@ -148,8 +148,9 @@ pub fn run_search(index: &Index, vector: &[f32], request: Request<'_>) -> (Vec<N
     while let Some(round) = search.plan_round(&mut query) {
         let mut result = RoundResult::default();
         for owner in (0..request.owner_count).rev() {
-            let part = round
-                .select(|cluster| index.model.get_shard(cluster) % request.owner_count == owner);
+            let shards = round.list_shards(&index.model);
+            let shards = Vec::from_iter(shards.filter(|it| it % request.owner_count == owner));
+            let part = round.select(&index.model, &shards);
             let mut reply = scan_round(index, vector, &part, request);
             if request.owner_count > 1 {
                 reply.prune_samples(round.sample_count);

@@ -127,8 +127,7 @@ struct RoundWork<'a> {
 impl RoundWork<'_> {
     /// `shards` are sorted.
     fn create_round(&self, shards: &[ShardId]) -> Round {
-        self.round
-            .select(|cluster| shards.binary_search(&self.executor.model.get_shard(cluster)).is_ok())
+        self.round.select(&self.executor.model, shards)
     }
 }
 

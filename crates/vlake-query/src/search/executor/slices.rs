@@ -44,9 +44,8 @@ impl Executor {
         }
         // Their loads must overlap.
         if !cold_shards.is_empty() {
-            let is_cold =
-                |cluster| cold_shards.binary_search(&self.model.get_shard(cluster)).is_ok();
-            merged.merge(Box::pin(self.execute_whole(context, round.select(is_cold))).await?);
+            let part = round.select(&self.model, &cold_shards);
+            merged.merge(Box::pin(self.execute_whole(context, part)).await?);
         }
         Ok(merged)
     }
@@ -63,8 +62,7 @@ impl Executor {
             return None;
         }
         let shards = Vec::from_iter(round.list_shards(&self.model));
-        let middle_shard = *shards.get(shards.len() / 2).filter(|_| shards.len() > 1)?;
-        let middle = self.model.get_shard_clusters(middle_shard).start;
-        Some([round.select(|cluster| cluster >= middle), round.select(|cluster| cluster < middle)])
+        let (earlier, later) = shards.split_at(shards.len() / 2);
+        (!earlier.is_empty()).then(|| [later, earlier].map(|half| round.select(&self.model, half)))
     }
 }
