@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use vlake_core::ReadMode;
 use vlake_index::{SectionKind, SegmentReader};
@@ -9,19 +10,53 @@ use vlake_storage::DiskCache;
 
 use super::shard::{FilePart, Shard};
 
+/// A scan that misses the page cache on an I/O thread is repeated on the compute pool. Above this share of
+/// misses, that costs more than the handoff of all scans.
+const MAX_INLINE_MISS_SHARE: f32 = 0.2;
+/// The share is a moving average over about this many scans.
+const MISS_WINDOW_SIZE: f32 = 32.0;
+
+/// The share of the recent scans that needed more than the page cache, as the bits of an `f32`.
+#[derive(Default)]
+pub(crate) struct MissShare(AtomicU32);
+
+impl MissShare {
+    fn get_share(&self) -> f32 {
+        f32::from_bits(self.0.load(Ordering::Relaxed))
+    }
+
+    pub fn allows_inline_scans(&self) -> bool {
+        self.get_share() <= MAX_INLINE_MISS_SHARE
+    }
+
+    /// Concurrent updates may overwrite each other, which only drops samples.
+    pub fn record_scan(&self, has_missed: bool) {
+        let share = self.get_share();
+        // An unconditional store would move the cache line between cores.
+        if has_missed || share > MAX_INLINE_MISS_SHARE / MISS_WINDOW_SIZE {
+            let share = share + (f32::from(has_missed) - share) / MISS_WINDOW_SIZE;
+            self.0.store(share.to_bits(), Ordering::Relaxed);
+        }
+    }
+}
+
 /// The disk cache as one scan uses it.
 pub(crate) struct DiskAccess<'a> {
     disk: &'a DiskCache,
     /// `NonBlocking` on an I/O thread, where a scan succeeds only from the page cache.
     mode: ReadMode,
-    /// Whether the scan needed a blocking read that `mode` forbids. It will be repeated on the
+    /// Whether the scan has needed a blocking read. If `mode` forbids that, it will be repeated on the
     /// compute pool, so its remaining reads are skipped.
-    is_abandoned: Cell<bool>,
+    has_missed: Cell<bool>,
 }
 
 impl<'a> DiskAccess<'a> {
     pub fn new(disk: &'a DiskCache, mode: ReadMode) -> Self {
-        Self { disk, mode, is_abandoned: Cell::new(false) }
+        Self { disk, mode, has_missed: Cell::new(false) }
+    }
+
+    pub fn has_missed(&self) -> bool {
+        self.has_missed.get()
     }
 }
 
@@ -40,10 +75,10 @@ impl SegmentReader for DiskSegment<'_> {
         output: &mut Vec<u8>,
     ) -> bool {
         let access = self.access;
-        if (mode, access.mode) == (ReadMode::Blocking, ReadMode::NonBlocking) {
-            access.is_abandoned.set(true);
+        if mode == ReadMode::Blocking {
+            access.has_missed.set(true);
         }
-        if access.is_abandoned.get() || access.disk.is_stalled() {
+        if access.has_missed() && access.mode == ReadMode::NonBlocking || access.disk.is_stalled() {
             return false;
         }
         let FilePart { key, range: part } = self.shard.locate_section(self.segment_index, section);
@@ -60,5 +95,14 @@ impl SegmentReader for DiskSegment<'_> {
             [range] => reader.read_ranges(&[shift_range(range)], mode, output),
             _ => reader.read_ranges(&Vec::from_iter(ranges.iter().map(shift_range)), mode, output),
         }
+    }
+}
+
+#[test]
+fn scans_leave_the_io_threads_only_while_many_miss_the_page_cache() {
+    let share = MissShare::default();
+    for (miss_interval, expected) in [(10, true), (1, false), (3, false), (20, true)] {
+        (1..=200).for_each(|index| share.record_scan(index % miss_interval == 0));
+        assert_eq!(share.allows_inline_scans(), expected, "one miss in {miss_interval}");
     }
 }

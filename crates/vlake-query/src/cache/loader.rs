@@ -13,6 +13,7 @@ use vlake_index::{Model, RefineSection, ScanSection, SegmentInfo};
 use vlake_storage::{CacheKey, DiskCache, Store, StoreClass, StorePermit};
 
 use super::budgets::Budgets;
+use super::disk_segment::MissShare;
 use super::disk_writes::DiskWrites;
 use super::memory_cache::{Item, MemoryCache};
 use super::merged_reads::MergedReads;
@@ -114,6 +115,7 @@ pub(crate) struct Loader {
     store: Arc<dyn Store>,
     background_store: Arc<dyn Store>,
     pub disk: Option<DiskCache>,
+    pub disk_misses: MissShare,
     /// Parts of shards that are not resident.
     pub sections: MemoryCache,
     /// Directories of delta runs, with the content of small ones.
@@ -138,6 +140,7 @@ impl Loader {
             background_store: store.clone().with_class(StoreClass::Background),
             store,
             disk,
+            disk_misses: MissShare::default(),
         }
     }
 

@@ -105,7 +105,10 @@ impl Executor {
         if !self.is_resident(round) {
             return None;
         }
-        if self.is_inline(context, round) {
+        if self.is_inline(context, round)
+            && (self.index.loader.disk_misses.allows_inline_scans()
+                || !self.refines_from_disk(round))
+        {
             let _turn = context.wait_for_turn(cpu_time).await;
             let query = query.get_or_insert_with(|| self.create_query(round));
             if let Some(result) = self.execute_resident(query, round, Some(ReadMode::NonBlocking)) {

@@ -23,6 +23,15 @@ impl Executor {
         })
     }
 
+    /// Whether this node would refine rows of `round` from its disk cache. It expects the same of other owners.
+    pub(super) fn refines_from_disk(&self, round: &Round) -> bool {
+        let resolved = self.index.resolved.load();
+        self.index.loader.disk.is_some()
+            && round.probes.iter().any(|probe| {
+                self.resolve_shard(&resolved, probe.cluster).is_none_or(|it| it.refines.is_none())
+            })
+    }
+
     /// Returns `None` if something that the round needs is not in memory, and cannot be read from the
     /// disk cache in `disk_mode`.
     pub(super) fn execute_resident(
@@ -34,7 +43,8 @@ impl Executor {
         let disk = self.index.loader.disk.as_ref().zip(disk_mode);
         let access = disk.map(|(disk, mode)| DiskAccess::new(disk, mode));
         let resolved = self.index.resolved.load();
-        let mut disk_segments = Vec::new();
+        let mut disk_segments =
+            Vec::with_capacity(access.as_ref().map_or(0, |_| round.probes.len()));
         let mut parts = Vec::with_capacity(2 * round.probes.len());
         // No branch of this loop depends on what it loads, so its cache misses overlap.
         let mut clusters = Vec::with_capacity(round.probes.len());
@@ -78,7 +88,12 @@ impl Executor {
             probe_index: *probe_index,
             rows: Rows::Segment { scan, refine: Refine::Cached(reader) },
         }));
-        query.execute(round, &parts, &|id, file_id, row| self.is_hidden(id, file_id, row)).ok()
+        let result =
+            query.execute(round, &parts, &|id, file_id, row| self.is_hidden(id, file_id, row));
+        if let Some(access) = access.as_ref().filter(|_| !disk_segments.is_empty()) {
+            self.index.loader.disk_misses.record_scan(access.has_missed() || result.is_err());
+        }
+        result.ok()
     }
 
     pub(super) fn resolve_shard<'a>(
