@@ -28,19 +28,24 @@ impl WorkCounts {
 }
 
 impl Round {
-    /// Without the evaluation of its filter. A part of a round counts as scanning all cells that the search lacks.
+    /// Without the evaluation of its filter.
     pub fn predict_cpu_time(&self, model: &Model) -> Duration {
+        let cluster_count = if self.is_listing() { 0 } else { self.probes.len() };
+        self.predict_work(model).estimate_cpu_time(model, cluster_count)
+    }
+
+    /// The scanned and the refined rows. A part of a round counts as scanning all cells that the search lacks.
+    pub fn predict_work(&self, model: &Model) -> WorkCounts {
         if self.is_listing() {
-            return Duration::ZERO;
+            return WorkCounts::default();
         }
         let row_count = (self.probes.len() * model.options.cluster_row_count)
             .min(self.max_shard_cell_count.saturating_mul(model.options.cell_row_count));
-        let work = WorkCounts {
+        WorkCounts {
             scanned_row_count: row_count as u64,
             refined_row_count: row_count.min(REFINED_ROWS_PER_CANDIDATE * self.candidate_count)
                 as u64,
             ..WorkCounts::default()
-        };
-        work.estimate_cpu_time(model, self.probes.len())
+        }
     }
 }

@@ -24,6 +24,9 @@ const OVERLAPPING_READ_COUNT: u32 = 16;
 /// A costly search is due this many times its CPU time after its arrival. So the search with the least CPU time runs
 /// first, equal ones run in arrival order, and none starves.
 const DUE_TIME_FACTOR: u32 = 4;
+/// A typical search is costly only at this many times the CPU time of another. Otherwise the longest percent of a
+/// table's usual traffic would wait behind all costly searches, and set the p99.
+const TYPICAL_COST_DIVISOR: u32 = 4;
 /// A costly search that has no turn after this long is refused, while it has cost little.
 const MAX_FIRST_TURN_DELAY: Duration = Duration::from_secs(1);
 
@@ -159,9 +162,10 @@ impl<'a> Context<'a> {
 
     /// Declares that the index search will have taken `cpu_time` after its next round. Returns whether it is costly.
     /// The node's own measurements never are: they have their own limits.
-    pub fn expect_cpu_time(&self, cpu_time: Duration, is_wide: bool) -> bool {
+    pub fn expect_cpu_time(&self, cpu_time: Duration, is_wide: bool, is_typical: bool) -> bool {
+        let judged_time = if is_typical { cpu_time / TYPICAL_COST_DIVISOR } else { cpu_time };
         let is_costly = self.is_client_search
-            && (is_wide || self.resources.admission.cost_budget.is_costly(cpu_time));
+            && (is_wide || self.resources.admission.cost_budget.is_costly(judged_time));
         if is_costly {
             self.mark_costly(cpu_time);
         }

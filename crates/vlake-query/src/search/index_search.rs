@@ -19,6 +19,8 @@ use crate::fan_out::Peers;
 
 /// A trial has no check that opens all clusters, so it reserves the state for this times those of its first wide round.
 const TRIAL_GROWTH: usize = 4;
+/// Calibrated searches up to this `k` are the traffic whose latency the scheduler protects.
+const MAX_TYPICAL_K: usize = 100;
 
 pub(crate) enum PathChoice {
     Conservative,
@@ -100,9 +102,10 @@ pub(crate) async fn search_index(
         let Some(round) = next_round else { break };
         let is_wide =
             search.get_probed_cluster_count() >= context.resources.options.min_wide_cluster_count;
-        let cpu_time = used_cpu_time + executor.predict_cpu_time(&round);
+        let cpu_time = used_cpu_time + executor.predict_total_cpu_time(&round);
         max_cpu_time = max_cpu_time.max(cpu_time);
-        if context.expect_cpu_time(cpu_time, is_wide) && costly_permit.is_none() {
+        let is_typical = search.get_membership().is_some() && k <= MAX_TYPICAL_K;
+        if context.expect_cpu_time(cpu_time, is_wide, is_typical) && costly_permit.is_none() {
             // A wide search also waits for memory, so it counts like one of any size.
             let admit = context.admit_costly_rounds(if is_wide { Duration::MAX } else { cpu_time });
             let permit = Box::pin(admit).await;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use futures::future;
+use futures::{StreamExt, TryStreamExt, future, stream};
 use vlake_core::{Error, Result};
 use vlake_filter::{AttributeId, ID_ATTRIBUTE};
 use vlake_index::{ColumnInfo, IndexedColumn, Matches, Query, Round, RoundResult, ShardId};
@@ -14,6 +14,8 @@ use crate::cache::{Overlays, Shard, estimate_column_load_time};
 /// The most work of one job on resident columns, in vector components. A search can be cancelled only
 /// between its jobs, and a shard that exceeds this takes one job for each group.
 const MAX_JOB_VALUE_COUNT: u64 = 1 << 30;
+/// A round loads the columns of this many shards at once. Each load wakes the search's task, which polls the others.
+const MAX_LOADING_SHARD_COUNT: usize = 32;
 
 impl Executor {
     /// See [`Self::execute_in_memory`].
@@ -177,7 +179,9 @@ impl Executor {
         };
         let shards: Vec<_> = shard_ids.into_iter().map(match_shard).collect();
         let mut merged = Matches::default();
-        future::try_join_all(shards)
+        stream::iter(shards)
+            .buffered(MAX_LOADING_SHARD_COUNT)
+            .try_collect::<Vec<_>>()
             .await?
             .into_iter()
             .flatten()

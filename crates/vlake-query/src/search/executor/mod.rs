@@ -20,6 +20,8 @@ use crate::cache::IndexView;
 
 /// The vector components that the scan of the index passes in a nanosecond. It skips most cells of a cluster.
 const INDEX_VALUES_PER_NANO: u64 = 85;
+/// The CPU time of reading one refined row from the disk cache, if the page cache has it.
+const DISK_READ_NANOS: u64 = 1500;
 
 /// One query on one index. A clone can move to the compute pool.
 #[derive(Clone)]
@@ -51,6 +53,15 @@ impl Executor {
     pub fn predict_cpu_time(&self, round: &Round) -> Duration {
         let matching_nanos = self.estimate_matching_work(round) / INDEX_VALUES_PER_NANO;
         round.predict_cpu_time(&self.model) + Duration::from_nanos(matching_nanos)
+    }
+
+    /// As [`Self::predict_cpu_time`], with the reads from the disk cache. They are most of a round with a large `k`.
+    pub fn predict_total_cpu_time(&self, round: &Round) -> Duration {
+        let read_count = match self.refines_from_disk(round) {
+            true => round.predict_work(&self.model).refined_row_count,
+            false => 0,
+        };
+        self.predict_cpu_time(round) + Duration::from_nanos(DISK_READ_NANOS * read_count)
     }
 
     /// Returns `None` unless the round is short enough for the calling task, and all in memory.

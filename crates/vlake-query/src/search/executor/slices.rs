@@ -18,7 +18,7 @@ impl Executor {
         round: Round,
     ) -> Result<RoundResult> {
         let (mut query, mut merged) = (None, RoundResult::default());
-        let probe_time = self.predict_cpu_time(&round) / round.probes.len().max(1) as u32;
+        let probe_time = self.predict_total_cpu_time(&round) / round.probes.len().max(1) as u32;
         let (mut parts, mut cold_shards) = (vec![round.clone()], Vec::new());
         while let Some(part) = parts.pop() {
             let cpu_time = probe_time * part.probes.len() as u32;
