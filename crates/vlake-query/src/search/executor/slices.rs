@@ -6,10 +6,11 @@
 use std::time::Duration;
 
 use vlake_core::Result;
-use vlake_index::{Round, RoundResult};
+use vlake_index::{Probe, Round, RoundResult, ShardId};
 
 use super::Executor;
 use crate::admission::Context;
+use crate::cache::split_by_size;
 
 impl Executor {
     pub(super) async fn execute_in_slices(
@@ -19,13 +20,10 @@ impl Executor {
     ) -> Result<RoundResult> {
         let (mut query, mut merged) = (None, RoundResult::default());
         let probe_time = self.predict_total_cpu_time(&round) / round.probes.len().max(1) as u32;
-        let (mut parts, mut cold_shards) = (vec![round.clone()], Vec::new());
-        while let Some(part) = parts.pop() {
+        let (slices, mut cold_shards) = (self.list_slices(context, &round, probe_time), Vec::new());
+        for shards in slices {
+            let part = round.select(&self.model, &shards);
             let cpu_time = probe_time * part.probes.len() as u32;
-            if let Some(halves) = self.split_round(context, &part, cpu_time) {
-                parts.extend(halves);
-                continue;
-            }
             let result = match part.filter {
                 Some(_) => {
                     let _turn = context.wait_for_turn(cpu_time).await;
@@ -39,7 +37,7 @@ impl Executor {
                     merged.merge(result);
                     merged.prune_candidates(&round);
                 }
-                None => cold_shards.extend(part.list_shards(&self.model)),
+                None => cold_shards.extend(shards),
             }
         }
         // Their loads must overlap.
@@ -50,19 +48,20 @@ impl Executor {
         Ok(merged)
     }
 
-    /// Returns the later and the earlier half of the shards, unless `round` fits a slice or has only one shard.
-    fn split_round(
+    /// The shards of each slice, in increasing order. Each probe of `round` takes `probe_time`.
+    fn list_slices(
         &self,
         context: &Context<'_>,
         round: &Round,
-        cpu_time: Duration,
-    ) -> Option<[Round; 2]> {
-        // The halves then have a mean of about one slice.
-        if cpu_time <= context.resources.options.get_slice_time() * 3 / 2 {
-            return None;
-        }
-        let shards = Vec::from_iter(round.list_shards(&self.model));
-        let (earlier, later) = shards.split_at(shards.len() / 2);
-        (!earlier.is_empty()).then(|| [later, earlier].map(|half| round.select(&self.model, half)))
+        probe_time: Duration,
+    ) -> Vec<Vec<ShardId>> {
+        let get_shard = |probe: &Probe| self.model.get_shard(probe.cluster);
+        let shards = Vec::from_iter(
+            round.probes.chunk_by(|left, right| get_shard(left) == get_shard(right)),
+        );
+        let slice_nanos = context.resources.options.get_slice_time().as_nanos() as u64;
+        let get_nanos = |probes: &&[Probe]| probe_time.as_nanos() as u64 * probes.len() as u64;
+        let slices = split_by_size(&shards, slice_nanos, get_nanos).into_iter();
+        slices.map(|slice| slice.iter().map(|probes| get_shard(&probes[0])).collect()).collect()
     }
 }
