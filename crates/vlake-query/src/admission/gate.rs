@@ -52,13 +52,14 @@ impl Drop for Permit<'_> {
 impl Admission {
     pub fn new(environment: &Environment, options: &QueryOptions) -> Self {
         let compute = environment.get_compute().clone();
-        let detector = options.create_delay_detector();
+        let (detector, thread_count) =
+            (options.create_delay_detector(), compute.get_thread_count());
         Self {
-            cost_budget: CostBudget::new(options, compute.get_thread_count()),
-            peer_queue: StartQueue::new(Resource::Peers, compute.get_thread_count(), detector),
+            cost_budget: CostBudget::new(options, thread_count),
+            peer_queue: StartQueue::new(Resource::Peers, thread_count, detector),
             cpu_queue: CpuQueue::new(compute, options),
             // A search waits in the peers' queues twice: in its seed round and in the next.
-            peer_limit: PeerLimit::new(options.max_queue_delay / 2),
+            peer_limit: PeerLimit::new(options.max_queue_delay / 2, thread_count),
             running_count: AtomicUsize::new(0),
             max_running_count: options.max_concurrent_query_count,
             started_at: Instant::now(),

@@ -11,9 +11,11 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use vlake_core::StandingDelay;
 
+/// These two bounds are for a node with up to [`THREADS_PER_BOUND`] threads, and grow with further ones, as its rate does.
 const MIN_LIMIT: usize = 8;
-/// The limit grows beyond this only while more than half of it is in use.
+/// The limit grows beyond this only while more than half of it is in use. It absorbs a short stall of an owner.
 const IDLE_LIMIT: usize = 64;
+const THREADS_PER_BOUND: usize = 2;
 /// The change of the limit for all calls of one round, and so its relative change in a round trip.
 const LIMIT_STEP: f64 = 0.125;
 /// A call whose delay is a multiple of the target lowers the limit by up to this many steps.
@@ -26,6 +28,8 @@ pub(crate) struct PeerLimit {
     /// Signals that `permits` may have a free one.
     release: Notify,
     state: Mutex<State>,
+    min_limit: usize,
+    idle_limit: usize,
 }
 
 struct State {
@@ -49,10 +53,18 @@ impl Drop for RoundPermit<'_> {
 
 impl PeerLimit {
     /// In an overload, the median call has a queue delay of `target_delay`.
-    pub fn new(target_delay: Duration) -> Self {
+    pub fn new(target_delay: Duration, thread_count: usize) -> Self {
+        let [min_limit, idle_limit] =
+            [MIN_LIMIT, IDLE_LIMIT].map(|limit| limit * thread_count.div_ceil(THREADS_PER_BOUND));
         let detector = StandingDelay::new(target_delay, OVERLOAD_INTERVAL);
-        let state = State { limit: IDLE_LIMIT as f64, permit_count: IDLE_LIMIT, detector };
-        Self { permits: Semaphore::new(IDLE_LIMIT), release: Notify::new(), state: state.into() }
+        let state = State { limit: idle_limit as f64, permit_count: idle_limit, detector };
+        Self {
+            permits: Semaphore::new(idle_limit),
+            release: Notify::new(),
+            state: state.into(),
+            min_limit,
+            idle_limit,
+        }
     }
 
     pub async fn acquire_permit(&self) -> RoundPermit<'_> {
@@ -97,9 +109,10 @@ impl PeerLimit {
         let used_count = state.permit_count.saturating_sub(self.permits.available_permits());
         let (step, limit) = (LIMIT_STEP * weight, state.limit);
         if lateness > 1.0 {
-            let min_limit = limit.min(if has_read_store { IDLE_LIMIT } else { MIN_LIMIT } as f64);
+            let min_limit =
+                limit.min(if has_read_store { self.idle_limit } else { self.min_limit } as f64);
             state.limit = min_limit.max(limit - step * lateness.min(MAX_STEP_FACTOR));
-        } else if limit < IDLE_LIMIT.max(2 * used_count) as f64 {
+        } else if limit < self.idle_limit.max(2 * used_count) as f64 {
             state.limit += step;
         }
         if state.permit_count < state.limit as usize {
@@ -117,9 +130,21 @@ mod tests {
 
     use super::*;
 
+    #[tokio::test(start_paused = true)]
+    async fn bounds_of_the_limit_grow_with_the_threads() {
+        for (thread_count, expected) in [(1, [8, 64]), (2, [8, 64]), (8, [32, 256])] {
+            let limit = PeerLimit::new(Duration::from_millis(20), thread_count);
+            let settle_limit = |queue_delay| {
+                (0..10_000).for_each(|_| limit.record_call(queue_delay, 1.0, false));
+                limit.permits.available_permits()
+            };
+            assert_eq!([Duration::MAX, Duration::ZERO].map(settle_limit), expected);
+        }
+    }
+
     #[tokio::test]
     async fn one_free_permit_ends_the_wait_of_all_searches_that_take_none() {
-        let limit = PeerLimit::new(Duration::from_millis(20));
+        let limit = PeerLimit::new(Duration::from_millis(20), 1);
         let mut permits = future::join_all((0..IDLE_LIMIT).map(|_| limit.acquire_permit())).await;
         let mut waits = future::join_all((0..3).map(|_| limit.wait_for_capacity()));
         assert!((&mut waits).now_or_never().is_none());
