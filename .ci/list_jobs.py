@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Prints the name and the command of each test job of phase 1, 2 or 3, with the longest jobs first.
 
-Together they run `cargo test --workspace`, the tests that need an S3 server, and the Python tests.
+Together they run `cargo test --workspace`, the recall tests in their second mode, the tests that
+need an S3 server, and the Python tests.
 Phases 1 and 2 have the history checks, whose calls have deadlines. In phase 1 they share cores
 with an S3 server. Only tests that use no disk run beside the check on a directory, because large
 writes of other processes stall a store's syncs for seconds.
@@ -60,6 +61,8 @@ def list_first_jobs() -> Iterator[Job]:
 
 def list_second_jobs() -> Iterator[Job]:
     yield "history-directory", f"{CARGO_TEST} --test history -- {HISTORY_CHECK}"
+    learned_recall = f"{CARGO_TEST} --test recall -- --skip search_path"
+    yield "recall-learned", f"env VLAKE_RECALL_LEARNED=1 {learned_recall}"
     for target in IN_MEMORY_TARGETS:
         yield target, f"{CARGO_TEST} --test {target}"
 
