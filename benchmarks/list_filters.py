@@ -51,12 +51,6 @@ def create_filter(
     return f"{case} ({','.join(map(repr, values))})", is_listed != ("NOT" in case)
 
 
-def get_foreground_cpu_seconds(process_id: int) -> float:
-    tasks = Path(f"/proc/{process_id}/task").iterdir()
-    tasks_in_foreground = (it for it in tasks if not (it / "comm").read_text().startswith("idle"))
-    return sum(int((it / "schedstat").read_text().split()[0]) for it in tasks_in_foreground) / 1e9
-
-
 def load_table(url: str, base: Any) -> None:
     connection = vlake.connect(url, timeout=600)
     table = connection.create_table("rows", base.shape[1], attributes=["number", "text"])
@@ -90,9 +84,9 @@ def measure_cases(store: str, base: Any, queries: Any, options: argparse.Namespa
                 # Other lists load the columns.
                 for query in queries[:5]:
                     table.search(query, K, filter=create_filter(case, generator, options)[0])
-                start_seconds = get_foreground_cpu_seconds(node.process_id)
+                start_seconds = node.get_foreground_cpu_seconds()
                 results = [table.search(query, K, filter=text) for query, (text, _) in requests]
-                cpu_seconds = get_foreground_cpu_seconds(node.process_id) - start_seconds
+                cpu_seconds = node.get_foreground_cpu_seconds() - start_seconds
                 ids = [result["id"].to_pylist() for result in results]
                 for row_ids, (_, is_match) in zip(ids, filters[case], strict=True):
                     assert is_match[row_ids].all(), f"{row_ids} do not match the case {case}"

@@ -17,6 +17,13 @@ class Process:
         fields = Path(f"/proc/{self.process_id}/stat").read_text().rpartition(")")[2].split()
         return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
+    def get_foreground_cpu_seconds(self) -> float:
+        """Leaves out the threads of background work."""
+        tasks = Path(f"/proc/{self.process_id}/task").iterdir()
+        names = ("idle", "background")
+        selected = (it for it in tasks if not (it / "comm").read_text().startswith(names))
+        return sum(int((it / "schedstat").read_text().split()[0]) for it in selected) / 1e9
+
 
 @contextmanager
 def start_node(binary: str, store: str, thread_count: int, *flags: str) -> Iterator[Process]:

@@ -7,72 +7,91 @@
 
 DATA has base.npy, queries.npy and optionally queries_cross_modal.npy. The last queries of each
 file are measured, and the others calibrate the table. Under dot, the rows get lognormal norms.
-Each line of output is one case. Its work and `elapsed_us` are means over the calibrated searches.
+Each line of output is one case. Its work is the mean of the calibrated searches. `cpu_us` is the
+node's CPU time for any search, with HTTP and without background work, in the best of three passes.
 """
 
 import argparse
+import http.client
 import json
 import tempfile
 import time
 from pathlib import Path
 from typing import Any, Literal
-from urllib.request import Request, urlopen
 
 import numpy as np
 import pyarrow as pa
 
 import vlake
-from local_nodes import start_node
+from local_nodes import Process, start_node
 
 CHUNK_ROW_COUNT = 100_000
 QUERY_BLOCK_SIZE = 32
 NORM_LOG_SIGMA = 0.1
-# The filter matches this share of the rows, whatever their vectors.
-FILTER_PERCENT = 13
-FILTER = f"percent < {FILTER_PERCENT}"
-# Each has a metric, a k and a filter.
+PASS_COUNT = 3
+BUCKET_COUNT = 100_000
+# Each has a metric, a k, and the buckets that its filter matches, whatever their rows' vectors.
 Metric = Literal["cosine", "dot"]
-CASES: dict[str, tuple[Metric, int, str | None]] = {
-    "k10": ("cosine", 10, None),
-    "k100": ("cosine", 100, None),
-    "k1000": ("cosine", 1000, None),
-    "filter": ("cosine", 10, FILTER),
-    "dot": ("dot", 10, None),
+CASES: dict[str, tuple[Metric, int, int]] = {
+    "k10": ("cosine", 10, BUCKET_COUNT),
+    "k100": ("cosine", 100, BUCKET_COUNT),
+    "k1000": ("cosine", 1000, BUCKET_COUNT),
+    "dot": ("dot", 10, BUCKET_COUNT),
 }
+for percent in [90, 13, 1, 0.1, 0.01, 0.001]:
+    CASES[f"{percent}%"] = ("cosine", 10, round(percent * BUCKET_COUNT / 100))
+
+
+def compute_buckets(ids: Any) -> Any:
+    return ids * 7919 % BUCKET_COUNT
+
+
+def format_filter(bucket_end: int) -> str | None:
+    return f"bucket < {bucket_end}" if bucket_end < BUCKET_COUNT else None
 
 
 def load_table(url: str, metric: Metric, rows: Any) -> vlake.Table:
     connection = vlake.connect(url, timeout=3600)
-    table = connection.create_table("rows", rows.shape[1], metric=metric, attributes=["percent"])
+    table = connection.create_table("rows", rows.shape[1], metric=metric, attributes=["bucket"])
     for start in range(0, len(rows), CHUNK_ROW_COUNT):
         chunk = rows[start : start + CHUNK_ROW_COUNT]
         vectors = pa.FixedSizeListArray.from_arrays(chunk.ravel(), rows.shape[1])
         ids = np.arange(start, start + len(chunk))
-        table.append(pa.table({"id": ids, "vector": vectors, "percent": ids % 100}), defer=True)
+        columns = {"id": ids, "vector": vectors, "bucket": compute_buckets(ids)}
+        table.append(pa.table(columns), defer=True)
     table.flush()
     table.wait_until_indexed()
     return table
 
 
-def send_search(url: str, body: dict[str, Any]) -> Any:
-    headers = {"Content-Type": "application/json"}
-    request = Request(f"{url}/v1/tables/rows/search", json.dumps(body).encode(), headers)
-    with urlopen(request) as response:
-        return json.load(response)
+def send_searches(node: Process, bodies: list[dict[str, Any]]) -> tuple[list[Any], float]:
+    """Also returns the node's CPU seconds."""
+    connection = http.client.HTTPConnection(node.url.removeprefix("http://"))
+    headers, responses = {"Content-Type": "application/json"}, []
+    start_seconds = node.get_foreground_cpu_seconds()
+    for body in bodies:
+        connection.request("POST", "/v1/tables/rows/search", json.dumps(body), headers)
+        responses.append(json.load(connection.getresponse()))
+    return responses, node.get_foreground_cpu_seconds() - start_seconds
 
 
-def measure_searches(url: str, rows: Any, queries: Any, k: int, text: str | None) -> dict[str, Any]:
-    responses = [
-        send_search(url, {"vector": query.tolist(), "k": k, "filter": text}) for query in queries
+def measure_searches(
+    node: Process, rows: Any, queries: Any, k: int, bucket_end: int
+) -> dict[str, Any]:
+    bodies = [
+        {"vector": it, "k": k, "filter": format_filter(bucket_end)} for it in queries.tolist()
     ]
-    is_excluded = np.arange(len(rows)) % 100 >= (FILTER_PERCENT if text else 100)
+    passes = [send_searches(node, bodies) for _ in range(PASS_COUNT)]
+    responses, cpu_seconds = passes[0][0], min(seconds for _, seconds in passes)
+    row_ids = np.flatnonzero(compute_buckets(np.arange(len(rows))) < bucket_end)
+    rows = rows[row_ids] if len(row_ids) < len(rows) else rows
     hit_count = 0
     for start in range(0, len(queries), QUERY_BLOCK_SIZE):
         block = queries[start : start + QUERY_BLOCK_SIZE] @ rows.T
         for scores, response in zip(block, responses[start:], strict=False):
-            scores[is_excluded] = -np.inf
             ids = [result["id"] for result in response["results"]]
-            hit_count += int(np.sum(scores[ids] >= np.partition(scores, -k)[-k]))
+            true_ids = row_ids[scores >= np.partition(scores, -k)[-k]]
+            hit_count += int(np.isin(ids, true_ids).sum())
     stats = [it["stats"] for it in responses if it["stats"]["search_path"] == "calibrated"]
 
     def compute_mean(name: str) -> float:
@@ -83,25 +102,29 @@ def measure_searches(url: str, rows: Any, queries: Any, k: int, text: str | None
         "calibrated_share": round(len(stats) / len(queries), 3),
         "clusters": round(compute_mean("probed_cluster_count")),
         "scanned_rows": round(compute_mean("scanned_row_count")),
-        "elapsed_us": round(1000 * compute_mean("elapsed_ms")),
+        "cpu_us": round(1e6 * cpu_seconds / len(queries)),
     }
 
 
-def measure_table(url: str, metric: Metric, row_count: int, options: argparse.Namespace) -> None:
+def measure_table(
+    node: Process, metric: Metric, row_count: int, options: argparse.Namespace
+) -> None:
     rows = np.load(options.data / "base.npy", mmap_mode="r")[:row_count]
     if metric == "dot":
         norms = np.random.default_rng(0).lognormal(0, NORM_LOG_SIGMA, (len(rows), 1))
         rows = rows * norms.astype(np.float32)
-    table = load_table(url, metric, rows)
+    table = load_table(node.url, metric, rows)
     for case in options.cases:
-        case_metric, k, text = CASES[case]
+        case_metric, k, bucket_end = CASES[case]
         for path in sorted(options.data.glob("queries*.npy")) if case_metric == metric else []:
             samples, queries = np.split(np.load(path), [-options.queries])
             start_time = time.monotonic()
-            table.calibrate(samples, k, filter=text)
+            table.calibrate(samples, k, filter=format_filter(bucket_end))
             seconds = round(time.monotonic() - start_time, 1)
             line = {"rows": len(rows), "case": case, "queries": path.stem, "calibrate_s": seconds}
-            print(json.dumps(line | measure_searches(url, rows, queries, k, text)), flush=True)
+            print(
+                json.dumps(line | measure_searches(node, rows, queries, k, bucket_end)), flush=True
+            )
 
 
 def main() -> None:
@@ -123,7 +146,7 @@ def main() -> None:
                 tempfile.TemporaryDirectory() as store,
                 start_node(options.binary, store, options.threads, *flags) as node,
             ):
-                measure_table(node.url, metric, row_count, options)
+                measure_table(node, metric, row_count, options)
 
 
 if __name__ == "__main__":

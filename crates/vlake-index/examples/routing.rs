@@ -69,7 +69,13 @@ fn main() -> Result<()> {
         Some(path) if path.exists() => std::fs::read(path)?.into(),
         _ => {
             let start = Instant::now();
-            let model = train_model(&rows, dataset.get_dimension(), &live_queries, &options);
+            let model = train_model(
+                &rows,
+                vlake_core::Metric::Cosine,
+                dataset.get_dimension(),
+                &live_queries,
+                &options,
+            );
             let (seconds, count) = (start.elapsed().as_secs_f64(), rayon::current_num_threads());
             println!("trained in {seconds:.1} s on {count} threads");
             let bytes = model.encode();

@@ -122,7 +122,10 @@ fn prepare_cases(arguments: &Arguments) -> Result<(Table, Vec<Case>)> {
     let (dataset, row_count) = open_dataset(&arguments.table)?;
     let (rows, dimension) = (dataset.take_rows(row_count), dataset.get_dimension());
     let options = IndexOptions { cluster_row_count: arguments.cluster_rows, ..Default::default() };
-    let index = Index::build(&rows, train_model(&rows, dimension, &[], &options));
+    let index = Index::build(
+        &rows,
+        train_model(&rows, vlake_core::Metric::Cosine, dimension, &[], &options),
+    );
     let labels = Labels::compute(&rows);
     let table = Table { groups: Groups::build(&index, &labels), index, effort: arguments.effort };
 

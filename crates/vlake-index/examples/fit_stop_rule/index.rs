@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use serde_json::Value;
-use vlake_core::{FileId, Metric, RowIdRef};
+use vlake_core::{FileId, Metric, OutlyingClusters, RowIdRef};
 use vlake_index::{
     Branch, CellMap, CellMapPart, Entries, Entry, IndexOptions, Model, Overlay, Part, Refine,
     RefineSection, Round, Rows, ScanSection, Segment, SegmentDirectory, ShardMap, SourceRow,
@@ -27,6 +27,8 @@ const OVERLAY_ROW_STRIDE: u32 = 25;
 pub struct Index {
     pub model: Model,
     pub clusters: Vec<(Segments, Overlay, Entries)>,
+    #[allow(dead_code, reason = "the other examples have no dot table")]
+    pub outlying_clusters: OutlyingClusters,
 }
 
 type Segments = Vec<(ScanSection, RefineSection)>;
@@ -54,6 +56,8 @@ impl Index {
             cell_map = Some(CellMap::from_parts(&model, parts).unwrap());
         }
         let shards = assign_rows(rows, &model, cell_map.as_ref());
+        let outlying = shards.iter().map(|entries| model.find_outlying_clusters(entries));
+        let outlying_clusters = outlying.flat_map(|it| Vec::from_iter(it.iter())).collect();
         let build_cluster = |entries: &[Entry<'_>]| {
             let (base, delta): (Vec<_>, Vec<_>) = entries.iter().partition(|row| row.file_id == 0);
             let mut delta_entries = Entries::default();
@@ -70,7 +74,7 @@ impl Index {
             let members = model.get_shard_clusters(shard).into_par_iter().map(get_members);
             clusters.par_extend(members.map(build_cluster));
         }
-        Self { model, clusters }
+        Self { model, clusters, outlying_clusters }
     }
 
     pub fn list_parts(&self, round: &Round) -> Vec<Part<'_>> {
@@ -165,6 +169,7 @@ fn build_segments(model: &Model, entries: &[Entry<'_>]) -> Segments {
 /// The sample is held as 8-bit codes, so that 2 million clusters of 768 dimensions train in 12 GB.
 pub fn train_model(
     rows: &impl RowSource,
+    metric: Metric,
     dimension: usize,
     queries: &[f32],
     options: &IndexOptions,
@@ -175,7 +180,7 @@ pub fn train_model(
     let chunk_count = (sample_row_count / CHUNK_ROW_COUNT).max(2);
     let read_sample = |index: usize| read_chunk(rows, index * row_count / chunk_count);
     let transform_rows = [read_sample(0), read_sample(chunk_count - 1)].concat();
-    let transform = Transform::train(Metric::Cosine, dimension, &transform_rows, queries, 0, 1)
+    let transform = Transform::train(metric, dimension, &transform_rows, queries, 0, 1)
         .with_two_scan_bits(options.has_two_scan_bits);
     let width = transform.get_point_dimension();
     let chunks: Vec<CodeMatrix> = (0..chunk_count)

@@ -48,6 +48,9 @@ struct Arguments {
     /// The further queries from which each model learns its query axes, a fifth of them cross-modal.
     #[arg(long, default_value_t = 0)]
     live_queries: usize,
+    /// Uses the dot metric, on rows whose norms have logarithms with this standard deviation.
+    #[arg(long)]
+    norm_deviation: Option<f32>,
     /// Gives scan codes two bits a dimension.
     #[arg(long)]
     two_scan_bits: bool,
@@ -78,7 +81,13 @@ fn main() -> Result<()> {
     };
     let options = IndexOptions { has_two_scan_bits: arguments.two_scan_bits, ..Default::default() };
     let build_table = |name: &String| {
-        let mut table = Table::build(name, arguments.queries, arguments.live_queries, &options)?;
+        let mut table = Table::build(
+            name,
+            arguments.queries,
+            arguments.live_queries,
+            arguments.norm_deviation,
+            &options,
+        )?;
         table.is_calibrated = arguments.calibrated;
         Result::<_>::Ok(table)
     };

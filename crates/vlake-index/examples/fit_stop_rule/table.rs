@@ -1,6 +1,11 @@
 //! A table with its classes of queries, and the recall and cost of their searches.
 
+use std::ops::Range;
+
 use anyhow::Result;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use rand_distr::StandardNormal;
 use rayon::prelude::*;
 use vlake_core::{Metric, RowId, RowIdRef};
 use vlake_index::{IndexOptions, Query, Search, StopParameters};
@@ -115,6 +120,27 @@ impl Measurement {
     }
 }
 
+/// Gives each row a lognormal norm.
+struct ScaledRows<Rows> {
+    rows: Rows,
+    norm_deviation: f32,
+}
+
+impl<Rows: RowSource> RowSource for ScaledRows<Rows> {
+    fn get_row_count(&self) -> usize {
+        self.rows.get_row_count()
+    }
+
+    fn read_rows(&self, range: Range<usize>) -> Vectors {
+        let mut rows = self.rows.read_rows(range.clone());
+        for (mut row, index) in rows.outer_iter_mut().zip(range) {
+            let value: f32 = Xoshiro256PlusPlus::seed_from_u64(index as u64).sample(StandardNormal);
+            row *= (self.norm_deviation * value).exp();
+        }
+        rows
+    }
+}
+
 pub struct Table {
     pub name: String,
     pub dimension: usize,
@@ -128,20 +154,22 @@ pub struct Table {
 }
 
 impl Table {
-    /// `name` is that of [`open_dataset`].
+    /// `name` is that of [`open_dataset`]. With `norm_deviation`, the metric is dot.
     pub fn build(
         name: &str,
         query_count: usize,
         live_query_count: usize,
+        norm_deviation: Option<f32>,
         options: &IndexOptions,
     ) -> Result<Self> {
         let (dataset, row_count) = open_dataset(name)?;
         let (rows, dimension) = (dataset.take_rows(row_count), dataset.get_dimension());
+        let metric = if norm_deviation.is_some() { Metric::Dot } else { Metric::Cosine };
+        let rows = ScaledRows { rows, norm_deviation: norm_deviation.unwrap_or(0.0) };
         let load_queries = |class: &Class, neighbor_count| {
             let queries =
                 dataset.read_queries(class.query_class, query_count / class.query_divisor);
-            let truth =
-                GroundTruth::compute(&rows, &queries, Metric::Cosine, neighbor_count, |_, _| true);
+            let truth = GroundTruth::compute(&rows, &queries, metric, neighbor_count, |_, _| true);
             (queries, truth)
         };
         let queries =
@@ -155,7 +183,7 @@ impl Table {
             read_live_queries(QueryClass::InDistribution, live_query_count * 4 / 5),
             read_live_queries(QueryClass::CrossModal, live_query_count / 5),
         ];
-        let model = train_model(&rows, dimension, &live_queries.concat(), options);
+        let model = train_model(&rows, metric, dimension, &live_queries.concat(), options);
         let index = Index::build(&rows, model);
         let query_count = queries[0].0.get_row_count();
         Ok(Self {
@@ -239,7 +267,8 @@ impl Table {
             |id: RowIdRef<'_>, _, _| matches!(id, RowIdRef::Int64(id) if deleted_ids.contains(&id));
         let mut query = Query::new(model, vector);
         let effort = self.efforts[usize::from(query_class == QueryClass::CrossModal)];
-        let search = Search::with_parameters(&query, k, effort, parameters);
+        let search = Search::with_parameters(&query, k, effort, parameters)
+            .with_outlying_clusters(self.index.outlying_clusters.clone());
         let mut search = if self.is_calibrated { search.into_trial() } else { search };
         let (mut measurement, mut round_count) = (Measurement::default(), 0.0);
         while let Some(round) = search.plan_round(&mut query) {
