@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{PROMISED_RECALL, TARGET_RECALL};
+use crate::{MIN_EFFORT, PROMISED_RECALL, TARGET_RECALL};
 
 /// The efforts at which a curve is measured.
 pub const CURVE_EFFORTS: [f32; 11] = [0.125, 0.18, 0.25, 0.35, 0.5, 0.7, 1.0, 1.4, 2.0, 4.0, 8.0];
@@ -42,6 +42,15 @@ impl RecallCurve {
 
     pub(super) fn is_consistent(&self) -> bool {
         [0, CURVE_EFFORTS.len()].contains(&self.recalls.len())
+    }
+
+    /// For a stratum whose searches now have other filters than its samples. It stays enabled with more effort, and lacks
+    /// samples, so that it is measured again.
+    pub fn mark_outdated(&mut self) {
+        if let Some((effort, _)) = self.find_effort(PROMISED_RECALL) {
+            self.min_effort = effort.max(MIN_EFFORT);
+            self.query_count = self.query_count.min(MIN_CURVE_QUERY_COUNT);
+        }
     }
 
     /// Lowers each recall to that of `other`.

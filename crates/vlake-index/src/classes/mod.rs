@@ -166,6 +166,11 @@ impl TrafficClass {
         share > usual_share + MIN_RISE + (2.0 * usual_share).min(MAX_PROPORTIONAL_RISE)
     }
 
+    /// Whether the normalized `vector` by itself belongs to the first stratum.
+    pub fn is_usual_vector(&self, vector: &[f32]) -> bool {
+        self.score_vector(vector) <= self.strata[0].max_score
+    }
+
     fn sum_measured_shares(&self) -> f32 {
         let measured = self.strata.iter().filter(|stratum| stratum.curve.is_measured());
         measured.map(|stratum| stratum.fitted_share).sum::<f32>().max(f32::EPSILON)

@@ -8,6 +8,7 @@ use vlake_workload::ndarray::{ArrayView1, Axis, s};
 use vlake_workload::{Generator, GroundTruth, Stream, Vectors};
 
 use crate::generate_noise;
+use crate::search_paths::{compute_calibrated_share, compute_recall};
 use crate::table::TestTable;
 
 const DIMENSION: usize = 64;
@@ -214,4 +215,37 @@ async fn burst_in_an_outer_stratum_returns_it_to_the_conservative_path_within_50
     assert_eq!(count_strata().await, stratum_count, "ordinary or repeated queries are a burst");
     table.send_load(&unusual, INTERVAL).await;
     assert!(count_strata().await < stratum_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn change_of_the_filters_is_measured_without_a_return_to_the_conservative_path() {
+    const STEP_QUERY_COUNT: usize = 400;
+    let generator = Generator::new(66, DIMENSION);
+    let rows = generator.generate_rows(Stream::Base, 0..ROW_COUNT);
+    let table = TestTable::build_with_default_monitor(Metric::Cosine, rows.clone()).await;
+    let mut next_row = 0;
+    let mut generate_queries = |count| {
+        next_row += count;
+        generator.generate_rows(Stream::Query, next_row - count..next_row)
+    };
+    for filter in ["id < 90000", "id < 13000"] {
+        calibrate_table(&table, &generate_queries(SAMPLE_QUERY_COUNT), Some(filter)).await;
+    }
+    let mut scanned_row_counts = Vec::new();
+    for _ in 0..6 {
+        let (queries, mut responses) = (generate_queries(STEP_QUERY_COUNT), Vec::new());
+        for query in queries.outer_iter() {
+            let filter = Some("id < 13000".to_owned());
+            let request = SearchRequest { filter, ..SearchRequest::new(query.to_vec(), 10) };
+            responses.push(table.node.search("t", request).await.unwrap());
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        let truth = GroundTruth::compute(&rows, &queries, Metric::Cosine, 10, |_, id| id < 13_000);
+        let (recall, share) =
+            (compute_recall(&truth, &responses), compute_calibrated_share(&responses));
+        assert!(recall >= 0.95 && share > 0.95, "recall {recall}, share {share}");
+        scanned_row_counts.push(responses.iter().map(|it| it.stats.scanned_row_count).sum::<u64>());
+    }
+    // The raised effort ends with the new measurement.
+    assert!(10 * scanned_row_counts[5] < 8 * scanned_row_counts[0], "{scanned_row_counts:?}");
 }

@@ -122,7 +122,7 @@ async fn search_all(
     responses
 }
 
-fn compute_recall(truth: &GroundTruth, responses: &[SearchResponse]) -> f64 {
+pub fn compute_recall(truth: &GroundTruth, responses: &[SearchResponse]) -> f64 {
     let list_ids = |response: &SearchResponse| {
         Vec::from_iter(response.results.iter().map(|result| match result.id {
             RowId::Int64(id) => id,
@@ -132,7 +132,7 @@ fn compute_recall(truth: &GroundTruth, responses: &[SearchResponse]) -> f64 {
     truth.compute_mean_recall(responses.iter().map(list_ids))
 }
 
-fn compute_calibrated_share(responses: &[SearchResponse]) -> f64 {
+pub fn compute_calibrated_share(responses: &[SearchResponse]) -> f64 {
     responses.iter().filter(|it| it.stats.search_path == TakenPath::Calibrated).count() as f64
         / responses.len() as f64
 }

@@ -4,12 +4,22 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use vlake_index::{Membership, TrafficClasses};
 
 /// A stratum's share is tested each time that it has admitted this many searches.
 const WINDOW_SIZE: usize = 48;
 /// Repetitions of fewer queries are no burst.
 const MIN_DISTINCT_COUNT: usize = WINDOW_SIZE / 2;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Burst {
+    /// Of the searches of the stratum's class.
+    pub share: f32,
+    /// Whether most of its searches have a filter and a usual vector. Their features change with their filters'
+    /// selectivity, which is no sign of neighbors that the calibrated path cannot find.
+    pub is_filter_change: bool,
+}
 
 #[derive(Default)]
 struct Window {
@@ -26,13 +36,13 @@ pub(super) struct BurstDetector {
 }
 
 impl BurstDetector {
-    /// Returns the share of the stratum of `membership` if it has a burst. `get_vector` normalizes the query.
+    /// Returns the burst of the stratum of `membership`, if it has one. `get_vector` normalizes the query.
     pub fn record_search(
         &mut self,
         classes: &TrafficClasses,
         membership: Membership,
         get_vector: impl FnOnce() -> Arc<[f32]>,
-    ) -> Option<f32> {
+    ) -> Option<Burst> {
         let (stratum, class) = (membership.stratum?, &classes.classes[membership.class]);
         let search_count = self.search_counts.entry(membership.class).or_default();
         *search_count += 1;
@@ -54,6 +64,9 @@ impl BurstDetector {
                 .filter(|&share| count >= MIN_DISTINCT_COUNT && class.is_burst(stratum, share))
         };
         let share = find_burst(WINDOW_SIZE)?;
-        find_burst(classes.count_distinct_vectors(vectors.iter().map(|it| &**it))).and(Some(share))
+        find_burst(classes.count_distinct_vectors(vectors.iter().map(|it| &**it)))?;
+        let is_filter_change = class.kind.has_filter
+            && vectors.iter().filter(|it| class.is_usual_vector(it)).count() > WINDOW_SIZE / 2;
+        Some(Burst { share, is_filter_change })
     }
 }

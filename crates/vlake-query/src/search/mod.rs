@@ -11,7 +11,7 @@
 
 mod attempts;
 mod brute_force;
-mod bursts;
+pub(crate) mod bursts;
 mod calibrated_path;
 mod coordinator;
 mod covered_search;

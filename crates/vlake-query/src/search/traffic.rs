@@ -18,7 +18,7 @@ use vlake_filter::ExcludedIds;
 use vlake_index::{Membership, TrafficClasses, normalize_query};
 use vlake_table::validate_vector;
 
-use super::bursts::BurstDetector;
+use super::bursts::{Burst, BurstDetector};
 use super::criteria::{Criteria, MAX_INLINE_FILTER_SIZE_BYTES, SearchSpec};
 use super::index_search::Answer;
 use super::sampler::precedes_purge;
@@ -61,8 +61,7 @@ impl LiveQuery {
 pub(crate) struct TrafficReport {
     /// Whether conservative searches take so much of the node that learning must not wait for idle cores.
     pub is_urgent: bool,
-    /// The share of its class's searches that each stratum with a burst has.
-    pub bursts: BTreeMap<Membership, f32>,
+    pub bursts: BTreeMap<Membership, Burst>,
     pub rejected_queries: Vec<LiveQuery>,
     /// The number of searches, and the first of them.
     pub admitted_queries: BTreeMap<Membership, (u64, Vec<LiveQuery>)>,
@@ -174,8 +173,8 @@ impl Traffic {
             traffic.calibrated_time += answer.estimated_cpu_time;
             let get_vector = || normalize_query(snapshot.get_settings().metric, vector);
             let burst = traffic.burst_detector.record_search(classes, membership, get_vector);
-            if let Some(share) = burst {
-                traffic.report.bursts.insert(membership, share);
+            if let Some(burst) = burst {
+                traffic.report.bursts.insert(membership, burst);
                 self.burst_found.notify_one();
             }
         } else {

@@ -15,6 +15,7 @@ use crate::admission::Context;
 use crate::cache::TableState;
 use crate::recall::RecallMonitor;
 use crate::recall::tasks::count_query_nodes;
+use crate::search::bursts::Burst;
 use crate::search::traffic::{LiveQuery, TrafficReport};
 
 /// A stratum fails if the mean of its last audits, in any of these numbers, lies too far below the target.
@@ -134,16 +135,16 @@ impl AuditHistory {
 impl Learner {
     /// Updates the usual shares of the strata, and returns those that have a burst. The share of such a stratum becomes
     /// that of its burst, so that it is measured again only once.
-    pub fn record_shares(&mut self, reports: &[TrafficReport]) -> Vec<Membership> {
-        let mut bursts = Vec::new();
+    pub fn record_shares(&mut self, reports: &[TrafficReport]) -> BTreeMap<Membership, Burst> {
+        let mut bursts = BTreeMap::new();
         for report in reports {
             for &membership in self.measured.samples.keys() {
                 let Some(stratum) = membership.stratum else { continue };
                 let class = &mut self.measured.classes.classes[membership.class];
                 let burst = report.bursts.get(&membership);
-                if let Some(&share) = burst.filter(|&&share| class.is_burst(stratum, share)) {
-                    class.set_usual_share(stratum, share);
-                    bursts.push(membership);
+                if let Some(&burst) = burst.filter(|it| class.is_burst(stratum, it.share)) {
+                    class.set_usual_share(stratum, burst.share);
+                    bursts.insert(membership, burst);
                     continue;
                 }
                 let (mut class_count, mut count) = (0.0, 0.0);
@@ -160,13 +161,11 @@ impl Learner {
             }
         }
         for &membership in self.measured.samples.keys() {
-            if bursts.iter().any(|burst| burst.class == membership.class) {
+            if bursts.keys().any(|burst| burst.class == membership.class) {
                 let history = self.audits.strata.entry(membership).or_default();
                 history.remaining_suspicious_count = BURST_AUDIT_COUNT;
             }
         }
-        bursts.sort_unstable();
-        bursts.dedup();
         bursts
     }
 

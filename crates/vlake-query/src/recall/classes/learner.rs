@@ -18,6 +18,7 @@ use super::pool::{Pool, PoolEntry};
 use super::sample::{QueryRecalls, Sample};
 use super::stored::{MeasuredClasses, read_classes, write_classes};
 use crate::search::MAX_ROW_GROWTH;
+use crate::search::bursts::Burst;
 use crate::search::traffic::LiveQuery;
 
 /// The pool has between these many queries, and otherwise takes one part in this many of the engine's memory.
@@ -282,6 +283,29 @@ impl Learner {
             indexes.iter().for_each(|&index| self.pool.entries[index].is_measured_alone = true);
         }
         Ok(true)
+    }
+
+    /// Commits the raised shares of the strata of `bursts`, with what else each burst requires.
+    pub async fn handle_bursts(
+        &mut self,
+        measurer: &Measurer,
+        bursts: BTreeMap<Membership, Burst>,
+    ) -> Result<()> {
+        let mut changed = Vec::new();
+        for (membership, burst) in bursts.into_iter().filter(|(it, _)| !self.audits.is_new(*it)) {
+            match membership.stratum.filter(|_| burst.is_filter_change) {
+                Some(stratum) => {
+                    let class = &mut self.measured.classes.classes[membership.class];
+                    class.strata[stratum].curve.mark_outdated();
+                    self.pool.entries.retain(|entry| entry.membership != Some(membership));
+                }
+                None => changed.push(membership),
+            }
+        }
+        match changed.is_empty() {
+            true => self.commit_classes(measurer).await,
+            false => self.disable_strata(measurer, &changed, "burst").await,
+        }
     }
 
     /// Their queries take the conservative path, until enough of them have been measured again.

@@ -36,7 +36,7 @@ use crate::search::Searcher;
 use crate::search::traffic::{LiveQuery, REPORT_INTERVAL, TrafficReport};
 
 const REPORT_TRAFFIC: Service<(Origin, TrafficReport), ()> =
-    Service::new("query.report_traffic.v1");
+    Service::new("query.report_traffic.v2");
 const MEASURE_CLASSES: LongService<(Origin, Generation), Option<LearnedClasses>> =
     Service::new("query.measure_classes.v1");
 /// Returns the number of distinct queries that wait for more of their kind.
@@ -265,17 +265,7 @@ impl RecallMonitor {
         let Some(measurer) = measurer else { return Ok(false) };
         let bursts = learner.record_shares(&reports);
         if !bursts.is_empty() {
-            let (new, old): (Vec<_>, Vec<_>) =
-                bursts.iter().partition(|it| learner.audits.is_new(**it));
-            tracing::debug!(
-                table = table.handle.get_name(),
-                ?new,
-                "usual shares of new strata are raised"
-            );
-            match old.is_empty() {
-                true => learner.commit_classes(&measurer).await?,
-                false => learner.disable_strata(&measurer, &old, "burst").await?,
-            }
+            learner.handle_bursts(&measurer, bursts).await?;
             return Ok(true);
         }
         let mut queries = Vec::new();
