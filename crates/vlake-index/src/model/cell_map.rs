@@ -1,7 +1,7 @@
 //! The scan codes of all cells, by which a row is assigned to the cluster that has its nearest cell.
 //!
 //! ```text
-//! map  = | size: u64 | part | size: u64 | part | ... |                         one part for each shard
+//! map  = | size: u64 | trailer | part | size: u64 | trailer | part | ... |     one part for each shard
 //! part = | blocks of each cluster | block count of each cluster: u16 | trailer |
 //! ```
 //!
@@ -11,7 +11,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use vlake_core::envelope::Format;
+use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 use vlake_core::{Error, Result};
 use vlake_vector::{
     BLOCK_ROW_COUNT, DIMENSION_ALIGNMENT, Match, ScanJob, measure_values, prefetch,
@@ -22,6 +22,8 @@ use crate::run::{FIRST_SEGMENT_LABEL, encode_cell_means};
 use crate::{ClusterId, Entries, IndexOptions, ShardId};
 
 const FORMAT: Format = Format { name: "cell map", magic: *b"VLCM", version: 1 };
+/// A backup checks an object as a sequence of envelopes, so the size of a part has one too.
+const SIZE_FORMAT: Format = Format { name: "cell map", magic: *b"VLCZ", version: 1 };
 
 /// A row is compared with the cells of this many nearest clusters.
 pub(crate) const CANDIDATE_COUNT: usize = 8;
@@ -157,18 +159,19 @@ impl CellMap {
 
     /// The consecutive pieces of the stored object.
     pub fn encode(&self) -> impl Iterator<Item = Bytes> {
-        let encode_size = |part: &Bytes| Bytes::copy_from_slice(&(part.len() as u64).to_le_bytes());
+        let encode_size =
+            |part: &Bytes| SIZE_FORMAT.seal((part.len() as u64).to_le_bytes().to_vec());
         self.parts.iter().flat_map(move |part| [encode_size(part), part.clone()])
     }
 
     pub fn decode(model: &Model, mut bytes: Bytes) -> Result<Self> {
         let mut parts = Vec::new();
         while !bytes.is_empty() {
-            let size_bytes = bytes.split_first_chunk().and_then(|(size, rest)| {
-                usize::try_from(u64::from_le_bytes(*size)).ok().filter(|size| *size <= rest.len())
-            });
+            let header = bytes.split_to(bytes.len().min(size_of::<u64>() + TRAILER_SIZE_BYTES));
+            let size_bytes = SIZE_FORMAT.open(&header)?.try_into().ok().map(u64::from_le_bytes);
+            let size_bytes = size_bytes.filter(|size_bytes| *size_bytes <= bytes.len() as u64);
             let size_bytes = size_bytes.ok_or_else(|| Error::corrupt("cell map is truncated"))?;
-            parts.push(bytes.split_to(size_of::<u64>() + size_bytes).slice(size_of::<u64>()..));
+            parts.push(bytes.split_to(size_bytes as usize));
         }
         Self::from_parts(model, parts)
     }

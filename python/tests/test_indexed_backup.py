@@ -1,0 +1,19 @@
+"""A backup accepts every kind of object that the index of a larger table has."""
+
+from pathlib import Path
+
+import numpy as np
+
+import vlake
+
+
+def test_backup_with_a_cell_map_is_complete_and_can_be_activated(tmp_path: Path) -> None:
+    vectors = np.random.default_rng(0).normal(size=(40_000, 64)).astype(np.float32)
+    with vlake.connect(tmp_path / "store") as lake:
+        table = lake.create_table("media", 64)
+        table.append({"id": np.arange(len(vectors)), "vector": vectors})
+        table.wait_until_indexed(timeout=120)
+        assert table.backup(tmp_path / "backup").damaged_paths == []
+    assert list((tmp_path / "backup").rglob("*.cell-map"))
+    with vlake.connect(tmp_path / "backup") as lake:
+        lake.open_table("media").activate()
