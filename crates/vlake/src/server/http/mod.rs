@@ -221,6 +221,14 @@ impl Api {
             Ok(body) => body,
             Err(error) => return Ok(self.refuse_request(error, body)),
         };
+        // A call that can be repeated keeps its body, whose memory a waiting write must release.
+        if content.len() > SMALL_BODY_SIZE_BYTES && parts.method != Method::DELETE {
+            if let Some(resolver) = resolver.filter(|_| call.name == "search") {
+                *alias_target = resolver.resolve_name().await?;
+            }
+            let table = alias_target.as_deref().or(table_name);
+            return Box::pin(self.dispatch_request(parts, table, grant, content)).await;
+        }
         let content = &content;
         let dispatch = move |target: Target| async move {
             self.dispatch_request(parts, target.as_deref().or(table_name), grant, content.clone())
