@@ -24,8 +24,8 @@ were left to the first write, and 60 concurrent first writes then spread over mo
 
 Both objects are written by put-if-absent, before the first entry, so a crash leaves at most an activation without a log.
 
-**What stays.** A copy of a whole store brings both objects. So does a plain copy of a directory that returns to its own store. The token sorts last, and opening a table
-checks the markers and, if the token's timestamp or version tag has changed, the names of later objects. Without such evidence, a node that runs during the copy can still commit to it. The manual asks to stop the nodes, or to delete `_active/TABLE`.
+**Copies of a whole store** bring both objects. So does a plain copy of a directory that returns to its own store. The record therefore holds the token's timestamp, version tag
+and bucket, and [counts only while the token has them](bugs/backup/partial-copy-with-its-activation-takes-commits.md).
 
 The check first required the recorded size of registered files too. A file that its owner had rewritten in place then blocked the upgrade, and with it the
 commit that registers the new content. Now such a file need only exist.
@@ -60,7 +60,7 @@ Each case was reproduced with the released binaries, except that the second and 
 | A backup that 081f52b had made of a table of 0.1.0 was upgraded | Only entries of version 2 counted as the end of such a backup | Those of version 1 count too |
 | A store that a short standalone node of 081f52b had written stayed read-only | It has the paths and bytes of a backup | The timestamps decide, as the last evidence: only a writer stores objects and entries in turn. A table without files, or with equal timestamps, still needs `activate`. |
 
-Two cases stay open: [a copy that brings its activation](bugs/backup/partial-copy-with-its-activation-takes-commits.md), and
+Two cases stay open: [an old table that is being copied when the first new node starts](bugs/backup/partial-copy-with-its-activation-takes-commits.md), and
 [an old backup on which an old node has run](bugs/backup/old-backup-on-which-a-node-has-run-is-upgraded.md).
 
 ## Costs

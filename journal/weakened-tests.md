@@ -129,3 +129,7 @@ two of the first query's searches with a large `k` were not treated as costly. T
 `node_that_takes_over_a_damaged_build_publishes_a_correct_index` waits for a scratch object of one kind at random times. A build now deletes those after their steps, so the first node's deletes
 fail in that test, and it chooses among the same objects as before. No independent tester has read that change.
 With that change, `tombstones_retire_during_a_rebuild_although_a_registered_file_is_lost_or_rewritten` lost its precondition: the rebuild ended although one put was held. It now holds two, as the test before it does.
+
+A copy of a whole store now needs `vlake activate`. `copy_that_brings_its_activation_before_the_end_of_its_log_takes_no_commit` asserted that the complete copy takes a commit
+without it, and now asserts the refusal, the activation and the commit. `check_of_a_copied_store_is_shared_and_outlasts_its_callers` is deleted with the listing that it tested. The corruption check
+restores only the files that differ, so that its table keeps its token. No independent tester has read these changes.

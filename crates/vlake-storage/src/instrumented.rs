@@ -296,6 +296,14 @@ impl Store for InstrumentedStore {
         self.shared.inner.abort_uploads(path).await
     }
 
+    async fn read_creation_time(&self, path: &str) -> Result<Option<Duration>> {
+        self.shared.inner.read_creation_time(path).await
+    }
+
+    fn get_bucket_name(&self) -> &str {
+        self.shared.inner.get_bucket_name()
+    }
+
     fn has_blocking_reads(&self) -> bool {
         self.shared.injection.read().has_blocking_reads || self.shared.inner.has_blocking_reads()
     }

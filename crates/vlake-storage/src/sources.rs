@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -167,6 +168,14 @@ impl Store for SourcedStore {
 
     async fn abort_uploads(&self, path: &str) -> Result<()> {
         self.store.abort_uploads(path).await
+    }
+
+    async fn read_creation_time(&self, path: &str) -> Result<Option<Duration>> {
+        self.store.read_creation_time(path).await
+    }
+
+    fn get_bucket_name(&self) -> &str {
+        self.store.get_bucket_name()
     }
 
     fn has_blocking_reads(&self) -> bool {

@@ -63,6 +63,18 @@ pub trait Store: Send + Sync + 'static {
     /// Returns `None` if the object is absent.
     async fn head(&self, path: &str) -> Result<Option<ObjectMetadata>>;
 
+    /// The later of the times at which the object's file and its directory were created, if the store
+    /// records them. A copy of a file can keep its `modified_at`, but not this time.
+    async fn read_creation_time(&self, _path: &str) -> Result<Option<Duration>> {
+        Ok(None)
+    }
+
+    /// Empty for a store without buckets. It distinguishes a bucket from its replica, whose objects have
+    /// the same metadata.
+    fn get_bucket_name(&self) -> &str {
+        ""
+    }
+
     /// Creates or replaces an object, durably.
     async fn put(&self, path: &str, content: Bytes) -> Result<()>;
 

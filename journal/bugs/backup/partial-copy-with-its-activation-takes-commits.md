@@ -1,4 +1,4 @@
-# A partial copy that has its activation takes commits (open)
+# A partial copy that has its activation took commits (open for a table of an earlier release)
 
 **Found by** an independent tester of the upgrade (a model), from the limits in [the design](../../activation.md).
 
@@ -10,19 +10,28 @@ The automatic upgrade does the same to a table of an earlier release that is bei
 
 **Cause.** The token and its record are both there, and a partial log has the bytes of a complete, shorter one.
 
-**What is fixed.** A table that was activated in another store has a new token, so it is read-only when it returns. A tool that copies in the order of the paths writes the token last.
+**First fix.** The record got the store's timestamp and version tag of the token. If either differed, a node listed the table once, and refused writes while an object
+named a later entry. That missed a copy that lacked only deletes. A changed stamp did not count as proof of a copy, because `chown -R` changes the tag too.
 
-The record now holds the store's timestamp and version tag of the token. `cp -a` keeps the first and S3 keeps the second, but no tool keeps both. If either differs, a node lists the
-table once, and refuses writes while an object names a later entry. That restores the protection of c75ed3f, without its 60 s and without its
-[listing before every node's first write](../maintenance/slow-listings-fail-first-write.md). Opening a table takes one more request, in parallel with the read of the record.
-The listing is one background task for all callers. At first each request ran its own, so a listing that took longer than a call never ended, and it delayed the first search.
+**Fix.** A record counts only while the token has its stamp, so every copy needs `vlake activate`, and the listing is gone. Two facts complete the stamp:
 
-**Why it is open.** If no object that has arrived names a missing entry, the partial copy has the bytes of a complete one. Taking a changed stamp for a copy that needs
-`vlake activate` would end that, but `chown -R` or a change of the storage class would then make a live table read-only.
+| Case | What the token keeps | What decides |
+| --- | --- | --- |
+| `chown`, `chmod`, a relabeled volume | Its timestamp | Its file and its directory were created before the record, so it stays active |
+| `cp -a`, `cp -al` | Its timestamp | Its file or its directory was created after the record. Linux lets no program set that time. |
+| Replication of a bucket | Its timestamp and its ETag | The record has another bucket's name |
 
-**Workaround.** Start no node on a copy of a whole store until it is complete. Delete `_active/TABLE` before a plain copy returns. Start a store's first
-new node before or after the copy of an old table.
+A replica with the same bucket name and metadata, as of MinIO's site replication, is the same store for a node. While it lags, it breaks the assumption that a read sees
+each earlier write. The endpoint cannot be recorded, because the nodes of one store may use different ones. No replication was tested, only the comparison of the names.
 
-**Tests.** `copy_that_brings_its_activation_before_the_end_of_its_log_takes_no_commit` passes.
-`copy_that_brings_its_activation_and_lacks_only_its_last_entry_takes_no_commit` and
-`copy_that_lacks_only_its_last_entry_when_the_first_node_starts_is_not_upgraded` are expected failures.
+**Cost.** A copy of a whole store needs one command for each table. So does a `chown` on a file system without creation times, and a rewrite of all objects in place.
+
+**Why it cannot be ended for a table of an earlier release.** Such a table has no stamp, and the upgrade must need no command. Take a table with the entries 1 to N, of which
+each registers a file of a source or deletes ids, and a tool that copies its objects in the order in which they were written. After entry N - 1 the
+destination has the names, the bytes and the order of timestamps of a store on which an earlier node has committed N - 1 times and has stopped. That store must be upgraded. A wait does not
+tell them apart, because the tool can pause for any time. So only a command for every old table would end this case.
+
+**Workaround.** Start a store's first new node before or after the copy of an old table.
+
+**Tests.** `copy_that_brings_its_activation_and_lacks_only_its_last_entry_takes_no_commit` and `python/tests/test_store_copies.py` pass.
+`copy_that_lacks_only_its_last_entry_when_the_first_node_starts_is_not_upgraded` is an expected failure.

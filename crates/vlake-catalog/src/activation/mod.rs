@@ -12,10 +12,11 @@
 //! outlast a drop, and a node reads them only until it has found them. The activation of a copy replaces its
 //! token, so that the copy is not active if it returns to the store from which it came.
 //!
-//! A copy of a whole store has both objects. The record holds the store's *stamp* of the token, which no
-//! copy keeps, and a table with another stamp is active only once no object names a missing log entry.
+//! A copy of a whole store has both objects, and may lack any other. So the record holds the *stamp* of the
+//! token, which no copy keeps, and counts only while the token has it.
 
 mod check;
+mod stamp;
 pub(crate) mod upgrade;
 
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -28,13 +29,13 @@ use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 use vlake_storage::{PutOutcome, Store};
 use xxhash_rust::xxh3::xxh3_128;
 
+use self::stamp::Stamp;
 use crate::Table;
 
 pub(crate) const ACTIVATION_DIRECTORY: &str = "_active";
 const TOKEN_FORMAT: Format = Format { name: "write token", magic: *b"VLWT", version: 1 };
-const STAMP_FORMAT: Format = Format { name: "activation record", magic: *b"VLAR", version: 1 };
 
-/// The result of an activation, an upgrade or the check of a copy, for each caller that waits for it.
+/// The result of an activation or an upgrade, for each caller that waits for it.
 type Attempt = Shared<BoxFuture<'static, Result<()>>>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,20 +46,11 @@ enum ActivationMode {
     Forced,
 }
 
-enum RecordState {
-    Absent,
-    Valid,
-    /// The record has another stamp. The table is active if this check succeeds.
-    Copied(Attempt),
-}
-
 #[derive(Default)]
 pub(crate) struct Activation {
     is_active: AtomicBool,
     /// The attempt that is running.
     attempt: Mutex<Option<Attempt>>,
-    /// The check of a table with another stamp, while it is running.
-    copy_check: Mutex<Option<Attempt>>,
 }
 
 impl Activation {
@@ -97,8 +89,8 @@ impl Table {
         // The cached activation may be that of a directory which a restore has replaced.
         while self.needs_upgrade() || !self.has_intact_activation().await? {
             let table = self.clone();
-            let (attempt, is_own) = self
-                .join_attempt(|it| &it.attempt, async move { table.run_activation(mode).await });
+            let (attempt, is_own) =
+                self.join_attempt(async move { table.run_activation(mode).await });
             // The attempt of another caller may have had other preconditions.
             if let Err(error) = attempt.await
                 && is_own
@@ -109,20 +101,19 @@ impl Table {
         Ok(self.inner.head.get_id())
     }
 
-    /// Returns the attempt that is running in the slot, or starts `work` as one and then returns true too.
+    /// Returns the attempt that is running, or starts `work` as one and then returns true too.
     fn join_attempt(
         &self,
-        get_slot: fn(&Activation) -> &Mutex<Option<Attempt>>,
         work: impl Future<Output = Result<()>> + Send + 'static,
     ) -> (Attempt, bool) {
-        let mut running = get_slot(&self.inner.activation).lock();
+        let mut running = self.inner.activation.attempt.lock();
         if let Some(attempt) = &*running {
             return (attempt.clone(), false);
         }
         let (table, (sender, receiver)) = (self.clone(), tokio::sync::oneshot::channel());
         self.get_environment().spawn(async move {
             let result = work.await;
-            get_slot(&table.inner.activation).lock().take();
+            table.inner.activation.attempt.lock().take();
             sender.send(result).ok();
         });
         let result = receiver
@@ -172,80 +163,58 @@ impl Table {
         map_corrupt_to_false(self.read_activation().await)
     }
 
-    /// Caches the activation for the first write. It starts the check of a copy, and does not wait for it.
+    /// Caches the activation for the first write, which repeats a read that has failed.
     pub(crate) async fn prefetch_activation(&self) {
-        if !self.inner.activation.is_active.load(Ordering::Relaxed) {
-            // A write repeats a read that has failed.
-            Box::pin(self.read_record()).await.ok();
-        }
+        self.is_active().await.ok();
     }
 
     async fn read_activation(&self) -> Result<bool> {
-        match self.read_record().await? {
-            RecordState::Absent => Ok(false),
-            RecordState::Valid => Ok(true),
-            RecordState::Copied(check) => map_corrupt_to_false(check.await.map(|()| true)),
-        }
-    }
-
-    async fn read_record(&self) -> Result<RecordState> {
         let log = &self.inner.log;
         let Some(token) = log.get_or_confirm_absence(&self.format_token_path()).await? else {
-            return Ok(RecordState::Absent);
+            return Ok(false);
         };
         TOKEN_FORMAT.open(&token).map_err(|error| {
             let (path, name) = (self.format_token_path(), self.get_name());
             Error::corrupt(format!("{path}: {error}. To replace it, run `vlake activate {name}`"))
         })?;
+        let (store, token_path) = (&*log.objects.store, self.format_token_path());
         let record_path = self.format_record_path(&token);
         let read_record = log.get_or_confirm_absence(&record_path);
-        let (Some(record), stamp) = future::try_join(read_record, self.read_stamp()).await? else {
-            return Ok(RecordState::Absent);
-        };
-        if record == stamp {
+        let (record, stamp) =
+            future::try_join(read_record, Stamp::read(store, &token_path)).await?;
+        let Some(recorded) = record.and_then(|it| Stamp::decode(&it)) else { return Ok(false) };
+        let is_active = recorded.matches_token(&stamp, store, &token_path, &record_path).await?;
+        if is_active {
             self.inner.activation.set_active();
-            return Ok(RecordState::Valid);
         }
-        // Its listing can outlast the deadline of a call, so it continues without the callers.
-        let table = self.clone();
-        let check_copy = async move {
-            table.refresh_head().await?;
-            table.check_later_objects().await?;
-            // It only spares other nodes the check, and the store may be read-only.
-            table.inner.log.objects.store.put(&record_path, stamp).await.ok();
-            table.inner.activation.set_active();
-            Ok(())
-        };
-        Ok(RecordState::Copied(self.join_attempt(|it| &it.copy_check, check_copy).0))
-    }
-
-    /// A copy in a directory has another version tag, and one on S3 another timestamp.
-    async fn read_stamp(&self) -> Result<Bytes> {
-        let token = self.inner.log.objects.store.head(&self.format_token_path()).await?;
-        Ok(STAMP_FORMAT.encode(&token.map(|it| (it.modified_at, it.version_tag))))
+        Ok(is_active)
     }
 
     /// Concurrent callers agree on one token.
     pub(crate) async fn write_activation(&self) -> Result<()> {
         let store = &*self.inner.log.objects.store;
         let token = put_or_read(store, &self.format_token_path(), self.generate_token()).await?;
-        put_or_read(store, &self.format_record_path(&token), self.read_stamp().await?).await?;
-        self.inner.activation.set_active();
-        Ok(())
+        self.write_record(&token).await
     }
 
-    /// Also replaces a token that came with a copy. The record is written first, so the token of
-    /// whichever concurrent caller comes last has one.
+    /// Also replaces a token that came with a copy.
     async fn replace_activation(&self) -> Result<()> {
         let (log, token_path) = (&self.inner.log, self.format_token_path());
         if log.get_or_confirm_absence(&token_path).await?.is_none() {
             return self.write_activation().await;
         }
-        let (store, token) = (&*log.objects.store, self.generate_token());
-        let record_path = self.format_record_path(&token);
-        put_or_read(store, &record_path, Bytes::new()).await?;
-        store.put(&token_path, token).await?;
-        store.put(&record_path, self.read_stamp().await?).await?;
+        let token = self.generate_token();
+        log.objects.store.put(&token_path, token.clone()).await?;
+        self.write_record(&token).await
+    }
+
+    async fn write_record(&self, token: &[u8]) -> Result<()> {
+        let (store, path) = (&*self.inner.log.objects.store, self.format_record_path(token));
+        let record = Stamp::read(store, &self.format_token_path()).await?.encode();
+        // A copy of a store can have the record of a table whose creation had not committed.
+        if put_or_read(store, &path, record.clone()).await? != record {
+            store.put(&path, record).await?;
+        }
         self.inner.activation.set_active();
         Ok(())
     }

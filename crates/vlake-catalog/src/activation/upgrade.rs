@@ -149,7 +149,7 @@ impl Table {
             table.check_upgrade_is_automatic().await?;
             table.run_activation(ActivationMode::Automatic).await
         };
-        self.join_attempt(|it| &it.attempt, work).0
+        self.join_attempt(work).0
     }
 
     /// Fails with `TableInactive` if only [`Self::activate`] may make the table writable.

@@ -1,13 +1,12 @@
 //! Tables that are copied into a store, and the objects that make a table active.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use vlake_catalog::{Catalog, Operation};
-use vlake_core::{Environment, ErrorKind};
-use vlake_storage::{Fault, InstrumentedStore, RequestKind, Store};
+use vlake_core::ErrorKind;
+use vlake_storage::{Fault, RequestKind, Store};
 
 use crate::harness::*;
 use crate::log_damage::{commit_delete, create_log, format_entry_path};
@@ -187,49 +186,18 @@ async fn start_store_copy(original: &Fixture, last_id: u64) -> Fixture {
     copy
 }
 
-/// An open bug: see journal/bugs/backup/partial-copy-with-its-activation-takes-commits.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the node commits to a partial copy")]
 async fn copy_that_brings_its_activation_and_lacks_only_its_last_entry_takes_no_commit() {
     let (original, writer) = create_original().await;
     let last_id = writer.delete(&[2]).await.snapshot;
     let copy = start_store_copy(&original, last_id - 1).await;
-    assert_commits_refused(&copy.start_node().await, Duration::ZERO).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn check_of_a_copied_store_is_shared_and_outlasts_its_callers() {
-    let (original, _) = create_original().await;
-    let copy = start_store_copy(&original, 10).await;
-    let store = Arc::new(InstrumentedStore::new(copy.store.clone(), Environment::for_test(1)));
-    let listing_count = Arc::new(AtomicUsize::new(0));
-    let counter = listing_count.clone();
-    store.set_fault_hook(move |request| {
-        (request.kind == RequestKind::List && request.path.contains("/objects/")).then(|| {
-            counter.fetch_add(1, Ordering::Relaxed);
-            Fault::PauseBefore(Box::pin(sleep(Duration::from_secs(10))))
-        })
-    });
-    let catalog = Catalog::new(Environment::for_test(2), store, None, copy.options.clone());
-    let call_timeout = Duration::from_secs(3);
-    let table = timeout(call_timeout, catalog.open_table(TABLE)).await.unwrap().unwrap();
-    for _ in 0..3 {
-        assert!(timeout(call_timeout, table.is_writable()).await.is_err());
-    }
-    assert!(timeout(call_timeout, table.is_writable()).await.unwrap().unwrap());
-    assert_eq!(listing_count.load(Ordering::Relaxed), 1);
+    check_paused_copy(&original, &copy, LONG_PAUSE).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn copy_that_brings_its_activation_before_the_end_of_its_log_takes_no_commit() {
     let (original, _) = create_original().await;
-    let copy = start_store_copy(&original, 4).await;
-    let node = copy.start_node().await;
-    assert_commits_refused(&node, LONG_PAUSE).await;
-
-    // The complete copy of a whole store needs no activation.
-    copy_objects(&original, &copy, original.list_paths("").await).await;
-    assert_eq!(commit_delete(&copy.start_node().await).await, None);
+    check_paused_copy(&original, &start_store_copy(&original, 4).await, LONG_PAUSE).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,7 +1,6 @@
 //! Records one history for each way of damaging each kind of stored object.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -10,7 +9,7 @@ use futures::{StreamExt, stream};
 use rustix::process::Signal;
 use tokio::time::{Instant, sleep};
 
-use super::files::{Corruption, copy_directory, corrupt_file, list_files};
+use super::files::{Corruption, copy_directory, corrupt_file, list_files, restore_directory};
 use super::node::Node;
 use super::recorder::CALL_TIMEOUT;
 use super::session::Session;
@@ -50,8 +49,7 @@ pub async fn record_corruption_histories(options: &RunOptions) -> Result<Vec<His
             (Corruption::BitFlipPerKib, newest_path),
             (Corruption::Truncation, newest_path),
         ] {
-            fs::remove_dir_all(&store)?;
-            copy_directory(&intact_store, &store)?;
+            restore_directory(&intact_store, &store)?;
             for path in paths {
                 corrupt_file(&store.join(path), corruption, &mut rng)?;
             }

@@ -34,11 +34,29 @@ pub fn list_files(directory: &Path) -> Vec<PathBuf> {
     entries.filter(|entry| entry.file_type().is_file()).map(|entry| entry.into_path()).collect()
 }
 
+/// Gives `target` the files of `source`. An equal file stays, because a new write token would make its
+/// table read-only.
+pub fn restore_directory(source: &Path, target: &Path) -> Result<()> {
+    for path in list_files(target) {
+        if fs::read(source.join(path.strip_prefix(target)?)).ok() != Some(fs::read(&path)?) {
+            fs::remove_file(path)?;
+        }
+    }
+    copy_files(source, target, |copy| !copy.exists())
+}
+
 /// Skips a file that another process deletes meanwhile.
 pub fn copy_directory(source: &Path, target: &Path) -> Result<()> {
+    copy_files(source, target, |_| true)
+}
+
+fn copy_files(source: &Path, target: &Path, is_needed: fn(&Path) -> bool) -> Result<()> {
     fs::create_dir_all(target)?;
     for path in list_files(source) {
         let copy = target.join(path.strip_prefix(source)?);
+        if !is_needed(&copy) {
+            continue;
+        }
         fs::create_dir_all(copy.parent().context("a file has a parent directory")?)?;
         match fs::copy(&path, copy) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}

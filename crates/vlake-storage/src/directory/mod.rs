@@ -122,6 +122,17 @@ impl Store for DirectoryStore {
         Ok(metadata.filter(fs::Metadata::is_file).map(|metadata| describe_object(path, &metadata)))
     }
 
+    /// Other systems than Linux let a program set the time of a file's creation.
+    #[cfg(target_os = "linux")]
+    async fn read_creation_time(&self, path: &str) -> Result<Option<std::time::Duration>> {
+        self.run(path, |_, path| {
+            let read_time = |path| fs::metadata(path).map(|it| it.created().ok());
+            let times = read_time(path)?.zip(read_time(path.parent().unwrap_or(path))?);
+            Ok(times.and_then(|it| it.0.max(it.1).duration_since(std::time::UNIX_EPOCH).ok()))
+        })
+        .await
+    }
+
     async fn put(&self, path: &str, content: Bytes) -> Result<()> {
         self.write(path, content, true).await.map(drop)
     }

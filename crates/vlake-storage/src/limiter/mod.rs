@@ -242,6 +242,14 @@ impl Store for LimitedStore {
             .await
     }
 
+    async fn read_creation_time(&self, path: &str) -> Result<Option<Duration>> {
+        self.inner.read_creation_time(path).await
+    }
+
+    fn get_bucket_name(&self) -> &str {
+        self.inner.get_bucket_name()
+    }
+
     fn has_blocking_reads(&self) -> bool {
         self.inner.has_blocking_reads()
     }

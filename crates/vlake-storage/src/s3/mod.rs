@@ -67,6 +67,7 @@ const RANGE_NOT_SATISFIABLE: u16 = 416;
 #[derive(Clone)]
 pub struct S3Store {
     client: AmazonS3,
+    bucket_name: Arc<str>,
     /// Empty, or ends with a slash.
     key_prefix: Arc<str>,
     key_locks: KeyLockDetection,
@@ -104,6 +105,7 @@ impl S3Store {
         })?;
         Ok(Self {
             client,
+            bucket_name: bucket.into(),
             key_prefix: key_prefix.into(),
             key_locks: KeyLockDetection::default(),
             pool_check: Arc::default(),
@@ -308,6 +310,10 @@ impl Store for S3Store {
 
     async fn abort_uploads(&self, path: &str) -> Result<()> {
         if self.has_blocking_reads() { self.abort_listed_uploads(path).await } else { Ok(()) }
+    }
+
+    fn get_bucket_name(&self) -> &str {
+        &self.bucket_name
     }
 
     fn has_blocking_reads(&self) -> bool {
