@@ -482,6 +482,8 @@ def test_ingest_whose_response_is_lost_adds_each_row_once(
 
 
 def kill_ingest_in_last_call(url, table, path):
+    """Return what the command has printed."""
+    command = [BINARY, "ingest", table.name, path]
     has_finished, is_killed = threading.Event(), threading.Event()
 
     def withhold_last_response(url, request):
@@ -493,25 +495,79 @@ def kill_ingest_in_last_call(url, table, path):
 
     with (
         run_proxy(url, None, forward=withhold_last_response) as (proxy_url, _),
-        subprocess.Popen([BINARY, "ingest", table.name, path, "--url", proxy_url]) as process,
+        subprocess.Popen([*command, "--url", proxy_url], stdout=subprocess.PIPE) as process,
     ):
         assert has_finished.wait(120)
         process.kill()
         process.wait()
         is_killed.set()
+        return process.stdout.read()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a finished load has only its digest")
+def test_ingest_without_a_key_finishes_its_load_only_after_it_has_printed_its_result(
+    create_table, url, tmp_path
+):
+    table = create_table(1)
+    write_row(path := tmp_path / "1.parquet", 1)
+    with open("/dev/full", "w") as output:
+        command = [BINARY, "ingest", table.name, path, "--url", url]
+        assert subprocess.run(command, stdout=output).returncode != 0
+    assert (list_ids(table), len(table.list_loads())) == ([1], 1)
+    assert b"committed 1 rows" in kill_ingest_in_last_call(url, table, path)
+    assert (list_ids(table), table.list_loads()) == ([1], [])
+
+
+@pytest.mark.parametrize("state", ["state", "other_machine"])
 def test_ingest_that_is_killed_in_its_last_call_repeats_no_row_beside_a_new_file(
-    create_table, url, tmp_path, monkeypatch
+    create_table, url, tmp_path, monkeypatch, state
 ):
     table = create_table(1)
     write_row(tmp_path / "in/1.parquet", 1)
     kill_ingest_in_last_call(url, table, tmp_path / "in")
     write_row(tmp_path / "in/2.parquet", 2)
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other_machine"))
-    run_command(url, "ingest", table.name, tmp_path / "in")
-    assert list_ids(table).count(1) == 1
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / state))
+    result = run_command(url, "ingest", table.name, tmp_path / "in")
+    assert (result.returncode, list_ids(table)) == (1, [1])
+    assert "--upsert" in result.stderr
+    run_command(url, "ingest", table.name, tmp_path / "in/2.parquet").check_returncode()
+    assert list_ids(table) == [1, 2]
+
+
+@pytest.mark.parametrize("stop", ["before_finish", "in_finish"])
+@pytest.mark.parametrize("state", ["state", "other_machine"])
+@pytest.mark.parametrize("extension", ["parquet", "jsonl"])
+def test_stopped_ingest_is_recognized_at_another_path_with_another_batch_size(
+    create_table, url, tmp_path, monkeypatch, stop, state, extension
+):
+    table, path = create_table(1), tmp_path / f"first.{extension}"
+    rows = [{"id": row_id, "vector": [1.0], "text": "a" * 10_000} for row_id in range(50)]
+    if extension == "parquet":
+        pq.write_table(pa.Table.from_pylist(rows), path, use_dictionary=False)
+    else:
+        path.write_text("".join(json.dumps(row) + "\n" for row in rows))
+    if stop == "in_finish":
+        kill_ingest_in_last_call(url, table, path)
+    else:
+        with open("/dev/full", "w") as output:
+            subprocess.run([BINARY, "ingest", table.name, path, "--url", url], stdout=output)
+    path = path.rename(path.with_stem("second"))
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / state))
+    result = run_command(url, "ingest", table.name, path, "--batch-size=64KiB")
+    assert (result.returncode, list_ids(table)) == (1, list(range(50)))
+    assert "--upsert" in result.stderr
+
+
+def test_same_matrix_with_other_ids_is_a_new_load_on_any_machine(
+    create_table, url, tmp_path, monkeypatch
+):
+    table, paths = create_table(1), [tmp_path / "a.npy", tmp_path / "b.npy"]
+    for path in paths:
+        np.save(path, np.ones((2, 1), np.float32))
+    for first_id, input_paths, exit_code in [(0, paths, 0), (4, paths, 0), (6, paths[1:], 1)]:
+        monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / f"machine-{first_id}"))
+        result = run_command(url, "ingest", table.name, *input_paths, f"--first-id={first_id}")
+        assert result.returncode == exit_code
+    assert list_ids(table) == list(range(8))
 
 
 @pytest.mark.parametrize("state", ["state", "other_machine"])

@@ -32,8 +32,9 @@ pub struct OpenLoadRequest {
     /// and is refused if another load with one of its fingerprints has committed rows.
     #[serde(default)]
     pub match_input: bool,
-    /// For `match_input`: the load is refused if another `client_id` has finished a load with `digest`
-    /// within 24 hours, because only that client knows whether it has received the result.
+    /// For `match_input`: the load is refused if another `client_id` has finished a load with `digest` or
+    /// with one of `first_row_fingerprints` within 24 hours, because only that client knows whether it has
+    /// received the result.
     #[serde(default)]
     pub client_id: Option<u64>,
     /// Hashes of the input's parts, which identify it after a change.
@@ -42,6 +43,9 @@ pub struct OpenLoadRequest {
     /// Hashes of the paths of the input's files, which identify it in other parts.
     #[serde(default, deserialize_with = "deserialize_truncated::<MAX_FINGERPRINT_COUNT, _, _>")]
     pub path_fingerprints: Vec<u64>,
+    /// Hashes of the first row of each file, which identify it in other parts and at another path.
+    #[serde(default, deserialize_with = "deserialize_truncated::<MAX_FINGERPRINT_COUNT, _, _>")]
+    pub first_row_fingerprints: Vec<u64>,
     /// Fails with `load_not_found` unless the load has committed rows already.
     #[serde(default)]
     pub resume_only: bool,

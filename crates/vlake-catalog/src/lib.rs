@@ -57,7 +57,9 @@ pub use state::calibration::{
 };
 pub use state::columns::{ArrowType, Column, ColumnSet, Extensions};
 pub use state::id_runs::{IdRun, RowPosition};
-pub use state::loads::{Load, LoadChange, LoadInput, LoadPart, MAX_OPEN_LOAD_COUNT};
+pub use state::loads::{
+    Load, LoadChange, LoadInput, LoadPart, MAX_OPEN_LOAD_COUNT, MAX_STORED_FINGERPRINT_COUNT,
+};
 pub use state::operation::{IdempotencyKey, Operation, Receipt};
 pub use state::origins::RowOrigins;
 pub use state::pending::{BacklogLimits, FileSet, PendingWrite, PendingWrites, WriteRoute};

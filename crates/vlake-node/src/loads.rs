@@ -10,7 +10,8 @@ use vlake_api::{
     OpenLoadRequest, WriteResponse,
 };
 use vlake_catalog::{
-    IdempotencyKey, Load, LoadChange, LoadInput, Operation, Receipt, Snapshot, Table,
+    IdempotencyKey, Load, LoadChange, LoadInput, MAX_STORED_FINGERPRINT_COUNT, Operation, Receipt,
+    Snapshot, Table,
 };
 use vlake_core::{Deadline, Error, ErrorKind, Result};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
@@ -42,7 +43,11 @@ impl Node {
         idempotency_key: Option<String>,
     ) -> Result<LoadStatus> {
         check_request(key, &request)?;
-        for fingerprints in [&mut request.fingerprints, &mut request.path_fingerprints] {
+        for fingerprints in [
+            &mut request.fingerprints,
+            &mut request.path_fingerprints,
+            &mut request.first_row_fingerprints,
+        ] {
             fingerprints.sort_unstable();
             fingerprints.dedup();
         }
@@ -263,7 +268,7 @@ fn plan_new_load(
     }
     if request.match_input && !request.upsert {
         check_sampled_overlap(head, &input)?;
-        check_finished_loads(head, request)?;
+        check_finished_loads(head, &input, request.client_id)?;
     }
     let expired_load = head.find_load(key).map(create_abort);
     Ok(expired_load.or_else(|| plan_abort(head, key, request)).map_or(Step::Begin, Step::Commit))
@@ -272,7 +277,8 @@ fn plan_new_load(
 /// A list of fingerprints at its limit is a sample, so it cannot prove that two inputs are disjoint.
 fn check_sampled_overlap(head: &Snapshot, input: &LoadInput) -> Result<()> {
     let is_sampled = |it: &LoadInput| {
-        it.fingerprints.len().max(it.path_fingerprints.len()) == MAX_FINGERPRINT_COUNT
+        let lists = [&it.fingerprints, &it.path_fingerprints, &it.first_row_fingerprints];
+        lists.iter().any(|list| list.len() == MAX_FINGERPRINT_COUNT)
     };
     let may_overlap =
         |load: &Load| load.could_be_repeated() && (is_sampled(input) || is_sampled(&load.input));
@@ -285,24 +291,29 @@ fn check_sampled_overlap(head: &Snapshot, input: &LoadInput) -> Result<()> {
     )))
 }
 
-/// Fails if `request` may be the rerun of a client that was killed after its load had finished.
-fn check_finished_loads(head: &Snapshot, request: &OpenLoadRequest) -> Result<()> {
-    let Some(client_id) = request.client_id else { return Ok(()) };
-    if let Some(load) = head.find_finished_load(&request.digest)
-        && load.client_id != client_id
-    {
+/// Fails if `input` may be that of the rerun of a client that was killed after its load had finished.
+fn check_finished_loads(head: &Snapshot, input: &LoadInput, client_id: Option<u64>) -> Result<()> {
+    let Some(client_id) = client_id else { return Ok(()) };
+    let (mut load_count, mut fingerprint_count) = (0, 0);
+    for load in head.iterate_finished_loads() {
+        load_count += 1;
+        fingerprint_count += load.first_row_fingerprints.len();
+        let (rows, remedy) = match load.client_id != client_id {
+            true if load.has_input(input) => ("all rows", "the table is complete"),
+            true if load.shares_file(input) => ("some rows", "pass only the new files"),
+            _ => continue,
+        };
         return Err(create_conflict_error(format!(
-            "a load without a key has committed all rows of this input in snapshot {}, from another \
-             machine or state directory. If this is a rerun of that command, the table is complete. \
-             Otherwise add --upsert to load each id once, or an unused --idempotency-key to append \
-             all rows again",
+            "a load without a key has committed {rows} of this input in snapshot {}, from another \
+             machine or state directory. If this is a rerun of that command, {remedy}. Otherwise add \
+             --upsert to load each id once, or an unused --idempotency-key to append all rows again",
             load.snapshot
         )));
     }
-    if head.count_finished_loads() >= MAX_FINISHED_LOAD_COUNT {
+    if load_count >= MAX_FINISHED_LOAD_COUNT || fingerprint_count >= MAX_STORED_FINGERPRINT_COUNT {
         return Err(create_conflict_error(format!(
-            "the table has finished {MAX_FINISHED_LOAD_COUNT} loads without a key within 24 hours: \
-             add an unused --idempotency-key"
+            "the table has finished {MAX_FINISHED_LOAD_COUNT} loads, or {MAX_STORED_FINGERPRINT_COUNT} \
+             files, without a key within 24 hours: add an unused --idempotency-key"
         )));
     }
     Ok(())
@@ -385,11 +396,15 @@ fn check_request(key: &str, request: &OpenLoadRequest) -> Result<()> {
     if key.contains(char::is_control) {
         return Err(Error::invalid_argument(format!("key {key:?} has a control character")));
     }
-    if request.fingerprints.len().max(request.path_fingerprints.len()) > MAX_FINGERPRINT_COUNT {
-        let message = format!(
-            "fingerprints or path_fingerprints has more than {MAX_FINGERPRINT_COUNT} values"
-        );
-        return Err(Error::new(ErrorKind::TooLarge, message));
+    for (name, list) in [
+        ("fingerprints", &request.fingerprints),
+        ("path_fingerprints", &request.path_fingerprints),
+        ("first_row_fingerprints", &request.first_row_fingerprints),
+    ] {
+        if list.len() > MAX_FINGERPRINT_COUNT {
+            let message = format!("{name} has more than {MAX_FINGERPRINT_COUNT} values");
+            return Err(Error::new(ErrorKind::TooLarge, message));
+        }
     }
     if request.abort_loads && !request.upsert {
         return Err(Error::invalid_argument("abort_loads is true, but upsert is false"));
@@ -405,6 +420,7 @@ fn create_input(request: &OpenLoadRequest) -> LoadInput {
         is_upsert: request.upsert,
         fingerprints: request.fingerprints.as_slice().into(),
         path_fingerprints: request.path_fingerprints.as_slice().into(),
+        first_row_fingerprints: request.first_row_fingerprints.as_slice().into(),
     }
 }
 

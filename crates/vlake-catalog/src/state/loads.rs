@@ -20,8 +20,8 @@ use crate::state::apply::require;
 use crate::{DataFile, Snapshot};
 
 pub const MAX_OPEN_LOAD_COUNT: usize = 256;
-/// Of all loads of a table, which therefore take at most about 9 MB.
-const MAX_STORED_FINGERPRINT_COUNT: usize = 1_000_000;
+/// Of the unfinished loads of a table, which therefore take at most about 9 MB, and of its finished ones.
+pub const MAX_STORED_FINGERPRINT_COUNT: usize = 1_000_000;
 /// Exceeds the commands of a log entry. Epochs are derived from snapshots, so that a table does not
 /// repeat those of a dropped table with its name.
 const EPOCHS_PER_SNAPSHOT: u64 = 1000;
@@ -38,11 +38,16 @@ pub struct LoadInput {
     /// The sorted hashes of the paths of its files, which identify it in other parts.
     #[serde(default)]
     pub path_fingerprints: Arc<[u64]>,
+    /// The sorted hashes of the first row of each file, which identify it in other parts on any host.
+    #[serde(default)]
+    pub first_row_fingerprints: Arc<[u64]>,
 }
 
 impl LoadInput {
     pub fn is_overlapping(&self, other: &Self) -> bool {
-        self.digest == other.digest || self.count_shared(other).any(|(count, _)| count > 0)
+        self.digest == other.digest
+            || self.count_shared(other).any(|(count, _)| count > 0)
+            || count_shared_values(&self.first_row_fingerprints, &other.first_row_fingerprints) > 0
     }
 
     /// Whether `other` has all parts or all files of this input.
@@ -51,20 +56,23 @@ impl LoadInput {
             || self.count_shared(other).any(|(count, total)| count > 0 && count == total)
     }
 
-    /// For each kind of fingerprint, how many of this input's `other` has, and how many there are.
+    /// For the parts and for the paths, how many of this input's `other` has, and how many there are.
     fn count_shared(&self, other: &Self) -> impl Iterator<Item = (usize, usize)> {
         let pairs = [
             (&self.fingerprints, &other.fingerprints),
             (&self.path_fingerprints, &other.path_fingerprints),
         ];
-        pairs.into_iter().map(|(own, other)| {
-            (own.iter().filter(|it| other.binary_search(it).is_ok()).count(), own.len())
-        })
+        pairs.into_iter().map(|(own, other)| (count_shared_values(own, other), own.len()))
     }
 
     fn count_fingerprints(&self) -> usize {
-        self.fingerprints.len() + self.path_fingerprints.len()
+        self.fingerprints.len() + self.path_fingerprints.len() + self.first_row_fingerprints.len()
     }
+}
+
+/// `sorted_values` ascend.
+fn count_shared_values(values: &[u64], sorted_values: &[u64]) -> usize {
+    values.iter().filter(|it| sorted_values.binary_search(it).is_ok()).count()
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -97,11 +105,23 @@ impl Load {
 
 /// A finished load whose client has generated its key. That client may have been killed before it
 /// received the result, so the record is kept for as long as idempotency keys are.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FinishedLoad {
     digest_hash: u64,
+    #[serde(default)]
+    pub first_row_fingerprints: Arc<[u64]>,
     pub client_id: u64,
     pub snapshot: SnapshotId,
+}
+
+impl FinishedLoad {
+    pub fn has_input(&self, input: &LoadInput) -> bool {
+        self.digest_hash == xxh3_64(input.digest.as_bytes())
+    }
+
+    pub fn shares_file(&self, input: &LoadInput) -> bool {
+        count_shared_values(&self.first_row_fingerprints, &input.first_row_fingerprints) > 0
+    }
 }
 
 /// The position of a write in a load.
@@ -227,8 +247,12 @@ impl State {
                     finished.pop_front();
                 }
                 if let Some(client_id) = client_id.filter(|_| load.added_row_count > 0) {
-                    let digest_hash = xxh3_64(load.input.digest.as_bytes());
-                    finished.push_back(FinishedLoad { digest_hash, client_id, snapshot });
+                    finished.push_back(FinishedLoad {
+                        digest_hash: xxh3_64(load.input.digest.as_bytes()),
+                        first_row_fingerprints: load.input.first_row_fingerprints,
+                        client_id,
+                        snapshot,
+                    });
                 }
             }
             LoadChange::Abort { epoch, requires_no_rows } => {
@@ -342,19 +366,9 @@ impl Snapshot {
     }
 
     /// The records that have not expired, newest first.
-    fn iterate_finished_loads(&self) -> impl Iterator<Item = &FinishedLoad> {
+    pub fn iterate_finished_loads(&self) -> impl Iterator<Item = &FinishedLoad> {
         let State { loads, watermarks, .. } = self.get_state();
         loads.finished.iter().rev().take_while(|it| it.snapshot >= watermarks.oldest_key_snapshot)
-    }
-
-    pub fn count_finished_loads(&self) -> usize {
-        self.iterate_finished_loads().count()
-    }
-
-    /// The last load of the input with `digest` that has finished with a `client_id`.
-    pub fn find_finished_load(&self, digest: &str) -> Option<&FinishedLoad> {
-        let digest_hash = xxh3_64(digest.as_bytes());
-        self.iterate_finished_loads().find(|it| it.digest_hash == digest_hash)
     }
 
     /// Whether `load` was aborted, or has been idle for as long as idempotency keys are kept.

@@ -18,6 +18,7 @@ pub fn create_begin(key: &str, row_count: u64, is_upsert: bool) -> Operation {
         is_upsert,
         fingerprints,
         path_fingerprints,
+        first_row_fingerprints: [].into(),
     };
     Operation::ChangeLoad(LoadChange::Begin { key: key.into(), input, request_id: 0 })
 }

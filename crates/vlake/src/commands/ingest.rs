@@ -25,7 +25,7 @@ use super::Command;
 use super::bulk::{BulkArguments, BulkSummary, flush_writes, get_error_code, retry_refusals};
 use super::legacy::{LegacyLoad, is_key_reused};
 use super::load_parts::{Part, commit_parts};
-use super::load_records::{LoadRecords, read_directory_id};
+use super::load_records::{LoadRecords, RecordedInput, read_directory_id};
 use super::output::{Output, create_progress_bar};
 use crate::input::{
     AttributeTypes, Batch, FileFormat, IdSource, InputFile, check_distinct_ids, open_dataset,
@@ -76,6 +76,8 @@ struct InputSummary {
     row_counts: RowCounts,
     /// In the order of the input.
     batches: Vec<BatchSummary>,
+    /// By the index of the file. Includes the skipped rows.
+    file_row_counts: Vec<u64>,
     /// After the commits.
     attribute_types: BTreeMap<String, AttributeType>,
 }
@@ -106,6 +108,11 @@ impl Command for Ingest {
             input.prepare_batches(&table, self.upsert).await.context("nothing was committed")?;
         let RowCounts { accepted: row_count, skipped: skipped_row_count } =
             input_summary.row_counts;
+        // The repeat of an upsert adds no row twice.
+        let first_row_hashes = match self.upsert {
+            true => Vec::new(),
+            false => input.hash_first_rows(&input_summary.file_row_counts).await?,
+        };
         // A pending upsert takes effect when it becomes visible, so the next one must wait for that.
         if self.upsert {
             self.bulk.concurrency = NonZero::<usize>::MIN;
@@ -117,7 +124,6 @@ impl Command for Ingest {
         let hashes = Vec::from_iter(batches.iter().map(|batch| batch.hash));
         let paths = Vec::from_iter(input.files.iter().filter_map(InputFile::find_canonical_path));
         let nonempty_batches = batches.iter().filter(|batch| batch.row_count > 0);
-        // The repeat of an upsert adds no row twice.
         let needs_record = self.idempotency_key.is_none() && !self.upsert;
         let request = OpenLoadRequest {
             client_id: needs_record.then(|| compute_client_id(read_directory_id())),
@@ -128,10 +134,12 @@ impl Command for Ingest {
             match_input: self.idempotency_key.is_none(),
             fingerprints: select_fingerprints(nonempty_batches.map(|batch| batch.hash as u64)),
             path_fingerprints: select_fingerprints(paths.iter().map(|path| hash_on_host(path))),
+            first_row_fingerprints: select_fingerprints(first_row_hashes.iter().copied()),
             resume_only: false,
             seen_snapshot: Some(table.snapshot),
         };
-        let mut records = LoadRecords::read_overlapping(&table, &paths, &hashes);
+        let recorded_input = RecordedInput { paths, batch_hashes: hashes, first_row_hashes };
+        let mut records = LoadRecords::read_overlapping(&table, recorded_input);
         if needs_record {
             self.idempotency_key = records.find_key(client).await?;
         }
@@ -178,6 +186,15 @@ impl Command for Ingest {
         let client_id = save_result
             .map(|result| compute_client_id(result.ok().and_then(|()| read_directory_id())));
         let finish_request = FinishLoadRequest { digest: request.digest, client_id };
+        let print_result = |snapshot| {
+            let summary = BulkSummary { snapshot, row_count, commit_count };
+            print_summary(output, summary, skipped_row_count)
+        };
+        // The table keeps an unfinished load without a time limit. So until the command has reported its
+        // success, no rerun without a key repeats a row.
+        if needs_record {
+            print_result(last_snapshot)?;
+        }
         // The load may have finished despite an error, and a rerun would then add its rows again.
         let snapshot = match client.finish_load(&self.table, &load.key, &finish_request).await {
             Ok(response) => response.snapshot,
@@ -189,15 +206,9 @@ impl Command for Ingest {
                 last_snapshot
             }
         };
-        let mut value = serde_json::to_value(BulkSummary { snapshot, row_count, commit_count })?;
-        value["skipped_row_count"] = skipped_row_count.into();
-        output.print(&value, |_| {
-            let text = format!("committed {row_count} rows in snapshot {snapshot}");
-            match skipped_row_count {
-                0 => text,
-                _ => format!("{text}, and skipped {skipped_row_count} with a null vector"),
-            }
-        })?;
+        if !needs_record {
+            print_result(snapshot)?;
+        }
         records.remove_included()
     }
 }
@@ -320,7 +331,9 @@ impl Input {
         });
         let mut surveys =
             pin!(surveys.map(async |survey| survey?.await).buffered(VALIDATION_CONCURRENCY));
-        let (mut summary, mut types) = (InputSummary::default(), AttributeTypes::new(table));
+        let file_row_counts = vec![0; self.files.len()];
+        let mut summary = InputSummary { file_row_counts, ..InputSummary::default() };
+        let mut types = AttributeTypes::new(table);
         while let Some((file_index, batch, row_counts, columns, hash)) = surveys.try_next().await? {
             let file = &self.files[file_index];
             types
@@ -329,9 +342,34 @@ impl Input {
             summary.row_counts.accepted += row_counts.accepted;
             summary.row_counts.skipped += row_counts.skipped;
             let row_count = row_counts.accepted + row_counts.skipped;
+            summary.file_row_counts[file_index] += row_count;
             summary.batches.push(BatchSummary { hash, row_count });
         }
         Ok(InputSummary { attribute_types: types.into_map(), ..summary })
+    }
+
+    /// Hashes the first row of each file that has one, which does not depend on the size of the batches.
+    async fn hash_first_rows(&self, file_row_counts: &[u64]) -> Result<Vec<u64>> {
+        let (mut next_ids, mut files) = (self.ids.clone(), Vec::new());
+        for (file, row_count) in self.files.iter().zip(file_row_counts).filter(|it| *it.1 > 0) {
+            files.push((file.clone(), next_ids.clone()));
+            if file.format == FileFormat::Npy
+                || next_ids.find_requested_id().is_some() && file.lacks_ids(&self.rules)?
+            {
+                next_ids.skip_ids(*row_count);
+            }
+        }
+        let hash_row = |(file, mut ids): (InputFile, IdSource)| {
+            let rules = self.rules.clone();
+            spawn_blocking(move || {
+                let first_row = file.read_batches(&rules, &mut ids, 1).and_then(|mut batches| {
+                    file.add_constants(batches.next().context("it has no rows any more")??, &rules)
+                });
+                anyhow::Ok(compute_content_hash(first_row.context(file.name)?.content) as u64)
+            })
+        };
+        let hashes = stream::iter(files).map(hash_row).buffered(VALIDATION_CONCURRENCY);
+        hashes.map(|result| result?).try_collect().await
     }
 
     /// The batches that `load` lacks, with their partition columns. Fails at one that differs from
@@ -395,6 +433,16 @@ impl Input {
         }
         self.ids.check_exhausted()
     }
+}
+
+fn print_summary(output: Output, summary: BulkSummary, skipped_row_count: u64) -> Result<()> {
+    let text = format!("committed {} rows in snapshot {}", summary.row_count, summary.snapshot);
+    let mut value = serde_json::to_value(summary)?;
+    value["skipped_row_count"] = skipped_row_count.into();
+    output.print(&value, |_| match skipped_row_count {
+        0 => text,
+        _ => format!("{text}, and skipped {skipped_row_count} with a null vector"),
+    })
 }
 
 /// The same in every release, and for every format.

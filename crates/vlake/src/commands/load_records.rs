@@ -2,7 +2,7 @@
 //!
 //! The table cannot tell whether a command has outlived the commit that finished its load. So the
 //! command keeps a record during that commit. Before format version 4, it kept one for the whole load.
-//! The table keeps the id of the directory that has the record, and refuses the same input from any other.
+//! The table keeps the id of the directory that has the record, and refuses the same files from any other.
 
 use std::collections::HashSet;
 use std::fs::{self, File};
@@ -25,13 +25,16 @@ struct StoredRecord {
     key: String,
     /// The table's snapshot before the first commit of the run.
     snapshot: u64,
-    input: StoredInput,
+    input: RecordedInput,
 }
 
-#[derive(Serialize, Deserialize)]
-struct StoredInput {
-    paths: Vec<String>,
-    batch_hashes: Vec<u128>,
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RecordedInput {
+    pub paths: Vec<String>,
+    pub batch_hashes: Vec<u128>,
+    /// Of each file. Empty in a record from before format version 4, whose load may have no rows.
+    #[serde(default)]
+    pub first_row_hashes: Vec<u64>,
 }
 
 struct LoadRecord {
@@ -45,18 +48,15 @@ struct LoadRecord {
 /// The records of a table that share a file or a batch with a new input.
 pub struct LoadRecords<'a> {
     table: &'a TableStatus,
-    batch_hashes: &'a [u128],
+    input: RecordedInput,
     records: Vec<LoadRecord>,
 }
 
 impl<'a> LoadRecords<'a> {
-    pub fn read_overlapping(
-        table: &'a TableStatus,
-        paths: &[String],
-        batch_hashes: &'a [u128],
-    ) -> Self {
-        let (paths, hashes): (HashSet<_>, HashSet<_>) =
-            (paths.iter().collect(), batch_hashes.iter().collect());
+    pub fn read_overlapping(table: &'a TableStatus, input: RecordedInput) -> Self {
+        let paths = HashSet::<_>::from_iter(&input.paths);
+        let hashes = HashSet::<_>::from_iter(&input.batch_hashes);
+        let first_rows = HashSet::<_>::from_iter(&input.first_row_hashes);
         let read_record = |path: PathBuf| {
             // A run that did not complete its record has sent no request that depends on it.
             let stored: StoredRecord = serde_json::from_slice(&fs::read(&path).ok()?).ok()?;
@@ -64,30 +64,32 @@ impl<'a> LoadRecords<'a> {
             let input = &stored.input;
             let path_count = input.paths.iter().filter(|it| paths.contains(it)).count();
             let batch_count = input.batch_hashes.iter().filter(|it| hashes.contains(it)).count();
+            let shares_first_row = input.first_row_hashes.iter().any(|it| first_rows.contains(it));
             let is_included = path_count > 0 && path_count == input.paths.len()
                 || batch_count == input.batch_hashes.len();
             let record = LoadRecord { path, stored, is_expired: age > KEY_LIFETIME, is_included };
-            (path_count + batch_count > 0).then_some(record)
+            (path_count + batch_count > 0 || shares_first_row).then_some(record)
         };
         let prefix = format_prefix(table);
         let entries = get_record_directory().ok().and_then(|it| fs::read_dir(it).ok());
         let entries = (entries.into_iter().flatten().flatten())
             .filter(|entry| entry.file_name().to_string_lossy().starts_with(&prefix));
         let records = entries.filter_map(|entry| read_record(entry.path())).collect();
-        Self { table, batch_hashes, records }
+        Self { table, input, records }
     }
 
     fn find_same_input(&self) -> Option<&StoredRecord> {
         let mut records = self.records.iter().map(|record| &record.stored);
-        records.find(|record| record.input.batch_hashes == self.batch_hashes)
+        records.find(|record| record.input.batch_hashes == self.input.batch_hashes)
     }
 
     /// Returns the key of the run with the same input. Fails if an append without a key could omit
     /// rows or repeat them.
     pub async fn find_key(&self, client: &Client) -> Result<Option<String>> {
         let same_key = self.find_same_input().map(|record| &record.key);
-        for LoadRecord { path, stored: StoredRecord { key, snapshot, .. }, is_expired, .. } in
-            &self.records
+        for LoadRecord {
+            path, stored: StoredRecord { key, snapshot, input }, is_expired, ..
+        } in &self.records
         {
             let has_same_input = same_key == Some(key);
             let load = LegacyLoad { client, table: &self.table.name, key };
@@ -98,7 +100,9 @@ impl<'a> LoadRecords<'a> {
                     "rows were deleted since it began: add --idempotency-key {key} to commit only \
                      what it has not, or"
                 )
-            } else if !has_same_input && load.has_first_batch().await? {
+            } else if !has_same_input
+                && (!input.first_row_hashes.is_empty() || load.has_first_batch().await?)
+            {
                 "the input or --batch-size has changed since: finish it with its own input, or"
                     .into()
             } else {
@@ -115,7 +119,7 @@ impl<'a> LoadRecords<'a> {
 
     /// Records `key` for the new input, which has `digest`. The record is durable when this returns.
     pub fn save_key(&mut self, key: &str, digest: &str) -> Result<()> {
-        if self.batch_hashes.is_empty() {
+        if self.input.first_row_hashes.is_empty() {
             return Ok(());
         }
         let directory = get_record_directory()?;
@@ -124,7 +128,7 @@ impl<'a> LoadRecords<'a> {
         if self.find_same_input().is_some() {
             return Ok(());
         }
-        let input = StoredInput { paths: Vec::new(), batch_hashes: self.batch_hashes.to_vec() };
+        let input = self.input.clone();
         let stored = StoredRecord { key: key.into(), snapshot: self.table.snapshot, input };
         let path = directory.join(format_prefix(self.table) + digest);
         let write_file = || {
