@@ -323,6 +323,17 @@ def test_stale_response_does_not_restore_commits_that_no_sync_has_seen(
         table.sync(iceberg=source)
 
 
+def test_commit_is_synced_after_a_response_that_lacked_it(catalog, table):
+    """The node gets the requests and the files of the next test, and must accept the last one."""
+    source = create_source(catalog, "items", create_rows([0]))
+    lagging_response = record_response(source)
+    table.sync(iceberg=source)
+    append_rows(source, [1])
+    table.sync(iceberg=lagging_response)
+    table.sync(iceberg=source)
+    assert_equal_rows(table, create_rows([0, 1]))
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="nothing has told the table of the restore"
 )

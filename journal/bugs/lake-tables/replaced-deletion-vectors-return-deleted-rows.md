@@ -27,6 +27,9 @@ side object has been collected, or if its entry has an operation that can add th
 
 No check can cover all of that. Take two tables of an earlier release whose histories differ in one id of a large delete without an idempotency key. Once GC has deleted
 that side object, only the tombstone chunk tells which id it was. So the first table with the second one's chunk is a store that this release could have written, and must open.
+The same holds for two deletion vectors once that tombstone has retired. A comparison of the vectors with the ids of the log and of the data files would find the test's case, in a
+table whose deletes were all small. It was not built: it reads the whole log and each file with a deleted row, and leaves the same error in any other table.
+Refusing what cannot be compared would refuse every intact backup of those releases that has had a large delete.
 The upgrade rewrites every object with its hash, under a name that requires one, which covers all later damage.
 The comparisons in `legacy/references.rs` are still needed: a backup is never upgraded, and the upgrade itself must not give a foreign object a valid hash.
 

@@ -13,8 +13,18 @@ sequence number. It reads those of the 256 newest files that are not in the name
 **Cost.** One listing and those reads for each such replacement, which were not timed. A commit that the source makes between the catalog's answer and the listing is abandoned too. The next sync is then
 refused and names the command. That was first the reason to reject this fix, but a refusal is better than the rows of an abandoned branch.
 
-**Why the rest is open.** If nobody replaces the source after the restore, the files and the requests equal those of a sync of B that was delayed until after the restore, and those of a
-source that was never restored. Only the operator knows. Refusing B would refuse every plain sync.
+**Why the rest cannot be ended.** Without a replacement, these two histories give the node the same files and the same requests:
+
+| Step | A restore, and a stale replica | A replica that lags |
+| --- | --- | --- |
+| 1 | A sync names A | A sync names A |
+| 2 | The source commits B, and is registered again from A | The source commits B |
+| 3 | A current replica names A | A lagging replica names A |
+| 4 | A stale replica names B, which must be refused | A current replica names B, which must be synced |
+
+The second history needs no replica: a writer stores B before its catalog names it, and a follower can ask in between. Step 3 can also be missing, and then B is any
+plain commit. So a node that refuses B refuses every follower. Asking the catalog from the node does not help, because the same replica can answer.
+`test_commit_is_synced_after_a_response_that_lacked_it` has the second history.
 
 **Tests.** `test_stale_response_does_not_restore_commits_that_no_sync_has_seen` in `python/tests/test_source_binding.py`.
 `test_stale_response_does_not_restore_unseen_commits_without_a_replacement` is an expected failure.
