@@ -267,6 +267,12 @@ impl Store for InstrumentedStore {
         self.run_write(RequestKind::PutIfAbsent, path, Some(content)).await
     }
 
+    async fn put_in_one_request(&self, path: &str, content: Bytes) -> Result<PutOutcome> {
+        let request = Request { kind: RequestKind::Put, path, content: Some(&content) };
+        let operation = self.shared.inner.put_in_one_request(path, content.clone());
+        self.run(request, operation, |_| transfer(content.len()), |_| None).await
+    }
+
     async fn start_multipart(&self, path: &str) -> Result<Arc<dyn Multipart>> {
         let inner = self.shared.inner.start_multipart(path).await?;
         Ok(Arc::new(InstrumentedMultipart { store: self.clone(), path: path.to_owned(), inner }))

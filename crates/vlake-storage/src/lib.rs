@@ -31,8 +31,8 @@ pub use s3::S3Options;
 pub use sources::{add_sources, split_source_path};
 pub use stall::StallMonitor;
 pub use store::{
-    Listing, Multipart, ObjectMetadata, Part, PutOutcome, Store, is_damaged_or_unreadable,
-    validate_path,
+    Listing, Multipart, ObjectMetadata, Part, PathFactory, PutOutcome, Store,
+    is_damaged_or_unreadable, validate_path,
 };
 pub use upload::Upload;
 pub use upload_tag::is_listed_as_upload;

@@ -134,6 +134,10 @@ impl Store for SourcedStore {
         self.store.put_if_absent(path, content).await
     }
 
+    async fn put_in_one_request(&self, path: &str, content: Bytes) -> Result<PutOutcome> {
+        self.store.put_in_one_request(path, content).await
+    }
+
     async fn start_multipart(&self, path: &str) -> Result<Arc<dyn Multipart>> {
         self.store.start_multipart(path).await
     }

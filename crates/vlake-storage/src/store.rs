@@ -82,6 +82,23 @@ pub trait Store: Send + Sync + 'static {
     /// content.
     async fn put_if_absent(&self, path: &str, content: Bytes) -> Result<PutOutcome>;
 
+    /// As [`Store::put_if_absent`] in one request, for a path that no other request writes. On MinIO, a
+    /// stalled request blocks its path, and two of them can destroy the object.
+    async fn put_in_one_request(&self, path: &str, content: Bytes) -> Result<PutOutcome> {
+        self.put_if_absent(path, content).await
+    }
+
+    /// Stores `content` at `path`, which is unused, or at a result of `create_path`, and returns that path.
+    /// The others may get the object too, so the caller must collect them as garbage.
+    async fn put_to_new_path(
+        &self,
+        path: Arc<str>,
+        _create_path: PathFactory,
+        content: Bytes,
+    ) -> Result<Arc<str>> {
+        self.put(&path, content).await.map(|()| path)
+    }
+
     /// Fails with `InvalidArgument` if concurrent calls of [`Store::put_if_absent`] can both succeed.
     /// Only a store whose server may lack that guarantee sends requests.
     async fn check_atomicity(&self) -> Result<()> {
@@ -197,6 +214,9 @@ pub trait Store: Send + Sync + 'static {
         self.list(prefix).try_collect().await
     }
 }
+
+/// Returns an unused path at each call.
+pub type PathFactory = Box<dyn Fn() -> Arc<str> + Send + Sync>;
 
 pub type Listing = BoxStream<'static, Result<ObjectMetadata>>;
 

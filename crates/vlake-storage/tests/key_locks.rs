@@ -166,9 +166,19 @@ async fn minio_object_is_not_rewritten_by_a_late_copy_of_any_request_of_its_put(
     let [direct, proxied] = open_stores(&environment, forward).await;
     let store = LimitedStore::new(proxied, environment);
     assert_eq!(store.put_if_absent("other", Bytes::new()).await.unwrap(), PutOutcome::Created);
-    for size_bytes in [0, 400_000, 9 << 20] {
+    for (size_bytes, is_new_path) in [(0, false), (400_000, false), (9 << 20, false), (1000, true)]
+    {
         let (path, content) = (format!("file-{size_bytes}"), Bytes::from(vec![b'.'; size_bytes]));
-        store.put(&path, content.clone()).await.unwrap();
+        let path = if is_new_path {
+            let count = std::sync::atomic::AtomicUsize::new(0);
+            let create_path = move || {
+                format!("hedge-{}", count.fetch_add(1, std::sync::atomic::Ordering::Relaxed)).into()
+            };
+            let put = store.put_to_new_path(path.into(), Box::new(create_path), content.clone());
+            put.await.unwrap().to_string()
+        } else {
+            store.put(&path, content.clone()).await.map(|()| path).unwrap()
+        };
         assert!(direct.get(&path).await.unwrap() == content);
         // Another content makes a rewrite visible.
         direct.put(&path, "marker".into()).await.unwrap();

@@ -191,6 +191,34 @@ async fn throttled_part_does_not_repeat_the_other_parts_of_a_put() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn each_attempt_of_a_put_to_a_new_path_on_minio_is_one_request_for_another_path() {
+    let lost_response = Fault::PauseAfter(pending().boxed());
+    for (fault, expected_paths) in [
+        (None, &["new/0"][..]),
+        (Some(lost_response), &["new/0", "new/1"]),
+        (Some(Fault::Throttle), &["new/0", "new/1"]),
+    ] {
+        let (fixture, fault) = (Fixture::new().await, Mutex::new(fault));
+        let paths = Arc::new(Mutex::new(Vec::new()));
+        let sent_paths = paths.clone();
+        fixture.backend.declare_blocking_reads();
+        fixture.set_hook(move |request| {
+            request.content.filter(|_| !is_sample(request))?;
+            sent_paths.lock().push(request.path.to_owned());
+            fault.lock().take()
+        });
+        let (store, count) =
+            (fixture.start_node().with_class(StoreClass::Write), AtomicUsize::new(1));
+        let create_path = move || format!("new/{}", count.fetch_add(1, Ordering::Relaxed)).into();
+        let put = store.put_to_new_path("new/0".into(), Box::new(create_path), "content".into());
+        let path = put.await.unwrap();
+        assert_eq!(*paths.lock(), expected_paths);
+        assert_eq!(Some(&&*path), expected_paths.last());
+        assert_eq!(store.get(&path).await.unwrap(), "content");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn conditional_put_of_a_commit_is_not_hedged() {
     let fixture = Fixture::new().await;
     for (class, expected) in

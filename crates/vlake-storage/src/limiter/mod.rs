@@ -34,11 +34,13 @@ use self::limits::{Limiter, Stage, UPDATE_INTERVAL};
 use self::uploads::LimitedMultipart;
 pub(crate) use self::uploads::LostUpload;
 use crate::store::LIST_PAGE_SIZE;
-use crate::{Listing, Multipart, ObjectMetadata, PutOutcome, Store, Upload};
+use crate::{Listing, Multipart, ObjectMetadata, PathFactory, PutOutcome, Store, Upload};
 
 /// A larger put goes in parts, so that each can be limited and repeated by itself.
 const MAX_PUT_SIZE_BYTES: usize = 8 << 20;
-/// How much of such a put is in flight at once.
+/// An attempt of a put to a new path is never cancelled, so a larger one would waste a full link.
+const MAX_NEW_PATH_PUT_SIZE_BYTES: usize = 1 << 20;
+/// How much of a large put is in flight at once.
 const PUT_WINDOW_SIZE_BYTES: usize = 4 * MAX_PUT_SIZE_BYTES;
 /// Larger work takes turns with the rest, part by part, in the queue of requests.
 const MAX_RESERVED_SIZE_BYTES: usize = 4 << 20;
@@ -194,6 +196,36 @@ impl Store for LimitedStore {
         self.run_on_path(path, describe_write(content.len()), move |store, path| {
             let content = content.clone();
             async move { store.put(&path, content).await }
+        })
+        .await
+    }
+
+    /// On MinIO, each attempt has a path of its own. None can then replace the object of another, so it takes
+    /// one request in place of the three of an upload. See journal/append-request-chain.md.
+    async fn put_to_new_path(
+        &self,
+        path: Arc<str>,
+        create_path: PathFactory,
+        content: Bytes,
+    ) -> Result<Arc<str>> {
+        if !self.has_blocking_reads() || content.len() > MAX_NEW_PATH_PUT_SIZE_BYTES {
+            return self.put(&path, content).await.map(|()| path);
+        }
+        let (inner, first_path) = (self.inner.clone(), Mutex::new(Some(path)));
+        self.run_request(describe_write(content.len()), move || {
+            let path = first_path.lock().take().unwrap_or_else(&create_path);
+            let (store, content) = (inner.clone(), content.clone());
+            async move {
+                match store.put_in_one_request(&path, content).await? {
+                    PutOutcome::Created => Ok(path),
+                    // A proxy has sent the request twice, and the other one may not have completed.
+                    PutOutcome::Rejected => {
+                        let cause = "the path is taken".into();
+                        let failure = TransientFailure { is_throttling: false, cause };
+                        Err(Error::unavailable(format!("cannot put {path:?}")).with_source(failure))
+                    }
+                }
+            }
         })
         .await
     }

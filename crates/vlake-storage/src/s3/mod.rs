@@ -270,12 +270,19 @@ impl Store for S3Store {
     }
 
     async fn put_if_absent(&self, path: &str, content: Bytes) -> Result<PutOutcome> {
-        let key = self.get_key(path)?;
+        validate_path(path)?;
         if self.detect_key_locks().await? {
             self.check_pools().await?;
             return self.put_conditionally(path, content, Condition::IsAbsent).await;
         }
-        match self.client.put_opts(&key, content.into(), PutMode::Create.into()).await {
+        self.put_in_one_request(path, content).await
+    }
+
+    async fn put_in_one_request(&self, path: &str, content: Bytes) -> Result<PutOutcome> {
+        let (client, key) = (self.client.clone(), self.get_key(path)?);
+        let put =
+            async move { client.put_opts(&key, content.into(), PutMode::Create.into()).await };
+        match self.run_to_completion(put).await {
             Ok(_) => Ok(PutOutcome::Created),
             // Status 409 means that another put is in flight, which may yet fail.
             Err(error @ object_store::Error::AlreadyExists { .. })

@@ -377,10 +377,16 @@ impl Writer {
         });
         let path = head.create_staged_path(ObjectKind::DataFile);
         let file = DataFile { path, index, ..rows.file.clone() };
-        let put_data = self.store.put(&file.path, rows.content.clone());
+        let put_object = |kind, path: &Arc<str>, content: &Bytes| {
+            let head = head.clone();
+            let create_path = Box::new(move || head.create_staged_path(kind));
+            self.store.put_to_new_path(path.clone(), create_path, content.clone())
+        };
+        let put_data = put_object(ObjectKind::DataFile, &file.path, &rows.content);
         let put_index = async {
-            let (Some(index), Some(content)) = (&file.index, &rows.index) else { return Ok(()) };
-            self.store.put(&index.path, content.clone()).await
+            let (Some(index), Some(content)) = (&file.index, &rows.index) else { return Ok(None) };
+            let path = put_object(ObjectKind::FileIndex, &index.path, content).await?;
+            Ok(Some(ObjectRef { path, size_bytes: index.size_bytes }))
         };
         let send_hint = async {
             if let Some(observer) = &self.observer
@@ -391,8 +397,9 @@ impl Writer {
             }
             Ok(())
         };
-        futures::try_join!(put_data, put_index, send_hint)?;
-        Ok(file)
+        // If a repeated put has changed a path, the query nodes read the file from the store.
+        let (path, index, ()) = futures::try_join!(put_data, put_index, send_hint)?;
+        Ok(DataFile { path, index, ..file })
     }
 }
 
