@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use vlake_core::{Deadline, Error, ErrorKind, Result};
 
-use crate::log::paths::{ALIAS_LOG_NAME, validate_table_name};
+use crate::state::paths::{ALIAS_LOG_NAME, validate_table_name};
 use crate::{Catalog, IdempotencyKey, Operation, Table, TableSettings};
 
 const MAX_ALIAS_COUNT: usize = 10_000;

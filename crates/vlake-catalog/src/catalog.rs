@@ -17,9 +17,9 @@ use crate::forwarding::peers;
 use crate::log::decode_entry;
 use crate::log::head::create_table_not_found_error;
 use crate::log::objects::{Objects, REQUEST_CONCURRENCY};
-use crate::log::paths;
-use crate::log::polling::PollSchedule;
 use crate::state::attributes::validate_definitions;
+use crate::state::paths;
+use crate::table::polling::PollSchedule;
 use crate::{AttributeDefinition, CatalogOptions, IdempotencyKey, Snapshot, Table, TableSettings};
 
 /// MinIO leaves a directory out of a listing if an object has the same path. So there, each table also

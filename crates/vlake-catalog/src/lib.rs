@@ -7,7 +7,8 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `state` | The state of a table, the operations and their rules |
-//! | `log` | Log entries, checkpoints and chunks in the store, and the cached head |
+//! | `log`, `snapshot` | Log entries, checkpoints and chunks in the store, the cached head, and the view of one state |
+//! | `table` | The handle of a table, and the probes of its head |
 //! | `commit` | Submission, admission and group commit |
 //! | `forwarding` | Calls between nodes, which only reduce latency |
 //! | `gc` | Expiry, leases, reachability, deletion and verification |
@@ -15,6 +16,9 @@
 //! | `aliases` | Other names of tables |
 //! | [`copy`] | What `vlake-backup` needs to copy a table to another store |
 //! | `legacy` | Decoders of earlier format versions |
+//!
+//! `state` uses no other module, and does no I/O. `log` and `snapshot` use only `state` and the decoders of
+//! `legacy`. The other modules implement [`Table`], and may use each other through it.
 //!
 //! `docs/format/catalog.md` specifies the objects and the protocol.
 
@@ -43,10 +47,6 @@ pub use commit::write_permit::WritePermit;
 pub use gc::GcReport;
 pub use gc::lease::FenceLease;
 pub use gc::verify::{VerifyReport, VerifyScope};
-pub use log::delete_history::DeleteBatch;
-pub use log::files::DeletionVectors;
-pub use log::paths::{ALIAS_LOG_NAME, ObjectKind, canonicalize_registered_path, is_managed_path};
-pub use log::probe::ProbeMark;
 pub use options::CatalogOptions;
 pub use snapshot::Snapshot;
 pub use state::attributes::{
@@ -62,12 +62,16 @@ pub use state::loads::{
 };
 pub use state::operation::{IdempotencyKey, Operation, Receipt};
 pub use state::origins::RowOrigins;
+pub use state::paths::{ALIAS_LOG_NAME, ObjectKind, canonicalize_registered_path, is_managed_path};
 pub use state::pending::{BacklogLimits, FileSet, PendingWrite, PendingWrites, WriteRoute};
 pub use state::replacement::{CarriedDeletes, IdFilter, IdHash, RemovedFile, Replacement, hash_id};
 pub use state::row_changes::{RowChange, RowChangeSummary};
 pub use state::source::{SourceBinding, SourceChange, SourceVersion};
+pub use state::types::DeletionVectors;
 pub use state::types::{
     BaseExtension, BaseRun, Build, BuildFailure, BuildOutput, DataFile, DeltaRun, FoldRound,
     Generation, ObjectRef, PartitionValue, Purge, RunObject, TableSettings,
 };
+pub use table::delete_history::DeleteBatch;
+pub use table::probe::ProbeMark;
 pub use table::{SnapshotSummary, Table};

@@ -18,7 +18,7 @@ use vlake_storage::Store;
 use super::{ActivationMode, Attempt, put_or_read};
 use crate::catalog::{has_log, list_root_names};
 use crate::log::objects::{FORMAT_VERSION, REQUEST_CONCURRENCY};
-use crate::log::paths;
+use crate::state::paths;
 use crate::{Catalog, Table};
 
 /// No table's name starts with an underscore.

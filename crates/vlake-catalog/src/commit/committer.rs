@@ -21,10 +21,10 @@ use crate::commit::write_window::{MAX_QUEUE_DELAY, WriteWindow};
 use crate::helping::contention::{Contender, Intent, Observations};
 use crate::helping::inbox::PostedBatch;
 use crate::helping::round::compute_gather_timeout;
-use crate::log::checkpoint::Checkpoint;
 use crate::log::head::Head;
 use crate::log::{Entry, is_large_batch};
 use crate::state::State;
+use crate::state::checkpoint::Checkpoint;
 use crate::state::command::{Change, Command};
 use crate::{Receipt, Snapshot, Table};
 

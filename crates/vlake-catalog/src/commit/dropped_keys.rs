@@ -15,12 +15,13 @@ use rustc_hash::FxHashMap;
 use tokio::time::sleep;
 use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 
-use crate::legacy::references::Reference;
-use crate::log::keys::{self, CommitKey, Key};
+use crate::log::keys;
 use crate::log::objects::REQUEST_CONCURRENCY;
-use crate::log::paths;
 use crate::log::{Body, Log};
 use crate::state::State;
+use crate::state::keys::{CommitKey, Key};
+use crate::state::paths;
+use crate::state::references::Reference;
 use crate::{Snapshot, Table};
 
 /// A longer chain of drops is read in parallel, which costs a listing.

@@ -14,9 +14,9 @@ use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 use crate::commit::committer::Backoff;
 use crate::helping::contention::{Contender, Intent};
 use crate::log::head::{Head, create_table_not_found_error};
-use crate::log::keys::CommitKey;
-use crate::log::paths;
 use crate::log::{Body, LoadedEntry};
+use crate::state::keys::CommitKey;
+use crate::state::paths;
 use crate::{AttributeDefinition, IdempotencyKey, Snapshot, Table, TableSettings};
 
 const POINTER_FORMAT: Format = Format { name: "key pointer", magic: *b"VLKP", version: 1 };

@@ -1,5 +1,6 @@
 //! The path of a write into the log: submission, admission and group commit.
 
+mod checkpoint_repair;
 pub(crate) mod committer;
 pub(crate) mod dropped_keys;
 pub(crate) mod lifecycle;

@@ -19,10 +19,10 @@ use vlake_cluster::{Cluster, Service};
 use vlake_core::{Deadline, Error, ErrorKind, FileId, Result};
 
 use crate::forwarding::forward::Schedule;
-use crate::log::keys::CommitKey;
 use crate::log::objects::REQUEST_CONCURRENCY;
 use crate::state::State;
 use crate::state::command::{Change, Command};
+use crate::state::keys::CommitKey;
 use crate::{Catalog, Operation, PendingWrite, Receipt, Snapshot, Table};
 
 const LIST_OPEN_WRITES: Service<String, Vec<OpenWrite>> = Service::new("catalog.open_writes.v1");

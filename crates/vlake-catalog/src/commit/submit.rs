@@ -10,15 +10,22 @@ use vlake_core::{Deadline, Error, ErrorKind, Result, SnapshotId};
 use crate::commit::committer::{Outcome, Submission};
 use crate::forwarding::forward::Schedule;
 use crate::log::head::create_table_not_found_error;
-use crate::log::keys::{self, CommitKey, Key};
+use crate::log::keys;
 use crate::log::objects::{Objects, REQUEST_CONCURRENCY, measure_content_bytes};
 use crate::log::{Body, Entry};
 use crate::state::State;
 use crate::state::apply::create_duplicate_path_error;
 use crate::state::command::{Change, Command};
+use crate::state::keys::{CommitKey, Key};
 use crate::{DataFile, IdempotencyKey, Operation, Receipt, Snapshot, Table};
 
 impl Table {
+    /// Records that no cache holds a row of the collected purge with `snapshot`. Fails with `Conflict`
+    /// if that purge is done already.
+    pub async fn complete_purge(&self, seen: &Snapshot, snapshot: SnapshotId) -> Result<()> {
+        self.submit(seen, Change::CompletePurge { snapshot }, None, Deadline::NONE).await.map(drop)
+    }
+
     /// Commits `operation`, which was planned on `seen`, at most once. Afterwards the cached head
     /// includes the commit, or the state that rejected it.
     ///

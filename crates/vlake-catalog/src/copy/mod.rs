@@ -8,7 +8,6 @@
 //! | [`Import`] | Adds entries to a replica's log in one atomic step |
 //! | [`EarlierObjects`] | Lists what a replica keeps beyond its head, for `verify` |
 
-mod import;
 mod losses;
 mod objects;
 mod replica;
@@ -21,12 +20,12 @@ use parking_lot::Mutex;
 use vlake_core::{Error, Result, SnapshotId};
 use vlake_storage::Store;
 
-pub use self::import::{BackupRecord, Import};
 use self::losses::Losses;
 pub use self::objects::{ContentCheck, CreateFileCheck, EarlierObjects, RetainedObject};
 pub use self::replica::Replica;
 pub use crate::gc::lease::BackupLease;
 use crate::gc::reachability::Reachability;
+pub use crate::log::import::{BackupRecord, Import};
 use crate::log::{Log, decode_entry};
 use crate::{Snapshot, Table};
 

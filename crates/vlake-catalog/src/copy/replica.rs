@@ -8,7 +8,7 @@ use vlake_core::{Result, SnapshotId};
 use vlake_storage::Store;
 
 use super::{BackupRecord, Import};
-use crate::log::paths;
+use crate::state::paths;
 use crate::{Catalog, CatalogOptions, Snapshot, Table};
 
 /// A backup reads most catalog objects of the replica once.

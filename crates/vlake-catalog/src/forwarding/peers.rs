@@ -18,7 +18,7 @@ use crate::commit::{open_writes, waiters};
 use crate::forwarding::forward;
 use crate::forwarding::role::{CLAIM_DURATION, ClaimMessage, LatestClaim, Selection};
 use crate::log::Entry;
-use crate::log::entry_locks;
+use crate::table::entry_locks;
 use crate::{Catalog, Table};
 
 /// Also takes the sender's [`Entry::writer`].

@@ -16,7 +16,7 @@ use vlake_core::{Result, SnapshotId};
 use vlake_storage::{ObjectMetadata, Store};
 
 use crate::log::Log;
-use crate::log::paths;
+use crate::state::paths;
 use crate::{Snapshot, Table};
 
 const FENCE_EXTENSION: &str = "lease";

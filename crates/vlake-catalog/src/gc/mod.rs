@@ -22,9 +22,9 @@ use crate::gc::age::Ages;
 use crate::gc::reachability::{Extent, Reachability};
 use crate::log::head::Head;
 use crate::log::objects::REQUEST_CONCURRENCY;
-use crate::log::paths::{BUCKET_SNAPSHOT_COUNT, Namespace, Scope, find_file_object_kind};
 use crate::state::Watermarks;
 use crate::state::command::Change;
+use crate::state::paths::{BUCKET_SNAPSHOT_COUNT, Namespace, Scope, find_file_object_kind};
 use crate::{ObjectKind, Snapshot, Table};
 
 /// A round that overlaps with another node's can find its checkpoint deleted.

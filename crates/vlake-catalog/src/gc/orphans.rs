@@ -6,8 +6,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use vlake_core::{Deadline, Result, SnapshotId};
 
 use crate::log::objects::REQUEST_CONCURRENCY;
-use crate::log::paths::BUCKET_SNAPSHOT_COUNT;
 use crate::state::command::Change;
+use crate::state::paths::BUCKET_SNAPSHOT_COUNT;
 use crate::{Snapshot, Table};
 
 impl Table {

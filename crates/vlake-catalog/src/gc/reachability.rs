@@ -7,11 +7,11 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use vlake_core::{Error, FileId, Result, SnapshotId};
 
-use crate::legacy::references::Reference;
 use crate::log::Log;
-use crate::log::files::FileChunk;
-use crate::log::paths::Scope;
+use crate::state::checkpoint::FileChunk;
 use crate::state::command::Command;
+use crate::state::paths::Scope;
+use crate::state::references::Reference;
 use crate::state::tombstones::Tombstones;
 use crate::state::{ObjectUse, State};
 use crate::{DataFile, FileSet, Snapshot, is_managed_path};

@@ -8,14 +8,15 @@ use futures::{StreamExt, TryStreamExt, stream};
 use vlake_core::{Error, FileId, Result, SnapshotId};
 
 use crate::gc::verify::check_objects;
-use crate::legacy::references::Reference;
-use crate::log::files::{FileChunk, load_paths};
+use crate::log::files::load_paths;
 use crate::log::objects::REQUEST_CONCURRENCY;
 use crate::log::path_table::{BLOCK_PATH_COUNT, PathTable};
-use crate::log::paths::Scope;
 use crate::log::{Body, Log};
 use crate::state::State;
+use crate::state::checkpoint::FileChunk;
 use crate::state::command::Change;
+use crate::state::paths::Scope;
+use crate::state::references::Reference;
 use crate::{DataFile, Operation, RowOrigins, RowPosition, is_managed_path};
 
 /// Returns a message for each object that it has restored.

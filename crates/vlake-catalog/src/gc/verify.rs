@@ -9,13 +9,13 @@ use vlake_core::{Error, ErrorKind, MemoryBudget, Result, SnapshotId};
 
 use crate::gc::reachability::{Extent, Reachability};
 use crate::gc::restore::restore_file_list;
-use crate::legacy::references::Reference;
 use crate::log::keys::KeyChunk;
 use crate::log::objects::{Objects, REQUEST_CONCURRENCY, StoredObject};
 use crate::log::path_table::PathTable;
-use crate::log::paths::find_file_object_kind;
 use crate::log::replay_queue::wait_for_replay_memory;
 use crate::state::command::Change;
+use crate::state::paths::find_file_object_kind;
+use crate::state::references::Reference;
 use crate::state::tombstones::TombstoneBatch;
 use crate::state::{ObjectUse, State};
 use crate::{DataFile, DeletionVectors, ObjectKind, Snapshot, Table};

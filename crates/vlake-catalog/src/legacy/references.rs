@@ -3,31 +3,17 @@
 //! See journal/bugs/lake-tables/replaced-deletion-vectors-return-deleted-rows.md.
 
 use std::any::Any;
-use std::ops::Range;
-use std::sync::Arc;
 
-use vlake_core::{FileId, SnapshotId};
-
-use crate::log::files::{FileChunk, compute_staged_snapshots};
-use crate::log::keys::{Key, KeyChunk, KeyRun};
+use crate::log::files::compute_staged_snapshots;
+use crate::log::keys::KeyChunk;
 use crate::log::path_table::{BLOCK_PATH_COUNT, PathTable};
-use crate::log::paths::find_staged_snapshot;
-use crate::log::tombstone_chunks::TombstoneChunk;
 use crate::state::State;
+use crate::state::checkpoint::FileChunk;
+use crate::state::checkpoint::TombstoneChunk;
+use crate::state::paths::find_staged_snapshot;
+use crate::state::references::{KeyChunkBounds, Reference};
 use crate::state::tombstones::TombstoneBatch;
 use crate::{DataFile, DeletionVectors};
-
-#[derive(Clone, Debug)]
-pub(crate) enum Reference {
-    /// It records only the path.
-    Path,
-    Keys(KeyChunkBounds),
-    Tombstones(TombstoneChunk),
-    Files(FileChunk),
-    Paths(FileChunk),
-    DeletionsOfFiles(Range<FileId>),
-    SizeBytes(u64),
-}
 
 impl Reference {
     /// Whether `value`, which was decoded from the `size_bytes` at `path`, can be the referenced object.
@@ -52,34 +38,6 @@ impl Reference {
     }
 }
 
-impl State {
-    /// The references that record more than a path.
-    pub fn list_references(&self) -> Vec<(Arc<str>, Reference)> {
-        let mut references = self.list_deletion_references(&self.file_chunks);
-        for chunk in self.file_chunks.iter() {
-            references.push((chunk.files.clone(), Reference::Files(chunk.clone())));
-            references.push((chunk.paths.clone(), Reference::Paths(chunk.clone())));
-        }
-        for chunk in self.tombstone_chunks.iter() {
-            references.push((chunk.path.clone(), Reference::Tombstones(chunk.clone())));
-        }
-        references.extend(self.key_runs.iter().flat_map(|run| run.list_references()));
-        references
-    }
-
-    /// The deletion vectors of `chunks`, and those that no checkpoint has merged into a chunk.
-    pub fn list_deletion_references(&self, chunks: &[FileChunk]) -> Vec<(Arc<str>, Reference)> {
-        let merged = chunks.iter().filter_map(|chunk| {
-            let reference = Reference::DeletionsOfFiles(chunk.file_ids.clone());
-            Some((chunk.deletion_vectors.clone()?, reference))
-        });
-        let others = self.deletion_vectors.iter();
-        merged
-            .chain(others.map(|it| (it.path.clone(), Reference::SizeBytes(it.size_bytes))))
-            .collect()
-    }
-}
-
 impl FileChunk {
     fn matches_files(&self, files: &[DataFile]) -> bool {
         files.len() == self.file_ids.len()
@@ -97,17 +55,6 @@ impl FileChunk {
     }
 }
 
-/// What a [`KeyRun`] records about one of its chunks.
-#[derive(Clone, Debug)]
-pub(crate) struct KeyChunkBounds {
-    first_key: Key,
-    /// The first key of the next chunk.
-    end_key: Option<Key>,
-    run_chunk_count: usize,
-    run_record_count: usize,
-    last_snapshot: SnapshotId,
-}
-
 impl KeyChunkBounds {
     fn matches_chunk(&self, KeyChunk(records): &KeyChunk) -> bool {
         // All chunks of a run have one length, except that the last may be shorter.
@@ -123,23 +70,6 @@ impl KeyChunkBounds {
                 self.end_key.is_none_or(|end| *key < end)
                     && record.get_snapshot() <= self.last_snapshot
             })
-    }
-}
-
-impl KeyRun {
-    pub fn get_reference(&self, index: usize) -> Reference {
-        Reference::Keys(KeyChunkBounds {
-            first_key: self.chunks[index].0,
-            end_key: self.chunks.get(index + 1).map(|(key, _)| *key),
-            run_chunk_count: self.chunks.len(),
-            run_record_count: self.record_count,
-            last_snapshot: self.last_snapshot,
-        })
-    }
-
-    pub fn list_references(&self) -> Vec<(Arc<str>, Reference)> {
-        let chunks = self.chunks.iter().enumerate();
-        chunks.map(|(index, (_, path))| (path.clone(), self.get_reference(index))).collect()
     }
 }
 

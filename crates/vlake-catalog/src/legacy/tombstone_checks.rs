@@ -3,10 +3,10 @@
 use vlake_core::{Error, Result};
 
 use crate::Operation;
-use crate::legacy::references::Reference;
 use crate::log::Log;
-use crate::log::tombstone_chunks::TombstoneChunk;
+use crate::state::checkpoint::TombstoneChunk;
 use crate::state::command::Change;
+use crate::state::references::Reference;
 use crate::state::tombstones::TombstoneBatch;
 
 /// The number of an old chunk's last batches that a read compares with the log, and that `verify` does.

@@ -8,21 +8,20 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize};
 use vlake_core::{Deadline, Error, ErrorKind, FileId, Result};
 use vlake_filter::AttributeId;
 
 use crate::gc::restore::restore_file_list;
-use crate::legacy::references::Reference;
-use crate::log::checkpoint::{Checkpoint, ReuseLimits};
-use crate::log::files::FileChunk;
+use crate::log::checkpoint::ReuseLimits;
 use crate::log::keys::KeyChunk;
 use crate::log::objects::Objects;
-use crate::log::paths::requires_path_hash;
 use crate::log::{Body, Log};
-use crate::state::apply::require;
+use crate::state::State;
+use crate::state::checkpoint::Checkpoint;
+use crate::state::checkpoint::FileChunk;
 use crate::state::command::{Change, Payload, StoredCommand};
-use crate::state::{ObjectUse, State};
+use crate::state::references::Reference;
+use crate::state::upgrade::{StateChanges, Upgrade};
 use crate::{DeletionVectors, ObjectRef, Operation, Snapshot, Table};
 
 /// File chunks are large, so few are rewritten at a time.
@@ -30,23 +29,6 @@ const REWRITE_CONCURRENCY: usize = 8;
 /// The longest log that is searched for a detachment.
 const MAX_SEARCHED_ENTRY_COUNT: u64 = 10_000;
 const ENTRY_READ_CONCURRENCY: usize = 64;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Upgrade {
-    changes: StateChanges,
-    /// Of the state after `changes`.
-    checkpoint: Checkpoint,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct StateChanges {
-    file_chunks: Vec<FileChunk>,
-    deletion_vectors: Vec<ObjectRef>,
-    inferred_attribute_ids: Vec<AttributeId>,
-    /// See [`may_have_unrecorded_detachment`].
-    #[serde(default)]
-    may_be_detached: bool,
-}
 
 /// What an upgrade does with an object that it cannot rewrite.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,32 +46,6 @@ impl DamagePolicy {
             }
             rewritten => rewritten,
         }
-    }
-}
-
-impl State {
-    fn get_unrecorded_file_id_end(&self) -> FileId {
-        let was_synced = self.get_latest_source().is_some()
-            || self.source.is_some()
-            || self.last_detach_snapshot > 0;
-        match was_synced && !self.is_upgraded {
-            true => self.next_file_id,
-            false => self.removals.unrecorded_file_id_end,
-        }
-    }
-
-    fn upgrade(&mut self, changes: &StateChanges) {
-        self.removals.unrecorded_file_id_end = match changes.may_be_detached {
-            true => self.next_file_id,
-            false => self.get_unrecorded_file_id_end(),
-        };
-        self.is_upgraded = true;
-        self.file_chunks = Arc::new(changes.file_chunks.clone());
-        self.deletion_vectors = changes.deletion_vectors.iter().cloned().collect();
-        self.attributes.mark_as_inferred(&changes.inferred_attribute_ids);
-        let untyped = self.attributes.list.iter().filter(|it| it.value_type.is_none());
-        let names = untyped.map(|attribute| &attribute.name);
-        self.columns.begin_verification(self.next_file_id, names);
     }
 }
 
@@ -128,30 +84,6 @@ impl Upgrade {
         });
         let checkpoint = Checkpoint::write_with(objects, &upgraded, limits).await?;
         Ok(Self { changes, checkpoint })
-    }
-
-    pub fn install(&self, state: &mut State) -> Result<()> {
-        // A replay from the upgrade's own root has the changes already.
-        if !self.checkpoint.is_installed(state) {
-            let snapshot = self.checkpoint.get_snapshot();
-            require!(
-                !state.is_upgraded && state.last_operation_snapshot <= snapshot,
-                "the table has changed since the upgrade has read snapshot {snapshot}"
-            );
-            state.upgrade(&self.changes);
-            self.checkpoint.install(state)?;
-        }
-        // An idle table expires only the snapshots before its last operation.
-        state.last_operation_snapshot = state.id;
-        Ok(())
-    }
-
-    /// Leaves out the damaged objects that it keeps.
-    pub fn list_objects(&self) -> impl Iterator<Item = ObjectUse> {
-        (self.changes.file_chunks.iter().flat_map(FileChunk::list_objects))
-            .chain(self.changes.deletion_vectors.iter().map(|object| (&object.path).into()))
-            .filter(|object| requires_path_hash(&object.path))
-            .chain(self.checkpoint.list_objects())
     }
 }
 

@@ -11,22 +11,14 @@ use tokio::time::{Instant, timeout};
 use vlake_core::{Error, Result, SnapshotId};
 use vlake_storage::ObjectMetadata;
 
-use crate::Table;
-use crate::gc::age::parse_marker;
-use crate::log::paths;
+use crate::log::clock::parse_marker;
 use crate::log::{Entry, Log};
+use crate::state::paths;
 
 /// A put waits this long for the check of its neighbors. On a slower store the two overlap.
 const NEIGHBOR_CHECK_DELAY: Duration = Duration::from_millis(10);
 /// After this many checks in a row have taken longer, the wait would only delay the put.
 const SLOW_CHECK_COUNT: u64 = 3;
-
-impl Table {
-    /// Fails with `Corrupt` if a marker proves that the log has lost the entry after `head_id`.
-    pub async fn check_log_end(&self, head_id: SnapshotId) -> Result<()> {
-        self.inner.log.check_end(head_id).await
-    }
-}
 
 impl Log {
     pub async fn check_end(&self, head_id: SnapshotId) -> Result<()> {

@@ -6,20 +6,19 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use roaring::RoaringBitmap;
-use serde::{Deserialize, Serialize};
 use vlake_core::envelope::Format;
 use vlake_core::{Error, FileId, Result, SnapshotId};
 
-use crate::legacy::references::Reference;
-use crate::log::keys::{self, Key, KeyRecord};
+use crate::DeletionVectors;
+use crate::log::keys;
 use crate::log::objects::{FORMAT_VERSION, Objects, REQUEST_CONCURRENCY, StoredObject};
 use crate::log::path_table::PathTable;
-use crate::log::paths::{Scope, find_staged_snapshot};
-use crate::state::{ObjectUse, State};
-use crate::{DataFile, ObjectRef, Snapshot, Table};
-
-/// The deleted positions of each file that has any.
-pub type DeletionVectors = BTreeMap<FileId, RoaringBitmap>;
+use crate::state::State;
+use crate::state::checkpoint::{DeletionMerge, FileChunk};
+use crate::state::keys::{Key, KeyRecord};
+use crate::state::paths::{Scope, find_staged_snapshot};
+use crate::state::references::Reference;
+use crate::{DataFile, ObjectRef};
 
 impl StoredObject for DeletionVectors {
     const FORMAT: Format =
@@ -34,28 +33,7 @@ impl StoredObject for Vec<DataFile> {
     const MEMORY_FACTOR: u64 = 2;
 }
 
-/// Consecutive files. Only `deletion_vectors` is ever replaced.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct FileChunk {
-    pub file_ids: Range<FileId>,
-    pub files: Arc<str>,
-    pub paths: Arc<str>,
-    pub deletion_vectors: Option<Arc<str>>,
-    /// Covers the snapshots under which these files and their indexes were staged. GC reads the
-    /// chunk only to decide about an object in this range.
-    pub staged_snapshots: Range<SnapshotId>,
-}
-
 impl FileChunk {
-    pub fn list_objects(&self) -> impl Iterator<Item = ObjectUse> {
-        [&self.files, &self.paths].into_iter().chain(&self.deletion_vectors).map(Into::into)
-    }
-
-    /// Whether it may have an object that was staged under one of `snapshots`. `None` stands for any.
-    pub fn may_have_staged(&self, snapshots: Option<&BTreeSet<SnapshotId>>) -> bool {
-        snapshots.is_none_or(|it| it.range(self.staged_snapshots.clone()).next().is_some())
-    }
-
     /// Stages the chunk of `file_ids`, which are in the tail of `state`.
     pub async fn write(objects: &Objects, state: &State, file_ids: Range<FileId>) -> Result<Self> {
         // File indexes below the watermark stay recorded: older snapshots still reference them.
@@ -226,19 +204,7 @@ pub(crate) async fn get_deletion_vectors(
     load_deletion_vectors(objects, state, retired_ids).await
 }
 
-impl Table {
-    /// The rows of `file_ids` that the folds and builds of `snapshot` have dropped, also where their
-    /// tombstones are live.
-    pub async fn get_dropped_rows(
-        &self,
-        snapshot: &Snapshot,
-        file_ids: Range<FileId>,
-    ) -> Result<DeletionVectors> {
-        load_deletion_vectors(&self.inner.log.objects, snapshot.get_state(), file_ids).await
-    }
-}
-
-async fn load_deletion_vectors(
+pub(crate) async fn load_deletion_vectors(
     objects: &Objects,
     state: &State,
     file_ids: Range<FileId>,
@@ -303,16 +269,6 @@ async fn load_union(
         }
     }
     Ok(union)
-}
-
-/// The objects that replace the first `merged_count` of `State::deletion_vectors`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct DeletionMerge {
-    pub merged_count: usize,
-    /// The index of each chunk that gained positions, and the union of its old and new positions.
-    pub chunks: Vec<(usize, Arc<str>)>,
-    /// The positions in files that are not in a chunk yet.
-    pub tail: Option<ObjectRef>,
 }
 
 impl DeletionMerge {

@@ -14,150 +14,15 @@ use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use vlake_core::envelope::Format;
 use vlake_core::tagged::packed;
-use vlake_core::{Environment, Error, ErrorKind, FileId, Result, SnapshotId};
-use xxhash_rust::xxh3::xxh3_128_with_seed;
+use vlake_core::{Error, FileId, Result, SnapshotId};
 
+use crate::Receipt;
 use crate::log::objects::{FORMAT_VERSION, Objects, REQUEST_CONCURRENCY, StoredObject};
-use crate::state::{ObjectUse, State};
-use crate::{IdempotencyKey, Receipt};
+use crate::state::State;
+use crate::state::keys::{Key, KeyBytes, KeyRecord, KeyRun};
 
 /// Each run has more than this many times the records of the next.
 const RUN_SIZE_RATIO: usize = 8;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(from = "u128", into = "u128")]
-pub(crate) struct Key(KeyBytes);
-
-type KeyBytes = [u8; 16];
-
-impl Key {
-    pub fn for_path(path: &str) -> Self {
-        Self(xxh3_128_with_seed(path.as_bytes(), 1).to_be_bytes())
-    }
-
-    /// Its record has the receipt of the snapshot that made a pending write visible.
-    pub fn for_pending_write(first_file_id: FileId) -> Self {
-        Self(xxh3_128_with_seed(&first_file_id.to_le_bytes(), 2).to_be_bytes())
-    }
-
-    /// Its record has the latest verified version tag of a registered file.
-    pub fn for_file_tag(file_id: FileId) -> Self {
-        Self(xxh3_128_with_seed(&file_id.to_le_bytes(), 7).to_be_bytes())
-    }
-
-    /// Its record has the summary of the update or the delete by filter that was committed with `key`.
-    pub fn for_row_change(key: Self) -> Self {
-        Self(xxh3_128_with_seed(&key.0, 20).to_be_bytes())
-    }
-
-    /// It has a record if the write was acknowledged with its commit, before it was visible.
-    pub fn for_acknowledged_write(first_file_id: FileId) -> Self {
-        Self(xxh3_128_with_seed(&first_file_id.to_le_bytes(), 3).to_be_bytes())
-    }
-}
-
-impl From<u128> for Key {
-    fn from(value: u128) -> Self {
-        Self(value.to_be_bytes())
-    }
-}
-
-impl From<Key> for u128 {
-    fn from(key: Key) -> Self {
-        Self::from_be_bytes(key.0)
-    }
-}
-
-/// Identifies one commit across forwarding and retries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct CommitKey {
-    pub key: Key,
-    pub content_hash: u64,
-}
-
-impl CommitKey {
-    /// The hash of the client's key, or a random operation id.
-    pub fn new(environment: &Environment, key: Option<&IdempotencyKey>) -> Self {
-        let generate =
-            || Self { key: Key(environment.generate_id().to_be_bytes()), content_hash: 0 };
-        key.map_or_else(generate, Self::from)
-    }
-
-    /// Checks that the earlier commit with this key was the same request.
-    pub fn check_content(&self, content_hash: u64) -> Result<()> {
-        if content_hash == self.content_hash {
-            return Ok(());
-        }
-        let message = "Idempotency-Key was already used for a request with other content";
-        Err(Error::new(ErrorKind::IdempotencyKeyReused, message))
-    }
-
-    /// The receipt of the earlier commit with this key, if `record` describes one.
-    pub fn get_receipt(
-        &self,
-        record: Option<&KeyRecord>,
-        state: &State,
-    ) -> Result<Option<Receipt>> {
-        match record.filter(|record| record.is_live(state)) {
-            Some(KeyRecord::Commit { content_hash, receipt }) => {
-                self.check_content(*content_hash).map(|()| Some(*receipt))
-            }
-            _ => Ok(None),
-        }
-    }
-}
-
-impl From<&IdempotencyKey> for CommitKey {
-    fn from(IdempotencyKey { key, content_hash }: &IdempotencyKey) -> Self {
-        Self {
-            key: Key(xxh3_128_with_seed(key.as_bytes(), 0).to_be_bytes()),
-            content_hash: (content_hash ^ content_hash >> 64) as u64,
-        }
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum KeyRecord {
-    Commit {
-        content_hash: u64,
-        receipt: Receipt,
-    },
-    /// A path that format version 1 has registered. Its removal writes a `File` record.
-    Path {
-        snapshot: SnapshotId,
-    },
-    /// The latest file at a registered path.
-    File {
-        snapshot: SnapshotId,
-        file_id: FileId,
-    },
-    /// The latest tag under which a registered file has passed its checksums.
-    FileTag {
-        snapshot: SnapshotId,
-        version_tag: u64,
-    },
-}
-
-impl KeyRecord {
-    pub fn get_snapshot(&self) -> SnapshotId {
-        match self {
-            Self::Commit { receipt, .. } => receipt.snapshot,
-            Self::Path { snapshot }
-            | Self::File { snapshot, .. }
-            | Self::FileTag { snapshot, .. } => *snapshot,
-        }
-    }
-
-    /// For the record of a path.
-    pub fn is_registered(&self, state: &State) -> bool {
-        !matches!(self, Self::File { file_id, .. } if state.removals.files.contains(*file_id))
-    }
-
-    fn is_live(&self, state: &State) -> bool {
-        !matches!(self, Self::Commit { .. })
-            || self.get_snapshot() >= state.watermarks.oldest_key_snapshot
-    }
-}
 
 /// In key order.
 type Records = Vec<(Key, KeyRecord)>;
@@ -218,21 +83,6 @@ impl StoredObject for KeyChunk {
     const FORMAT: Format = Format { name: "key chunk", magic: *b"VLKY", version: FORMAT_VERSION };
     const EXTENSION: &'static str = "keys";
     const MEMORY_FACTOR: u64 = 3;
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct KeyRun {
-    /// No record is newer.
-    pub last_snapshot: SnapshotId,
-    pub record_count: usize,
-    /// The first key and the path of each chunk, in key order.
-    pub chunks: Vec<(Key, Arc<str>)>,
-}
-
-impl KeyRun {
-    pub fn list_objects(&self) -> impl Iterator<Item = ObjectUse> {
-        self.chunks.iter().map(|(_, path)| path.into())
-    }
 }
 
 /// Returns the newest record of each of `keys` that exists. Records up to snapshot `after` may be

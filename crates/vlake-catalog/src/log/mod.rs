@@ -5,16 +5,13 @@
 
 pub(crate) mod checkpoint;
 pub(crate) mod checks;
-pub(crate) mod delete_history;
-pub(crate) mod entry_locks;
+pub(crate) mod clock;
 pub(crate) mod files;
 pub(crate) mod head;
+pub(crate) mod import;
 pub(crate) mod keys;
 pub(crate) mod objects;
 pub(crate) mod path_table;
-pub(crate) mod paths;
-pub(crate) mod polling;
-pub(crate) mod probe;
 pub(crate) mod replay_queue;
 pub(crate) mod snapshot_caches;
 pub(crate) mod tombstone_chunks;
@@ -36,14 +33,15 @@ use vlake_core::envelope::Format;
 use vlake_core::{Error, ErrorKind, MemoryBudget, Result, SnapshotId};
 use vlake_storage::{ObjectMetadata, PutOutcome};
 
-use crate::copy::BackupRecord;
-use crate::legacy::references::Reference;
 use crate::legacy::{FIRST_TAGGED_VERSION, LegacyObject};
-use crate::log::keys::CommitKey;
+use crate::log::import::BackupRecord;
 use crate::log::objects::{FORMAT_VERSION, Objects, REQUEST_CONCURRENCY, StoredObject};
 use crate::log::replay_queue::{wait_for_replay_memory, yield_inspection_lock};
 use crate::state::apply::apply;
 use crate::state::command::{Change, Command, Payload, StoredCommand};
+use crate::state::keys::CommitKey;
+use crate::state::paths;
+use crate::state::references::Reference;
 use crate::state::{CheckpointRef, Identity, State};
 use crate::{AttributeDefinition, TableSettings};
 

@@ -1,7 +1,6 @@
 //! Typed reads and writes of the catalog's immutable objects, and their cache.
 
 use std::any::Any;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -9,20 +8,20 @@ use bytes::Bytes;
 use quick_cache::Weighter;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use rustc_hash::FxBuildHasher;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::Serialize;
 use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES, read_version};
 use vlake_core::{Environment, Error, Priority, Result, tagged};
 use vlake_storage::Store;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::CatalogOptions;
-use crate::gc::age::StoreClock;
-use crate::legacy::references::Reference;
 use crate::legacy::{FIRST_TAGGED_VERSION, LegacyObject};
-use crate::log::paths::{HASHED_PREFIX, requires_path_hash};
+use crate::log::clock::StoreClock;
 use crate::log::replay_queue::{ReplayLimits, charge_replay};
 use crate::log::snapshot_caches::LargeSnapshotCaches;
 use crate::state::State;
+use crate::state::paths::{HASHED_PREFIX, requires_path_hash};
+use crate::state::references::Reference;
 
 /// The number of store requests that one catalog task has in flight.
 pub(crate) const REQUEST_CONCURRENCY: usize = 32;
@@ -268,23 +267,4 @@ impl Objects {
 pub(crate) fn measure_content_bytes(value: &impl Serialize) -> usize {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
         .expect("stored types serialize")
-}
-
-/// `imbl` itself reserves memory for whatever length the input claims.
-pub(crate) fn deserialize_vector<'de, D, T>(input: D) -> Result<imbl::Vector<T>, D::Error>
-where
-    D: Deserializer<'de>,
-    T: Deserialize<'de> + Clone,
-{
-    Vec::deserialize(input).map(|values: Vec<T>| values.into())
-}
-
-/// As [`deserialize_vector`], for a map.
-pub(crate) fn deserialize_map<'de, D, K, V>(input: D) -> Result<imbl::OrdMap<K, V>, D::Error>
-where
-    D: Deserializer<'de>,
-    K: Deserialize<'de> + Ord + Clone,
-    V: Deserialize<'de> + Clone,
-{
-    BTreeMap::deserialize(input).map(|map: BTreeMap<K, V>| map.into_iter().collect())
 }

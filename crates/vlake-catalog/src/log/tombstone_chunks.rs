@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
-use serde::{Deserialize, Serialize};
 use vlake_core::envelope::Format;
-use vlake_core::{Error, FileId, Result, SnapshotId};
+use vlake_core::{Error, Result, SnapshotId};
 
 use crate::log::Log;
 use crate::log::objects::{FORMAT_VERSION, Objects, StoredObject};
 use crate::state::State;
+use crate::state::checkpoint::TombstoneChunk;
 use crate::state::tombstones::{TombstoneBatch, Tombstones};
 
 const CHUNK_CONCURRENCY: usize = 8;
@@ -19,21 +19,6 @@ impl StoredObject for Vec<TombstoneBatch> {
         Format { name: "tombstone chunk", magic: *b"VLTS", version: FORMAT_VERSION };
     const EXTENSION: &'static str = "tombstones";
     const MEMORY_FACTOR: u64 = 4;
-}
-
-/// The batches of consecutive snapshots, as of the latest checkpoint.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct TombstoneChunk {
-    pub path: Arc<str>,
-    /// Of the checkpoint that wrote the object.
-    pub checkpoint_snapshot: SnapshotId,
-    /// Of the last later checkpoint that found the object intact, or 0.
-    #[serde(default)]
-    checked_snapshot: SnapshotId,
-    pub last_snapshot: SnapshotId,
-    pub last_file_id_end: FileId,
-    /// The object's earlier batches are retired.
-    live_batch_count: usize,
 }
 
 /// The batches of a new chunk, and the last one's snapshot.

@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use vlake_core::{Error, ErrorKind, FileId, Result, RowId, SnapshotId};
 
-use crate::log::keys::{Key, KeyRecord};
-use crate::log::paths::{Scope, find_file_object_kind};
 use crate::state::command::{Change, Command};
+use crate::state::keys::{Key, KeyRecord};
 use crate::state::operation::count_rows;
 use crate::state::origins::NewRows;
+use crate::state::paths::{Scope, find_file_object_kind};
 use crate::state::source::check_no_source;
 use crate::state::tombstones::TombstoneBatch;
 use crate::state::{State, Watermarks};

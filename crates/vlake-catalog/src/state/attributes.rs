@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use vlake_core::{Error, Result};
 use vlake_filter::{Attribute, AttributeId, AttributeType, ID_ATTRIBUTE, TypeSet};
 
-use crate::{Column, ColumnSet, Snapshot, TableSettings};
+use crate::{Column, ColumnSet, TableSettings};
 
 pub const MAX_ATTRIBUTE_COUNT: usize = 64;
 /// Of a string, or of the strings of a list with one byte for each.
@@ -31,11 +31,11 @@ pub(crate) struct Attributes {
     pub list: Arc<[Attribute]>,
     last_id: AttributeId,
     /// The attributes whose values the current generation may lack.
-    missing_in_generation: Arc<[AttributeId]>,
+    pub missing_in_generation: Arc<[AttributeId]>,
     /// The same for the registered build.
     missing_in_build: Arc<[AttributeId]>,
     /// The attributes whose types no request has declared.
-    undeclared_ids: Arc<[AttributeId]>,
+    pub undeclared_ids: Arc<[AttributeId]>,
 }
 
 impl Attributes {
@@ -168,48 +168,6 @@ impl Attributes {
     }
 }
 
-impl Snapshot {
-    /// Without the id column.
-    pub fn get_attributes(&self) -> &Arc<[Attribute]> {
-        &self.get_state().attributes.list
-    }
-
-    /// Also finds the id column.
-    pub fn find_attribute(&self, name: &str) -> Option<Attribute> {
-        let settings = self.get_settings();
-        let attribute = self.get_attributes().iter().find(|attribute| *attribute.name == *name);
-        attribute
-            .cloned()
-            .or_else(|| (name == settings.id_column).then(|| settings.create_id_attribute()))
-    }
-
-    /// Whether the attribute's values are known for all covered rows.
-    pub fn is_attribute_indexed(&self, id: AttributeId) -> bool {
-        self.get_generation().is_none()
-            || !self.get_state().attributes.missing_in_generation.contains(&id)
-    }
-
-    /// Checks the number and the names of `definitions`.
-    pub fn validate_definitions(&self, definitions: &[AttributeDefinition]) -> Result<()> {
-        validate_definitions(definitions, self.get_settings())
-    }
-
-    /// Fails as a commit would whose files make `columns` the table's.
-    pub fn check_attribute_types(&self, columns: &ColumnSet) -> Result<()> {
-        let attributes = &self.get_state().attributes;
-        attributes.clone().update_types(columns, false)?;
-        attributes.check_notations(|name| {
-            columns.is_text_partition(name) && !self.get_columns().is_text_partition(name)
-        })
-    }
-
-    /// Whether the attribute has its type from its values, and not from a request.
-    pub fn is_attribute_type_inferred(&self, attribute: &Attribute) -> bool {
-        attribute.value_type.is_some()
-            && self.get_state().attributes.undeclared_ids.contains(&attribute.id)
-    }
-}
-
 impl ColumnSet {
     /// The type that the attribute `name`, which has `value_type`, has after a commit of these columns.
     /// Fails as that commit would.
@@ -324,9 +282,9 @@ mod tests {
     use vlake_core::{Environment, RowId};
 
     use super::*;
-    use crate::log::keys::CommitKey;
     use crate::state::apply::apply;
     use crate::state::command::{Change, Command};
+    use crate::state::keys::CommitKey;
     use crate::state::{Identity, State};
     use crate::{ArrowType, DataFile, Operation};
 

@@ -106,7 +106,7 @@ impl Column {
 /// exception is [`crate::Replacement::replaced_columns`], for a table that accepts no other write.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ColumnSet {
-    #[serde(deserialize_with = "crate::log::objects::deserialize_map")]
+    #[serde(deserialize_with = "crate::state::collections::deserialize_map")]
     columns: imbl::OrdMap<Arc<str>, Column>,
     names_size_bytes: usize,
     /// The columns of the files below this id are not recorded yet.

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use vlake_core::SnapshotId;
 
-use crate::legacy::upgrade::Upgrade;
-use crate::log::checkpoint::Checkpoint;
-use crate::log::keys::CommitKey;
+use crate::state::checkpoint::Checkpoint;
+use crate::state::keys::CommitKey;
+use crate::state::upgrade::Upgrade;
 use crate::state::{ObjectUse, Watermarks};
 use crate::{DataFile, Operation, RemovedFile};
 

@@ -5,10 +5,9 @@
 
 use vlake_core::{Error, FileId, Result};
 
-use crate::Snapshot;
-use crate::log::keys::{self, Key, KeyRecord};
 use crate::state::State;
 use crate::state::apply::require;
+use crate::state::keys::{Key, KeyRecord};
 
 impl State {
     pub fn update_file_tags(&mut self, tags: &[(FileId, u64)]) -> Result<()> {
@@ -18,18 +17,5 @@ impl State {
             self.recent_keys.insert(Key::for_file_tag(file_id), record);
         }
         Ok(())
-    }
-}
-
-impl Snapshot {
-    /// The latest tag that `Operation::UpdateFileTags` has recorded for each of `file_ids`.
-    pub async fn find_file_tags(&self, file_ids: &[FileId]) -> Result<Vec<Option<u64>>> {
-        let keys = Vec::from_iter(file_ids.iter().copied().map(Key::for_file_tag));
-        let records = keys::find_records(self.get_objects(), self.get_state(), &keys, 0).await?;
-        let get_tag = |key| match records.get(key) {
-            Some(KeyRecord::FileTag { version_tag, .. }) => Some(*version_tag),
-            _ => None,
-        };
-        Ok(keys.iter().map(get_tag).collect())
     }
 }

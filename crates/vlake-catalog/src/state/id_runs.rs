@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use vlake_core::{Error, FileId, Result};
 
-use crate::{RunObject, Snapshot};
+use crate::RunObject;
 
 /// A row of a table. Positions are ordered as the rows were committed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -68,18 +68,6 @@ impl IdRuns {
         let index = index.ok_or_else(|| Error::conflict(format!("{path} is not an id run")))?;
         Arc::make_mut(&mut self.0).truncate(index);
         Ok(())
-    }
-}
-
-impl Snapshot {
-    /// In the order of their positions.
-    pub fn get_id_runs(&self) -> &[IdRun] {
-        &self.get_state().id_runs.0
-    }
-
-    /// The first row that no id run has.
-    pub fn get_id_index_end(&self) -> RowPosition {
-        self.get_state().id_runs.get_end()
     }
 }
 

@@ -15,9 +15,9 @@ use serde::{Deserialize, Serialize};
 use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::DataFile;
 use crate::state::State;
 use crate::state::apply::require;
-use crate::{DataFile, Snapshot};
 
 pub const MAX_OPEN_LOAD_COUNT: usize = 256;
 /// Of the unfinished loads of a table, which therefore take at most about 9 MB, and of its finished ones.
@@ -157,12 +157,12 @@ pub enum LoadChange {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Loads {
     /// Oldest first, each with its key.
-    #[serde(deserialize_with = "crate::log::objects::deserialize_vector")]
-    open: imbl::Vector<(Arc<str>, Load)>,
+    #[serde(deserialize_with = "crate::state::collections::deserialize_vector")]
+    pub open: imbl::Vector<(Arc<str>, Load)>,
     last_epoch: u64,
     /// Oldest first. Each `Finish` removes the expired ones.
-    #[serde(default, deserialize_with = "crate::log::objects::deserialize_vector")]
-    finished: imbl::Vector<FinishedLoad>,
+    #[serde(default, deserialize_with = "crate::state::collections::deserialize_vector")]
+    pub finished: imbl::Vector<FinishedLoad>,
 }
 
 impl Loads {
@@ -183,7 +183,7 @@ impl Loads {
 impl State {
     /// An aborted or expired load accepts no part, and blocks no upsert. It stays in the state, so that
     /// a rerun is refused and does not repeat its rows.
-    fn is_load_inactive(&self, load: &Load) -> bool {
+    pub fn is_load_inactive(&self, load: &Load) -> bool {
         load.is_aborted || load.last_snapshot < self.watermarks.oldest_key_snapshot
     }
 
@@ -352,32 +352,5 @@ impl DataFile {
     /// Includes the skipped rows.
     pub fn count_input_rows(&self) -> u64 {
         u64::from(self.row_count) + u64::from(self.skipped_row_count)
-    }
-}
-
-impl Snapshot {
-    /// The loads that have not been removed, oldest first, each with its key.
-    pub fn iterate_loads(&self) -> impl Iterator<Item = (&str, &Load)> {
-        self.get_state().loads.open.iter().map(|(key, load)| (&**key, load))
-    }
-
-    pub fn find_load(&self, key: &str) -> Option<&Load> {
-        self.iterate_loads().find(|it| it.0 == key).map(|it| it.1)
-    }
-
-    /// The records that have not expired, newest first.
-    pub fn iterate_finished_loads(&self) -> impl Iterator<Item = &FinishedLoad> {
-        let State { loads, watermarks, .. } = self.get_state();
-        loads.finished.iter().rev().take_while(|it| it.snapshot >= watermarks.oldest_key_snapshot)
-    }
-
-    /// Whether `load` was aborted, or has been idle for as long as idempotency keys are kept.
-    pub fn is_load_inactive(&self, load: &Load) -> bool {
-        self.get_state().is_load_inactive(load)
-    }
-
-    /// Whether the load of `part` lacks rows before it.
-    pub fn is_part_early(&self, part: LoadPart) -> bool {
-        self.iterate_loads().any(|(_, it)| it.epoch == part.epoch && it.next_row < part.first_row)
     }
 }

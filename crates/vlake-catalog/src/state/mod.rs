@@ -6,22 +6,28 @@
 pub(crate) mod apply;
 pub(crate) mod attributes;
 pub(crate) mod calibration;
+pub(crate) mod checkpoint;
+mod collections;
 pub(crate) mod columns;
 pub(crate) mod command;
 pub(crate) mod file_tags;
 mod id_filter;
 pub(crate) mod id_runs;
+pub(crate) mod keys;
 pub(crate) mod loads;
 pub(crate) mod operation;
 pub(crate) mod origins;
+pub(crate) mod paths;
 pub(crate) mod pending;
 pub(crate) mod purges;
+pub(crate) mod references;
 pub(crate) mod removals;
 pub(crate) mod replacement;
 pub(crate) mod row_changes;
 pub(crate) mod source;
 pub(crate) mod tombstones;
 pub(crate) mod types;
+pub(crate) mod upgrade;
 
 use std::sync::Arc;
 
@@ -29,15 +35,15 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use vlake_core::{FileId, SnapshotId};
 
-use crate::legacy::references::Reference;
-use crate::log::files::FileChunk;
-use crate::log::keys::{Key, KeyRecord, KeyRun};
-use crate::log::paths::Namespace;
-use crate::log::tombstone_chunks::TombstoneChunk;
 use crate::state::attributes::Attributes;
+use crate::state::checkpoint::FileChunk;
+use crate::state::checkpoint::TombstoneChunk;
 use crate::state::id_runs::IdRuns;
+use crate::state::keys::{Key, KeyRecord, KeyRun};
 use crate::state::loads::Loads;
 use crate::state::origins::NewRows;
+use crate::state::paths::Namespace;
+use crate::state::references::Reference;
 use crate::state::removals::Removals;
 use crate::state::tombstones::Tombstones;
 use crate::{
@@ -90,13 +96,13 @@ pub(crate) struct State {
     pub checkpoint: CheckpointRef,
     /// What a replay from the checkpoint's parent reads, in case the root is damaged. Each is kept
     /// until the parent has reached its snapshot.
-    #[serde(deserialize_with = "crate::log::objects::deserialize_vector")]
+    #[serde(deserialize_with = "crate::state::collections::deserialize_vector")]
     pub recovery_objects: imbl::Vector<(SnapshotId, Arc<str>)>,
 
     /// The files from id 0, in chunks that are loaded on demand.
     pub file_chunks: Arc<Vec<FileChunk>>,
     /// The files after the chunks, up to `next_file_id`.
-    #[serde(deserialize_with = "crate::log::objects::deserialize_vector")]
+    #[serde(deserialize_with = "crate::state::collections::deserialize_vector")]
     pub tail_files: imbl::Vector<DataFile>,
     pub next_file_id: FileId,
     /// Of the visible files.
@@ -141,7 +147,7 @@ pub(crate) struct State {
     /// No delete of a later snapshot is retired.
     pub last_retired_snapshot: SnapshotId,
     /// The deletion vector objects that no checkpoint has merged into `file_chunks`.
-    #[serde(deserialize_with = "crate::log::objects::deserialize_vector")]
+    #[serde(deserialize_with = "crate::state::collections::deserialize_vector")]
     pub deletion_vectors: imbl::Vector<ObjectRef>,
 
     pub generation: Option<Arc<Generation>>,
@@ -160,7 +166,7 @@ pub(crate) struct State {
     /// The keys up to `checkpoint.snapshot`, oldest run first.
     pub key_runs: Arc<Vec<KeyRun>>,
     /// The keys after `checkpoint.snapshot`.
-    #[serde(deserialize_with = "crate::log::objects::deserialize_map")]
+    #[serde(deserialize_with = "crate::state::collections::deserialize_map")]
     pub recent_keys: imbl::OrdMap<Key, KeyRecord>,
 }
 

@@ -57,7 +57,7 @@ impl DataFile {
 /// tombstones up to that snapshot hide only the file's other rows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct NewRows(
-    #[serde(deserialize_with = "crate::log::objects::deserialize_map")]
+    #[serde(deserialize_with = "crate::state::collections::deserialize_map")]
     imbl::OrdMap<FileId, (SnapshotId, Arc<RoaringBitmap>)>,
 );
 

@@ -71,7 +71,7 @@ pub struct PendingWrite {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PendingWrites {
     /// In file order.
-    #[serde(deserialize_with = "crate::log::objects::deserialize_vector")]
+    #[serde(deserialize_with = "crate::state::collections::deserialize_vector")]
     writes: imbl::Vector<PendingWrite>,
     queued_row_count: u64,
     deferred_row_count: u64,

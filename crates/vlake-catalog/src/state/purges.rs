@@ -1,10 +1,9 @@
 //! The progress of a table's purges. A further request does not delay the earlier ones.
 
-use vlake_core::{Deadline, Error, Result, SnapshotId};
+use vlake_core::{Error, Result, SnapshotId};
 
+use crate::Purge;
 use crate::state::State;
-use crate::state::command::Change;
-use crate::{Purge, Snapshot, Table};
 
 impl State {
     /// Oldest first.
@@ -12,11 +11,11 @@ impl State {
         self.earlier_purges.iter().chain(&self.purge)
     }
 
-    fn find_collected_purge(&self) -> Option<Purge> {
+    pub fn find_collected_purge(&self) -> Option<Purge> {
         self.iterate_purges().rfind(|purge| purge.is_collected).copied()
     }
 
-    fn find_completed_purge(&self) -> Option<SnapshotId> {
+    pub fn find_completed_purge(&self) -> Option<SnapshotId> {
         let collected_snapshot = self.find_collected_purge()?.snapshot;
         Some(self.evicting_after_snapshot.unwrap_or(collected_snapshot)).filter(|id| *id > 0)
     }
@@ -79,25 +78,5 @@ impl State {
     pub fn find_expired_purge(&self, oldest_snapshot: SnapshotId) -> Option<SnapshotId> {
         let purges = self.iterate_purges().filter(|purge| !purge.is_collected);
         purges.filter_map(|it| it.indexed_snapshot).rfind(|id| *id <= oldest_snapshot)
-    }
-}
-
-impl Snapshot {
-    /// The latest purge whose objects GC has deleted, with those of all earlier ones.
-    pub fn get_collected_purge(&self) -> Option<Purge> {
-        self.get_state().find_collected_purge()
-    }
-
-    /// The snapshot of the latest purge that is done. It never decreases.
-    pub fn get_completed_purge(&self) -> Option<SnapshotId> {
-        self.get_state().find_completed_purge()
-    }
-}
-
-impl Table {
-    /// Records that no cache holds a row of the collected purge with `snapshot`. Fails with `Conflict`
-    /// if that purge is done already.
-    pub async fn complete_purge(&self, seen: &Snapshot, snapshot: SnapshotId) -> Result<()> {
-        self.submit(seen, Change::CompletePurge { snapshot }, None, Deadline::NONE).await.map(drop)
     }
 }

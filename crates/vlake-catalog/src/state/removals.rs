@@ -18,16 +18,16 @@ pub(crate) struct Removals {
     /// The sum of the row counts of `files`.
     pub row_count: u64,
     /// By file, the rows that are not retired, and the last snapshot that added any.
-    #[serde(deserialize_with = "crate::log::objects::deserialize_map")]
+    #[serde(deserialize_with = "crate::state::collections::deserialize_map")]
     rows: imbl::OrdMap<FileId, (SnapshotId, Arc<RoaringBitmap>)>,
     /// Those that are not retired, in commit order.
-    #[serde(deserialize_with = "crate::log::objects::deserialize_vector")]
+    #[serde(deserialize_with = "crate::state::collections::deserialize_vector")]
     batches: imbl::Vector<Batch>,
     /// The files that vlake wrote and GC has yet to delete, with the snapshot that removed them.
-    #[serde(deserialize_with = "crate::log::objects::deserialize_vector")]
+    #[serde(deserialize_with = "crate::state::collections::deserialize_vector")]
     garbage: imbl::Vector<(SnapshotId, FileSet)>,
     /// See [`crate::Snapshot::get_deleted_skipped_positions`]. They stay for as long as their file does.
-    #[serde(default, deserialize_with = "crate::log::objects::deserialize_map")]
+    #[serde(default, deserialize_with = "crate::state::collections::deserialize_map")]
     pub deleted_skipped_positions: imbl::OrdMap<FileId, Arc<RoaringBitmap>>,
     /// An earlier release may have synced the files below this id, and did not record those positions.
     #[serde(default)]

@@ -8,10 +8,10 @@
 use serde::{Deserialize, Serialize};
 use vlake_core::{Error, Result, SnapshotId};
 
-use crate::log::keys::{Key, KeyRecord};
 use crate::state::State;
 use crate::state::apply::require;
-use crate::{DeletionVectors, PendingWrite, Receipt, Replacement, Snapshot};
+use crate::state::keys::{Key, KeyRecord};
+use crate::{DeletionVectors, PendingWrite, Receipt, Replacement};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RowChange {
@@ -117,17 +117,5 @@ impl State {
         require!(self.row_lock.is_none_or(is_free), "another write holds the lock on row changes");
         self.row_lock = Some(RowLock { owner, snapshot: self.id, timeout_ms });
         Ok(())
-    }
-}
-
-impl Snapshot {
-    /// The last snapshot in which an update or a delete by filter took effect, or 0.
-    pub fn get_last_row_change_snapshot(&self) -> SnapshotId {
-        self.get_state().last_row_change_snapshot
-    }
-
-    /// Fails with `InvalidArgument` if the table follows a lake table.
-    pub fn check_no_source(&self) -> Result<()> {
-        crate::state::source::check_no_source(self.get_state())
     }
 }

@@ -4,13 +4,12 @@
 //! late or repeated sync changes nothing. Every other change begins a new epoch, which only an explicit
 //! request does. No clock takes part. See journal/source-binding.md.
 
-use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
-use vlake_core::{Error, ErrorKind, FileId, Result, SnapshotId};
+use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 
+use crate::DeletionVectors;
 use crate::state::State;
 use crate::state::apply::require;
-use crate::{DeletionVectors, Snapshot};
 
 /// A version of the lake table that a table follows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,15 +130,6 @@ impl SourceChange {
             }
             _ => Err(Error::conflict(format!("the source's epoch is already {}", current.epoch))),
         }
-    }
-}
-
-impl Snapshot {
-    /// The positions of the file's skipped rows that its source has deleted. Such a row has no row number,
-    /// so no deletion vector has it, but a purge must list its file.
-    pub fn get_deleted_skipped_positions(&self, file_id: FileId) -> RoaringBitmap {
-        let positions = self.get_state().removals.deleted_skipped_positions.get(&file_id);
-        positions.map(|it| RoaringBitmap::clone(it)).unwrap_or_default()
     }
 }
 

@@ -331,3 +331,6 @@ pub struct BuildOutput {
     /// The positions of all rows that the build dropped because a tombstone hid them.
     pub deletion_vectors: Vec<ObjectRef>,
 }
+
+/// The deleted positions of each file that has any.
+pub type DeletionVectors = std::collections::BTreeMap<FileId, roaring::RoaringBitmap>;

@@ -10,7 +10,7 @@ use vlake_core::{Result, SnapshotId};
 use vlake_storage::ObjectMetadata;
 
 use super::HeadCache;
-use crate::log::paths::parse_snapshot;
+use crate::state::paths::parse_snapshot;
 
 /// A listing is valid for this many times its own duration, up to the limit below. With peers, whose
 /// announcements reveal a gap too, it is valid for that limit.

@@ -21,8 +21,8 @@ use vlake_storage::PutOutcome;
 
 use crate::log::Log;
 use crate::log::objects::REQUEST_CONCURRENCY;
-use crate::log::paths;
 use crate::state::State;
+use crate::state::paths;
 
 const RECORD_FORMAT: Format = Format { name: "backup record", magic: *b"VLBK", version: 1 };
 const PLACEHOLDER_FORMAT: Format = Format { name: "placeholder", magic: *b"VLPH", version: 1 };
@@ -64,7 +64,7 @@ pub struct Import<'a> {
 }
 
 impl<'a> Import<'a> {
-    pub(super) fn new(log: &'a Log, record: BackupRecord) -> Self {
+    pub(crate) fn new(log: &'a Log, record: BackupRecord) -> Self {
         let nonce = log.objects.environment.generate_u64();
         let placeholder = Placeholder { record, nonce, bundle_count: 0, entry: Bytes::new() };
         Self { log, placeholder, bundle: Bundle::new(), bundle_size_bytes: 0 }
@@ -165,7 +165,7 @@ impl Log {
         Ok(content.map(|content| RECORD_FORMAT.decode(&content)))
     }
 
-    pub(super) async fn write_backup_record(&self, record: BackupRecord) -> Result<()> {
+    pub(crate) async fn write_backup_record(&self, record: BackupRecord) -> Result<()> {
         // On some stores, an overwrite that is cancelled destroys the object.
         if self.read_backup_record().await? != Some(record) {
             self.objects.store.put(&self.get_record_path(), RECORD_FORMAT.encode(&record)).await?;
@@ -256,7 +256,7 @@ impl Log {
     }
 
     /// Succeeds if the entry has `content` already.
-    pub(super) async fn create_entry_copy(&self, id: SnapshotId, content: Bytes) -> Result<()> {
+    pub(crate) async fn create_entry_copy(&self, id: SnapshotId, content: Bytes) -> Result<()> {
         let (store, path) = (&self.objects.store, self.get_path(id));
         if store.put_if_absent(&path, content.clone()).await? == PutOutcome::Created {
             return Ok(());
@@ -273,7 +273,7 @@ impl Log {
     }
 
     /// Deletes the bundles of the imports that have failed, given that entry `last_id` is real.
-    pub(super) async fn delete_bundles(&self, last_id: SnapshotId) -> Result<()> {
+    pub(crate) async fn delete_bundles(&self, last_id: SnapshotId) -> Result<()> {
         for object in self.objects.store.list_all(&self.get_bundle_directory()).await? {
             let parse_id = || object.path.rsplit_once('/')?.1.split_once('-')?.0.parse().ok();
             if parse_id().is_some_and(|id: SnapshotId| id <= last_id) {

@@ -1,5 +1,9 @@
 //! The public view of a table's state.
 
+mod attributes;
+mod loads;
+mod rows;
+
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,8 +12,8 @@ use vlake_core::{FileId, Result, RowId, RowIdRef, SnapshotId};
 
 use crate::log::files;
 use crate::log::objects::Objects;
-use crate::log::paths::Scope;
 use crate::state::State;
+use crate::state::paths::Scope;
 use crate::{BacklogLimits, BuildFailure, PendingWrites, TableSettings, WriteRoute};
 use crate::{Build, ColumnSet, DataFile, DeletionVectors, Generation, ObjectKind, ObjectRef};
 use crate::{FileSet, Purge, SourceVersion};

@@ -1,6 +1,11 @@
 //! The handle of one table name, and its reads.
 
-use std::ops::RangeInclusive;
+pub(crate) mod delete_history;
+pub(crate) mod entry_locks;
+pub(crate) mod polling;
+pub(crate) mod probe;
+
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -11,7 +16,7 @@ use serde::Serialize;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use vlake_cluster::Cluster;
-use vlake_core::{Environment, Error, ErrorKind, Result, SnapshotId};
+use vlake_core::{Environment, Error, ErrorKind, FileId, Result, SnapshotId};
 
 use crate::activation::Activation;
 use crate::commit::committer::Committer;
@@ -19,15 +24,15 @@ use crate::commit::dropped_keys::DroppedKeys;
 use crate::forwarding::peers::Peers;
 use crate::gc::Collector;
 use crate::gc::age::ExpiryCache;
-use crate::log::entry_locks::EntryLocks;
 use crate::log::head::HeadCache;
 use crate::log::objects::{Objects, REQUEST_CONCURRENCY};
-use crate::log::polling::PollSchedule;
-use crate::log::probe::Prober;
 use crate::log::replay_queue::ReplayQueue;
 use crate::log::snapshot_caches::{SnapshotCache, exceeds_size};
-use crate::log::{Body, Log};
-use crate::{CatalogOptions, Snapshot};
+use crate::log::{Body, Log, files};
+use crate::table::entry_locks::EntryLocks;
+use crate::table::polling::PollSchedule;
+use crate::table::probe::Prober;
+use crate::{CatalogOptions, DeletionVectors, Snapshot};
 
 /// The most replayed snapshots that stay in memory for pinned queries.
 const OLD_SNAPSHOT_COUNT: usize = 16;
@@ -261,6 +266,21 @@ impl Table {
         }
         let head = self.get_fresh_head().await;
         head.and_then(|head| check_retained(&head, id)).err().unwrap_or(error)
+    }
+
+    /// The rows of `file_ids` that the folds and builds of `snapshot` have dropped, also where their
+    /// tombstones are live.
+    pub async fn get_dropped_rows(
+        &self,
+        snapshot: &Snapshot,
+        file_ids: Range<FileId>,
+    ) -> Result<DeletionVectors> {
+        files::load_deletion_vectors(&self.inner.log.objects, snapshot.get_state(), file_ids).await
+    }
+
+    /// Fails with `Corrupt` if a marker proves that the log has lost the entry after `head_id`.
+    pub async fn check_log_end(&self, head_id: SnapshotId) -> Result<()> {
+        self.inner.log.check_end(head_id).await
     }
 
     /// Summaries of up to `limit` readable snapshots below `end`, newest first.

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use vlake_core::{Error, Result, SnapshotId};
 use vlake_storage::{split_source_path, validate_path};
 
-use crate::log::keys::Key;
+use crate::state::keys::Key;
 
 const MAX_NAME_LENGTH: usize = 128;
 

@@ -7,9 +7,10 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use vlake_core::{Error, FileId, Result, RowId, SnapshotId};
 
-use crate::log::keys::{Key, KeyRecord, find_records};
+use crate::log::keys::find_records;
 use crate::log::{Body, Log};
 use crate::state::command::{Change, Command};
+use crate::state::keys::{Key, KeyRecord};
 use crate::{DataFile, FileSet, Operation, Snapshot, Table};
 
 /// Each holds its side objects in memory.

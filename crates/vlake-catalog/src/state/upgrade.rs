@@ -1,0 +1,82 @@
+//! The change that upgrades a table of an earlier format version. `legacy::upgrade` writes its objects.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use vlake_core::{Error, FileId, Result};
+use vlake_filter::AttributeId;
+
+use crate::ObjectRef;
+use crate::state::apply::require;
+use crate::state::checkpoint::{Checkpoint, FileChunk};
+use crate::state::paths::requires_path_hash;
+use crate::state::{ObjectUse, State};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Upgrade {
+    pub changes: StateChanges,
+    /// Of the state after `changes`.
+    pub checkpoint: Checkpoint,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StateChanges {
+    pub file_chunks: Vec<FileChunk>,
+    pub deletion_vectors: Vec<ObjectRef>,
+    pub inferred_attribute_ids: Vec<AttributeId>,
+    /// See `legacy::upgrade::may_have_unrecorded_detachment`.
+    #[serde(default)]
+    pub may_be_detached: bool,
+}
+
+impl State {
+    pub fn get_unrecorded_file_id_end(&self) -> FileId {
+        let was_synced = self.get_latest_source().is_some()
+            || self.source.is_some()
+            || self.last_detach_snapshot > 0;
+        match was_synced && !self.is_upgraded {
+            true => self.next_file_id,
+            false => self.removals.unrecorded_file_id_end,
+        }
+    }
+
+    pub fn upgrade(&mut self, changes: &StateChanges) {
+        self.removals.unrecorded_file_id_end = match changes.may_be_detached {
+            true => self.next_file_id,
+            false => self.get_unrecorded_file_id_end(),
+        };
+        self.is_upgraded = true;
+        self.file_chunks = Arc::new(changes.file_chunks.clone());
+        self.deletion_vectors = changes.deletion_vectors.iter().cloned().collect();
+        self.attributes.mark_as_inferred(&changes.inferred_attribute_ids);
+        let untyped = self.attributes.list.iter().filter(|it| it.value_type.is_none());
+        let names = untyped.map(|attribute| &attribute.name);
+        self.columns.begin_verification(self.next_file_id, names);
+    }
+}
+
+impl Upgrade {
+    pub fn install(&self, state: &mut State) -> Result<()> {
+        // A replay from the upgrade's own root has the changes already.
+        if !self.checkpoint.is_installed(state) {
+            let snapshot = self.checkpoint.get_snapshot();
+            require!(
+                !state.is_upgraded && state.last_operation_snapshot <= snapshot,
+                "the table has changed since the upgrade has read snapshot {snapshot}"
+            );
+            state.upgrade(&self.changes);
+            self.checkpoint.install(state)?;
+        }
+        // An idle table expires only the snapshots before its last operation.
+        state.last_operation_snapshot = state.id;
+        Ok(())
+    }
+
+    /// Leaves out the damaged objects that it keeps.
+    pub fn list_objects(&self) -> impl Iterator<Item = ObjectUse> {
+        (self.changes.file_chunks.iter().flat_map(FileChunk::list_objects))
+            .chain(self.changes.deletion_vectors.iter().map(|object| (&object.path).into()))
+            .filter(|object| requires_path_hash(&object.path))
+            .chain(self.checkpoint.list_objects())
+    }
+}
