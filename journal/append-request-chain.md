@@ -13,11 +13,22 @@ The bound with safe uploads is three round trips for the file, two for the entry
 | Start the entry's upload at any time in advance | 1.5 | Removed earlier: an upload from before an outage [keeps the lower parity](bugs/s3-servers/rolling-restart-of-minio-loses-acknowledged-writes.md). |
 | Start it beside the previous put, or with the write's permit, and abort it after five round trips | 1.5 | Chosen, only where a start takes over 20 ms. The time in which an outage can lower an entry's parity grows from two round trips to at most seven. |
 | A plain put of the data file | 2 | Rejected: a hedged put can destroy the file. |
+| A conditional put in one request, with a new path for each attempt | 2 | Chosen later, for objects of up to 1 MiB. See below. |
 
-With both, the median of 15 appends a second on five nodes fell from 0.79 s to between 0.40 and 0.43 s in five runs, in development builds on an overloaded machine. The two were not timed apart; the savings above are counts.
+With the first two that were chosen, the median of 15 appends a second on five nodes fell from 0.79 s to between 0.40 and 0.43 s in five runs, in development builds on an overloaded machine. The two were not timed apart; the savings above are counts.
 
 **What failed.** The first version also used a cached head from before the table's first generation, for which the gate has twice the limits. Four nodes then exceeded the scan budget
 in the simulator, so such a head is not used while a first build runs. A file with skipped rows records its head, and always probes.
+
+## A path for each attempt
+
+An optimized build still took 0.41 and 0.44 s, because each of the six round trips also takes MinIO and the proxy about 10 ms.
+
+The upload of three requests only protects an object from a second attempt on its key. But a staged file's name is random, and nothing refers to it before the commit. So each attempt now gets
+a name of its own, and the commit records the one that succeeded first. That removes both objections to a conditional put: a stalled attempt locks only its own key, and a rejection is repeated under another name.
+The condition makes a late copy of the request harmless. An attempt runs to its end, because a cancelled one can leave a fragment that no request shows.
+
+By itself, this lowered the median from 0.41 to 0.29 s. A hedge leaves one more object for the garbage collector, and query nodes read a file whose name has changed from the store.
 
 ## The checks of the log
 
