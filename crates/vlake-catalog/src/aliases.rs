@@ -3,35 +3,12 @@
 //! That log is a table without rows, whose name no user's table can have. So a change of an alias is a commit,
 //! and has the freshness, the idempotency keys and the checkpoints of one. See journal/aliases.md.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use vlake_core::{Deadline, Error, ErrorKind, Result};
 
 use crate::state::paths::{ALIAS_LOG_NAME, validate_table_name};
-use crate::{Catalog, IdempotencyKey, Operation, Table, TableSettings};
-
-const MAX_ALIAS_COUNT: usize = 10_000;
-
-/// The name of each alias's table.
-pub type Aliases = Arc<BTreeMap<String, Arc<str>>>;
-
-pub(crate) fn apply_alias(
-    aliases: &mut Aliases,
-    alias: &str,
-    table: Option<&Arc<str>>,
-) -> Result<()> {
-    let aliases = Arc::make_mut(aliases);
-    match table {
-        Some(table) => aliases.insert(alias.to_owned(), table.clone()),
-        None => aliases.remove(alias),
-    };
-    if aliases.len() > MAX_ALIAS_COUNT {
-        let message = format!("a store has at most {MAX_ALIAS_COUNT} aliases");
-        return Err(Error::invalid_argument(message));
-    }
-    Ok(())
-}
+use crate::{Aliases, Catalog, IdempotencyKey, Operation, Table, TableSettings};
 
 impl Catalog {
     /// Includes every change that returned before the call.

@@ -39,7 +39,6 @@ mod table;
 #[cfg(test)]
 mod unit_tests;
 
-pub use aliases::Aliases;
 pub use catalog::{Catalog, TombstoneUsage};
 pub use commit::open_writes::WriteCall;
 pub use commit::row_lock::RowLocker;
@@ -49,6 +48,7 @@ pub use gc::lease::FenceLease;
 pub use gc::verify::{VerifyReport, VerifyScope};
 pub use options::CatalogOptions;
 pub use snapshot::Snapshot;
+pub use state::aliases::Aliases;
 pub use state::attributes::{
     AttributeDefinition, MAX_ATTRIBUTE_COUNT, MAX_ATTRIBUTE_VALUE_SIZE_BYTES,
 };

@@ -225,7 +225,7 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
             state.lock_rows(*owner, *timeout_ms, *expired_snapshot)?;
         }
         Operation::SetAlias { alias, table } => {
-            crate::aliases::apply_alias(&mut state.aliases, alias, table.as_ref())?
+            crate::state::aliases::apply_alias(&mut state.aliases, alias, table.as_ref())?
         }
         Operation::RequestRebuild => state.is_rebuild_requested = true,
         Operation::RequestPurge => state.request_purge(),

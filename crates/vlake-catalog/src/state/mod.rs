@@ -3,6 +3,7 @@
 //! Cloning it copies no bulk data, and its size does not depend on the number of files, apart from
 //! one reference for each chunk.
 
+pub(crate) mod aliases;
 pub(crate) mod apply;
 pub(crate) mod attributes;
 pub(crate) mod calibration;
