@@ -28,7 +28,8 @@ The upload of three requests only protects an object from a second attempt on it
 a name of its own, and the commit records the one that succeeded first. That removes both objections to a conditional put: a stalled attempt locks only its own key, and a rejection is repeated under another name.
 The condition makes a late copy of the request harmless. An attempt runs to its end, because a cancelled one can leave a fragment that no request shows.
 
-By itself, this lowered the median from 0.41 to 0.29 s. A hedge leaves one more object for the garbage collector, and query nodes read a file whose name has changed from the store.
+By itself, this lowered the median to between 0.29 and 0.34 s in six runs of a development build on three cores of an overloaded machine. At a distance of 200 ms, where 14% of the appends
+once failed, all 720 of three runs succeeded. One of those had a stopped committer, and its slowest append took 2.83 s. A hedge leaves one more object for the garbage collector, and query nodes read a file whose name has changed from the store.
 
 ## The checks of the log
 
