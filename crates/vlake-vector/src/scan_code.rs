@@ -11,16 +11,11 @@
 //! `base_score + offset + |factor| * (dot(query, levels) + margin)`. A negative factor marks an
 //! *outlier*, for which a scan has a second margin.
 
-use std::mem;
-
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
 use crate::kernels::create_array;
-use crate::{
-    DIMENSION_ALIGNMENT, InstructionSet, Scanner, compute_dot, select_largest, vectorize,
-    visit_bits,
-};
+use crate::{DIMENSION_ALIGNMENT, Hits, InstructionSet, Scanner, compute_dot, vectorize};
 
 pub const BLOCK_ROW_COUNT: usize = 16;
 
@@ -82,22 +77,6 @@ pub struct ScanJob<'a> {
     pub base_score: f32,
     pub margin: f32,
     pub outlier_margin: f32,
-}
-
-/// The rows of one block. The bounds of its padding are minus infinity.
-#[derive(Clone, Copy)]
-pub struct ScoredBlock {
-    pub bounds: [f32; BLOCK_ROW_COUNT],
-    pub factors: [f32; BLOCK_ROW_COUNT],
-}
-
-/// The rows that passed a scan's threshold. The vectors extend beyond `len`, because kernels store
-/// whole blocks.
-#[derive(Default)]
-pub struct Hits {
-    bounds: Vec<f32>,
-    indexes: Vec<u32>,
-    len: usize,
 }
 
 impl ScanCodec {
@@ -195,6 +174,20 @@ impl ScanCodec {
         bytemuck::cast(blocks[start..].as_chunks::<4>().0[0])
     }
 
+    /// The factors of each of `blocks`.
+    #[inline(always)]
+    pub fn list_factors(&self, blocks: &[u8]) -> impl Iterator<Item = [f32; BLOCK_ROW_COUNT]> {
+        let (block_size, mut blocks) = (self.get_block_size_bytes(), blocks);
+        std::iter::from_fn(
+            #[inline(always)]
+            move || {
+                let line: [u8; 64] = *blocks.split_off(..block_size)?.last_chunk()?;
+                let pairs: [u32; BLOCK_ROW_COUNT] = bytemuck::cast(line);
+                Some(create_array(|row| f32::from_bits(pairs[row] << 16)))
+            },
+        )
+    }
+
     /// The norm of the vector that a row encodes is about this times the magnitude of its factor.
     #[inline]
     pub fn compute_norm_ratio(&self) -> f32 {
@@ -281,9 +274,9 @@ impl LookupTables {
         self.scale * (8.0 * self.words.len() as f32 / 12.0).sqrt()
     }
 
-    /// Appends the rows of `jobs` whose bound is at least `threshold`, which must be finite.
+    /// Appends the blocks of `jobs` that have a bound of at least `threshold`, which must be finite.
     pub fn scan(&self, jobs: &[ScanJob<'_>], threshold: f32, hits: &mut Hits) {
-        let mut scanner = Scanner::new(self, threshold, hits);
+        let mut scanner = Scanner::new(self, Some(threshold), hits);
         jobs.iter().for_each(|job| scanner.push_job(*job));
         scanner.finish();
     }
@@ -292,103 +285,7 @@ impl LookupTables {
     /// are minus infinity.
     #[inline]
     pub fn score_rows(&self, job: &ScanJob<'_>, bounds: &mut [[f32; BLOCK_ROW_COUNT]]) {
-        let _ = self.fold_blocks(
-            job,
-            bounds.iter_mut(),
-            #[inline(always)]
-            |mut remaining, block| {
-                *remaining.next().expect("bounds has each block of job") = block.bounds;
-                remaining
-            },
-        );
-    }
-
-    /// Folds the blocks of `job`, which the caller has prefetched. Mark `fold` `#[inline(always)]`, as for
-    /// [`vectorize`].
-    #[inline(always)]
-    pub fn fold_blocks<T>(
-        &self,
-        job: &ScanJob<'_>,
-        state: T,
-        fold: impl FnMut(T, ScoredBlock) -> T,
-    ) -> T {
-        InstructionSet::get_active().fold_blocks(self, job, state, fold)
-    }
-}
-
-impl Hits {
-    pub fn clear(&mut self) {
-        self.len = 0;
-    }
-
-    pub fn get_capacity(&self) -> usize {
-        self.bounds.len()
-    }
-
-    pub fn get_bounds(&self) -> &[f32] {
-        &self.bounds[..self.len]
-    }
-
-    /// Each hit's bound and index.
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = (f32, u32)> {
-        self.bounds[..self.len].iter().copied().zip(self.indexes[..self.len].iter().copied())
-    }
-
-    /// Replaces `batch` by about `count` hits with the highest bounds. They stay in the list with a
-    /// bound of minus infinity, until [`Self::retain_at_least`] drops them.
-    pub fn take_largest(&mut self, count: usize, batch: &mut Vec<(f32, u32)>) {
-        batch.clear();
-        visit_bits(select_largest(&self.bounds[..self.len], count), |position| {
-            batch.push((0.0, position as u32))
-        });
-        for hit in batch {
-            let position = hit.1 as usize;
-            *hit = (
-                mem::replace(&mut self.bounds[position], f32::NEG_INFINITY),
-                self.indexes[position],
-            );
-        }
-    }
-
-    /// Drops the hits that [`Self::take_largest`] has returned, whatever `threshold` is.
-    pub fn retain_at_least(&mut self, threshold: f32) {
-        let threshold = threshold.max(f32::MIN);
-        self.retain(|bound, _| bound >= threshold);
-    }
-
-    /// `is_kept` gets each hit's bound and index.
-    #[inline]
-    pub fn retain(&mut self, is_kept: impl Fn(f32, u32) -> bool) {
-        let (bounds, indexes) = (&mut self.bounds[..self.len], &mut self.indexes[..self.len]);
-        let mut kept_count = 0;
-        for position in 0..bounds.len() {
-            (bounds[kept_count], indexes[kept_count]) = (bounds[position], indexes[position]);
-            kept_count += usize::from(is_kept(bounds[position], indexes[position]));
-        }
-        self.len = kept_count;
-    }
-
-    /// Appends the first `count` of the given hits.
-    #[inline(always)]
-    pub(crate) fn push_prefix<const N: usize>(
-        &mut self,
-        bounds: [f32; N],
-        indexes: [u32; N],
-        count: usize,
-    ) {
-        if self.bounds.len() < self.len + N {
-            self.grow();
-        }
-        self.bounds[self.len..][..N].copy_from_slice(&bounds);
-        self.indexes[self.len..][..N].copy_from_slice(&indexes);
-        self.len += count;
-    }
-
-    #[cold]
-    fn grow(&mut self) {
-        let capacity = (2 * self.bounds.len()).max(1024);
-        self.bounds.resize(capacity, 0.0);
-        self.indexes.resize(capacity, 0);
+        InstructionSet::get_active().score_blocks(self, job, bounds)
     }
 }
 
@@ -404,17 +301,6 @@ mod tests {
         for value in [-3.3, -1.0, -1e-30, 0.0, 1e-30, 1.0, 1.001, 3.3f32] {
             let excess = Bf16::round_up(value).widen() - value;
             assert!((0.0..=value.abs() / 128.0).contains(&excess), "{value}");
-        }
-    }
-
-    #[test]
-    fn taken_hits_are_dropped_at_any_threshold() {
-        for threshold in [f32::NEG_INFINITY, f32::NAN, f32::MIN] {
-            let mut hits = Hits::default();
-            hits.push_prefix([1.0, 3.0, 2.0], [0, 1, 2], 3);
-            hits.take_largest(2, &mut Vec::new());
-            hits.retain_at_least(threshold);
-            assert_eq!(Vec::from_iter(hits.iter()), [(1.0, 0)], "threshold {threshold}");
         }
     }
 
@@ -442,8 +328,10 @@ mod tests {
                 outlier_margin: 30.0,
             };
             tables.scan(&[job], f32::MIN, &mut hits);
-            assert_eq!(hits.iter().len(), 40);
-            for (bound, row) in hits.iter() {
+            let mut rows = Vec::new();
+            hits.take_best(usize::MAX, f32::MIN, &mut rows);
+            assert_eq!(rows.len(), 40);
+            for (bound, row) in rows {
                 assert!((bound - expected[row as usize]).abs() < 8.0 * tables.get_rounding_error());
             }
         }

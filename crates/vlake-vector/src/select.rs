@@ -111,6 +111,36 @@ pub fn select_greater(values: &[f32], threshold: f32) -> impl Iterator<Item = u6
     values.chunks(64).map(move |chunk| instruction_set.mask_greater(chunk, threshold))
 }
 
+/// Appends `first_index` plus the index of each of `values` that exceeds `threshold`.
+pub fn list_greater(values: &[f32], threshold: f32, first_index: u32, indexes: &mut Vec<u32>) {
+    vectorize(
+        #[inline(always)]
+        || {
+            for (start, mask) in (first_index..).step_by(64).zip(select_greater(values, threshold))
+            {
+                append_bit_indexes(mask, start, indexes);
+            }
+        },
+    );
+}
+
+/// Appends `start` plus the index of each set bit. It writes them in groups, so that the length of its loop is easier
+/// to predict.
+#[inline(always)]
+fn append_bit_indexes(mut mask: u64, start: u32, indexes: &mut Vec<u32>) {
+    let length = indexes.len() + mask.count_ones() as usize;
+    loop {
+        let mut group = [0; 8];
+        for index in &mut group {
+            (*index, mask) = (start + mask.trailing_zeros(), mask & mask.wrapping_sub(1));
+        }
+        indexes.extend_from_slice(&group);
+        if mask == 0 {
+            return indexes.truncate(length);
+        }
+    }
+}
+
 /// Calls `visit` with the index of each set bit, in increasing order.
 #[inline(always)]
 pub fn visit_bits(masks: impl Iterator<Item = u64>, mut visit: impl FnMut(usize)) {

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use bytemuck::{Pod, Zeroable};
 use vlake_core::Metric;
 use vlake_vector::{BLOCK_ROW_COUNT, ScanJob, select_largest, visit_bits};
 
@@ -28,9 +29,14 @@ type Position = [u8; 4];
 /// For one block.
 const POSITIONS_SIZE_BYTES: usize = BLOCK_ROW_COUNT * size_of::<Position>();
 
+/// A block is a whole number of these, and the positions of its rows are one.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+struct CacheLine([u8; POSITIONS_SIZE_BYTES]);
+
 /// A copy of the rows' scan codes, followed by the position of each row of these blocks.
 #[derive(Clone, Default)]
-pub(crate) struct ExtremeRows(Arc<[u8]>);
+pub(crate) struct ExtremeRows(Arc<[CacheLine]>);
 
 impl ExtremeRows {
     /// An upper bound, which follows from the blocks that the segment's scan section has at least.
@@ -88,20 +94,22 @@ impl ExtremeRows {
         }
         positions.resize(positions.len().next_multiple_of(BLOCK_ROW_COUNT), Position::default());
         bytes.extend(positions.as_flattened());
-        Self(bytes.into())
+        Self(bytes.as_chunks().0.iter().copied().map(CacheLine).collect())
     }
 
     /// The bound of a padding code is minus infinity.
     #[inline]
     pub fn get_blocks(&self, block_size_bytes: usize) -> &[u8] {
-        let block_count = self.0.len() as u32 / (block_size_bytes + POSITIONS_SIZE_BYTES) as u32;
-        &self.0[..block_count as usize * block_size_bytes]
+        let bytes: &[u8] = bytemuck::cast_slice(&self.0);
+        let block_count = bytes.len() as u32 / (block_size_bytes + POSITIONS_SIZE_BYTES) as u32;
+        &bytes[..block_count as usize * block_size_bytes]
     }
 
     /// Returns the cell of the code at `index` of the blocks, and its row in the segment.
     #[inline]
     pub fn locate_row(&self, index: usize, block_size_bytes: usize) -> (usize, usize) {
-        let positions = self.0[self.get_blocks(block_size_bytes).len()..].as_chunks().0;
+        let bytes: &[u8] = bytemuck::cast_slice(&self.0);
+        let positions = bytes[self.get_blocks(block_size_bytes).len()..].as_chunks().0;
         let position = u32::from_le_bytes(positions[index]) as usize;
         (position & 0xffff, position >> 16)
     }

@@ -29,10 +29,10 @@ type CellStart = [u8; 4];
 pub(crate) struct CellExtent([CellStart; 2]);
 
 impl CellExtent {
-    /// `end` is the start of the next cell.
+    /// Of the cell at `index`. `starts` are those of [`ScanSection::get_starts`].
     #[inline]
-    pub fn new(start: CellStart, end: CellStart) -> Self {
-        Self([start, end])
+    pub fn new(starts: &[CellStart], index: usize) -> Self {
+        Self(*starts[index..].first_chunk().expect("each cell has an end"))
     }
 
     /// In the refine section.
@@ -142,6 +142,12 @@ impl ScanSection {
     #[inline]
     pub(crate) fn get_head(&self) -> &[u8] {
         &self.bytes[..self.blocks_start as usize]
+    }
+
+    /// The radii and starts of the cells.
+    #[inline]
+    pub(crate) fn get_cell_table(&self) -> &[u8] {
+        &self.get_head()[self.radii_start as usize..]
     }
 
     /// One scan code for each cell.

@@ -28,6 +28,8 @@ pub struct Query<'a> {
     pub(super) cell_tables: LookupTables,
     pub(super) row_tables: LookupTables,
     pub(super) errors: ScanErrors,
+    /// That of the model, which takes a division.
+    pub(super) max_segment_row_count: usize,
 }
 
 impl<'a> Query<'a> {
@@ -73,6 +75,7 @@ impl<'a> Query<'a> {
             errors: ScanErrors::new(space, [&cell_tables, &row_tables], norms, rarity),
             cell_tables,
             row_tables,
+            max_segment_row_count: model.get_max_segment_row_count(),
         }
     }
 

@@ -88,11 +88,29 @@ impl Ranking {
     /// The result is at least `f32::MIN`. A NaN would never be selected, and a search would not end.
     #[inline(always)]
     pub fn compute_priority(&self, Node { score, radius }: Node) -> f32 {
-        let priority = score + (self.bonus - self.variance_weight * radius) * radius;
+        let priority = self.add_bonus(Node { score, radius });
         let narrow_priority =
             self.threshold - (self.threshold - priority) * (self.narrow_radius / radius);
         let is_demoted = (radius < self.narrow_radius) & (priority < self.threshold);
         if is_demoted { narrow_priority } else { priority }.max(f32::MIN)
+    }
+
+    /// Whether a node with at least `min_radius` can be narrow.
+    #[inline(always)]
+    pub fn has_narrow_nodes(&self, min_radius: f32) -> bool {
+        min_radius < self.narrow_radius
+    }
+
+    /// As [`Self::compute_priority`], without a division, for a node that is not narrow.
+    #[inline(always)]
+    pub fn compute_wide_priority(&self, node: Node) -> f32 {
+        let priority = self.add_bonus(node);
+        if priority > f32::MIN { priority } else { f32::MIN }
+    }
+
+    #[inline(always)]
+    fn add_bonus(&self, Node { score, radius }: Node) -> f32 {
+        score + (self.bonus - self.variance_weight * radius) * radius
     }
 
     /// The priorities of the nodes of `best_rows`. Rows with one score count once, with their highest

@@ -4,16 +4,20 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{Batch, Block, iterate_blocks, push_hits, scalar, split_blocks};
+use super::{Block, BlockQueue, scalar, split_blocks};
 use crate::ValueRange;
+use crate::hits::BatchOutput;
 use crate::panel::{Line, NearestLanes, ScoredTile};
-use crate::scan_code::{Hits, LookupTables, ScanJob, ScoredBlock};
+use crate::scan_code::{LookupTables, ScanJob};
 
 pub fn is_supported() -> bool {
     is_x86_feature_detected!("avx2")
+        && is_x86_feature_detected!("bmi1")
+        && is_x86_feature_detected!("bmi2")
+        && is_x86_feature_detected!("popcnt")
 }
 
-#[target_feature(enable = "avx2")]
+#[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
 pub fn run_job<T>(job: impl FnOnce() -> T) -> T {
     job()
 }
@@ -92,42 +96,59 @@ pub fn measure_values(values: &[f32]) -> ValueRange {
     }
 }
 
+#[inline]
 #[target_feature(enable = "avx2")]
 pub fn mask_greater(values: &[f32], threshold: f32) -> u64 {
-    let (chunks, remainder) = values.as_chunks::<8>();
-    chunks.iter().rfold(scalar::mask_greater(remainder, threshold), |mask, chunk| {
-        let is_selected = _mm256_cmp_ps::<_CMP_GT_OQ>(cast(*chunk), _mm256_set1_ps(threshold));
-        mask << 8 | _mm256_movemask_ps(is_selected) as u64
-    })
-}
-
-#[target_feature(enable = "avx2")]
-pub fn scan_blocks<const N: usize>(
-    tables: &LookupTables,
-    batches: [&Batch<'_>; 2],
-    threshold: f32,
-    hits: &mut Hits,
-) {
-    for (job, block, first_index) in iterate_blocks::<N>(tables, batches) {
-        let bounds = compute_bounds(tables, job, block);
-        let compare =
-            |half| _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_GE_OQ>(half, _mm256_set1_ps(threshold)));
-        let mask = (compare(bounds[0]) | compare(bounds[1]) << 8) as u32;
-        push_hits(mask, cast(bounds), first_index, hits);
+    let compare = |chunk: [f32; 8]| -> __m256i {
+        cast(_mm256_cmp_ps::<_CMP_GT_OQ>(cast(chunk), _mm256_set1_ps(threshold)))
+    };
+    if let Ok(values) = <&[f32; 64]>::try_from(values) {
+        let mut mask = 0;
+        for (half, &[a, b, c, d]) in values.as_chunks::<8>().0.as_chunks().0.iter().enumerate() {
+            let bytes = _mm256_packs_epi16(
+                _mm256_packs_epi32(compare(a), compare(b)),
+                _mm256_packs_epi32(compare(c), compare(d)),
+            );
+            let bytes = _mm256_permutevar8x32_epi32(bytes, cast([0, 4, 1, 5, 2, 6, 3, 7]));
+            mask |= u64::from(_mm256_movemask_epi8(bytes) as u32) << (32 * half);
+        }
+        return mask;
     }
+    let mask_chunk = |chunk| _mm256_movemask_ps(cast(compare(chunk))) as u64;
+    let Some(&last_chunk) = values.last_chunk() else {
+        return scalar::mask_greater(values, threshold);
+    };
+    // The last chunk may overlap the one before it.
+    let chunks = values.as_chunks().0.iter();
+    chunks.rfold(0, |mask, &chunk| mask << 8 | mask_chunk(chunk))
+        | mask_chunk(last_chunk) << (values.len() - 8)
 }
 
 #[target_feature(enable = "avx2")]
-pub fn fold_blocks<const N: usize, T>(
+pub fn scan_batch<const N: usize>(
+    queue: &mut BlockQueue<'_>,
+    threshold: f32,
+    output: BatchOutput<'_>,
+) -> usize {
+    let (tables, mut writer) = (queue.get_tables(), output.into_writer());
+    for (job, block, first_index) in queue.pop_batch::<N>() {
+        let bounds = compute_bounds(tables, job, block);
+        let compare = |half| _mm256_cmp_ps::<_CMP_GE_OQ>(half, _mm256_set1_ps(threshold));
+        let mask = _mm256_movemask_ps(_mm256_or_ps(compare(bounds[0]), compare(bounds[1])));
+        writer.push_block(cast(bounds), first_index, mask != 0);
+    }
+    writer.kept_count
+}
+
+#[target_feature(enable = "avx2")]
+pub fn score_blocks<const N: usize>(
     tables: &LookupTables,
     job: &ScanJob<'_>,
-    mut state: T,
-    mut fold: impl FnMut(T, ScoredBlock) -> T,
-) -> T {
-    for block in split_blocks::<N>(tables, job) {
-        state = fold(state, block.attach_bounds(cast(compute_bounds(tables, job, block))));
+    bounds: &mut [[f32; 16]],
+) {
+    for (index, block) in split_blocks::<N>(tables, job).enumerate() {
+        bounds[index] = cast(compute_bounds(tables, job, block));
     }
-    state
 }
 
 /// Sums are kept in 16 bits. A lane gains at most 2 * 254 a word, and a code has at most 128 words.

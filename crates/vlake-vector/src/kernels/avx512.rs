@@ -5,10 +5,11 @@ use std::arch::x86_64::*;
 use bytemuck::cast;
 
 use super::scalar::list_pairs;
-use super::{Batch, Block, create_array, iterate_blocks, split_blocks};
+use super::{Block, BlockQueue, create_array, split_blocks};
 use crate::ValueRange;
+use crate::hits::BatchOutput;
 use crate::panel::{Line, NearestLanes, ScoredTile};
-use crate::scan_code::{Hits, LookupTables, ScanJob, ScoredBlock};
+use crate::scan_code::{LookupTables, ScanJob};
 
 pub fn is_supported() -> bool {
     is_x86_feature_detected!("avx512bw")
@@ -136,38 +137,29 @@ pub fn mask_greater(values: &[f32], threshold: f32) -> u64 {
 }
 
 #[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vnni,popcnt")]
-pub fn scan_blocks<const N: usize>(
-    tables: &LookupTables,
-    batches: [&Batch<'_>; 2],
+pub fn scan_batch<const N: usize>(
+    queue: &mut BlockQueue<'_>,
     threshold: f32,
-    hits: &mut Hits,
-) {
-    let rows: __m512i = cast(create_array::<u32, 16>(|row| row as u32));
-    for (job, block, first_index) in iterate_blocks::<N>(tables, batches) {
+    output: BatchOutput<'_>,
+) -> usize {
+    let (tables, mut writer) = (queue.get_tables(), output.into_writer());
+    for (job, block, first_index) in queue.pop_batch::<N>() {
         let bounds = compute_bounds(tables, job, block);
         let mask = _mm512_cmp_ps_mask::<_CMP_GE_OQ>(bounds, _mm512_set1_ps(threshold));
-        if mask != 0 {
-            let indexes = _mm512_add_epi32(rows, _mm512_set1_epi32(first_index as i32));
-            let (bounds, indexes) = (
-                _mm512_maskz_compress_ps(mask, bounds),
-                _mm512_maskz_compress_epi32(mask, indexes),
-            );
-            hits.push_prefix::<16>(cast(bounds), cast(indexes), mask.count_ones() as usize);
-        }
+        writer.push_block(cast(bounds), first_index, mask != 0);
     }
+    writer.kept_count
 }
 
 #[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vnni,popcnt")]
-pub fn fold_blocks<const N: usize, T>(
+pub fn score_blocks<const N: usize>(
     tables: &LookupTables,
     job: &ScanJob<'_>,
-    mut state: T,
-    mut fold: impl FnMut(T, ScoredBlock) -> T,
-) -> T {
-    for block in split_blocks::<N>(tables, job) {
-        state = fold(state, block.attach_bounds(cast(compute_bounds(tables, job, block))));
+    bounds: &mut [[f32; 16]],
+) {
+    for (index, block) in split_blocks::<N>(tables, job).enumerate() {
+        bounds[index] = cast(compute_bounds(tables, job, block));
     }
-    state
 }
 
 /// A word has one 128-bit lane for each code byte. After the lookups, a byte permutation gathers

@@ -6,6 +6,7 @@
 mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
+mod block_queue;
 #[cfg(target_arch = "aarch64")]
 mod neon;
 mod scalar;
@@ -14,10 +15,10 @@ mod tests;
 
 use std::sync::LazyLock;
 
+pub(crate) use self::block_queue::{BATCH_BLOCK_COUNT, BlockQueue, MAX_JOB_BLOCK_COUNT};
 use crate::panel::{Line, NearestLanes, ScoredTile};
-use crate::scan_code::{BLOCK_ROW_COUNT, Hits, LookupTables, ScanJob, ScoredBlock};
-use crate::scanner::Batch;
-use crate::{DIMENSION_ALIGNMENT, ValueRange};
+use crate::scan_code::{BLOCK_ROW_COUNT, LookupTables, ScanJob};
+use crate::{DIMENSION_ALIGNMENT, Hits, ValueRange};
 
 const CACHE_LINE_SIZE_BYTES: usize = 64;
 
@@ -154,36 +155,36 @@ impl InstructionSet {
         dispatch!(self, mask_greater(values, threshold))
     }
 
-    /// Appends the rows of the first batch whose bound is at least `threshold`, and prefetches the second.
+    /// Removes the oldest batch of `queue`, and appends to `hits` each of its blocks that has a bound of at least
+    /// `threshold`, or without one every block.
     #[inline]
-    pub(crate) fn scan_blocks(
+    pub(crate) fn scan_batch(
         self,
-        tables: &LookupTables,
-        batches: [&Batch<'_>; 2],
-        threshold: f32,
+        queue: &mut BlockQueue<'_>,
+        threshold: Option<f32>,
         hits: &mut Hits,
     ) {
+        let (keeps_all, threshold) = (threshold.is_none(), threshold.unwrap_or_default());
         // The usual codes of 64 and 768 dimensions get their own copies of the loop, unrolled, with the tables in registers.
-        match tables.words.len() {
-            4 => dispatch!(self, scan_blocks::<4>(tables, batches, threshold, hits)),
-            6 => dispatch!(self, scan_blocks::<6>(tables, batches, threshold, hits)),
-            _ => dispatch!(self, scan_blocks::<0>(tables, batches, threshold, hits)),
-        }
+        hits.append_batch(keeps_all, |output| match queue.get_tables().words.len() {
+            4 => dispatch!(self, scan_batch::<4>(queue, threshold, output)),
+            6 => dispatch!(self, scan_batch::<6>(queue, threshold, output)),
+            _ => dispatch!(self, scan_batch::<0>(queue, threshold, output)),
+        });
     }
 
-    /// Folds the blocks of `job`, in code that is compiled for this instruction set.
-    #[inline(always)]
-    pub(crate) fn fold_blocks<T>(
+    /// Writes the bounds of each block of `job`.
+    #[inline]
+    pub(crate) fn score_blocks(
         self,
         tables: &LookupTables,
         job: &ScanJob<'_>,
-        state: T,
-        fold: impl FnMut(T, ScoredBlock) -> T,
-    ) -> T {
+        bounds: &mut [[f32; BLOCK_ROW_COUNT]],
+    ) {
         match tables.words.len() {
-            4 => dispatch!(self, fold_blocks::<4, T>(tables, job, state, fold)),
-            6 => dispatch!(self, fold_blocks::<6, T>(tables, job, state, fold)),
-            _ => dispatch!(self, fold_blocks::<0, T>(tables, job, state, fold)),
+            4 => dispatch!(self, score_blocks::<4>(tables, job, bounds)),
+            6 => dispatch!(self, score_blocks::<6>(tables, job, bounds)),
+            _ => dispatch!(self, score_blocks::<0>(tables, job, bounds)),
         }
     }
 }
@@ -231,14 +232,20 @@ pub fn prefetch_ends(bytes: &[u8]) {
     }
 }
 
-/// Starts to load the cache line in which `_value` begins.
+/// Starts to load the cache line in which `value` begins.
 #[inline(always)]
-pub fn prefetch_line<T>(_value: &T) {
+pub fn prefetch_line<T>(value: &T) {
+    prefetch_address(std::ptr::from_ref(value).cast());
+}
+
+/// `_address` need not be valid.
+#[inline(always)]
+fn prefetch_address(_address: *const u8) {
     // SAFETY: SSE is part of x86-64, and a prefetch has no observable effect.
     #[cfg(target_arch = "x86_64")]
     unsafe {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(_value).cast());
+        _mm_prefetch::<_MM_HINT_T0>(_address.cast());
     }
 }
 
@@ -251,30 +258,17 @@ struct Block<'a> {
 }
 
 impl<'a> Block<'a> {
-    /// Splits the first block off `bytes`. `N` is the number of words of a code, or 0 if that is not a constant.
+    /// `N` is the number of words of a code, or 0 if that is not a constant.
     #[inline(always)]
-    fn split_off<const N: usize>(tables: &'a LookupTables, bytes: &mut &'a [u8]) -> Option<Self> {
-        let tables = if N == 0 { &tables.words[..] } else { &tables.words[..N] };
-        let lines = bytes.split_off(..(tables.len() + 1) * CACHE_LINE_SIZE_BYTES)?.as_chunks().0;
-        Some(Self { words: &lines[..tables.len()], tables, factors: &lines[tables.len()] })
+    fn get_word_tables<const N: usize>(tables: &LookupTables) -> &[[[u8; 64]; 2]] {
+        if N == 0 { &tables.words } else { &tables.words[..N] }
     }
 
+    /// `lines` has one line more than `tables` has words.
     #[inline(always)]
-    fn attach_bounds(self, bounds: [f32; BLOCK_ROW_COUNT]) -> ScoredBlock {
-        let pairs: [u32; BLOCK_ROW_COUNT] = bytemuck::cast(*self.factors);
-        ScoredBlock { bounds, factors: create_array(|row| f32::from_bits(pairs[row] << 16)) }
+    fn new(tables: &'a [[[u8; 64]; 2]], lines: &'a [[u8; 64]]) -> Self {
+        Self { words: &lines[..tables.len()], tables, factors: &lines[tables.len()] }
     }
-}
-
-#[inline(always)]
-fn get_block<'a, const N: usize>(
-    tables: &'a LookupTables,
-    job: &ScanJob<'a>,
-    index: usize,
-) -> Option<Block<'a>> {
-    let line_count = if N == 0 { tables.words.len() } else { N } + 1;
-    let mut bytes = job.blocks.get(index * line_count * CACHE_LINE_SIZE_BYTES..)?;
-    Block::split_off::<N>(tables, &mut bytes)
 }
 
 #[inline(always)]
@@ -282,49 +276,11 @@ fn split_blocks<'a, const N: usize>(
     tables: &'a LookupTables,
     job: &ScanJob<'a>,
 ) -> impl Iterator<Item = Block<'a>> {
-    let mut bytes = job.blocks;
+    let (tables, mut lines) = (Block::get_word_tables::<N>(tables), job.blocks.as_chunks().0);
     std::iter::from_fn(
         #[inline(always)]
-        move || Block::split_off::<N>(tables, &mut bytes),
+        move || Some(Block::new(tables, lines.split_off(..tables.len() + 1)?)),
     )
-}
-
-/// Lists each block of `batch` with its job and the index of its first row. Meanwhile it prefetches
-/// `upcoming`.
-#[inline(always)]
-fn iterate_blocks<'a, const N: usize>(
-    tables: &'a LookupTables,
-    [batch, upcoming]: [&'a Batch<'a>; 2],
-) -> impl Iterator<Item = (&'a ScanJob<'a>, Block<'a>, u32)> {
-    let prefetch_block = move |(job, index): (&ScanJob<'_>, usize)| {
-        if let Some(block) = get_block::<N>(tables, job, index) {
-            block.words.iter().for_each(prefetch_line);
-            prefetch_line(block.factors);
-        }
-    };
-    let (mut blocks, mut upcoming_blocks) = (batch.list_blocks(), upcoming.list_blocks());
-    std::iter::from_fn(
-        #[inline(always)]
-        move || {
-            let Some((job, index)) = blocks.next() else {
-                upcoming_blocks.by_ref().for_each(prefetch_block);
-                return None;
-            };
-            upcoming_blocks.next().map(prefetch_block);
-            let first_index = job.first_index + (index * BLOCK_ROW_COUNT) as u32;
-            Some((job, get_block::<N>(tables, job, index)?, first_index))
-        },
-    )
-}
-
-/// Appends the rows whose bit is set in `mask`.
-#[inline(always)]
-fn push_hits(mut mask: u32, bounds: [f32; BLOCK_ROW_COUNT], first_index: u32, hits: &mut Hits) {
-    while mask != 0 {
-        let row = mask.trailing_zeros();
-        hits.push_prefix([bounds[row as usize]], [first_index + row], 1);
-        mask &= mask - 1;
-    }
 }
 
 /// A matrix with its row stride and column stride.

@@ -8,33 +8,34 @@ pub use super::scalar::{
     apply_hadamard, count_greater, mask_greater, measure_values, multiply_pairs, multiply_rows,
     run_job, update_nearest,
 };
-use super::{Batch, Block, iterate_blocks, scalar, split_blocks};
+use super::{Block, BlockQueue, scalar, split_blocks};
+use crate::hits::BatchOutput;
 use crate::panel::Line;
-use crate::scan_code::{Hits, LookupTables, ScanJob, ScoredBlock};
+use crate::scan_code::{LookupTables, ScanJob};
 
 #[target_feature(enable = "neon")]
-pub fn scan_blocks<const N: usize>(
-    tables: &LookupTables,
-    batches: [&Batch<'_>; 2],
+pub fn scan_batch<const N: usize>(
+    queue: &mut BlockQueue<'_>,
     threshold: f32,
-    hits: &mut Hits,
-) {
-    for (job, block, first_index) in iterate_blocks::<N>(tables, batches) {
-        scalar::push_bounds(compute_bounds(tables, job, block), first_index, threshold, hits);
+    output: BatchOutput<'_>,
+) -> usize {
+    let (tables, mut writer) = (queue.get_tables(), output.into_writer());
+    for (job, block, first_index) in queue.pop_batch::<N>() {
+        let bounds = compute_bounds(tables, job, block);
+        writer.push_block(bounds, first_index, scalar::has_hit(bounds, threshold));
     }
+    writer.kept_count
 }
 
 #[target_feature(enable = "neon")]
-pub fn fold_blocks<const N: usize, T>(
+pub fn score_blocks<const N: usize>(
     tables: &LookupTables,
     job: &ScanJob<'_>,
-    mut state: T,
-    mut fold: impl FnMut(T, ScoredBlock) -> T,
-) -> T {
-    for block in split_blocks::<N>(tables, job) {
-        state = fold(state, block.attach_bounds(compute_bounds(tables, job, block)));
+    bounds: &mut [[f32; 16]],
+) {
+    for (index, block) in split_blocks::<N>(tables, job).enumerate() {
+        bounds[index] = compute_bounds(tables, job, block);
     }
-    state
 }
 
 /// Sums are kept in 16 bits, each over half of the code bytes: at most 256 times 254.

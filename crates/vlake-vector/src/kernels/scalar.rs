@@ -1,9 +1,10 @@
 //! The portable reference kernels.
 
-use super::{Batch, Block, iterate_blocks, push_hits, split_blocks};
+use super::{Block, BlockQueue, split_blocks};
 use crate::ValueRange;
+use crate::hits::BatchOutput;
 use crate::panel::{Line, NearestLanes, ScoredTile};
-use crate::scan_code::{BLOCK_ROW_COUNT, Hits, LookupTables, ScanJob, ScoredBlock};
+use crate::scan_code::{BLOCK_ROW_COUNT, LookupTables, ScanJob};
 
 pub fn run_job<T>(job: impl FnOnce() -> T) -> T {
     job()
@@ -102,27 +103,27 @@ pub fn mask_greater(values: &[f32], threshold: f32) -> u64 {
     values.iter().enumerate().map(|(index, &value)| u64::from(value > threshold) << index).sum()
 }
 
-pub fn scan_blocks<const N: usize>(
-    tables: &LookupTables,
-    batches: [&Batch<'_>; 2],
+pub fn scan_batch<const N: usize>(
+    queue: &mut BlockQueue<'_>,
     threshold: f32,
-    hits: &mut Hits,
-) {
-    for (job, block, first_index) in iterate_blocks::<N>(tables, batches) {
-        push_bounds(compute_bounds(tables, job, block), first_index, threshold, hits);
+    output: BatchOutput<'_>,
+) -> usize {
+    let (tables, mut writer) = (queue.get_tables(), output.into_writer());
+    for (job, block, first_index) in queue.pop_batch::<N>() {
+        let bounds = compute_bounds(tables, job, block);
+        writer.push_block(bounds, first_index, has_hit(bounds, threshold));
     }
+    writer.kept_count
 }
 
-pub fn fold_blocks<const N: usize, T>(
+pub fn score_blocks<const N: usize>(
     tables: &LookupTables,
     job: &ScanJob<'_>,
-    mut state: T,
-    mut fold: impl FnMut(T, ScoredBlock) -> T,
-) -> T {
-    for block in split_blocks::<N>(tables, job) {
-        state = fold(state, block.attach_bounds(compute_bounds(tables, job, block)));
+    bounds: &mut [[f32; 16]],
+) {
+    for (index, block) in split_blocks::<N>(tables, job).enumerate() {
+        bounds[index] = compute_bounds(tables, job, block);
     }
-    state
 }
 
 #[inline(always)]
@@ -156,9 +157,8 @@ pub fn convert_sums(
     })
 }
 
-/// Appends the rows of a block whose bound is at least `threshold`.
+/// Whether one of `bounds` is at least `threshold`.
 #[inline(always)]
-pub fn push_bounds(bounds: [f32; 16], first_index: u32, threshold: f32, hits: &mut Hits) {
-    let mask = (0..).zip(bounds).map(|(row, bound)| u32::from(bound >= threshold) << row).sum();
-    push_hits(mask, bounds, first_index, hits);
+pub fn has_hit(bounds: [f32; BLOCK_ROW_COUNT], threshold: f32) -> bool {
+    bounds.iter().fold(false, |has_hit, &bound| has_hit | (bound >= threshold))
 }

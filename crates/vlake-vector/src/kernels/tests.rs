@@ -87,19 +87,19 @@ fn scans_match_the_reference() {
         let tables = codec.create_tables(&query);
         let scan = |set: InstructionSet, threshold: f32| {
             let mut hits = Hits::default();
-            let mut scanner = Scanner::with_instruction_set(set, &tables, threshold, &mut hits);
+            let mut scanner =
+                Scanner::with_instruction_set(set, &tables, Some(threshold), &mut hits);
             jobs.iter().for_each(|job| scanner.push_job(*job));
             scanner.finish();
-            hits.iter().collect::<Vec<_>>()
+            let mut rows = Vec::new();
+            hits.take_best(usize::MAX, threshold, &mut rows);
+            rows
         };
         assert_eq!(scan(REFERENCE, f32::MIN).len(), 75, "padding rows are never hits");
         assert!((1..75).contains(&scan(REFERENCE, 1.0).len()));
         for set in InstructionSet::detect_supported() {
             let mut bounds = [[0.0; 16]; 3];
-            set.fold_blocks(&tables, &jobs[1], 0, |index, block| {
-                bounds[index] = block.bounds;
-                index + 1
-            });
+            set.score_blocks(&tables, &jobs[1], &mut bounds);
             let expected = scan(REFERENCE, f32::MIN).into_iter().skip(32).map(|hit| hit.0);
             let expected: Vec<f32> = expected.chain([f32::NEG_INFINITY; 5]).collect();
             assert_eq!(bounds.as_flattened(), expected, "{set:?}, {dimension}");
@@ -109,6 +109,43 @@ fn scans_match_the_reference() {
                     scan(REFERENCE, threshold),
                     "{set:?}, {dimension}"
                 );
+            }
+        }
+    }
+}
+
+#[test]
+fn scanner_returns_the_blocks_of_any_sequence_of_jobs() {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(12);
+    let (codec, mut blocks, mut levels) = (ScanCodec::new(64, 2), Vec::new(), vec![0.0; 64]);
+    let mut create_vector = || Vec::from_iter((0..64).map(|_| rng.random_range(-1.0..1.0)));
+    for row in 0..20 * BLOCK_ROW_COUNT {
+        let factors = [1.0, 0.0].map(crate::Bf16::round).into();
+        codec.push_row(&mut blocks, row, &create_vector(), &mut levels, |_| factors);
+    }
+    let (tables, block_size) =
+        (codec.create_tables(&create_vector()), codec.get_block_size_bytes());
+    for job_count in 0..150 {
+        let (mut jobs, mut expected) = (Vec::new(), Vec::new());
+        for index in 0..job_count {
+            let (start, count) = (rng.random_range(0..10), rng.random_range(0..=job_count % 10));
+            let blocks = &blocks[start * block_size..][..count * block_size];
+            let (first_index, base_score) = (1000 * index as u32, rng.random());
+            jobs.push(ScanJob { blocks, first_index, base_score, ..ScanJob::default() });
+            let mut bounds = vec![[0.0; BLOCK_ROW_COUNT]; count];
+            REFERENCE.score_blocks(&tables, &jobs[index], &mut bounds);
+            expected.extend(bounds.into_flattened().into_iter().zip(first_index..));
+        }
+        for set in InstructionSet::detect_supported() {
+            for threshold in [None, Some(8.0)] {
+                let (mut hits, mut rows) = (Hits::default(), Vec::new());
+                let mut scanner = Scanner::with_instruction_set(set, &tables, threshold, &mut hits);
+                jobs.iter().for_each(|job| scanner.push_job(*job));
+                scanner.finish();
+                let threshold = threshold.unwrap_or(f32::MIN);
+                hits.take_best(usize::MAX, threshold, &mut rows);
+                let expected = expected.iter().copied().filter(|hit| hit.0 >= threshold);
+                assert_eq!(rows, Vec::from_iter(expected), "{set:?}, {job_count} jobs");
             }
         }
     }

@@ -5,8 +5,9 @@ use std::ops::Range;
 
 use vlake_core::{FileId, ReadMode, RowIdRef};
 use vlake_vector::{
-    DistanceFunction, Hits, ScaledCode, compute_decoded_dot, compute_decoded_squared_distance,
-    compute_dot, compute_dot_f64, prefetch, prefetch_ends, prefetch_line, vectorize,
+    DistanceFunction, Hit, Hits, ScaledCode, compute_decoded_dot, compute_decoded_squared_distance,
+    compute_dot, compute_dot_f64, get_sort_key, prefetch, prefetch_ends, prefetch_line,
+    sort_by_integer, vectorize,
 };
 
 use super::{MissingSections, Part, Refine, Rows};
@@ -23,6 +24,8 @@ const PREFETCH_SIZE_BYTES: usize = 1536;
 const BURST_HIT_COUNT: usize = 32;
 /// The first batch has this many hits beyond the number of candidates.
 const EXTRA_HIT_COUNT: usize = 8;
+/// The hits that are sorted first come from this many blocks for each hit of the first batch.
+const SORTED_BLOCKS_PER_HIT: usize = 2;
 /// The `f32` transform of a row and a query causes the error of a code with this step, relative to the step of
 /// the centroid's 8-bit code. That is three units of rounding in the largest coordinate.
 const ROUNDING_STEP_RATIO: f32 = 3.0 * f32::EPSILON * i8::MAX as f32;
@@ -121,27 +124,50 @@ impl<'a> Refiner<'a> {
         self.best_keys.get(self.round.candidate_count - 1).copied().unwrap_or(f32::MIN)
     }
 
-    /// Works in batches of growing size: each raises the threshold for the rest, and is large enough
-    /// to overlap its cache misses and disk reads.
-    pub fn refine_hits(&mut self, hits: &mut Hits) {
-        let (mut batch, mut buffer) = (Vec::with_capacity(256), Vec::new());
-        let mut located_hits = Vec::with_capacity(BURST_HIT_COUNT);
+    /// Refines the matching rows of `hits` in the order of their bounds, and empties it. `rows` is a buffer.
+    pub fn refine_hits(&mut self, hits: &mut Hits, rows: &mut Vec<Hit>) {
         let mut batch_size = self.round.candidate_count + EXTRA_HIT_COUNT;
-        while hits.iter().len() > 0 {
-            hits.take_largest(batch_size, &mut batch);
-            batch.iter().for_each(|&(_, index)| self.prefetch_section(index));
-            for burst in batch.chunks(BURST_HIT_COUNT) {
-                located_hits.clear();
-                for &hit in burst {
-                    located_hits.extend(self.locate_hit(hit));
-                }
-                self.refine_burst(&located_hits, ReadMode::NonBlocking, &mut buffer);
+        let mut block_count = SORTED_BLOCKS_PER_HIT * batch_size;
+        let (mut located_hits, mut buffer) = (Vec::with_capacity(BURST_HIT_COUNT), Vec::new());
+        loop {
+            hits.take_best(block_count, self.get_threshold(), rows);
+            if rows.is_empty() {
+                return hits.clear();
             }
-            let deferred_hits = std::mem::take(&mut self.deferred_hits);
-            self.refine_burst(&deferred_hits, ReadMode::Blocking, &mut buffer);
-            hits.retain_at_least(self.get_threshold());
-            batch_size *= 4;
+            block_count = block_count.saturating_mul(2);
+            if let Some(filter) = &self.round.filter {
+                rows.retain(|&(_, index)| filter.is_match(self.parts, self.sources, index));
+            }
+            sort_by_integer(rows, |&(bound, _)| !get_sort_key(bound));
+            // Each batch raises the threshold for the rest, and is large enough to overlap its cache misses and disk reads.
+            let mut remaining = &rows[..];
+            while !remaining.is_empty() {
+                let batch;
+                (batch, remaining) = remaining.split_at(batch_size.min(remaining.len()));
+                self.refine_batch(batch, &mut located_hits, &mut buffer);
+                let threshold = self.get_threshold();
+                remaining = &remaining[..remaining.partition_point(|hit| hit.0 >= threshold)];
+                batch_size += batch.len() / 2;
+            }
         }
+    }
+
+    fn refine_batch(
+        &mut self,
+        batch: &[Hit],
+        located_hits: &mut Vec<LocatedHit<'a>>,
+        buffer: &mut Vec<u8>,
+    ) {
+        batch.iter().for_each(|&(_, index)| self.prefetch_section(index));
+        for burst in batch.chunks(BURST_HIT_COUNT) {
+            located_hits.clear();
+            for &hit in burst {
+                located_hits.extend(self.locate_hit(hit));
+            }
+            self.refine_burst(located_hits, ReadMode::NonBlocking, buffer);
+        }
+        let deferred_hits = std::mem::take(&mut self.deferred_hits);
+        self.refine_burst(&deferred_hits, ReadMode::Blocking, buffer);
     }
 
     fn refine_burst(&mut self, hits: &[LocatedHit<'a>], mode: ReadMode, buffer: &mut Vec<u8>) {

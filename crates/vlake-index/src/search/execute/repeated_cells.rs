@@ -21,7 +21,7 @@ impl Query<'_> {
         // Only a cluster that has outgrown its training has such a segment.
         // The end of the last cell is in the prefetched head, and `scan.row_count` is not.
         let radii = scan.get_radii();
-        let is_full = scan.get_start(radii.len()).0 >= self.model.get_max_segment_row_count();
+        let is_full = scan.get_start(radii.len()).0 >= self.max_segment_row_count;
         if !round.skips_repeated_cells || !is_full && scan.ordinal == 0 {
             return;
         }

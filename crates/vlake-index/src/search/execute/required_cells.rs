@@ -1,10 +1,10 @@
 //! Finds the cells that a round scans whatever their priorities: each cell in which the bound of the mean or of an
 //! extreme row reaches the k-th key of the earlier rounds, and all cells of the nearest and the dense clusters.
 
-use vlake_vector::{BLOCK_ROW_COUNT, Bf16, Hits, ScanJob};
+use vlake_vector::{BLOCK_ROW_COUNT, Bf16, Hit, ScanJob};
 
 use super::matches::read_bits;
-use super::open::{OpenedSegment, ScoredSegment};
+use super::open::{Group, OpenedSegment};
 use crate::run::{MAX_CELL_ROW_COUNT, get_centroid_share};
 use crate::search::query::Query;
 use crate::search::ranking::Node;
@@ -144,20 +144,19 @@ impl Query<'_> {
     pub(super) fn require_cells_by_extreme_rows(
         &self,
         round: &Round,
-        (group, scored_segments): (&[OpenedSegment<'_>], &[ScoredSegment]),
-        hits: &Hits,
-        scores: &[f32],
-        priorities: &mut [f32],
+        group: &Group<'_>,
+        hits: &[Hit],
+        threshold: f32,
+        (scores, priorities): (&[f32], &mut [f32]),
     ) {
-        let Some(threshold) = round.get_threshold() else { return };
         let codec = self.model.transform.get_scan_codec();
         let (centroid_share, block_size) =
             (get_centroid_share(codec), codec.get_block_size_bytes());
-        for (max_bound, index) in hits.iter() {
+        for &(max_bound, index) in hits {
             let (index, code_index) =
                 (index as usize / MAX_CELL_ROW_COUNT, index as usize % MAX_CELL_ROW_COUNT);
-            let OpenedSegment { probe_index, scan, .. } = group[index];
-            let ScoredSegment { first_block, max_score } = scored_segments[index];
+            let OpenedSegment { probe_index, scan, .. } = group.segments[index];
+            let (first_block, max_score) = (group.first_blocks[index], group.max_scores[index]);
             let (cell, row) = scan.extreme_rows.locate_row(code_index, block_size);
             let cell = first_block as usize * BLOCK_ROW_COUNT + cell;
             let is_match = || {

@@ -14,14 +14,15 @@ use super::selection::{SelectedCell, Selection};
 use super::{MissingSections, Part, Rows};
 use crate::run::{MAX_CELL_ROW_COUNT, get_centroid_share};
 use crate::search::query::Query;
+use crate::search::ranking::Node;
 use crate::search::round::{Round, RoundResult};
 use crate::search::round_filter::RoundFilter;
 
-/// A round without a threshold refines its hits after this many of its nearest cells.
-const BATCH_ENDS: [usize; 3] = [4, 40, 1000];
+/// A round without a threshold keeps the bounds of all rows, so it refines them after this many of its nearest cells.
+const BATCH_ENDS: [usize; 2] = [500, 5000];
 
-/// The descriptions of segments and overlays are loaded in bursts of this many parts; see [`Scanner`].
-const BURST_PART_COUNT: usize = 64;
+/// The description of a segment or overlay is loaded this many parts before its rows.
+const PREFETCH_PART_COUNT: usize = 16;
 
 impl Query<'_> {
     /// The second half of [`Self::execute`], for a caller that cannot hold all parts at once. `parts`
@@ -34,18 +35,27 @@ impl Query<'_> {
         is_hidden: &dyn Fn(RowIdRef<'_>, FileId, u32) -> bool,
     ) -> Result<RoundResult, MissingSections> {
         self.configure_scan(round.query_scale, round.allows_for_rarity);
-        borrow_buffers(|Buffers { hits, .. }| {
+        borrow_buffers(|Buffers { hits, rows, .. }| {
             hits.clear();
             // Until there is a threshold, every row is a hit, so the jobs are postponed and sorted.
             let threshold = round.get_threshold();
             let capacity = selection.cells.len() + round.probes.len();
             let mut jobs = JobList {
-                scanner: threshold.map(|threshold| Scanner::new(&self.row_tables, threshold, hits)),
+                scanner: threshold.map(|_| Scanner::new(&self.row_tables, threshold, hits)),
                 postponed_jobs: Vec::with_capacity(if threshold.is_some() { 0 } else { capacity }),
                 sources: Vec::with_capacity(capacity),
                 row_count: 0,
             };
-            self.add_jobs(round, selection, parts, &mut jobs);
+            let bounds = self.compute_bounds(round, &selection.cells);
+            vectorize(
+                #[inline(always)]
+                || match &round.filter {
+                    None => self.add_jobs(round, None, (selection, &bounds), parts, &mut jobs),
+                    Some(filter) => {
+                        self.add_jobs(round, Some(filter), (selection, &bounds), parts, &mut jobs)
+                    }
+                },
+            );
             jobs.scanner.iter_mut().for_each(Scanner::finish);
             let JobList { mut postponed_jobs, sources, row_count, .. } = jobs;
 
@@ -59,58 +69,51 @@ impl Query<'_> {
                 let mut scan = |jobs: &[ScanJob<'_>]| self.row_tables.scan(jobs, threshold, hits);
                 scan(jobs);
                 scan_cached_cells(self.model, parts, &sources, jobs, &mut scan)?;
-                if let Some(filter) = &round.filter {
-                    hits.retain(|_, index| filter.is_match(parts, &sources, index));
-                }
-                refiner.refine_hits(hits);
+                refiner.refine_hits(hits, rows);
             }
             refiner.finish(result)
         })
     }
 
-    fn add_jobs<'p>(
+    /// `filter` is that of `round`, and `bounds` are those of [`Self::compute_bounds`].
+    #[inline(always)]
+    fn add_jobs<'a, 'p: 'a>(
         &self,
         round: &Round,
-        selection: &Selection,
+        filter: Option<&RoundFilter>,
+        (selection, bounds): (&Selection, &[[f32; 3]]),
         parts: &[Part<'p>],
-        jobs: &mut JobList<'_, 'p>,
+        jobs: &mut JobList<'a, 'p>,
     ) {
         let block_size = self.model.transform.get_scan_codec().get_block_size_bytes();
-        let prefetch_parts = |start: usize| {
-            for part in parts.iter().skip(start).take(BURST_PART_COUNT) {
-                match part.rows {
-                    Rows::Segment { scan, .. } => prefetch_line(scan),
-                    Rows::Overlay { overlay, .. } => prefetch_line(overlay),
-                }
-            }
+        let prefetch_part = |part: &Part<'_>| match part.rows {
+            Rows::Segment { scan, .. } => prefetch_line(scan),
+            Rows::Overlay { overlay, .. } => prefetch_line(overlay),
         };
-        prefetch_parts(0);
-        let bounds = self.compute_bounds(round, &selection.cells);
+        let mut upcoming_parts = parts.iter();
+        upcoming_parts.by_ref().take(PREFETCH_PART_COUNT).for_each(prefetch_part);
         for (part_index, part) in (0..).zip(parts) {
-            if part_index as usize % BURST_PART_COUNT == BURST_PART_COUNT / 2 {
-                prefetch_parts(part_index as usize + BURST_PART_COUNT / 2);
-            }
-            let (probe, filter) = (&round.probes[part.probe_index], round.filter.as_ref());
+            upcoming_parts.next().map(prefetch_part);
+            let probe = &round.probes[part.probe_index];
             let filter = filter.map(|filter| (filter, part, block_size));
             match part.rows {
                 Rows::Segment { scan, .. } => {
                     let row_blocks = scan.get_row_blocks();
-                    for positions in selection.list_cells(part.probe_index, scan.ordinal) {
-                        let bounds = &bounds[positions.clone()];
-                        for (cell, &[base_score, margins @ ..]) in
-                            selection.cells[positions].iter().zip(bounds)
-                        {
-                            let blocks = row_blocks.get(cell.extent.get_block_bytes(block_size));
-                            let (rows, cell) = (cell.extent.get_rows(), Some(cell.get_node(probe)));
-                            let source = Source { part_index, rows, cell };
-                            jobs.add_job(
-                                source,
-                                blocks.unwrap_or_default(),
-                                base_score,
-                                margins,
-                                filter,
-                            );
-                        }
+                    let positions = selection.locate_cells(part.probe_index, scan.ordinal);
+                    let cells = selection.cells[positions.clone()].iter().zip(&bounds[positions]);
+                    let min_radius = probe.compute_min_cell_radius();
+                    for (cell, &[base_score, margins @ ..]) in cells {
+                        let blocks = row_blocks.get(cell.extent.get_block_bytes(block_size));
+                        let node = Node::with_min_radius(cell.score, cell.radius, min_radius);
+                        let source =
+                            Source { part_index, rows: cell.extent.get_rows(), cell: Some(node) };
+                        jobs.add_job(
+                            source,
+                            blocks.unwrap_or_default(),
+                            base_score,
+                            margins,
+                            filter,
+                        );
                     }
                 }
                 Rows::Overlay { overlay, covered_end, .. } if probe.is_new => {
@@ -174,14 +177,14 @@ impl Query<'_> {
 
 struct JobList<'a, 'p> {
     /// `None` postpones all jobs.
-    scanner: Option<Scanner<'a, 'p>>,
+    scanner: Option<Scanner<'a>>,
     /// A job lacks its blocks, and is postponed, if only the head of its section is in RAM.
     postponed_jobs: Vec<ScanJob<'p>>,
     sources: Vec<Source>,
     row_count: u64,
 }
 
-impl<'p> JobList<'_, 'p> {
+impl<'a, 'p: 'a> JobList<'a, 'p> {
     /// `filter` comes with the source's part and the size of a block.
     #[inline(always)]
     fn add_job(

@@ -1,8 +1,11 @@
 //! The cells that a round scans, each with all that the scan needs of its segment's head.
+//!
+//! The loops over them are flat and have few branches. A segment has only a few selected cells, so a loop over those
+//! would end in a mispredicted branch each time.
 
 use std::ops::Range;
 
-use vlake_vector::{Bf16, get_sort_key, vectorize, visit_bits};
+use vlake_vector::{Bf16, get_sort_key, vectorize};
 
 use crate::Model;
 use crate::run::CellExtent;
@@ -15,6 +18,12 @@ const CELL_RADIUS_FLOOR: f32 = 0.1;
 
 #[derive(Clone, Copy)]
 pub(crate) struct SelectedCell {
+    pub probe_index: u32,
+    pub segment_ordinal: u32,
+    /// In its segment.
+    pub index: u16,
+    /// Whether the round scans the cell whatever its priority. It then does not count against the round's limit.
+    pub is_required: bool,
     pub score: f32,
     pub cluster_score: f32,
     pub radius: Bf16,
@@ -23,24 +32,15 @@ pub(crate) struct SelectedCell {
     pub extent: CellExtent,
 }
 
-/// The selected ones among 64 consecutive cells of a segment.
-pub(crate) struct SelectedWord {
-    pub probe_index: u32,
-    pub mask: CellMask,
-    /// The cells that the round scans whatever their priorities. They do not count against the round's limit.
-    pub required_bits: u64,
-    /// The index of the first in [`Selection::cells`]. The others follow it.
-    pub first_position: u32,
-}
-
 /// The cells that a round scans. Pass every segment of the round's clusters to [`crate::Query::open`],
 /// in any order and in any number of calls, and then call [`Self::finish`].
 #[derive(Default)]
 pub struct Selection {
     pub(crate) cells: Vec<SelectedCell>,
-    /// None is empty.
-    pub(crate) words: Vec<SelectedWord>,
-    /// The first of `words` for each probe, then their number.
+    /// The key of the last segment that was opened, and whether an earlier one had a higher key.
+    last_segment_key: (u32, u32),
+    is_unsorted: bool,
+    /// The first of `cells` for each probe, then their number.
     probe_starts: Vec<u32>,
     pub(crate) result: RoundResult,
 }
@@ -60,128 +60,136 @@ impl SelectedCell {
     }
 }
 
-impl SelectedWord {
-    /// The position in [`Selection::cells`] of the cell with `bit`.
-    #[inline]
-    fn locate_cell(&self, bit: usize) -> usize {
-        self.first_position as usize + (self.mask.bits & ((1 << bit) - 1)).count_ones() as usize
-    }
-
-    #[inline]
-    fn get_positions(&self) -> Range<usize> {
-        let start = self.first_position as usize;
-        start..start + self.mask.bits.count_ones() as usize
-    }
-}
-
 impl Selection {
     pub fn merge(&mut self, mut other: Self) {
-        other.words.iter_mut().for_each(|word| word.first_position += self.cells.len() as u32);
+        self.is_unsorted = true;
         self.cells.append(&mut other.cells);
-        self.words.append(&mut other.words);
         self.result.merge(other.result);
+    }
+
+    /// Call it for each segment, in the order of their cells.
+    #[inline(always)]
+    pub(super) fn record_segment(&mut self, probe_index: usize, ordinal: u32) {
+        self.is_unsorted |= (probe_index as u32, ordinal) < self.last_segment_key;
+        self.last_segment_key = (probe_index as u32, ordinal);
     }
 
     /// Keeps the best cells of each shard, up to the round's limit. Returns the part of the round's
     /// result that describes the cells.
     pub fn finish(&mut self, model: &Model, round: &Round) -> RoundResult {
-        self.words.sort_unstable_by_key(|word| word.mask.get_key());
-        // The baseline instruction set cannot count bits.
+        if self.is_unsorted {
+            self.cells.sort_by_key(|cell| (cell.probe_index, cell.segment_ordinal));
+        }
+        let mut result = std::mem::take(&mut self.result);
         vectorize(
             #[inline(always)]
             || {
-                if self.cells.len() > round.max_shard_cell_count {
-                    self.limit_shards(model, round);
+                self.describe_cells(round, &mut result);
+                if self.limit_shards(model, round) {
+                    self.describe_cells(round, &mut result);
                 }
-                self.describe_cells(round)
             },
-        )
+        );
+        result
     }
 
     #[inline(always)]
-    fn describe_cells(&mut self, round: &Round) -> RoundResult {
-        let (mut result, stride) = (std::mem::take(&mut self.result), round.cell_sample_stride);
-        result.scanned_masks.extend(self.words.iter().map(|word| word.mask));
-        result.sampled_cells.reserve(self.cells.len() / stride as usize + 32);
+    fn describe_cells(&mut self, round: &Round, result: &mut RoundResult) {
+        let (cells, stride) = (&self.cells[..], round.cell_sample_stride);
+        self.probe_starts.clear();
         self.probe_starts.resize(round.probes.len() + 1, 0);
-        // Every multiple of the stride.
-        let stride_bits = (u128::from(u64::MAX) / ((1 << stride.min(u64::BITS)) - 1)) as u64;
-        for word in &self.words {
-            let (probe, cells) = (&round.probes[word.probe_index as usize], word.get_positions());
-            self.probe_starts[word.probe_index as usize + 1] += 1;
-            result.work.scanned_cell_count += cells.len() as u64;
-            result.work.required_cell_count += u64::from(word.required_bits.count_ones());
+        // Each of these lists gets an entry for each cell, and the next cell overwrites one that is not kept.
+        let (mut word_ends, mut sampled_positions) =
+            (vec![(0, 0); cells.len() + 1], vec![0; cells.len()]);
+        let (mut word_count, mut sampled_count, mut required_count) = (0, 0, 0);
+        let (mut previous_key, mut bits) = ([u32::MAX; 3], 0);
+        for (position, cell) in (0..).zip(cells) {
+            let index = u32::from(cell.index);
+            let key = [cell.probe_index, cell.segment_ordinal, index / u64::BITS];
+            let is_new_word = (0..3).fold(0, |bits, it| bits | (key[it] ^ previous_key[it])) != 0;
+            bits = (bits * u64::from(!is_new_word)) | (1 << (index % u64::BITS));
+            (previous_key, word_count) = (key, word_count + usize::from(is_new_word));
+            word_ends[word_count] = (position, bits);
+            self.probe_starts[cell.probe_index as usize + 1] = position + 1;
+            required_count += u64::from(cell.is_required);
             // A cell is sampled if its index equals its cluster modulo the stride.
-            let CellMask { cluster, word_index, bits, .. } = word.mask;
-            let shift = (cluster ^ (word_index * u64::BITS)) & (stride - 1);
-            visit_bits([bits & stride_bits.unbounded_shl(shift)].into_iter(), |bit| {
-                result.sampled_cells.push(self.cells[word.locate_cell(bit)].get_node(probe));
-            });
+            let cluster = round.probes[cell.probe_index as usize].cluster;
+            sampled_positions[sampled_count] = position;
+            sampled_count += usize::from((cluster ^ index) & (stride - 1) == 0);
         }
-        let mut sum = 0;
-        self.probe_starts.iter_mut().for_each(|start| (*start, sum) = (sum + *start, sum + *start));
-        result
+        let mut end = 0;
+        for start in &mut self.probe_starts {
+            end = end.max(*start);
+            *start = end;
+        }
+        let locate = |position: u32| {
+            let cell = &cells[position as usize];
+            (cell, &round.probes[cell.probe_index as usize])
+        };
+        let create_mask = |&(position, bits): &(u32, u64)| {
+            let (&SelectedCell { segment_ordinal, index, .. }, probe) = locate(position);
+            let word_index = u32::from(index) / u64::BITS;
+            CellMask { cluster: probe.cluster, segment_ordinal, word_index, bits }
+        };
+        result.scanned_masks = word_ends[1..=word_count].iter().map(create_mask).collect();
+        let sampled_cells = sampled_positions[..sampled_count].iter().map(|&it| locate(it));
+        result.sampled_cells = sampled_cells.map(|(cell, probe)| cell.get_node(probe)).collect();
+        result.work.scanned_cell_count = cells.len() as u64;
+        result.work.required_cell_count = required_count;
     }
 
     /// Whether the round scans a cell of the segment at position `ordinal` in its cluster.
     pub fn has_cells(&self, probe_index: usize, ordinal: u32) -> bool {
-        self.list_cells(probe_index, ordinal).next().is_some()
+        !self.locate_cells(probe_index, ordinal).is_empty()
     }
 
-    /// The positions in `cells` of the cells of a segment, in ranges that are not empty.
-    #[inline]
-    pub(crate) fn list_cells(
-        &self,
-        probe_index: usize,
-        ordinal: u32,
-    ) -> impl Iterator<Item = Range<usize>> {
-        let (start, end) = (self.probe_starts[probe_index], self.probe_starts[probe_index + 1]);
-        let mut words = &self.words[start as usize..end as usize];
-        if ordinal > 0 {
-            words = &words[words.partition_point(|word| word.mask.segment_ordinal < ordinal)..];
-        }
-        let words = words.iter().take_while(move |word| word.mask.segment_ordinal == ordinal);
-        words.map(SelectedWord::get_positions)
-    }
-
-    /// Of cells with equal priorities, the first ones stay.
+    /// The positions in `cells` of the cells of a segment.
     #[inline(always)]
-    fn limit_shards(&mut self, model: &Model, round: &Round) {
-        let mut remaining = &mut self.words[..];
-        while let Some(first) = remaining.first() {
-            let end = model.get_shard_clusters(model.get_shard(first.mask.cluster)).end;
-            let (words, word_count);
-            word_count = remaining.iter().take_while(|word| word.mask.cluster < end).count();
-            (words, remaining) = remaining.split_at_mut(word_count);
-            let count_ranked_cells =
-                |word: &SelectedWord| (word.mask.bits ^ word.required_bits).count_ones() as usize;
-            let (limit, ranked_count) =
-                (round.max_shard_cell_count, words.iter().map(count_ranked_cells).sum());
-            if ranked_count <= limit {
+    pub(crate) fn locate_cells(&self, probe_index: usize, ordinal: u32) -> Range<usize> {
+        let [start, end] = [probe_index, probe_index + 1].map(|it| self.probe_starts[it] as usize);
+        // The last cell of the cluster, or of an earlier one if it has none.
+        let last = self.cells.get(end.wrapping_sub(1));
+        if ordinal == 0 && last.is_none_or(|last| last.segment_ordinal == 0) {
+            return start..end;
+        }
+        let find_end = |ordinal| {
+            start + self.cells[start..end].partition_point(|cell| cell.segment_ordinal < ordinal)
+        };
+        find_end(ordinal)..find_end(ordinal + 1)
+    }
+
+    /// Returns whether it has dropped a cell. Of cells with equal priorities, the first ones stay.
+    #[inline(always)]
+    fn limit_shards(&mut self, model: &Model, round: &Round) -> bool {
+        let (limit, probes) = (round.max_shard_cell_count, &round.probes);
+        let (mut start, mut is_kept) = (0, Vec::new());
+        // A shard with more than `limit` cells has every `limit + 1`-th cell at least once.
+        while let Some(cell) = self.cells.get(limit.saturating_add(start)) {
+            let cluster = probes[cell.probe_index as usize].cluster;
+            let clusters = model.get_shard_clusters(model.get_shard(cluster));
+            let [first, end] = [clusters.start, clusters.end].map(|cluster| {
+                self.probe_starts[probes.partition_point(|it| it.cluster < cluster)] as usize
+            });
+            start = end;
+            let cells = (first..end).zip(&self.cells[first..end]).filter(|it| !it.1.is_required);
+            if end - first <= limit || cells.clone().count() <= limit {
                 continue;
             }
-            let mut keys = Vec::with_capacity(ranked_count);
-            for word in &*words {
-                let probe = &round.probes[word.probe_index as usize];
-                visit_bits([word.mask.bits ^ word.required_bits].into_iter(), |bit| {
-                    let node = self.cells[word.locate_cell(bit)].get_node(probe);
-                    let key = !get_sort_key(round.ranking.compute_priority(node));
-                    keys.push(i64::from(key) << 32 | keys.len() as i64);
-                });
-            }
-            let first_dropped_key = *keys.clone().select_nth_unstable(limit).1;
-            let mut keys = keys.into_iter();
-            for word in words {
-                let (mut positions, mut end) = (word.get_positions(), word.first_position as usize);
-                visit_bits([word.mask.bits].into_iter(), |bit| {
-                    self.cells[end] = self.cells[positions.next().expect("each bit has a cell")];
-                    let is_kept = word.required_bits >> bit & 1 == 1
-                        || keys.next().is_some_and(|key| key < first_dropped_key);
-                    end += usize::from(is_kept);
-                    word.mask.bits ^= u64::from(!is_kept) << bit;
-                });
-            }
+            let create_key = |(position, cell): (usize, &SelectedCell)| {
+                let node = cell.get_node(&probes[cell.probe_index as usize]);
+                i64::from(!get_sort_key(round.ranking.compute_priority(node))) << 32
+                    | position as i64
+            };
+            let mut keys = Vec::from_iter(cells.map(create_key));
+            keys.select_nth_unstable(limit);
+            is_kept.resize(self.cells.len(), true);
+            keys[limit..].iter().for_each(|&key| is_kept[key as u32 as usize] = false);
         }
-        self.words.retain(|word| word.mask.bits != 0);
+        if is_kept.is_empty() {
+            return false;
+        }
+        let mut is_kept = is_kept.into_iter();
+        self.cells.retain(|_| is_kept.next() == Some(true));
+        true
     }
 }
