@@ -53,6 +53,27 @@ impl CodeMatrix {
         self.sums.push(sum_code(row.code));
     }
 
+    /// Replaces all rows by `rows` of `source`.
+    #[inline(always)]
+    pub fn gather_rows(&mut self, source: &Self, rows: impl ExactSizeIterator<Item = usize>) {
+        self.dimension = source.dimension;
+        self.scales.resize(rows.len(), 0.0);
+        self.sums.resize(rows.len(), 0);
+        self.codes.resize(rows.len() * self.dimension, 0);
+        for (index, (code, row)) in
+            self.codes.chunks_exact_mut(self.dimension).zip(rows).enumerate()
+        {
+            (self.scales[index], self.sums[index]) = (source.scales[row], source.sums[row]);
+            let chunks = source.locate_row(row).0.as_chunks::<DIMENSION_ALIGNMENT>().0;
+            code.as_chunks_mut().0.iter_mut().zip(chunks).for_each(|(to, from)| *to = *from);
+        }
+    }
+
+    /// The length of a code.
+    pub fn get_dimension(&self) -> usize {
+        self.dimension
+    }
+
     pub fn clear(&mut self) {
         self.scales.clear();
         self.codes.clear();
@@ -65,9 +86,13 @@ impl CodeMatrix {
             .collect()
     }
 
-    pub(crate) fn iterate_tiles(&self, max_row_count: usize) -> impl Iterator<Item = Tile<'_>> {
-        (0..self.get_row_count()).step_by(max_row_count).map(move |start| {
-            let end = self.get_row_count().min(start + max_row_count);
+    pub(crate) fn iterate_tiles(
+        &self,
+        rows: Range<usize>,
+        max_row_count: usize,
+    ) -> impl Iterator<Item = Tile<'_>> {
+        rows.clone().step_by(max_row_count).map(move |start| {
+            let end = rows.end.min(start + max_row_count);
             Tile {
                 first_row: start,
                 scales: &self.scales[start..end],

@@ -8,12 +8,15 @@
 //! Each of a panel's 16 rows has its own SIMD lane, so neither a product nor the search for the
 //! nearest centroid needs a horizontal reduction. See journal/build-speed.md.
 
+use std::hint::black_box;
+use std::ops::Range;
+
 use crate::kernels::create_array;
-use crate::{CodeMatrix, DIMENSION_ALIGNMENT, InstructionSet, ScaledCode, vectorize};
+use crate::{CodeMatrix, DIMENSION_ALIGNMENT, InstructionSet, quantize_i8, vectorize};
 
 pub(crate) const LANE_COUNT: usize = 16;
 /// The matrix rows of one kernel call. Their codes and products stay in the L1 cache.
-const TILE_ROW_COUNT: usize = 32;
+pub(crate) const TILE_ROW_COUNT: usize = 32;
 
 /// Four dimensions of each row of a panel.
 #[derive(Clone, Copy)]
@@ -21,6 +24,7 @@ const TILE_ROW_COUNT: usize = 32;
 pub(crate) struct Line(pub [[i8; 4]; LANE_COUNT]);
 
 /// Rows of 8-bit codes, each with its own scale, interleaved 16 at a time.
+#[derive(Default)]
 pub struct Panels {
     line_count: usize,
     row_count: usize,
@@ -50,46 +54,53 @@ pub struct ProductBound {
 }
 
 impl Panels {
-    /// Codes will have `dimension` values, padded to the alignment.
-    pub fn new(dimension: usize) -> Self {
-        let line_count = dimension.next_multiple_of(DIMENSION_ALIGNMENT) / 4;
-        Self { line_count, row_count: 0, lines: Vec::new(), scales: Vec::new() }
-    }
-
     /// Quantizes the row-major `rows`.
     pub fn quantize(rows: &[f32], dimension: usize) -> Self {
-        let mut panels = Self::new(dimension);
-        let panel_count = (rows.len() / dimension).div_ceil(LANE_COUNT);
-        panels.lines.reserve_exact(panel_count * panels.line_count);
-        let mut code = vec![0; 4 * panels.line_count];
-        for row in rows.chunks_exact(dimension) {
-            let scale = crate::quantize_i8(row, &mut code);
-            panels.push(ScaledCode { scale, code: &code });
+        let code_length = dimension.next_multiple_of(DIMENSION_ALIGNMENT);
+        let mut panels = Self::default();
+        panels.resize(rows.len() / dimension, code_length);
+        let mut codes = vec![0; LANE_COUNT * code_length];
+        for (panel, rows) in rows.chunks(LANE_COUNT * dimension).enumerate() {
+            let pairs = rows.chunks_exact(dimension).zip(codes.chunks_exact_mut(code_length));
+            for (scale, (row, code)) in panels.scales[panel].iter_mut().zip(pairs) {
+                *scale = quantize_i8(row, code);
+            }
+            panels.write_lines(panel, &codes[..rows.len() / dimension * code_length]);
         }
         panels
     }
 
-    /// Keeps the lines, because the results of lanes without a row are never used.
-    pub fn clear(&mut self) {
-        self.row_count = 0;
+    pub fn from_matrix(matrix: &CodeMatrix) -> Self {
+        let mut panels = Self::default();
+        panels.replace_rows(matrix, 0..matrix.get_row_count());
+        panels
     }
 
-    #[inline]
-    pub fn push(&mut self, row: ScaledCode<'_>) {
-        assert_eq!(row.code.len(), 4 * self.line_count);
-        let (panel, lane) = (self.row_count / LANE_COUNT, self.row_count % LANE_COUNT);
-        if panel == self.scales.len() {
-            self.scales.push([0.0; LANE_COUNT]);
-            self.lines.resize((panel + 1) * self.line_count, Line([[0; 4]; LANE_COUNT]));
+    /// Replaces all rows by `rows` of `matrix`.
+    pub fn replace_rows(&mut self, matrix: &CodeMatrix, rows: Range<usize>) {
+        self.resize(rows.len(), matrix.get_dimension());
+        for (panel, tile) in matrix.iterate_tiles(rows, LANE_COUNT).enumerate() {
+            self.scales[panel][..tile.scales.len()].copy_from_slice(tile.scales);
+            self.write_lines(panel, tile.codes);
         }
-        self.scales[panel][lane] = row.scale;
-        let lines = self.lines[panel * self.line_count..].as_chunks_mut::<16>().0;
-        for (lines, values) in lines.iter_mut().zip(row.code.as_chunks::<64>().0) {
-            for (line, values) in lines.iter_mut().zip(values.as_chunks::<4>().0) {
-                line.0[lane] = *values;
-            }
-        }
-        self.row_count += 1;
+    }
+
+    /// Keeps earlier values, because the results of lanes without a row are never used.
+    fn resize(&mut self, row_count: usize, code_length: usize) {
+        (self.row_count, self.line_count) = (row_count, code_length / 4);
+        let panel_count = row_count.div_ceil(LANE_COUNT).max(self.scales.len());
+        self.scales.resize(panel_count, [0.0; LANE_COUNT]);
+        self.lines.resize(panel_count * self.line_count, Line([[0; 4]; LANE_COUNT]));
+    }
+
+    fn write_lines(&mut self, panel: usize, codes: &[i8]) {
+        let lines = &mut self.lines[panel * self.line_count..][..self.line_count];
+        InstructionSet::get_active().interleave_rows(codes, lines);
+    }
+
+    /// The number of rows, with the padding of the last panel.
+    pub fn get_lane_count(&self) -> usize {
+        self.row_count.next_multiple_of(LANE_COUNT)
     }
 
     fn iter(&self) -> impl Iterator<Item = (&[Line], &[f32; LANE_COUNT])> {
@@ -111,7 +122,7 @@ impl Panels {
         matches.clear();
         for (lines, point_scales) in self.iter() {
             let mut nearest = NearestLanes::<N>::EMPTY;
-            for tile in centroids.iterate_tiles(TILE_ROW_COUNT) {
+            for tile in centroids.iterate_tiles(0..centroids.get_row_count(), TILE_ROW_COUNT) {
                 let products = &mut products[..tile.scales.len()];
                 instruction_set.multiply_panel(lines, tile.codes, tile.sums, products);
                 let tile = ScoredTile {
@@ -152,7 +163,7 @@ impl Panels {
             };
             let (norms, errors, limits) =
                 (get_lanes(|it| it.norm), get_lanes(|it| it.error), get_lanes(|it| it.limit));
-            for tile in matrix.iterate_tiles(TILE_ROW_COUNT) {
+            for tile in matrix.iterate_tiles(0..matrix.get_row_count(), TILE_ROW_COUNT) {
                 let products = &mut products[..tile.scales.len()];
                 instruction_set.multiply_panel(lines, tile.codes, tile.sums, products);
                 let rows = products.iter().zip(tile.scales).zip(&matrix_bounds[tile.first_row..]);
@@ -180,28 +191,35 @@ impl Panels {
         pairs
     }
 
-    /// Adds the product of row `i` of `matrix` and row `j` of `self` to `sums[i][j]`. The number of
-    /// rows of `self` must be a multiple of 16.
-    pub fn add_products(&self, matrix: &CodeMatrix, sums: &mut [f32]) {
-        assert!(self.row_count.is_multiple_of(LANE_COUNT));
-        assert_eq!(sums.len(), matrix.get_row_count() * self.row_count);
-        let (instruction_set, panel_count) =
-            (InstructionSet::get_active(), self.row_count / LANE_COUNT);
-        let sums = sums.as_chunks_mut::<LANE_COUNT>().0;
+    /// Appends a list for each row of `matrix`: its product with each row `j` of `self`, minus `terms[j]`. Minus
+    /// infinity pads it to [`Self::get_lane_count`] values.
+    pub fn append_scores(&self, matrix: &CodeMatrix, terms: &[f32], scores: &mut Vec<f32>) {
+        assert_eq!(terms.len(), self.row_count);
+        let (instruction_set, start) = (InstructionSet::get_active(), scores.len());
+        let panel_count = self.row_count.div_ceil(LANE_COUNT);
+        scores.resize(start + matrix.get_row_count() * self.get_lane_count(), 0.0);
+        let scores = scores[start..].as_chunks_mut::<LANE_COUNT>().0;
         let mut products = [[0; LANE_COUNT]; TILE_ROW_COUNT];
-        for tile in matrix.iterate_tiles(TILE_ROW_COUNT) {
+        for tile in matrix.iterate_tiles(0..matrix.get_row_count(), TILE_ROW_COUNT) {
             let products = &mut products[..tile.scales.len()];
-            for (panel, (lines, lane_scales)) in self.iter().enumerate() {
+            let panels = self.iter().zip(terms.chunks(LANE_COUNT));
+            for (panel, ((lines, lane_scales), terms)) in panels.enumerate() {
+                let mut lane_terms = [f32::INFINITY; LANE_COUNT];
+                lane_terms[..terms.len()].copy_from_slice(terms);
                 instruction_set.multiply_panel(lines, tile.codes, tile.sums, products);
-                let rows = sums[tile.first_row * panel_count..].chunks_exact_mut(panel_count);
+                let rows =
+                    scores[tile.first_row * panel_count + panel..].iter_mut().step_by(panel_count);
                 vectorize(
                     #[inline(always)]
                     || {
-                        for ((products, scale), row) in products.iter().zip(tile.scales).zip(rows) {
+                        let (scales, terms) = (*lane_scales, lane_terms);
+                        for ((products, &scale), scores) in
+                            products.iter().zip(tile.scales).zip(rows)
+                        {
                             // `black_box` keeps the optimizer from vectorizing across rows.
-                            let sums = std::hint::black_box(&mut row[panel]);
-                            *sums = create_array(|lane| {
-                                sums[lane] + products[lane] as f32 * (lane_scales[lane] * scale)
+                            let products = *black_box(products);
+                            *scores = create_array(|lane| {
+                                products[lane] as f32 * (scales[lane] * scale) - terms[lane]
                             });
                         }
                     },
@@ -292,15 +310,19 @@ mod tests {
     }
 
     #[test]
-    fn products_are_added_in_row_major_order() {
-        let axis_rows = generate_rows(48, 3);
+    fn scores_are_appended_in_row_major_order() {
+        let axis_rows = generate_rows(43, 3);
         let axes = CodeMatrix::quantize(&axis_rows, DIMENSION);
         let matrix = CodeMatrix::quantize(&generate_rows(41, 4), DIMENSION);
-        let mut sums = vec![1.0; 41 * 48];
-        Panels::quantize(&axis_rows, DIMENSION).add_products(&matrix, &mut sums);
-        for (index, sum) in sums.iter().enumerate() {
-            let expected = 1.0 + multiply_rows(&matrix, index / 48, &axes, index % 48);
-            assert!((sum - expected).abs() < 1e-3);
+        let (terms, mut scores) = (Vec::from_iter((0..43u8).map(f32::from)), vec![1.0]);
+        Panels::quantize(&axis_rows, DIMENSION).append_scores(&matrix, &terms, &mut scores);
+        assert_eq!((scores[0], scores.len()), (1.0, 1 + 41 * 48));
+        for (row, scores) in scores[1..].chunks(48).enumerate() {
+            for (axis, term) in terms.iter().enumerate() {
+                let expected = multiply_rows(&matrix, row, &axes, axis) - term;
+                assert!((scores[axis] - expected).abs() < 1e-3);
+            }
+            assert_eq!(scores[43..], [f32::NEG_INFINITY; 5]);
         }
     }
 }

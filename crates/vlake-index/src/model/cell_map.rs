@@ -14,7 +14,7 @@ use bytes::Bytes;
 use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 use vlake_core::{Error, Result};
 use vlake_vector::{
-    BLOCK_ROW_COUNT, DIMENSION_ALIGNMENT, Match, ScanJob, measure_values, prefetch,
+    BLOCK_ROW_COUNT, DIMENSION_ALIGNMENT, Match, ScanJob, measure_values, prefetch, select_greater,
 };
 
 use super::Model;
@@ -195,45 +195,56 @@ impl CellMap {
         candidates: &[Candidates],
     ) -> Vec<Placement> {
         let (space, codec) = (&model.transform.scan_space, model.transform.get_scan_codec());
-        let list_blocks = |candidates: &Candidates| {
-            let min_score = compute_min_candidate_score(candidates[0].score);
-            let candidates = (*candidates).into_iter().take_while(move |it| it.score >= min_score);
-            candidates.map(|candidate| (candidate, self.get_blocks(model, candidate.index)))
+        let mut remaining_rows = candidates.iter();
+        let mut list_next_blocks = || {
+            remaining_rows.next().map_or_else(Default::default, |it| self.list_blocks(model, it))
         };
-        let mut scores = [[0.0; BLOCK_ROW_COUNT]; MAX_BLOCK_COUNT];
-        let place_row = |(row, coordinates): (usize, &mut [f32])| {
-            let mut next_blocks = candidates.get(row + 1).into_iter().flat_map(list_blocks);
-            let mut placement = Placement::from_nearest_cluster(candidates[row][0].index);
+        let mut next_blocks = list_next_blocks();
+        let mut scores = vec![[0.0; BLOCK_ROW_COUNT]; CANDIDATE_COUNT * MAX_BLOCK_COUNT];
+        let place_row = |(coordinates, candidates): (&mut [f32], &Candidates)| {
+            let blocks = std::mem::replace(&mut next_blocks, list_next_blocks());
             // No training row was there, so its centroid is all that is known.
-            if self.get_blocks(model, placement.cluster).is_empty() {
-                return placement;
+            if blocks[0].is_empty() {
+                return Placement::from_nearest_cluster(candidates[0].index);
             }
             space.convert_to_query(coordinates);
-            let (tables, mut best_score) = (codec.create_tables(coordinates), f32::NEG_INFINITY);
-            for (Match { index: cluster, score }, blocks) in list_blocks(&candidates[row]) {
-                next_blocks.next().inspect(|(_, blocks)| prefetch(blocks));
-                let scores = &mut scores[..blocks.len() / codec.get_block_size_bytes()];
-                tables.score_rows(
-                    &ScanJob {
-                        blocks,
-                        base_score: (1.0 + CLUSTER_SCORE_WEIGHT) * score,
-                        ..ScanJob::default()
-                    },
-                    scores,
-                );
-                let max_score = measure_values(scores.as_flattened()).max;
-                if max_score > best_score {
-                    let cell = scores.as_flattened().iter().position(|other| *other == max_score);
-                    best_score = max_score;
-                    placement = Placement {
-                        cluster,
-                        cell_label: cell.map_or(0, |it| it as u16 + 1),
-                        squared_distance_excess: 2.0 * (candidates[row][0].score - score),
-                    };
-                }
+            let (tables, mut starts) = (codec.create_tables(coordinates), [0; CANDIDATE_COUNT + 1]);
+            for (rank, blocks) in blocks.iter().enumerate() {
+                prefetch(next_blocks[rank]);
+                starts[rank + 1] = starts[rank] + blocks.len() / codec.get_block_size_bytes();
+                let base_score = (1.0 + CLUSTER_SCORE_WEIGHT) * candidates[rank].score;
+                let job = ScanJob { blocks, base_score, ..ScanJob::default() };
+                tables.score_rows(&job, &mut scores[starts[rank]..starts[rank + 1]]);
             }
-            placement
+            let Some(cell) = find_first_max(scores[..starts[CANDIDATE_COUNT]].as_flattened())
+            else {
+                return Placement::from_nearest_cluster(candidates[0].index);
+            };
+            let rank = starts.partition_point(|start| start * BLOCK_ROW_COUNT <= cell) - 1;
+            Placement {
+                cluster: candidates[rank].index,
+                cell_label: (cell - starts[rank] * BLOCK_ROW_COUNT) as u16 + 1,
+                squared_distance_excess: 2.0 * (candidates[0].score - candidates[rank].score),
+            }
         };
-        coordinates.chunks_exact_mut(codec.get_dimension()).enumerate().map(place_row).collect()
+        coordinates.chunks_exact_mut(codec.get_dimension()).zip(candidates).map(place_row).collect()
     }
+
+    /// A candidate that is absent or too far has no blocks.
+    fn list_blocks(&self, model: &Model, candidates: &Candidates) -> [&[u8]; CANDIDATE_COUNT] {
+        let min_score = compute_min_candidate_score(candidates[0].score);
+        let mut all_blocks = [&[][..]; CANDIDATE_COUNT];
+        for (blocks, candidate) in all_blocks.iter_mut().zip(candidates) {
+            if candidate.score >= min_score {
+                *blocks = self.get_blocks(model, candidate.index);
+            }
+        }
+        all_blocks
+    }
+}
+
+fn find_first_max(values: &[f32]) -> Option<usize> {
+    let masks = select_greater(values, measure_values(values).max.next_down());
+    let (chunk, mask) = masks.enumerate().find(|(_, mask)| *mask != 0)?;
+    Some(chunk * u64::BITS as usize + mask.trailing_zeros() as usize)
 }

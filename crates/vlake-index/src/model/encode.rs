@@ -3,24 +3,23 @@
 use bytemuck::cast_slice;
 use vlake_core::{FileId, Metric, OutlyingClusters, RowIdRef};
 use vlake_vector::{
-    CodeMatrix, Match, Panels, ScaledCode, compute_decoded_dot, compute_dot, quantize_i8,
+    CodeMatrix, Match, ScaledCode, compute_decoded_dot, compute_dot, quantize_i8,
     quantize_two_levels,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::batch_routing::{VISIT_SIZE_BYTES, find_nearest_in_batch, is_routed_by_groups};
 use super::cell_map::Placement;
 use super::{CANDIDATE_COUNT, Candidates, CellMap, Model};
 use crate::run::{Detail, DetailKind};
 use crate::search::find_nearest_clusters;
-use crate::{ClusterId, Entries, Entry};
+use crate::{Entries, Entry};
 
-/// A row is assigned to the nearest cluster of this many nearest branches. See
-/// journal/cluster-quality.md.
-const BEAM_WIDTH: usize = 6;
 /// The points of a batch of this size stay in the L2 cache.
 const BATCH_SIZE_BYTES: usize = 256 << 10;
-/// With this many rows for each branch, the rows that visit a branch fill most lanes of a panel.
+/// With this many rows for each branch, about two dozen rows share each read of a branch's centroids, or of a group's.
 const MIN_BRANCH_ROW_COUNT: usize = 4;
+const MIN_GROUPED_BRANCH_ROW_COUNT: usize = 24;
 /// This many rows share the cost of preparing the scan space's axes for a product.
 const MIN_PROJECTED_ROW_COUNT: usize = 256;
 
@@ -52,6 +51,9 @@ impl Model {
         let point_size_bytes = self.transform.get_point_dimension() * size_of::<f32>();
         let min_row_count = match self.has_large_branches() {
             true => MIN_PROJECTED_ROW_COUNT,
+            false if is_routed_by_groups(self) => {
+                MIN_GROUPED_BRANCH_ROW_COUNT * self.branches.len()
+            }
             false => MIN_BRANCH_ROW_COUNT * self.branches.len(),
         };
         (BATCH_SIZE_BYTES / point_size_bytes).max(min_row_count)
@@ -68,7 +70,7 @@ impl Model {
         self.transform.get_point_dimension() * (size_of::<f32>() + 2)
             + scan_dimension * size_of::<f32>()
             + CANDIDATE_COUNT * size_of::<Match>()
-            + 32 * BEAM_WIDTH
+            + VISIT_SIZE_BYTES
     }
 
     /// Assigns each of `rows` to a cluster and appends its entry. Without `cell_map`, that is the nearest cluster. Returns
@@ -204,9 +206,11 @@ impl Model {
 
     /// The coordinates of `codes` in the scan space, if `is_needed` or if [`Self::find_candidates`] reads them.
     fn project_if(&self, is_needed: bool, codes: &CodeMatrix) -> Vec<f32> {
-        let row_count =
-            if is_needed || self.has_large_branches() { codes.get_row_count() } else { 0 };
-        self.transform.scan_space.project_codes((0..row_count).map(|row| codes.get_row(row)))
+        if !is_needed && !self.has_large_branches() {
+            return Vec::new();
+        }
+        let rows = (0..codes.get_row_count()).map(|row| codes.get_row(row));
+        self.transform.scan_space.project_codes(rows)
     }
 
     /// Returns the `N` nearest clusters of each of `points`, as in [`Candidates`]. Rows are clustered by Euclidean
@@ -220,46 +224,12 @@ impl Model {
         if self.has_large_branches() {
             return find_nearest_clusters(self, points, coordinates);
         }
-        let mut panels = Panels::new(self.transform.get_point_dimension());
-        (0..codes.get_row_count()).for_each(|row| panels.push(codes.get_row(row)));
-        let mut beams: Vec<[Match; BEAM_WIDTH]> = Vec::new();
-        self.root.centroids.find_nearest(&panels, &mut beams);
-
-        let mut nearest = vec![[Match::ABSENT; N]; beams.len()];
-        let mut matches: Vec<[Match; N]> = Vec::new();
-        let visits = sort_visits(&beams, self.branches.len());
-        for visits in visits.chunk_by(|left, right| left.0 == right.0) {
-            let branch = visits[0].0 as usize;
-            panels.clear();
-            visits.iter().for_each(|&(_, row)| panels.push(codes.get_row(row as usize)));
-            self.branches[branch].clusters.centroids.find_nearest(&panels, &mut matches);
-            for (&(_, row), matches) in visits.iter().zip(&matches) {
-                merge_matches(&mut nearest[row as usize], matches, &self.cluster_ids[branch]);
-            }
-        }
+        let mut nearest = find_nearest_in_batch(self, points, codes);
         for (row, nearest) in nearest.iter_mut().enumerate() {
             let half_squared_norm = codes.get_row(row).compute_squared_norm() / 2.0;
             nearest.iter_mut().for_each(|cluster| cluster.score -= half_squared_norm);
         }
         nearest
-    }
-}
-
-/// Keeps in `nearest` the best of it and of `matches`, which are of one branch with `cluster_ids`. Both are sorted.
-#[inline]
-fn merge_matches<const N: usize>(
-    nearest: &mut [Match; N],
-    matches: &[Match; N],
-    cluster_ids: &[ClusterId],
-) {
-    let (previous, mut previous_index) = (*nearest, 0);
-    for (rank, slot) in nearest.iter_mut().enumerate() {
-        let (old, Match { index, score }) =
-            (previous[previous_index], matches[rank - previous_index]);
-        let is_new = score > old.score;
-        let new = Match { index: cluster_ids[index as usize], score };
-        *slot = std::hint::select_unpredictable(is_new, new, old);
-        previous_index += usize::from(!is_new);
     }
 }
 
@@ -271,26 +241,4 @@ fn embed_hash(vector: &[f32], fine_code: &mut [i8]) {
         .iter_mut()
         .zip(hash)
         .for_each(|(value, byte)| *value = *value & !1 | (byte & 1) as i8);
-}
-
-/// Returns a `(branch, row)` for each branch of each row's beam, in order, by a counting sort.
-fn sort_visits(beams: &[[Match; BEAM_WIDTH]], branch_count: usize) -> Vec<(u32, u32)> {
-    let width = BEAM_WIDTH.min(branch_count);
-    let mut positions = vec![0; branch_count];
-    beams
-        .iter()
-        .flat_map(|beam| &beam[..width])
-        .for_each(|visit| positions[visit.index as usize] += 1);
-    let mut visit_count = 0;
-    for position in &mut positions {
-        (*position, visit_count) = (visit_count, visit_count + *position);
-    }
-    let mut visits = vec![(0, 0); visit_count];
-    for (row, beam) in (0..).zip(beams) {
-        for &Match { index: branch, .. } in &beam[..width] {
-            visits[positions[branch as usize]] = (branch, row);
-            positions[branch as usize] += 1;
-        }
-    }
-    visits
 }

@@ -85,6 +85,10 @@ impl Level {
         (start.0 as usize..end.0 as usize, &self.blocks[start.1 as usize..end.1 as usize])
     }
 
+    pub(super) fn get_family_count(&self) -> usize {
+        self.starts.len() - 1
+    }
+
     pub fn find_family(&self, node: u32) -> u32 {
         self.starts.partition_point(|start| start.0 <= node) as u32 - 1
     }

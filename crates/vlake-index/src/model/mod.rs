@@ -1,5 +1,6 @@
 //! Everything that a generation fixes at training time.
 
+mod batch_routing;
 mod cell_map;
 mod encode;
 mod level;

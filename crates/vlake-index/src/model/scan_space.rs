@@ -193,20 +193,20 @@ impl ScanSpace {
         &self,
         mut points: impl ExactSizeIterator<Item = ScaledCode<'a>>,
     ) -> Vec<f32> {
-        let mut coordinates = vec![0.0; points.len() * self.dimension];
         let Some(Projection { axes, .. }) = &self.projection else {
+            let mut coordinates = vec![0.0; points.len() * self.dimension];
             let rows = coordinates.chunks_exact_mut(self.dimension);
             points.zip(rows).for_each(|(point, row)| point.add_to(row));
             return coordinates;
         };
-        let point_dimension = axes.get_row(0).code.len();
-        let (mut panels, mut batch) =
-            (Panels::new(point_dimension), CodeMatrix::new(point_dimension));
-        (0..self.dimension).for_each(|axis| panels.push(axes.get_row(axis)));
-        for rows in coordinates.chunks_mut(PROJECTION_BATCH_ROW_COUNT * self.dimension) {
+        let mut coordinates = Vec::with_capacity(points.len() * self.dimension);
+        let (panels, mut batch) =
+            (Panels::from_matrix(axes), CodeMatrix::new(axes.get_dimension()));
+        let zeros = vec![0.0; self.dimension];
+        while points.len() > 0 {
             batch.clear();
             points.by_ref().take(PROJECTION_BATCH_ROW_COUNT).for_each(|point| batch.push(point));
-            panels.add_products(&batch, rows);
+            panels.append_scores(&batch, &zeros, &mut coordinates);
         }
         coordinates
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use vlake_vector::{
-    Clustering, CodeMatrix, Match, Panels, QuantizedQuery, ScaledCode, compute_mean,
+    CentroidRange, Clustering, CodeMatrix, Match, Panels, QuantizedQuery, ScaledCode, compute_mean,
     compute_squared_distance, get_sort_key, prefetch, prefetch_ends, prefetch_line, refine_kmeans,
     train_kmeans, vectorize,
 };
@@ -99,6 +99,10 @@ impl Centroids {
         matches: &mut Vec<[Match; N]>,
     ) {
         points.find_nearest(&self.codes, &self.half_squared_norms, matches);
+    }
+
+    pub(super) fn get_range(&self, rows: Range<usize>) -> CentroidRange<'_> {
+        CentroidRange { codes: &self.codes, half_squared_norms: &self.half_squared_norms, rows }
     }
 
     pub(super) fn get_size_bytes(&self) -> usize {

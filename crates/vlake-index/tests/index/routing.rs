@@ -73,8 +73,9 @@ fn routing_rescores_a_small_part_of_the_centroids_that_it_scans() {
 #[test]
 fn rows_are_assigned_to_their_nearest_cluster_in_any_batch() {
     let rows = generate_class_rows([4800, 1000, 200], 1).concat();
-    for metric in [Metric::L2, Metric::Dot] {
-        let training = Training { cluster_row_count: 1, ..DEEP };
+    // With 16 branches, a batch is routed together, and otherwise each row by itself.
+    for (metric, branch_count) in [(Metric::L2, 3), (Metric::Dot, 3), (Metric::L2, 16)] {
+        let training = Training { cluster_row_count: 1, branch_count, ..DEEP };
         let model = train_model_with(metric, &rows, DIMENSION, ShardMap::Neighboring, training);
         let entries = encode_rows_with(&model, None, &rows, DIMENSION);
         let mut clusters: Vec<_> = entries.iter().map(|entry| entry.cluster).collect();

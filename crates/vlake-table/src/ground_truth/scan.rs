@@ -154,9 +154,8 @@ impl NeighborScan {
             pairs.map(|(query, output)| space.transform_query(&query.vector, output)),
         );
         let (matrix, bounds) = space.quantize_residuals(&mut residuals);
-        let (mut queries, mut codes) = (Vec::new(), Panels::new(dimension));
+        let (mut queries, codes) = (Vec::new(), Panels::from_matrix(&matrix));
         for (index, (query, (offset, scale))) in test_queries.iter().zip(terms).enumerate() {
-            codes.push(matrix.get_row(index));
             queries.push(Query {
                 vector: query.vector.clone(),
                 offset,

@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{Block, BlockQueue, scalar, split_blocks};
+use super::{Block, BlockQueue, create_array, scalar, split_blocks};
 use crate::ValueRange;
 use crate::hits::BatchOutput;
 use crate::panel::{Line, NearestLanes, ScoredTile};
@@ -201,10 +201,10 @@ pub fn multiply_panel(panel: &[Line], codes: &[[i8; 4]], _: &[i32], products: &m
     let (groups, remainder) = products.as_chunks_mut::<4>();
     let (group_codes, remainder_codes) = codes.split_at(groups.len() * 4 * panel.len());
     for (group, codes) in groups.iter_mut().zip(group_codes.chunks_exact(4 * panel.len())) {
-        *group = multiply_tile(panel, codes);
+        multiply_tile(panel, codes, group);
     }
     for (product, code) in remainder.iter_mut().zip(remainder_codes.chunks_exact(panel.len())) {
-        [*product] = multiply_tile(panel, code);
+        multiply_tile(panel, code, std::array::from_mut(product));
     }
 }
 
@@ -212,13 +212,15 @@ pub fn multiply_panel(panel: &[Line], codes: &[[i8; 4]], _: &[i32], products: &m
 /// products of at most 127 * 127 do not saturate its 16 bits.
 #[inline]
 #[target_feature(enable = "avx2")]
-fn multiply_tile<const N: usize>(panel: &[Line], codes: &[[i8; 4]]) -> [[i32; 16]; N] {
-    let rows: [_; N] = std::array::from_fn(|row| &codes[row * panel.len()..][..panel.len()]);
+fn multiply_tile<const N: usize>(panel: &[Line], codes: &[[i8; 4]], products: &mut [[i32; 16]; N]) {
+    assert_eq!(codes.len(), N * panel.len());
     let mut totals = [[_mm256_setzero_si256(); 2]; N];
     for (index, line) in panel.iter().enumerate() {
         let halves: [__m256i; 2] = cast(line.0);
-        for (totals, row) in totals.iter_mut().zip(rows) {
-            let code = _mm256_set1_epi32(cast(row[index]));
+        for (row, totals) in totals.iter_mut().enumerate() {
+            // SAFETY: row < N and index < panel.len(), and the assertion above holds.
+            let code = unsafe { *codes.get_unchecked(row * panel.len() + index) };
+            let code = _mm256_set1_epi32(cast(code));
             for (total, values) in totals.iter_mut().zip(halves) {
                 let pairs =
                     _mm256_maddubs_epi16(_mm256_abs_epi8(values), _mm256_sign_epi8(code, values));
@@ -226,7 +228,41 @@ fn multiply_tile<const N: usize>(panel: &[Line], codes: &[[i8; 4]]) -> [[i32; 16
             }
         }
     }
-    totals.map(cast)
+    for (product, totals) in products.iter_mut().zip(&totals) {
+        *product = cast(*totals);
+    }
+}
+
+/// Transposes 8 rows by 8 lines at a time.
+#[target_feature(enable = "avx2")]
+pub fn interleave_rows(rows: &[&[i8]; 16], panel: &mut [Line]) {
+    for (chunk, lines) in panel.as_chunks_mut::<8>().0.iter_mut().enumerate() {
+        for (half, rows) in rows.as_chunks::<8>().0.iter().enumerate() {
+            let mut parts = [_mm256_setzero_si256(); 8];
+            for (part, row) in parts.iter_mut().zip(rows) {
+                *part = cast(row.as_chunks::<32>().0[chunk]);
+            }
+            for [a, b, c, d] in parts.as_chunks_mut().0 {
+                let (low_ab, high_ab) =
+                    (_mm256_unpacklo_epi32(*a, *b), _mm256_unpackhi_epi32(*a, *b));
+                let (low_cd, high_cd) =
+                    (_mm256_unpacklo_epi32(*c, *d), _mm256_unpackhi_epi32(*c, *d));
+                (*a, *b) =
+                    (_mm256_unpacklo_epi64(low_ab, low_cd), _mm256_unpackhi_epi64(low_ab, low_cd));
+                (*c, *d) = (
+                    _mm256_unpacklo_epi64(high_ab, high_cd),
+                    _mm256_unpackhi_epi64(high_ab, high_cd),
+                );
+            }
+            for index in 0..4 {
+                let (first, second) = (parts[index], parts[index + 4]);
+                lines[index].0.as_chunks_mut::<8>().0[half] =
+                    cast(_mm256_permute2x128_si256::<0x20>(first, second));
+                lines[index + 4].0.as_chunks_mut::<8>().0[half] =
+                    cast(_mm256_permute2x128_si256::<0x31>(first, second));
+            }
+        }
+    }
 }
 
 #[target_feature(enable = "avx2")]
@@ -257,22 +293,32 @@ pub fn update_nearest<const N: usize>(tile: &ScoredTile<'_>, nearest: &mut Neare
 
 #[target_feature(enable = "avx2")]
 pub fn apply_hadamard(blocks: &mut [[f32; 64]], scale: f32) {
-    let mix_pair = |left, right| (_mm256_add_ps(left, right), _mm256_sub_ps(left, right));
+    // The second lane of each pair at a distance of `stride` gets the difference.
+    let mix_lanes = |part, swapped, stride: usize| {
+        let signs: [f32; 8] = create_array(|lane| if lane & stride == 0 { 0.0 } else { -0.0 });
+        _mm256_add_ps(swapped, _mm256_xor_ps(part, cast(signs)))
+    };
     for block in blocks {
         let mut parts: [__m256; 8] = cast(*block);
         for part in &mut parts {
-            let (sums, differences) = mix_pair(_mm256_permute_ps::<0b10_11_00_01>(*part), *part);
-            *part = _mm256_blend_ps::<0xaa>(sums, differences);
-            let (sums, differences) = mix_pair(_mm256_permute_ps::<0b01_00_11_10>(*part), *part);
-            *part = _mm256_blend_ps::<0xcc>(sums, differences);
-            let (sums, differences) = mix_pair(_mm256_permute2f128_ps::<1>(*part, *part), *part);
-            *part = _mm256_blend_ps::<0xf0>(sums, differences);
+            *part = mix_lanes(*part, _mm256_permute_ps::<0b10_11_00_01>(*part), 1);
+            *part = mix_lanes(*part, _mm256_permute_ps::<0b01_00_11_10>(*part), 2);
+            *part = mix_lanes(*part, _mm256_permute2f128_ps::<1>(*part, *part), 4);
         }
-        for stride in [1, 2, 4] {
-            for first in (0..8).filter(|first| first & stride == 0) {
-                (parts[first], parts[first + stride]) =
-                    mix_pair(parts[first], parts[first + stride]);
-            }
+        // Each round mixes neighbors and moves the lowest bit of a part's index to the top, so three restore the order.
+        for _ in 0..3 {
+            let [a, b, c, d, e, f, g, h] = parts;
+            let (add, subtract) = (|x, y| _mm256_add_ps(x, y), |x, y| _mm256_sub_ps(x, y));
+            parts = [
+                add(a, b),
+                add(c, d),
+                add(e, f),
+                add(g, h),
+                subtract(a, b),
+                subtract(c, d),
+                subtract(e, f),
+                subtract(g, h),
+            ];
         }
         for part in &mut parts {
             *part = _mm256_mul_ps(*part, _mm256_set1_ps(scale));

@@ -4,6 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
+pub use super::avx2::interleave_rows;
 use super::scalar::list_pairs;
 use super::{Block, BlockQueue, create_array, split_blocks};
 use crate::ValueRange;

@@ -123,6 +123,15 @@ impl InstructionSet {
         dispatch!(self, multiply_panel(panel, codes.as_chunks().0, sums, products))
     }
 
+    /// Writes the 1 to 16 rows of `codes` as `panel`. The lanes after them repeat the last row.
+    pub(crate) fn interleave_rows(self, codes: &[i8], panel: &mut [Line]) {
+        let code_length = 4 * panel.len();
+        assert!(code_length.is_multiple_of(DIMENSION_ALIGNMENT) && codes.len() >= code_length);
+        let mut rows = [&codes[codes.len() - code_length..]; 16];
+        rows.iter_mut().zip(codes.chunks_exact(code_length)).for_each(|(row, code)| *row = code);
+        dispatch!(self, interleave_rows(&rows, panel))
+    }
+
     /// Inserts the score of each centroid of `tile` into `nearest`, after any equal one.
     pub(crate) fn update_nearest<const N: usize>(
         self,

@@ -5,8 +5,8 @@ use std::arch::aarch64::*;
 use bytemuck::cast;
 
 pub use super::scalar::{
-    apply_hadamard, count_greater, mask_greater, measure_values, multiply_pairs, multiply_rows,
-    run_job, update_nearest,
+    apply_hadamard, count_greater, interleave_rows, mask_greater, measure_values, multiply_pairs,
+    multiply_rows, run_job, update_nearest,
 };
 use super::{Block, BlockQueue, scalar, split_blocks};
 use crate::hits::BatchOutput;

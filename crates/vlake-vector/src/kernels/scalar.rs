@@ -48,6 +48,14 @@ pub fn multiply_panel(panel: &[Line], codes: &[[i8; 4]], _: &[i32], products: &m
     }
 }
 
+pub fn interleave_rows(rows: &[&[i8]; 16], panel: &mut [Line]) {
+    for (lane, row) in rows.iter().enumerate() {
+        for (line, values) in panel.iter_mut().zip(row.as_chunks().0) {
+            line.0[lane] = *values;
+        }
+    }
+}
+
 pub fn update_nearest<const N: usize>(tile: &ScoredTile<'_>, nearest: &mut NearestLanes<N>) {
     for (index, products, scale, bias) in tile.iter() {
         for (lane, (&product, point_scale)) in products.iter().zip(tile.point_scales).enumerate() {

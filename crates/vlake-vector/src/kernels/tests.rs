@@ -175,6 +175,22 @@ fn panel_products_match_the_reference() {
 }
 
 #[test]
+fn interleaved_rows_match_the_reference() {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(12);
+    for (dimension, row_count) in [(64, 1), (64, 16), (192, 11)] {
+        let codes: Vec<i8> = (0..dimension * row_count).map(|_| rng.random()).collect();
+        let interleave = |set: InstructionSet| {
+            let mut panel = vec![Line([[0; 4]; 16]); dimension / 4];
+            set.interleave_rows(&codes, &mut panel);
+            Vec::from_iter(panel.iter().map(|line| line.0))
+        };
+        for set in InstructionSet::detect_supported() {
+            assert_eq!(interleave(set), interleave(REFERENCE), "{set:?}, {row_count} rows");
+        }
+    }
+}
+
+#[test]
 fn nearest_lanes_match_the_reference() {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(10);
     for centroid_count in [0, 1, 3, 32] {
