@@ -28,6 +28,11 @@ const PROJECTION_BATCH_ROW_COUNT: usize = 32;
 const OUTLIER_RATIO: f32 = 1.5;
 /// A share that no error of the 8-bit axes reaches, and that is too small to change a bound.
 const MIN_OUTSIDE_SHARE: f32 = 0.01;
+const REGION_COUNT: usize = 16;
+/// A region gets an axis if it has this many sampled rows, and its centroid has this many times their typical squared
+/// norm outside the scan space.
+const MIN_REGION_ROW_COUNT: usize = 16;
+const MIN_OFFSET_RATIO: f32 = 2.0;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ScanSpace {
@@ -90,13 +95,16 @@ impl ScanSpace {
         if row_count < MIN_SAMPLE_ROW_COUNT || max_axis_count < MIN_DIMENSION {
             return self;
         }
-        let squared_norm = replace_by_residual_directions(&mut points, dimension, seed);
+        let (squared_norm, mut regions) =
+            replace_by_residual_directions(&mut points, dimension, seed);
         let query_axes = learn_query_axes(queries, &points, seed);
         // The query axes are in the scan space anyway, and the others must be independent of them.
         for WeightedAxis { direction, .. } in &query_axes {
-            for point in points.chunks_exact_mut(dimension) {
-                add_multiple(point, -compute_dot(point, direction), direction);
-            }
+            let centroids = regions.iter_mut().map(|region| &mut region.centroid[..]);
+            points
+                .chunks_exact_mut(dimension)
+                .chain(centroids)
+                .for_each(|it| remove_component(it, direction));
         }
         let (fitted, held_out) = points.split_at(row_count * 3 / 4 * dimension);
         let axes = compute_principal_axes(fitted, dimension, max_axis_count, seed);
@@ -108,9 +116,12 @@ impl ScanSpace {
         else {
             return self;
         };
-        let (axes, query_axes) =
-            combine_axes(&axes[..axis_count * dimension], &query_axes, dimension, seed);
-        let outside_share = MIN_OUTSIDE_SHARE.max(1.0 - measure_share(axis_count));
+        let compute_outside_share = |count| MIN_OUTSIDE_SHARE.max(1.0 - measure_share(count));
+        let axes = &axes[..axis_count * dimension];
+        let offset_axes = find_offset_axes(regions, axes, compute_outside_share(axis_count));
+        let outside_share = compute_outside_share(axis_count - offset_axes.len() / dimension);
+        let axes = [&offset_axes, &axes[..axes.len() - offset_axes.len()]].concat();
+        let (axes, query_axes) = combine_axes(&axes, &query_axes, dimension, seed);
         let projection = Projection {
             axes: CodeMatrix::quantize(&axes, dimension),
             query_axes,
@@ -219,19 +230,66 @@ impl ScanSpace {
     }
 }
 
+/// One of a few clusters of the sample.
+struct Region {
+    centroid: Vec<f32>,
+    row_count: usize,
+    /// Of its rows' residuals.
+    squared_norm_sum: f32,
+}
+
 /// Scan codes describe residuals, so variation between clusters must not count, nor one huge row.
-/// Returns the median squared norm of the residuals.
-fn replace_by_residual_directions(points: &mut [f32], dimension: usize, seed: u64) -> f32 {
-    let clustering = train_kmeans(points, dimension, 16, 3, seed);
+/// Returns the median squared norm of the residuals, and the regions to which they are relative.
+fn replace_by_residual_directions(
+    points: &mut [f32],
+    dimension: usize,
+    seed: u64,
+) -> (f32, Vec<Region>) {
+    let clustering = train_kmeans(points, dimension, REGION_COUNT, 3, seed);
+    let create_region = |centroid: &[f32]| Region {
+        centroid: centroid.to_vec(),
+        row_count: 0,
+        squared_norm_sum: 0.0,
+    };
+    let mut regions =
+        Vec::from_iter(clustering.centroids.chunks_exact(dimension).map(create_region));
     let mut squared_norms = Vec::with_capacity(clustering.assignments.len());
     for (point, cluster) in points.chunks_exact_mut(dimension).zip(clustering.assignments) {
-        let centroid = &clustering.centroids[cluster as usize * dimension..];
-        point.iter_mut().zip(centroid).for_each(|(value, centroid)| *value -= centroid);
+        let region = &mut regions[cluster as usize];
+        add_multiple(point, -1.0, &region.centroid);
         let norm = compute_dot(point, point).sqrt().max(1e-9);
         point.iter_mut().for_each(|value| *value /= norm);
         squared_norms.push(f64::from(norm).powi(2));
+        region.row_count += 1;
+        region.squared_norm_sum += norm * norm;
     }
-    find_median(squared_norms).unwrap_or(0.0) as f32
+    (find_median(squared_norms).unwrap_or(0.0) as f32, regions)
+}
+
+/// Returns a unit vector for each of `regions` that lies far outside the span of `axes`, as the rows of another
+/// embedding model do. The bound of a query near such rows would allow for that whole offset, although the rows share
+/// it. See journal/maintenance-plan.md.
+fn find_offset_axes(regions: Vec<Region>, axes: &[f32], outside_share: f32) -> Vec<f32> {
+    let mut offset_axes = Vec::new();
+    for Region { centroid: mut offset, row_count, squared_norm_sum } in regions {
+        // Below this share, the rest is the rounding error of the projection.
+        let min_squared_norm = MIN_OUTSIDE_SHARE * compute_dot(&offset, &offset);
+        let all_axes =
+            axes.chunks_exact(offset.len()).chain(offset_axes.chunks_exact(offset.len()));
+        all_axes.for_each(|axis| remove_component(&mut offset, axis));
+        let squared_norm = compute_dot(&offset, &offset);
+        let row_squared_norm = outside_share * squared_norm_sum / row_count as f32;
+        if row_count >= MIN_REGION_ROW_COUNT
+            && squared_norm > min_squared_norm.max(MIN_OFFSET_RATIO * row_squared_norm)
+        {
+            offset_axes.extend(offset.iter().map(|value| value / squared_norm.sqrt()));
+        }
+    }
+    offset_axes
+}
+
+fn remove_component(vector: &mut [f32], unit_vector: &[f32]) {
+    add_multiple(vector, -compute_dot(vector, unit_vector), unit_vector);
 }
 
 fn add_multiple(vector: &mut [f32], factor: f32, other: &[f32]) {

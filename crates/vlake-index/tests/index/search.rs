@@ -9,7 +9,7 @@ use vlake_core::{FileId, Metric, Neighbor, ReadMode, RowId, RowIdRef};
 use vlake_filter::Predicate;
 use vlake_index::{
     MAX_PRECISION, Model, Part, Query, Refine, Round, RoundResult, RowOptions, Rows, Search,
-    SectionKind, SegmentInfo, SegmentReader, ShardMap,
+    SectionKind, SegmentInfo, SegmentReader, ShardMap, WorkCounts,
 };
 use vlake_vector::{compute_dot_f64, compute_squared_distance_f64};
 use vlake_workload::{Generator, GroundTruth, Stream};
@@ -136,7 +136,17 @@ fn scan_round(index: &Index, vector: &[f32], round: &Round, request: Request<'_>
     }
 }
 
+/// Also returns the number of scanned rows.
 pub fn run_search(index: &Index, vector: &[f32], request: Request<'_>) -> (Vec<Neighbor>, u64) {
+    let (neighbors, work) = measure_search(index, vector, request);
+    (neighbors, work.scanned_row_count)
+}
+
+pub fn measure_search(
+    index: &Index,
+    vector: &[f32],
+    request: Request<'_>,
+) -> (Vec<Neighbor>, WorkCounts) {
     let mut query = Query::new(&index.model, vector);
     let mut search = Search::new(&query, request.k, request.effort)
         .with_outlying_clusters(index.outlying_clusters.clone())
@@ -159,8 +169,8 @@ pub fn run_search(index: &Index, vector: &[f32], request: Request<'_>) -> (Vec<N
         }
         search.add_result(result);
     }
-    let scanned_row_count = search.get_work().scanned_row_count;
-    (search.finish(&mut query), scanned_row_count)
+    let work = search.get_work();
+    (search.finish(&mut query), work)
 }
 
 fn build_index(metric: Metric, rows: &[f32], dimension: usize, base_end: FileId) -> Index {

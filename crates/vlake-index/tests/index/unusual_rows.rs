@@ -19,7 +19,7 @@ use crate::filters::{bind_filter, is_match, list_numbers};
 use crate::fixture::{
     FILE_ROW_COUNT, Index, Training, convert_to_version_2, encode_rows, train_model_with,
 };
-use crate::search::{REQUEST, Request, compute_distance, run_search};
+use crate::search::{REQUEST, Request, compute_distance, measure_search, run_search};
 
 const QUERY_COUNT: usize = 100;
 /// Well above the promise, because larger tables of these kinds lose more.
@@ -373,6 +373,29 @@ fn dot_search_finds_longer_rows_that_an_earlier_version_has_not_listed() {
 }
 
 /// The ranking alone misses about 20 of these rows at this effort. A few remain whose two nearest clusters tie.
+/// The second model's rows vary along other axes, and share an offset of twice their length.
+#[test]
+fn queries_of_a_second_model_refine_about_as_many_rows_as_the_others() {
+    let (dimension, mut rng) = (768, create_rng());
+    let rotation = Rotation::new(dimension, 1);
+    let offset = scale_vector(&normalize_vector(&generate_normal(&mut rng, dimension)), 2.0);
+    let mut first_rows = generate_embeddings(&mut rng, 34_000 + QUERY_COUNT, dimension);
+    let mut second_rows = generate_embeddings(&mut rng, 6000 + QUERY_COUNT, dimension);
+    for row in &mut second_rows {
+        rotation.apply(row);
+        *row = normalize_vector(&add_vectors(row, &offset));
+    }
+    let queries = [first_rows.split_off(34_000), second_rows.split_off(6000)];
+    let rows = [first_rows, second_rows].concat();
+    let index = build_index(Metric::Cosine, &rows, rows.len(), true);
+    check_recall("second model", &index, Metric::Cosine, &rows, &queries[1]);
+    let count_refined_rows =
+        |query: &Vec<f32>| measure_search(&index, query, REQUEST).1.refined_row_count;
+    let counts = queries.map(|queries| queries.iter().map(count_refined_rows).sum::<u64>());
+    println!("refined rows: {counts:?}");
+    assert!(counts[1] < 3 * counts[0], "{counts:?} refined rows");
+}
+
 #[test]
 fn search_for_the_vector_of_a_row_scans_the_cluster_of_that_row() {
     let values = Generator::new(5, 64).generate_rows(Stream::Base, 0..get_row_count());
