@@ -495,13 +495,23 @@ fn filtered_dot_search_finds_copies_in_further_segments_if_farther_rows_tie() {
 /// A row that one page misses stays among the nearest matches of all later pages.
 #[test]
 fn recall_holds_on_the_last_of_many_pages_that_exclude_the_earlier_results() {
+    check_last_page("serial", usize::to_string);
+}
+
+/// No id is null, so a search can count the excluded rows around its query.
+#[test]
+fn recall_holds_on_the_last_page_if_only_the_earlier_results_fail_the_filter() {
+    check_last_page("id", |number| format!("'{number}'"));
+}
+
+fn check_last_page(attribute: &str, format_value: fn(&usize) -> String) {
     const PAGE_COUNT: usize = 100;
     let (mut rng, row_count) = (create_rng(), get_row_count());
     let mut rows = generate_embeddings(&mut rng, row_count + QUERY_COUNT, 64);
     let queries = rows.split_off(row_count);
     let index = build_index(Metric::Cosine, &rows, row_count, true);
-    let has_serial = bind_filter("serial >= 0");
-    let matches = Vec::from_iter((0..row_count).filter(|&number| is_match(&has_serial, number)));
+    let has_value = bind_filter(&format!("{attribute} IS NOT NULL"));
+    let matches = Vec::from_iter((0..row_count).filter(|&number| is_match(&has_value, number)));
     let count_last_matches = |query: &Vec<f32>| {
         let select_nearest = |mut numbers: Vec<usize>| {
             numbers.sort_by_cached_key(|&number| !get_sort_key(compute_dot(query, &rows[number])));
@@ -511,8 +521,8 @@ fn recall_holds_on_the_last_of_many_pages_that_exclude_the_earlier_results() {
         let (mut excluded, mut page) = (BTreeSet::from([row_count]), Vec::new());
         for _ in 0..PAGE_COUNT {
             excluded.extend(page);
-            let list = Vec::from_iter(excluded.iter().map(usize::to_string)).join(",");
-            let filter = bind_filter(&format!("serial NOT IN ({list})"));
+            let list = Vec::from_iter(excluded.iter().map(format_value)).join(",");
+            let filter = bind_filter(&format!("{attribute} NOT IN ({list})"));
             let neighbors =
                 run_search(&index, query, Request { filter: Some(&filter), ..REQUEST }).0;
             page = select_nearest(Vec::from_iter(list_numbers(&neighbors)));
@@ -521,4 +531,26 @@ fn recall_holds_on_the_last_of_many_pages_that_exclude_the_earlier_results() {
         select_nearest(remaining.collect()).iter().filter(|number| page.contains(number)).count()
     };
     assert_recall("last page", queries.par_iter().map(count_last_matches).sum());
+}
+
+#[test]
+fn long_exclusion_list_widens_a_search_only_if_its_rows_are_near_the_query() {
+    const LIST_LENGTH: usize = 1000;
+    let (mut rng, row_count) = (create_rng(), get_row_count());
+    let mut rows = generate_embeddings(&mut rng, row_count + QUERY_COUNT, 64);
+    let queries = rows.split_off(row_count);
+    let index = build_index(Metric::Cosine, &rows, row_count, true);
+    let count_scanned_rows = |filter: &str| {
+        let filter = bind_filter(filter);
+        let request = Request { filter: Some(&filter), ..REQUEST };
+        queries.iter().map(|it| run_search(&index, it, request).1).sum::<u64>()
+    };
+    let numbers = (0..row_count).step_by(row_count / LIST_LENGTH).map(|it| format!("'{it}'"));
+    let list_count =
+        count_scanned_rows(&format!("id NOT IN ({})", Vec::from_iter(numbers).join(",")));
+    let range_count = count_scanned_rows("id IS NOT NULL");
+    assert!(
+        2 * list_count < 5 * range_count,
+        "{list_count} rows, and {range_count} without the list"
+    );
 }

@@ -9,7 +9,7 @@ use vlake_filter::{Predicate, RangeSet, Test};
 use vlake_vector::get_sort_key;
 
 use super::signals::{MatchSignals, measure_in_distribution_score};
-use super::{Phase, Search};
+use super::{Phase, SEED_HIDDEN_SHARE, Search};
 use crate::search::execute::BEST_CELL_COUNT;
 use crate::search::query::Query;
 use crate::search::ranking::Node;
@@ -35,11 +35,31 @@ pub(super) struct FilterState {
     /// The rows that the filter may have singled out among the nearest. A client that excludes what searches have
     /// returned keeps the rows that they have missed, so these count like deleted rows.
     pub excluded_row_count: usize,
+    /// See [`count_excluded_values`].
+    excluded_value_count: usize,
 }
 
 impl FilterState {
     pub fn new(filter: Option<&Predicate>) -> Self {
-        Self { excluded_row_count: filter.map_or(0, count_excluded_values), ..Self::default() }
+        let excluded_value_count = filter.map_or(0, count_excluded_values);
+        Self { excluded_row_count: excluded_value_count, excluded_value_count, ..Self::default() }
+    }
+
+    /// Estimates the excluded values whose rows lie around the query. The share `opened_share` of all clusters has
+    /// `unmatched_count` rows that fail the filter, and the share `seen_share` of those around the query. Returns `None`
+    /// if the two shares are too alike.
+    fn estimate_near_value_count(
+        &self,
+        unmatched_count: f32,
+        opened_share: f32,
+        seen_share: f32,
+    ) -> Option<usize> {
+        /// The counts are noisy and leave out the overlays, so a list of up to this length always counts whole.
+        const MIN_VALUE_COUNT: usize = 100;
+        let excess = unmatched_count - opened_share * self.excluded_value_count as f32;
+        let near_count = (excess / (seen_share - opened_share)) as usize;
+        (2.0 * opened_share <= seen_share)
+            .then(|| near_count.max(MIN_VALUE_COUNT).min(self.excluded_value_count))
     }
 }
 
@@ -97,6 +117,7 @@ impl Search<'_> {
                 state.min_cluster_share.max((matching_count - matching_count.sqrt()) / count);
             cluster_share = state.last_cluster_share.max(state.min_cluster_share);
         }
+        let is_first_round = state.near_share.is_none();
         let near_share =
             *state.near_share.get_or_insert_with(|| measure_near_share(clusters, &report));
         let (parameters, options) = (&rule.parameters.filter, &self.index_options);
@@ -105,7 +126,17 @@ impl Search<'_> {
             in_distribution_score: state.in_distribution_score.unwrap_or_default(),
             ..MatchSignals::measure(parameters, options, share, near_share, NEAR_CELL_COUNT)
         };
-        state.excluded_row_count = state.excluded_row_count.max(rule.matches.excluded_row_count);
+        let count = clusters.len() as f32;
+        let near_value_count = state.estimate_near_value_count(
+            (1.0 - share) * count * options.cluster_row_count as f32,
+            count / rule.cluster_count,
+            if self.attempt.phase == Phase::Seed { SEED_HIDDEN_SHARE } else { 1.0 },
+        );
+        let listed_count = match near_value_count {
+            Some(count) if is_first_round => count,
+            count => state.excluded_row_count.max(count.unwrap_or(0)),
+        };
+        state.excluded_row_count = listed_count.max(rule.matches.excluded_row_count);
     }
 
     /// `probes` are in the order in which rounds have opened them. Drops those with nothing left to scan.
