@@ -106,11 +106,13 @@ impl Search<'_> {
             *opening = checks.plan_opening(&evidence, routes.get_clusters(), *opening);
         }
         let targets = TreeTargets { model: query.model, rule, opening: *opening };
-        let mut outlying_clusters = self.outlying_clusters.clone();
-        outlying_clusters
-            .extend(self.nearest_clusters.iter().map(|&cluster| (cluster, f32::INFINITY)));
+        // Only dot has outlying clusters, and only the other metrics have nearest ones.
+        let nearest_clusters =
+            self.nearest_clusters.iter().map(|&cluster| (cluster, f32::INFINITY)).collect();
+        let outlying_clusters =
+            if query.is_dot() { &self.outlying_clusters } else { &nearest_clusters };
         let outlying_nodes =
-            routes.find_outlying_nodes(query, &targets, &outlying_clusters, threshold);
+            routes.find_outlying_nodes(query, &targets, outlying_clusters, threshold);
         let mut new_nodes = routes.find_pending_clusters(query, &targets, samples);
         new_nodes.retain(|node| !outlying_nodes.contains(node));
         new_nodes.extend(&outlying_nodes);

@@ -1,7 +1,7 @@
 //! Descends the centroid tree until each level has the nodes that a [`RouteTargets`] asks for.
 
 use vlake_core::OutlyingClusters;
-use vlake_vector::{compute_dot, prefetch_line};
+use vlake_vector::prefetch_line;
 
 use super::children::{Children, Scorer, Target};
 use super::descent::Descent;
@@ -123,7 +123,7 @@ impl TreeRouter {
         let (model, mut nodes) = (query.model, Vec::new());
         for (cluster, excess) in outlying_clusters.iter() {
             let Some(&(branch, child)) = model.locations.get(cluster as usize) else { continue };
-            let compute_score = || compute_dot(&query.point, &model.get_centroid(cluster).decode());
+            let compute_score = || query.quantized_point.multiply_code(model.get_centroid(cluster));
             if excess.is_finite()
                 && compute_score() + model.get_radius(cluster) + excess <= threshold
             {
