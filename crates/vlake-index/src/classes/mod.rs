@@ -162,7 +162,16 @@ impl TrafficClass {
         /// The share may rise by the first, plus twice its usual value up to the second.
         const MIN_RISE: f32 = 0.05;
         const MAX_PROPORTIONAL_RISE: f32 = 0.2;
+        /// The first stratum has little room to rise. It has a burst if the share of the others falls by this factor, from
+        /// at least the second value.
+        const OUTER_SHARE_DIVISOR: f32 = 4.0;
+        const MIN_OUTER_SHARE: f32 = 0.1;
         let usual_share = self.compute_usual_share(index);
+        if index == 0 {
+            let outer_share = 1.0 - usual_share;
+            return outer_share >= MIN_OUTER_SHARE
+                && 1.0 - share < outer_share / OUTER_SHARE_DIVISOR;
+        }
         share > usual_share + MIN_RISE + (2.0 * usual_share).min(MAX_PROPORTIONAL_RISE)
     }
 

@@ -345,12 +345,10 @@ async fn rare_concepts_keep_their_recall_beside_calibrated_traffic() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn audits_notice_queries_whose_neighbors_the_calibrated_path_misses() {
+/// Returns a table, and queries that each have results in unrelated clusters.
+async fn create_table_with_aligned_rows(generator: &Generator) -> (TestTable, Vectors) {
     const ALIGNED_ROW_COUNT: usize = 10;
     const QUERY_COUNT: usize = 1000;
-    let generator = Generator::new(51, DIMENSION);
-    // Each of these queries has results in unrelated clusters.
     let queries = generator.generate_rows(Stream::CrossModalQuery, 10_000..10_000 + QUERY_COUNT);
     let offsets = normalize_rows(&queries - &queries.mean_axis(Axis(0)).unwrap());
     let mut rows = generator.generate_rows(Stream::Base, 0..ROW_COUNT);
@@ -359,6 +357,53 @@ async fn audits_notice_queries_whose_neighbors_the_calibrated_path_misses() {
         rows.row_mut(row).scaled_add(0.8, &offsets.row(index % QUERY_COUNT));
     }
     let table = TestTable::build_with_default_monitor(Metric::Cosine, rows).await;
+    (table, queries)
+}
+
+/// After ordinary traffic, sends 500 searches for up to `max_query_count` queries of the first stratum that each have a low
+/// recall there. Returns the table and those queries.
+async fn send_first_stratum_burst(max_query_count: usize) -> (TestTable, Vectors) {
+    let generator = Generator::new(51, DIMENSION);
+    let (table, queries) = create_table_with_aligned_rows(&generator).await;
+    // These suffice only for the first stratum.
+    let samples = generator.generate_rows(Stream::CrossModalQuery, 0..4000);
+    let create_part = |rows| create_request(&samples.slice(rows).to_owned(), 10, None);
+    table.node.calibrate_table("t", create_part(s![..560, ..])).await.unwrap();
+    assert_eq!(get_classes(&table).await.unwrap().summaries[0].stratum_count, 1);
+    let responses = search_all(&table, &queries, &SearchRequest::new(Vec::new(), 10)).await;
+    let truth = table.compute_truth(&queries, 10);
+    let mut hard_indexes = Vec::from_iter((0..queries.nrows()).filter(|&index| {
+        let SearchResponse { results, stats, .. } = &responses[index];
+        let is_found = |id: &i64| results.iter().any(|result| result.id == RowId::Int64(*id));
+        stats.query_class.is_some() && truth.get_ids(index).take(10).filter(is_found).count() <= 7
+    }));
+    assert!(hard_indexes.len() >= 32, "only {} queries have a low recall", hard_indexes.len());
+    table.node.calibrate_table("t", create_part(s![560.., ..])).await.unwrap();
+    let ordinary = generator.generate_rows(Stream::CrossModalQuery, 20_000..21_000);
+    hard_indexes.truncate(max_query_count);
+    let burst =
+        queries.select(Axis(0), &Vec::from_iter(hard_indexes.iter().copied().cycle().take(500)));
+    table.send_load(&ordinary, LOAD_INTERVAL).await;
+    table.send_load(&crate::generate_bursts(1, &burst, 1, 0.001), LOAD_INTERVAL).await;
+    (table, queries.select(Axis(0), &hard_indexes))
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_in_the_first_stratum_is_back_at_the_promise_within_500_searches() {
+    let (table, queries) = send_first_stratum_burst(usize::MAX).await;
+    table.check_recall("after the burst", &queries, 10).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_of_one_query_leaves_its_stratum_enabled() {
+    let (table, query) = send_first_stratum_burst(1).await;
+    assert_eq!(table.measure_recall("after the burst", &query, 10).await.calibrated_share, 1.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn audits_notice_queries_whose_neighbors_the_calibrated_path_misses() {
+    let generator = Generator::new(51, DIMENSION);
+    let (table, queries) = create_table_with_aligned_rows(&generator).await;
     calibrate_streams(&table, &generator).await;
     let measurement = table.measure_recall("before the audits", &queries, 10).await;
     assert!(!measurement.keeps_promise(), "{measurement}");

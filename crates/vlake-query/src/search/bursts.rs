@@ -1,5 +1,5 @@
 //! Notices a stratum that suddenly holds far more than its share of a class's distinct queries. That needs no ground
-//! truth and no clock, so it takes about a hundred searches at any rate.
+//! truth and no clock, so it takes one to four hundred searches at any rate.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,6 +9,8 @@ use vlake_index::{Membership, TrafficClasses};
 
 /// A stratum's share is tested each time that it has admitted this many searches.
 const WINDOW_SIZE: usize = 48;
+/// The share of the first stratum can rise only a little, which takes more searches to tell from chance.
+const FIRST_WINDOW_SIZE: usize = 192;
 /// Repetitions of fewer queries are no burst.
 const MIN_DISTINCT_COUNT: usize = WINDOW_SIZE / 2;
 
@@ -23,7 +25,8 @@ pub(crate) struct Burst {
 
 #[derive(Default)]
 struct Window {
-    /// Normalized.
+    search_count: usize,
+    /// Normalized. A burst in the first stratum only starts audits, so repetitions count there, and it keeps none.
     vectors: Vec<Arc<[f32]>>,
     /// The searches of the class before the window began.
     start_count: u64,
@@ -50,21 +53,25 @@ impl BurstDetector {
             return None;
         }
         let window = self.windows.entry(membership).or_default();
-        if window.vectors.is_empty() {
+        if window.search_count == 0 {
             window.start_count = *search_count - 1;
         }
-        window.vectors.push(get_vector());
-        if window.vectors.len() < WINDOW_SIZE {
+        window.search_count += 1;
+        window.vectors.extend((stratum > 0).then(get_vector));
+        let window_size = if stratum == 0 { FIRST_WINDOW_SIZE } else { WINDOW_SIZE };
+        if window.search_count < window_size {
             return None;
         }
-        let vectors = std::mem::take(&mut window.vectors);
-        let other_count = (*search_count - window.start_count) as f32 - WINDOW_SIZE as f32;
+        let Window { vectors, start_count, .. } = std::mem::take(window);
+        let other_count = (*search_count - start_count) as f32 - window_size as f32;
         let find_burst = |count: usize| {
             Some(count as f32 / (count as f32 + other_count))
                 .filter(|&share| count >= MIN_DISTINCT_COUNT && class.is_burst(stratum, share))
         };
-        let share = find_burst(WINDOW_SIZE)?;
-        find_burst(classes.count_distinct_vectors(vectors.iter().map(|it| &**it)))?;
+        let share = find_burst(window_size)?;
+        if stratum > 0 {
+            find_burst(classes.count_distinct_vectors(vectors.iter().map(|it| &**it)))?;
+        }
         let is_filter_change = class.kind.has_filter
             && vectors.iter().filter(|it| class.is_usual_vector(it)).count() > WINDOW_SIZE / 2;
         Some(Burst { share, is_filter_change })

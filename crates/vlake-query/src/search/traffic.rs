@@ -76,6 +76,8 @@ struct TableTraffic {
     sample_bytes: usize,
     burst_detector: BurstDetector,
     search_count: u64,
+    /// The `search_count` at which a burst ends the interval.
+    burst_report_count: Option<u64>,
     conservative_time: Duration,
     calibrated_time: Duration,
     has_refusal: bool,
@@ -97,6 +99,15 @@ impl TableTraffic {
             (self.report, self.burst_detector) = Default::default();
             self.purge = snapshot.get_purge();
         }
+    }
+
+    /// The audits that a burst starts need its own queries, so the report waits for new samples.
+    fn record_burst(&mut self, membership: Membership, burst: Burst) {
+        if self.report.bursts.is_empty() {
+            self.report.admitted_queries.values_mut().for_each(|(_, queries)| queries.clear());
+            self.burst_report_count = Some(self.search_count + 2 * MAX_ADMITTED_QUERY_COUNT as u64);
+        }
+        self.report.bursts.insert(membership, burst);
     }
 
     /// Adds the result of `create_query` to the report, if that has room within `max_size_bytes`.
@@ -168,14 +179,16 @@ impl Traffic {
         });
         traffic.apply_purge(snapshot);
         traffic.search_count += 1;
+        if traffic.burst_report_count == Some(traffic.search_count) {
+            self.burst_found.notify_one();
+        }
         traffic.has_classes = classes.is_some();
         if let Some((membership, classes)) = answer.membership.zip(classes) {
             traffic.calibrated_time += answer.estimated_cpu_time;
             let get_vector = || normalize_query(snapshot.get_settings().metric, vector);
             let burst = traffic.burst_detector.record_search(classes, membership, get_vector);
             if let Some(burst) = burst {
-                traffic.report.bursts.insert(membership, burst);
-                self.burst_found.notify_one();
+                traffic.record_burst(membership, burst);
             }
         } else {
             traffic.conservative_time += answer.estimated_cpu_time;
@@ -284,6 +297,7 @@ impl Traffic {
                 || traffic.has_slow_search
                 || traffic.has_classes && share >= MIN_FURTHER_LEARNING_SHARE;
             (traffic.has_slow_search, traffic.sample_bytes) = (false, 0);
+            traffic.burst_report_count = None;
             let Some(table) = traffic.table.upgrade() else { return false };
             if !report.rejected_queries.is_empty() || !report.admitted_queries.is_empty() {
                 reports.push((table, report));

@@ -30,7 +30,7 @@ const SUSPICIOUS_AUDIT_COUNT: usize = 6;
 const SUSPICIOUS_RECALL: f64 = 0.91;
 const SUSPICIOUS_SHARE_FACTOR: f64 = 8.0;
 
-/// After a burst in one stratum, the others of its class are suspicious for this many audits.
+/// After a burst, each stratum of its class gets this many audits without a pause, while it has new queries.
 const BURST_AUDIT_COUNT: usize = 32;
 
 /// For this long after live searches have enabled a stratum, its traffic is that on which it was measured. So a large
@@ -88,7 +88,7 @@ impl AuditHistory {
         self.failed_classes.contains(&class)
     }
 
-    /// Takes the strata in turn, but stays with a suspicious one.
+    /// Takes the strata in turn, but stays with those that follow a burst, and then with suspicious ones.
     fn select_stratum(
         &mut self,
         memberships: impl Iterator<Item = Membership>,
@@ -96,7 +96,8 @@ impl AuditHistory {
         let get_order = |membership: &Membership| {
             let history = self.strata.get(membership);
             let is_suspicious = history.is_some_and(StratumHistory::is_suspicious);
-            (!is_suspicious, history.map_or(0, |it| it.audit_count))
+            let follows_burst = history.is_some_and(|it| it.remaining_suspicious_count > 0);
+            (!follows_burst, !is_suspicious, history.map_or(0, |it| it.audit_count))
         };
         let membership = memberships.min_by_key(get_order)?;
         self.audit_count += 1;
@@ -106,11 +107,14 @@ impl AuditHistory {
         Some(membership)
     }
 
-    /// Whether any stratum that has `queries` to audit is suspicious.
-    fn is_any_suspicious(&self, queries: &BTreeMap<Membership, Vec<LiveQuery>>) -> bool {
-        self.strata
-            .iter()
-            .any(|(key, history)| history.is_suspicious() && queries.contains_key(key))
+    /// The multiple of the budget for the strata that have `queries` to audit. It is infinite after a burst.
+    fn select_share_factor(&self, queries: &BTreeMap<Membership, Vec<LiveQuery>>) -> f64 {
+        let select_factor = |history: &StratumHistory| match history.remaining_suspicious_count {
+            0 if history.is_suspicious() => SUSPICIOUS_SHARE_FACTOR,
+            0 => 1.0,
+            _ => f64::INFINITY,
+        };
+        queries.keys().filter_map(|key| self.strata.get(key)).map(select_factor).fold(1.0, f64::max)
     }
 
     /// Returns whether the stratum has failed.
@@ -189,16 +193,17 @@ impl RecallMonitor {
                 tracing::warn!(table = table.handle.get_name(), %error, "audit of query classes failed");
                 learning.inbox.lock().audit_queries.clear();
             }
-            let is_suspicious = learning
-                .learner
-                .lock()
-                .await
-                .audits
-                .is_any_suspicious(&learning.inbox.lock().audit_queries);
+            let learner = learning.learner.lock().await;
             // The cost includes that on the peers, whose traffic this node audits too.
             let share_factor = count_query_nodes(&self.searcher) as f64
-                * if is_suspicious { SUSPICIOUS_SHARE_FACTOR } else { 1.0 };
-            self.wait_for_budget(context, share_factor).await;
+                * learner.audits.select_share_factor(&learning.inbox.lock().audit_queries);
+            let burst_handled = learning.burst_handled.notified();
+            drop(learner);
+            tokio::select! {
+                biased;
+                () = burst_handled => {}
+                () = self.wait_for_budget(context, share_factor) => {}
+            }
             let mut inbox = learning.inbox.lock();
             inbox.is_auditing = !inbox.audit_queries.is_empty();
             if !inbox.is_auditing {
@@ -227,6 +232,10 @@ impl RecallMonitor {
         let Some((reported, queries)) = selected else { return Ok(()) };
         // Repeated queries are audited if there are no others, because new rows can lower their recall too.
         let new_query = queries.iter().find(|it| learner.find_copy(reported, &it.vector).is_none());
+        // Without pauses, the copies of one popular query would fill the stratum's window, and could disable it for all.
+        if new_query.is_none() {
+            learner.audits.strata.entry(reported).or_default().remaining_suspicious_count = 0;
+        }
         let Some(query) = new_query.or(queries.first()).cloned() else { return Ok(()) };
         if queries.len() > 1 {
             let others = queries.into_iter().filter(|it| it.vector != query.vector).collect();

@@ -292,7 +292,9 @@ impl Learner {
         bursts: BTreeMap<Membership, Burst>,
     ) -> Result<()> {
         let mut changed = Vec::new();
-        for (membership, burst) in bursts.into_iter().filter(|(it, _)| !self.audits.is_new(*it)) {
+        // A burst in the first stratum only starts audits.
+        let is_outer = |it: &Membership| it.stratum != Some(0) && !self.audits.is_new(*it);
+        for (membership, burst) in bursts.into_iter().filter(|(it, _)| is_outer(it)) {
             match membership.stratum.filter(|_| burst.is_filter_change) {
                 Some(stratum) => {
                     let class = &mut self.measured.classes.classes[membership.class];

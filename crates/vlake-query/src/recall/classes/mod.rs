@@ -65,6 +65,8 @@ struct TableLearning {
     /// Held during each measurement and commit of the table's classes.
     learner: tokio::sync::Mutex<Learner>,
     inbox: Mutex<Inbox>,
+    /// Ends the pause between two audits.
+    burst_handled: tokio::sync::Notify,
 }
 
 #[derive(Default)]
@@ -266,6 +268,7 @@ impl RecallMonitor {
         let bursts = learner.record_shares(&reports);
         if !bursts.is_empty() {
             learner.handle_bursts(&measurer, bursts).await?;
+            learning.burst_handled.notify_waiters();
             return Ok(true);
         }
         let mut queries = Vec::new();
