@@ -6,12 +6,14 @@ mod long_calls;
 mod peer_loads;
 mod placement;
 mod replica_selection;
+mod utilization;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 use vlake_cluster::{Address, Cluster, Role, Service};
 use vlake_core::Result;
 
@@ -45,6 +47,15 @@ impl Peers {
             long_calls: LongCalls::start(&cluster),
             cluster,
         }
+    }
+
+    /// Of this node, for its replies to scans.
+    pub fn measure_utilization(&self) -> f32 {
+        self.loads.lock_state().measure_local_utilization(Instant::now())
+    }
+
+    pub fn record_utilization(&self, peer: &Address, utilization: f32) {
+        self.loads.lock_state().record_utilization(peer, utilization);
     }
 
     /// Serves `service` on a query node. `handler` gets a clone of `state` with each request.

@@ -1,5 +1,6 @@
 //! What this node has seen of its calls to each peer, and its budget for repeating them.
 
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -7,6 +8,8 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 use vlake_cluster::Address;
 use vlake_core::Priority;
+
+use super::utilization::UtilizationMeter;
 
 /// Each call moves the estimate of the median towards its latency, by one part in this many. So the
 /// estimate follows a burst before most of its calls are late.
@@ -17,7 +20,7 @@ const MIN_LATENCY_STEP: Duration = Duration::from_micros(10);
 /// else down. The shares of the peers thus move until their calls are equally fast.
 const COST_FACTOR_STEP: f64 = 1.0 + 1.0 / 256.0;
 const MAX_COST_FACTOR: f64 = 4.0;
-/// A peer's cost factor and silence are forgotten after this long without an answer or a call.
+/// A peer's cost factor, utilization and silence are forgotten after this long without an answer or a call.
 const OBSERVATION_LIFETIME: Duration = Duration::from_secs(1);
 
 /// A late peer is the last choice for this many times as long as it has been silent.
@@ -42,6 +45,9 @@ pub(crate) struct LoadState {
     pub last_latency: Duration,
     /// The answers that must arrive before the retry budget is full again.
     retry_debt: u32,
+    meter: RefCell<UtilizationMeter>,
+    /// See [`Self::draw_fraction`].
+    last_fraction: Cell<f32>,
 }
 
 struct PeerLoad {
@@ -55,6 +61,8 @@ struct PeerLoad {
     answered_start: Option<Instant>,
     min_latency: Duration,
     cost_factor: f64,
+    /// As the peer last reported it, with the time of that report.
+    utilization: (f32, Instant),
     /// When the peer last declined the item with each placement key.
     declines: FxHashMap<u64, Instant>,
 }
@@ -69,6 +77,7 @@ impl PeerLoad {
             answered_start: None,
             min_latency: Duration::MAX,
             cost_factor: 1.0,
+            utilization: (0.0, now),
             declines: FxHashMap::default(),
         }
     }
@@ -86,6 +95,8 @@ impl PeerLoad {
 /// What [`LoadState`] knows of one peer, for the choice between replicas.
 pub(super) struct PeerStatus<'a> {
     pub is_penalized: bool,
+    /// Zero if it is unknown.
+    pub utilization: f32,
     call_count: usize,
     cost_factor: f64,
     declines: Option<&'a FxHashMap<u64, Instant>>,
@@ -93,9 +104,33 @@ pub(super) struct PeerStatus<'a> {
 }
 
 impl LoadState {
+    pub(super) fn measure_local_utilization(&self, now: Instant) -> f32 {
+        self.meter.borrow_mut().measure_utilization(now)
+    }
+
+    pub(super) fn record_utilization(&mut self, peer: &Address, utilization: f32) {
+        let now = Instant::now();
+        match self.peers.get_mut(peer) {
+            Some(load) => load.utilization = (utilization, now),
+            None => {
+                let load = PeerLoad { utilization: (utilization, now), ..PeerLoad::new(now) };
+                self.peers.insert(peer.clone(), load);
+            }
+        }
+    }
+
+    /// Returns the next number of a sequence that fills the interval from 0 to 1 evenly.
+    pub(super) fn draw_fraction(&self) -> f32 {
+        const GOLDEN_RATIO_FRACTION: f32 = 0.618_034;
+        self.last_fraction.update(|fraction| (fraction + GOLDEN_RATIO_FRACTION).fract());
+        self.last_fraction.get()
+    }
+
     pub(super) fn get_status(&self, peer: &Address, now: Instant) -> PeerStatus<'_> {
         let load = self.peers.get(peer);
+        let report = load.map(|it| it.utilization).filter(|it| now - it.1 < OBSERVATION_LIFETIME);
         PeerStatus {
+            utilization: report.map_or(0.0, |(utilization, _)| utilization),
             is_penalized: load.is_some_and(|load| load.penalized_until > Some(now)),
             call_count: load.map_or(0, |load| load.call_count),
             cost_factor: load.map_or(1.0, |load| load.get_cost_factor(now)),

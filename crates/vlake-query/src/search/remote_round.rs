@@ -79,8 +79,8 @@ struct RoundRequest {
 /// With the shards that the owner has declined.
 type RoundOutput = (RoundResult, Vec<ShardId>);
 
-/// With the CPU time of a background round.
-type RoundReply = (Reply<RoundOutput>, Duration);
+/// With the CPU time of a background round, and the utilization of the owner.
+type RoundReply = (Reply<RoundOutput>, Duration, f32);
 
 pub(super) async fn distribute_round(
     peers: &Peers,
@@ -157,13 +157,14 @@ impl Work for RoundWork<'_> {
             round: self.create_round(&shards),
             exclusions: self.executor.exclusions.clone(),
         };
-        let (reply, cpu_time) = self
+        let (reply, cpu_time, utilization) = self
             .peers
             .cluster
             .call_with_delivery(peer, &SCAN_ROUND, &request, Delivery::Cancellable)
             .await?;
         self.context.count_reads(reply.read_count);
         self.context.add_cpu_time(cpu_time);
+        self.peers.record_utilization(peer, utilization);
         Ok(reply.output)
     }
 
@@ -211,5 +212,5 @@ async fn serve_round(searcher: Arc<Searcher>, request: RoundRequest) -> Result<R
         .inspect_err(|error| table.report_index_error(&searcher.resources, &index, error))?;
     metrics::counter!("vlake_query_peer_scans_total").increment(1);
     let reply = Reply { output: (result, declined_shards), read_count: context.get_read_count() };
-    Ok((reply, context.get_cpu_time()))
+    Ok((reply, context.get_cpu_time(), searcher.peers.measure_utilization()))
 }
