@@ -11,6 +11,8 @@ the load, and checks every answer. Each line of output is one run.
 
   peak    Finds the highest rate with no refusal and a p99 under --max-p99-ms, then holds it.
   faults  Offers 70% of that rate, while one node is killed and restarted, and another is paused.
+  swap    Offers 50% of that rate, through one rebuild and its swap.
+  join    Offers 50% of that rate, while one node restarts with an empty disk.
   costly  Offers 70% of that rate, without and then with 2% of each kind of costly search.
 """
 
@@ -34,6 +36,8 @@ SHARD_MEMORY_SHARE = 22.5 / 32
 LOAD_FACTOR = 0.7
 FAULT_EVENTS = "5:kill:1,20:start:1,32:pause:2,37:resume:2"
 FAULT_SECONDS = 45
+LIFECYCLE_LOAD_FACTOR = 0.5
+LIFECYCLE_EVENTS = {"swap": "5:rebuild:0", "join": "3:kill:1,3:wipe:1,5:start:1"}
 COSTLY_KINDS = ["conservative", "large-k", "id-filter"]
 FILE_VALUE_COUNT = 16_000_000
 
@@ -86,13 +90,17 @@ def compute_index_limit_bytes(options: argparse.Namespace) -> int:
     return round(GENERATIONS_IN_MEMORY * share_bytes / SHARD_MEMORY_SHARE)
 
 
+def get_cache_root(options: argparse.Namespace) -> Path:
+    return Path(options.cache_root or options.directory / "caches")
+
+
 def run_cluster(options: argparse.Namespace, name: str, *flags: object) -> Any:
     """Run the load on the sharded cluster, and print its summary."""
     # The killed nodes of the previous run hold their cache directories until they have exited.
     time.sleep(2)
     cluster_flags = [flag for cores in options.query_cores for flag in ["--query-node", cores]]
     cluster_flags += ["--index-node", options.index_cores, "--zones", ZONE_COUNT, "--s3-latency"]
-    cluster_flags += ["--cache-root", options.cache_root or options.directory / "caches"]
+    cluster_flags += ["--cache-root", get_cache_root(options)]
     cluster_flags += ["--client-threads", options.client_threads, *options.live_flags.split()]
     report = run_live(
         options,
@@ -102,11 +110,11 @@ def run_cluster(options: argparse.Namespace, name: str, *flags: object) -> Any:
         VLAKE_MEMORY_LIMIT=options.memory_limit,
         VLAKE_INDEX_CACHE_LIMIT=f"{compute_index_limit_bytes(options)}B",
     )
-    print(json.dumps({"run": name, **summarize_report(report)}), flush=True)
+    print(json.dumps({"run": name, **summarize_report(options, report)}), flush=True)
     return report
 
 
-def summarize_report(report: Any) -> dict[str, Any]:
+def summarize_report(options: argparse.Namespace, report: Any) -> dict[str, Any]:
     searches, peer_calls = report["searches"], report["traffic"]["peer_calls"]
     cpu_seconds = sum(node["cpu_seconds"] for node in report["usage"] if node["is_query_node"])
     call_rate = sum(rate["total"] for name, rate in peer_calls.items() if "round" in name)
@@ -124,6 +132,12 @@ def summarize_report(report: Any) -> dict[str, Any]:
     }
     if report["events"]:
         summary["errors_by_node"] = [node["error_count"] for node in report["nodes"]]
+        for event in report["events"]:
+            if event["action"] == "start":
+                directory = get_cache_root(options) / str(event["node"])
+                final_bytes = sum(path.stat().st_size for path in directory.rglob("*"))
+                summary["seconds_until_ready"] = event["duration_seconds"]
+                summary["share_of_bytes_when_ready"] = event["cache_bytes"] / final_bytes
     else:
         summary["cpu_ms_a_search"] = 1000 * cpu_seconds / searches["answered_count"]
         summary["calls_a_search"] = call_rate / report["qps"]
@@ -140,7 +154,8 @@ def parse_options() -> argparse.Namespace:
     )
     parser.add_argument("programs", type=Path)
     parser.add_argument("directory", type=Path)
-    parser.add_argument("--steps", nargs="*", choices=["peak", "faults", "costly"], default=[])
+    steps = ["peak", "faults", *LIFECYCLE_EVENTS, "costly"]
+    parser.add_argument("--steps", nargs="*", choices=steps, default=[])
     parser.add_argument("--rows", type=int, default=100_000_000)
     parser.add_argument("--dimension", type=int, default=64)
     parser.add_argument("--seed", type=int, default=4102)
@@ -157,6 +172,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--max-p99-ms", type=float, default=70)
     parser.add_argument("--warmup-seconds", type=int, default=60, help="of the peak step")
     parser.add_argument("--seconds", type=int, default=60, help="for which the peak is held")
+    parser.add_argument("--lifecycle-seconds", type=int, default=300, help="of a swap or a join")
     parser.add_argument("--costly-seconds", type=int, default=15)
     parser.add_argument("--recall-samples", type=int, default=300)
     parser.add_argument("--live-flags", default="", help="further flags of vlake-bench live")
@@ -174,6 +190,11 @@ def main() -> None:
         flags += ["--find-peak", options.max_p99_ms, "--seconds", options.seconds]
         reports.append(run_cluster(options, "peak", *flags, *recall_flags))
         rate = reports[-1]["peak_qps"]
+    for step, events in LIFECYCLE_EVENTS.items():
+        if step in options.steps:
+            flags = ["--rate", round(LIFECYCLE_LOAD_FACTOR * rate), "--warmup-seconds", 5]
+            flags += ["--no-rebuilds", "--event", events, "--seconds", options.lifecycle_seconds]
+            reports.append(run_cluster(options, step, *flags, *recall_flags))
     flags = ["--rate", round(LOAD_FACTOR * rate), "--warmup-seconds", 5]
     if "faults" in options.steps:
         fault_flags = ["--event", FAULT_EVENTS, "--seconds", FAULT_SECONDS]

@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::Stdio;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -112,7 +112,7 @@ impl<'a> LocalCluster<'a> {
     }
 
     fn spawn_node(&mut self, index: usize) -> Result<()> {
-        let binary = self.arguments.find_binary()?;
+        let (binary, cache_directory) = (self.arguments.find_binary()?, self.find_cache(index));
         let node = &mut self.nodes[index];
         let roles = match (node.is_query_node, self.arguments.all_roles) {
             (true, true) => "query,ingest,index",
@@ -124,8 +124,8 @@ impl<'a> LocalCluster<'a> {
         command.args(["serve", "--exit-on-stdin-close", "--allow-fault-injection"]);
         command.args(["--listen", &node.address]);
         command.args(["--roles", roles, "--store"]).args(&self.arguments.store);
-        if let Some(root) = self.arguments.cache_root.as_ref().filter(|_| node.is_query_node) {
-            command.arg("--cache-dir").arg(root.join(index.to_string()));
+        if let Some(directory) = cache_directory {
+            command.arg("--cache-dir").arg(directory);
         }
         if let Some(zone_count) = self.arguments.zones.filter(|_| node.is_query_node) {
             command.args(["--zone", &format!("zone-{}", index % zone_count)]);
@@ -150,6 +150,26 @@ impl<'a> LocalCluster<'a> {
                 return Ok(());
             }
         }
+    }
+
+    /// The directory of the node's disk cache, if it has one.
+    fn find_cache(&self, index: usize) -> Option<PathBuf> {
+        let root =
+            self.arguments.cache_root.as_ref().filter(|_| self.nodes[index].is_query_node)?;
+        Some(root.join(index.to_string()))
+    }
+
+    pub async fn delete_cache(&self, index: usize) -> Result<()> {
+        ensure!(self.nodes[index].child.is_none(), "node {index} is running");
+        let directory = self.find_cache(index);
+        let directory = directory.with_context(|| format!("node {index} has no disk cache"))?;
+        Ok(tokio::fs::remove_dir_all(directory).await?)
+    }
+
+    pub async fn measure_cache_bytes(&self, index: usize) -> Result<Option<u64>> {
+        let metrics = self.connect_node(index)?.get_metrics().await?;
+        let value = metrics.lines().find_map(|line| line.strip_prefix("vlake_disk_cache_bytes "));
+        Ok(value.map(str::parse::<f64>).transpose()?.map(|size_bytes| size_bytes as u64))
     }
 
     pub fn connect_node(&self, index: usize) -> Result<Client> {

@@ -29,6 +29,7 @@ enum Action {
     Slow,
     SlowDisk,
     Drain,
+    Wipe,
     Start,
     Rebuild,
 }
@@ -38,6 +39,10 @@ pub struct Event {
     seconds: f64,
     action: Action,
     node: usize,
+    /// The time that the action took, and the size of the node's disk cache at its end. A start ends when the node
+    /// is ready.
+    duration_seconds: f64,
+    cache_bytes: Option<u64>,
 }
 
 impl FromStr for Event {
@@ -48,7 +53,8 @@ impl FromStr for Event {
             bail!("expected SECONDS:ACTION:NODE");
         };
         let action = Action::from_str(action, false).map_err(|message| anyhow!(message))?;
-        Ok(Self { seconds: seconds.parse::<u32>()?.into(), action, node: node.parse()? })
+        let (seconds, node) = (seconds.parse::<u32>()?.into(), node.parse()?);
+        Ok(Self { seconds, action, node, duration_seconds: 0.0, cache_bytes: None })
     }
 }
 
@@ -60,14 +66,15 @@ pub async fn run_events(
     table: &str,
 ) -> Result<Vec<Event>> {
     let (start, mut finished_events) = (Instant::now(), Vec::new());
-    for &Event { seconds, action, node } in events {
+    for &Event { seconds, action, node, .. } in events {
         let node_count = cluster.get_node_count();
         ensure!(node < node_count, "--event names node {node}, but there are {node_count} nodes");
         sleep_until(start + Duration::from_secs_f64(seconds)).await;
-        finished_events.push(Event { seconds: start.elapsed().as_secs_f64(), action, node });
+        let seconds = start.elapsed().as_secs_f64();
         match action {
             Action::Kill => cluster.stop_node(node, Signal::KILL).await?,
             Action::Drain => cluster.stop_node(node, Signal::TERM).await?,
+            Action::Wipe => cluster.delete_cache(node).await?,
             Action::Start => cluster.start_node(node).await?,
             Action::Pause => cluster.send_signal(node, Signal::STOP)?,
             Action::Resume => cluster.send_signal(node, Signal::CONT)?,
@@ -90,6 +97,12 @@ pub async fn run_events(
                 cluster.connect_node(node)?.request_rebuild(table).await?;
             }
         }
+        let duration_seconds = start.elapsed().as_secs_f64() - seconds;
+        let cache_bytes = match action {
+            Action::Start => cluster.measure_cache_bytes(node).await?,
+            _ => None,
+        };
+        finished_events.push(Event { seconds, action, node, duration_seconds, cache_bytes });
     }
     Ok(finished_events)
 }

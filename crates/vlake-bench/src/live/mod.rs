@@ -132,7 +132,7 @@ pub struct Arguments {
     connections: NonZeroUsize,
     /// SECONDS:ACTION:NODE for a local node, counted from 0. ACTION is kill, pause, resume, slow
     /// (stopped 80% of the time for 15 s), slow-disk (10 ms for each read of the disk cache, for
-    /// 15 s), drain (SIGTERM), start or rebuild. Repeatable.
+    /// 15 s), drain (SIGTERM), wipe (deletes a stopped node's disk cache), start or rebuild. Repeatable.
     #[arg(long = "event", value_delimiter = ',')]
     events: Vec<Event>,
     /// Gets the result with each second's latencies, which stdout omits.
