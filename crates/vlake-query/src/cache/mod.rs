@@ -89,7 +89,7 @@ impl Cache {
             classes: WeakMap::default(),
             shards: WeakMap::default(),
             files: WeakMap::default(),
-            planner: Planner::new(options.max_load_bytes_per_thread * resources.get_thread_count()),
+            planner: Planner::new(&resources),
             resources,
             peers,
             catalog,

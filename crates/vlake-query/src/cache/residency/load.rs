@@ -13,7 +13,7 @@ use super::plan::Load;
 use crate::admission::Context;
 use crate::cache::loader::CONCURRENT_READ_COUNT;
 use crate::cache::remote_refines::RefineSources;
-use crate::cache::shard::{GroupLoader, RefineUse};
+use crate::cache::shard::{Group, GroupLoader, RefineUse};
 use crate::cache::{Cache, Shard};
 
 pub(super) async fn load_grant(cache: &Cache, context: &Context<'_>, load: &Load) -> Result<()> {
@@ -71,13 +71,23 @@ async fn find_refine_sources(
     RefineSources::find(cluster, shard, owners.placements[demand.shard].get_remote_owners()).await
 }
 
-/// Waits until the node may read `size_bytes`, and has the memory for them and for a copy.
-async fn reserve_load(cache: &Cache, context: &Context<'_>, size_bytes: u64) -> impl Send + use<> {
+/// Waits until the node may read the sections of `kinds` of `group`, and has the memory for them and for a copy.
+async fn reserve_load(
+    cache: &Cache,
+    groups: GroupLoader<'_>,
+    group: &Group,
+    kinds: &[SectionKind],
+) -> impl Send + use<> {
+    let size_bytes: u64 = kinds.iter().map(|&kind| groups.measure_bytes(group, kind)).sum();
     let mut load_reservation = None;
     if cache.resources.admission.activity.is_serving() {
         load_reservation = Some(cache.planner.load_budget.reserve(size_bytes as usize).await);
+        if !kinds.iter().all(|&kind| groups.is_on_disk(group, kind)) {
+            let measure_utilization = || cache.peers.measure_utilization();
+            cache.planner.pacer.wait_for_read(size_bytes, measure_utilization).await;
+        }
     }
-    (load_reservation, cache.loader.reserve_buffers(context.priority, 2 * size_bytes).await)
+    (load_reservation, cache.loader.reserve_buffers(groups.context.priority, 2 * size_bytes).await)
 }
 
 async fn store_refines(
@@ -91,9 +101,7 @@ async fn store_refines(
     let mut loads = Vec::new();
     for group in &shard.files.groups {
         loads.push(async move {
-            let _reservation =
-                reserve_load(cache, context, groups.measure_bytes(group, SectionKind::Refine))
-                    .await;
+            let _reservation = reserve_load(cache, groups, group, &[SectionKind::Refine]).await;
             groups.store_refines(group).await.inspect(|()| loader.record_progress(context.priority))
         });
     }
@@ -119,10 +127,7 @@ async fn load_sections(
     let mut loads = Vec::new();
     for group in &shard.files.groups {
         loads.push(async move {
-            let size_bytes = groups.measure_bytes(group, SectionKind::Scan)
-                + u64::from(refine_use != RefineUse::Skip)
-                    * groups.measure_bytes(group, SectionKind::Refine);
-            let _reservation = reserve_load(cache, context, size_bytes).await;
+            let _reservation = reserve_load(cache, groups, group, refine_use.list_kinds()).await;
             let (mut scans, refines) = groups.load_group(group, refine_use).await?;
             if level == Level::Heads {
                 scans = scans.iter().map(ScanSection::copy_head).collect();

@@ -3,6 +3,7 @@
 
 mod grants;
 mod load;
+mod pacer;
 mod plan;
 mod release;
 mod swap;
@@ -21,13 +22,14 @@ use vlake_core::{Error, MemoryBudget, Priority, Result};
 
 use self::grants::get_slot_id;
 pub(super) use self::grants::{Grant, Level, SlotHistory};
+use self::pacer::LoadPacer;
 use self::plan::{Load, plan_loads};
 pub(super) use self::swap::Swap;
 use super::loader::{CONCURRENT_READ_COUNT, format_disk_key};
 use super::memory_usage::{measure_memory, record_metrics};
 use super::shard::ShardSlot;
 use super::{Cache, ObjectKey};
-use crate::admission::Context;
+use crate::admission::{Context, Resources};
 
 /// A wait for the planner's loads fails if none of them completes a read for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -65,16 +67,20 @@ pub(super) struct Planner {
     knows_all_tables: AtomicBool,
     /// Bounds the bytes that are being read or verified while the node serves searches.
     load_budget: MemoryBudget,
+    pacer: LoadPacer,
 }
 
 impl Planner {
-    pub fn new(max_load_bytes: usize) -> Self {
+    pub fn new(resources: &Resources) -> Self {
+        let thread_count = resources.get_thread_count();
+        let max_load_bytes = resources.options.max_load_bytes_per_thread * thread_count;
         let (requested, backlog, knows_all_tables) = Default::default();
         Self {
             requested,
             backlog,
             knows_all_tables,
             load_budget: MemoryBudget::new(max_load_bytes),
+            pacer: LoadPacer::new(thread_count),
         }
     }
 

@@ -19,7 +19,7 @@ pub(crate) use self::attributes::estimate_column_load_time;
 pub(crate) use self::overlays::Overlays;
 pub(crate) use self::segment_files::FilePart;
 use self::segment_files::SegmentFiles;
-pub(super) use self::segment_files::{GroupLoader, RefineUse};
+pub(super) use self::segment_files::{Group, GroupLoader, RefineUse};
 use super::ObjectKey;
 use super::remote_refines::RefineSources;
 use super::residency::{Grant, Level, SlotHistory};

@@ -104,6 +104,13 @@ pub(in crate::cache) enum RefineUse {
     Keep,
 }
 
+impl RefineUse {
+    /// The sections that the load reads.
+    pub fn list_kinds(self) -> &'static [SectionKind] {
+        if self == Self::Skip { &[SectionKind::Scan] } else { &KINDS }
+    }
+}
+
 /// Reads the groups of one shard.
 #[derive(Clone, Copy)]
 pub(in crate::cache) struct GroupLoader<'a> {
@@ -155,7 +162,7 @@ impl GroupLoader<'_> {
         self.get_infos(group).iter().map(|info| get_range_size(get_section_range(info, kind))).sum()
     }
 
-    fn is_on_disk(&self, group: &Group, kind: SectionKind) -> bool {
+    pub fn is_on_disk(&self, group: &Group, kind: SectionKind) -> bool {
         self.loader.disk.as_ref().is_some_and(|disk| disk.contains(&group.keys[kind as usize]))
     }
 
@@ -171,12 +178,7 @@ impl GroupLoader<'_> {
         {
             return Ok(sections);
         }
-        self.read_from_store(
-            group,
-            &KINDS[..1 + usize::from(refine_use != RefineUse::Skip)],
-            refine_use,
-        )
-        .await
+        self.read_from_store(group, refine_use.list_kinds(), refine_use).await
     }
 
     /// Completes a load that has skipped the refine sections.
