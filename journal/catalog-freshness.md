@@ -108,3 +108,19 @@ The pause for MinIO is gone: see [key locks](key-locks.md).
 `rescore` and `columns` need a file's record, which cost a chunk of 1.1 MB once the file list exceeded the cache. The path table, which
 is cached anyway, now has the byte range and the checksum of each 32 records, for 1 KB a chunk. A directory inside the chunk would have
 cost a second read. Smaller tables still read whole chunks, because one read then serves all later results.
+
+## Probes beside commits
+
+On [15 machines](scale-run.md#100m-rows-on-15-machines), the probe set the p99 of the searches. An entry is visible about 20 ms before its put returns and the committer announces it, and at three commits a second
+a tenth of the searches arrive in such a window. Their probe reads the entry, and then waited for five more requests, which look for later entries, before it applied it. All probes that started meanwhile
+asked for the same entry again. It is now applied at once, so the next probe asks for the entry behind it, and its miss serves all waiting searches.
+
+| p99 of the wait in simulated time, with S3 latency | No commits | An append in each 300 ms, before | After |
+| --- | --- | --- | --- |
+| 2 nodes, which all probe the store | 24 ms | 46 ms | 40 ms |
+| 12 nodes, of which 4 do | 23 ms | 42 ms | 35 ms |
+
+The check of the log's end, once a second, is now renewed by one probe before it expires. Before, every probe made it until the first one had finished. That gained nothing in this simulation.
+It matters where a `HEAD` of an existing object is slower than a miss, as in the benchmark's store.
+
+Not built: announcing an entry before its put, so that nodes probe it and its successor together. The wait could then fall to that of one read of the entry, about 10 ms less.

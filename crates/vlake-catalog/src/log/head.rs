@@ -86,6 +86,27 @@ impl History {
     }
 }
 
+/// Decides which probes also check the log's end.
+#[derive(Default)]
+struct EndCheckSchedule {
+    /// From this time on, every probe does.
+    expires_at: Option<Instant>,
+    /// The first probe from this time on does, so that the probes that overlap it need not.
+    renews_at: Option<Instant>,
+}
+
+impl EndCheckSchedule {
+    fn claim_check(&mut self, now: Instant) -> bool {
+        self.expires_at.is_none_or(|expires_at| expires_at <= now)
+            || self.renews_at.take_if(|renews_at| *renews_at <= now).is_some()
+    }
+
+    fn record_check(&mut self, started_at: Instant, validity: Duration) {
+        self.expires_at = Some(started_at + validity);
+        self.renews_at = Some(started_at + validity * 3 / 4);
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct HeadCache {
     log: Log,
@@ -96,8 +117,7 @@ pub(crate) struct HeadCache {
     /// These two only avoid duplicate work: every node derives the same state from an entry.
     apply_lock: Arc<Mutex<()>>,
     catch_up_lock: Arc<Mutex<()>>,
-    /// The time from which a probe must check the log's end again.
-    next_check_at: Arc<RwLock<Instant>>,
+    end_check_schedule: Arc<parking_lot::Mutex<EndCheckSchedule>>,
     gap_check_schedule: Arc<parking_lot::Mutex<GapCheckSchedule>>,
     /// The latest head that a peer has reported.
     reported_id: Arc<AtomicU64>,
@@ -112,7 +132,7 @@ impl HeadCache {
             id_watch: watch::Sender::new(0),
             apply_lock: Arc::default(),
             catch_up_lock: Arc::default(),
-            next_check_at: Arc::new(Instant::now().into()),
+            end_check_schedule: Arc::default(),
             gap_check_schedule: Arc::default(),
             reported_id: Arc::default(),
         }
@@ -268,7 +288,7 @@ impl HeadCache {
 
     async fn probe_next_entry(&self) -> Result<()> {
         let (id, started_at) = (self.get_id(), Instant::now());
-        if started_at < *self.next_check_at.read() {
+        if !self.end_check_schedule.lock().claim_check(started_at) {
             return match self.log.probe_entry(id + 1).await? {
                 None => Ok(()),
                 Some(entry) => Box::pin(self.read_ahead(id, Some(entry))).await,
@@ -287,13 +307,13 @@ impl HeadCache {
         } else if has_later_entry {
             Box::pin(self.catch_up(id + 2)).await?;
         }
-        *self.next_check_at.write() = started_at + validity;
+        self.end_check_schedule.lock().record_check(started_at, validity);
         Ok(())
     }
 
     async fn check_head(&self, head: &Head) -> Result<()> {
         let result = self.log.check_known_entry(head.id, head.get_nonce()).await;
-        result.inspect_err(|_| *self.next_check_at.write() = Instant::now())
+        result.inspect_err(|_| *self.end_check_schedule.lock() = EndCheckSchedule::default())
     }
 
     /// As [`Self::probe_store`], for a caller that expects entries after `id`, an earlier head.
@@ -322,30 +342,38 @@ impl HeadCache {
         let first_id = id + 1 + u64::from(first.is_some());
         let end_id = first_id + count;
         let reads = future::try_join_all((first_id..end_id).map(|id| self.log.read_if_present(id)));
-        let sync_first =
-            async { if first.is_some() { self.log.sync(id + 1).await } else { Ok(()) } };
+        // The probes that start after this one has found `first` then ask for the entry behind it.
+        let apply_first = async {
+            let Some(first) = first else { return Ok(()) };
+            self.log.sync(id + 1).await?;
+            self.advance_unless_expired(first).await
+        };
         // A put may have created the next entry behind a gap, before it noticed the gap.
         let (entries, has_more, (), ()) = future::try_join4(
             reads,
             self.log.contains(end_id),
             self.check_head(&self.get()),
-            sync_first,
+            apply_first,
         )
         .await?;
         let last_id = entries.iter().flatten().last().map_or(0, |entry| entry.snapshot);
         let last_id = if has_more { end_id } else { last_id.max(first_id - 1) };
-        for entry in first.into_iter().chain(entries.into_iter().map_while(|entry| entry)) {
+        for entry in entries.into_iter().map_while(|entry| entry) {
             // The writer of a later entry has synced this one.
-            if entry.snapshot == last_id && last_id >= first_id && last_id > self.get_id() {
+            if entry.snapshot == last_id && last_id > self.get_id() {
                 self.log.sync(last_id).await?;
             }
-            match self.advance(entry).await {
-                // GC has deleted the side object of an expired entry.
-                Err(error) if error.kind() == ErrorKind::ObjectNotFound => break,
-                result => result?,
-            }
+            self.advance_unless_expired(entry).await?;
         }
         Ok((last_id, has_more))
+    }
+
+    /// Leaves the head unchanged if GC has deleted the side object of `entry`.
+    async fn advance_unless_expired(&self, entry: Entry) -> Result<()> {
+        match self.advance(entry).await {
+            Err(error) if error.kind() == ErrorKind::ObjectNotFound => Ok(()),
+            result => result,
+        }
     }
 
     /// If entry `first_id` exists, searches for the head from there, and replays to it from the cached

@@ -143,6 +143,69 @@ async fn few_nodes_of_a_large_cluster_probe_the_store_and_all_stay_fresh() {
     }
 }
 
+/// The p99 of the time that the queries of `node_count` nodes wait for their probes, on a store with
+/// the latency of S3, and beside an append in each 300 ms.
+async fn measure_probe_p99(node_count: usize) -> Duration {
+    const DURATION: Duration = Duration::from_secs(20);
+    let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
+    let nodes = join_all((0..node_count).map(|_| fixture.start_member(&[Role::Query]))).await;
+    let writer = fixture.start_member(&[Role::Ingest]).await;
+    sleep(Duration::from_secs(6)).await;
+    nodes.iter().chain([&writer]).for_each(|it| it.store.set_latency(Some(LatencyProfile::S3)));
+    let append_rows = async {
+        for id in 0.. {
+            join(sleep(Duration::from_millis(300)), writer.append(&[id])).await;
+        }
+    };
+    let time_query = async |index: usize| {
+        let started_at = Instant::now();
+        nodes[index % node_count].get_head().await;
+        started_at.elapsed()
+    };
+    let ticks = stream::iter(0..DURATION.as_millis() as usize / 4);
+    let queries = ticks.then(async |_| sleep(Duration::from_millis(3)).await);
+    let queries = queries.map(|()| join_all((0..node_count).map(time_query)));
+    let mut durations = tokio::select! {
+        durations = queries.buffer_unordered(1000).concat() => durations,
+        () = append_rows => unreachable!("the appends do not end"),
+    };
+    durations.sort();
+    durations[durations.len() * 99 / 100]
+}
+
+#[tokio::test(start_paused = true)]
+async fn probe_that_finds_an_entry_lets_the_next_probes_ask_for_the_one_behind_it() {
+    for (node_count, max_p99_ms) in [(2, 43), (12, 38)] {
+        let p99 = measure_probe_p99(node_count).await;
+        assert!(p99 <= Duration::from_millis(max_p99_ms), "{node_count} nodes: {p99:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_checks_of_the_head_entry_delay_no_query_of_a_busy_table() {
+    const CHECK_DELAY: Duration = Duration::from_millis(100);
+    let node = Fixture::new().await.start_node().await;
+    let check_count = Arc::new(AtomicUsize::new(0));
+    let counter = check_count.clone();
+    node.store.set_fault_hook(move |request| {
+        let is_check = request.kind == RequestKind::Head && request.path.ends_with("/1");
+        counter.fetch_add(is_check.into(), Ordering::Relaxed);
+        let delay = if is_check { CHECK_DELAY } else { Duration::from_millis(10) };
+        Some(Fault::PauseAfter(sleep(delay).boxed()))
+    });
+    run_queries(&node, 1).await;
+    let earlier_count = check_count.load(Ordering::Relaxed);
+    let time_query = async |index| {
+        sleep(Duration::from_millis(index)).await;
+        let started_at = Instant::now();
+        node.get_head().await;
+        started_at.elapsed()
+    };
+    let max_wait = join_all((0..5000).map(time_query)).await.into_iter().max().unwrap();
+    assert!(max_wait < CHECK_DELAY / 2, "{max_wait:?}");
+    assert!(check_count.load(Ordering::Relaxed) - earlier_count >= 5);
+}
+
 #[tokio::test(start_paused = true)]
 async fn probes_and_commits_do_not_starve_each_other_on_a_store_whose_reads_block_writes() {
     check_probes_beside_commits(true).await;
