@@ -1,10 +1,10 @@
-//! Adds the latency of Amazon S3 to requests.
+//! Gives requests the latency of Amazon S3.
 
 use axum::http::{Method, StatusCode};
 use axum::response::Response;
 use rand::RngExt;
 use rand_distr::StandardNormal;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 use vlake_storage::LatencyProfile;
 
 use crate::objects::is_log_key;
@@ -18,7 +18,7 @@ pub enum DelayedKeys {
 }
 
 impl DelayedKeys {
-    /// The request takes effect in the middle of the added time.
+    /// The request takes effect in the middle of a sampled latency, which includes its own duration.
     pub(crate) async fn delay_request(
         self,
         method: &Method,
@@ -31,7 +31,7 @@ impl DelayedKeys {
             _ => return request.await,
         }
         let LatencyProfile { miss, read, write, .. } = LatencyProfile::S3;
-        let standard_score = rand::rng().sample(StandardNormal);
+        let (started_at, standard_score) = (Instant::now(), rand::rng().sample(StandardNormal));
         let is_read = matches!(*method, Method::GET | Method::HEAD);
         let arrival_delay = if is_read { miss } else { write }.get_quantile(standard_score) / 2;
         sleep(arrival_delay).await;
@@ -41,7 +41,7 @@ impl DelayedKeys {
             StatusCode::NOT_FOUND => miss,
             _ => read,
         };
-        sleep(latency.get_quantile(standard_score).saturating_sub(arrival_delay)).await;
+        sleep_until(started_at + latency.get_quantile(standard_score)).await;
         response
     }
 }

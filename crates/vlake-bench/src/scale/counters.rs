@@ -16,6 +16,12 @@ pub type Counts = BTreeMap<String, f64>;
 /// By the node's address. A node that does not answer has none.
 pub struct Counters(BTreeMap<String, Counts>);
 
+/// A histogram's sum and count are counters too.
+fn is_counter(sample_name: &str) -> bool {
+    let name = sample_name.split('{').next().unwrap_or_default();
+    ["_total", "_seconds_sum", "_seconds_count"].iter().any(|suffix| name.ends_with(suffix))
+}
+
 impl Counters {
     pub async fn read(host: &Host<'_>, addresses: &[String]) -> Self {
         let read_node = async |address: &String| {
@@ -23,7 +29,7 @@ impl Counters {
             let text = timeout(READ_TIMEOUT, client.get_metrics()).await.ok()?.ok()?;
             let samples = text.lines().filter_map(|line| line.rsplit_once(' '));
             let counts = samples
-                .filter(|(name, _)| !name.starts_with('#') && name.contains("_total"))
+                .filter(|(name, _)| !name.starts_with('#') && is_counter(name))
                 .filter_map(|(name, value)| Some((name.to_owned(), value.parse().ok()?)));
             Some((address.clone(), counts.collect()))
         };
