@@ -9,12 +9,18 @@ use futures::future::{join_all, try_join_all};
 use reqwest::RequestBuilder;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::protocol::{Change, ChangeOutcome, Chunk, Content, ListEntry, ListRequest, Record};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// From one gateway to one chunk node. Without this limit, the requests of all clients collect on the
+/// slowest node, whose throughput then collapses. See journal/scale-run.md.
+const MAX_TRANSFER_COUNT: usize = 3;
+/// The same for the reads of records, other than those of a log.
+const MAX_RECORD_READ_COUNT: usize = 12;
 
 /// The `HOST:PORT` of each node. All gateways of a store need the same lists.
 #[derive(Clone)]
@@ -31,6 +37,9 @@ pub fn is_log_key(key: &str) -> bool {
 pub struct Objects {
     addresses: StoreAddresses,
     client: reqwest::Client,
+    /// For each chunk node.
+    transfer_permits: Vec<Semaphore>,
+    record_read_permits: Semaphore,
 }
 
 impl Objects {
@@ -39,10 +48,17 @@ impl Objects {
         ensure!(!addresses.chunk_nodes.is_empty(), "chunk_nodes is empty");
         let builder = reqwest::Client::builder().no_proxy().tls_certs_only([]);
         let client = builder.connect_timeout(CONNECT_TIMEOUT).timeout(REQUEST_TIMEOUT).build()?;
-        Ok(Self { addresses, client })
+        let create_permits = |_| Semaphore::new(MAX_TRANSFER_COUNT);
+        let transfer_permits = addresses.chunk_nodes.iter().map(create_permits).collect();
+        let record_read_permits = Semaphore::new(MAX_RECORD_READ_COUNT);
+        Ok(Self { addresses, client, transfer_permits, record_read_permits })
     }
 
     pub async fn read_record(&self, key: &str) -> Result<Option<Record>> {
+        let _permit = match is_log_key(key) {
+            true => None,
+            false => Some(self.record_read_permits.acquire().await?),
+        };
         self.call_node(self.select_record_node(key), "read", &key).await
     }
 
@@ -74,7 +90,7 @@ impl Objects {
             let end = range.end.saturating_sub(offset).min(chunk.size_bytes);
             if start < end {
                 let url = format!("{}?start={start}&end={end}", self.get_chunk_url(chunk));
-                reads.push(fetch_body(self.client.get(url)));
+                reads.push(self.transfer_chunk(chunk, self.client.get(url)));
             }
             offset += chunk.size_bytes;
         }
@@ -83,7 +99,8 @@ impl Objects {
 
     pub async fn write_chunk(&self, id: u128, content: Bytes) -> Result<Chunk> {
         let chunk = Chunk { id, size_bytes: content.len() as u64 };
-        fetch_body(self.client.put(self.get_chunk_url(&chunk)).body(content)).await?;
+        self.transfer_chunk(&chunk, self.client.put(self.get_chunk_url(&chunk)).body(content))
+            .await?;
         Ok(chunk)
     }
 
@@ -101,9 +118,18 @@ impl Objects {
         }
     }
 
-    fn get_chunk_url(&self, Chunk { id, .. }: &Chunk) -> String {
-        let nodes = &self.addresses.chunk_nodes;
-        format!("http://{}/chunks/{id}", nodes[*id as usize % nodes.len()])
+    fn select_chunk_node(&self, chunk: &Chunk) -> usize {
+        chunk.id as usize % self.addresses.chunk_nodes.len()
+    }
+
+    fn get_chunk_url(&self, chunk: &Chunk) -> String {
+        let address = &self.addresses.chunk_nodes[self.select_chunk_node(chunk)];
+        format!("http://{address}/chunks/{}", chunk.id)
+    }
+
+    async fn transfer_chunk(&self, chunk: &Chunk, request: RequestBuilder) -> Result<Bytes> {
+        let _permit = self.transfer_permits[self.select_chunk_node(chunk)].acquire().await?;
+        fetch_body(request).await
     }
 
     async fn call_node<Output: DeserializeOwned>(

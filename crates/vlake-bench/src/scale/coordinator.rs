@@ -73,6 +73,9 @@ impl Coordinator<'_> {
         let (history, report) = host.load_table().await?;
         (self.history, self.results.load) = (history, Some(report));
         host.wait_until_ready().await?;
+        if host.arguments.build_only {
+            return Ok(());
+        }
         self.begin_step("calibrate")?;
         self.results.calibration = host.calibrate_table().await?;
 

@@ -65,6 +65,10 @@ pub struct Arguments {
     seed: u64,
     #[command(flatten)]
     store: StoreArguments,
+    /// Gives the query hosts the index role too, and ends the run when the table is built. A later
+    /// run measures it, and needs only one index host.
+    #[arg(long)]
+    build_only: bool,
     /// The queries of each class that `calibrate` gets. The measured searches use none of them.
     #[arg(long, default_value_t = 10_000)]
     calibration_queries: usize,

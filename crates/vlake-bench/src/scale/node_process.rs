@@ -33,7 +33,8 @@ pub async fn supervise_node(host: &Host<'_>, role: Role, fingerprint: u64) -> Re
     command.args(["--listen", &layout.get_listen_address(NODE_PORT)]);
     command.args(["--advertise", &layout.get_own_address(NODE_PORT)]);
     if role == Role::Query {
-        command.args(["--roles", "query,ingest", "--zone", &layout.get_own_zone()]);
+        let roles = if arguments.build_only { "query,ingest,index" } else { "query,ingest" };
+        command.args(["--roles", roles, "--zone", &layout.get_own_zone()]);
         command.arg("--cache-dir").arg(arguments.data_directory.join("cache"));
     } else {
         command.args(["--roles", "index"]);
