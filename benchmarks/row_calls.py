@@ -7,7 +7,7 @@
 The rows are generated: 1,000 topics, and videos of 10 similar frames. Two more videos have 1% of
 the rows each. vlake is called through its Python client. LanceDB runs in this process, with an
 IVF_SQ index and scalar indexes. Each case alternates between the two, with new arguments for each
-call, and compares their row counts. DIRECTORY keeps both tables for a later run.
+call, and prints their row counts. DIRECTORY keeps both tables for a later run.
 """
 
 import argparse
@@ -20,6 +20,7 @@ from typing import Any
 import lancedb
 import numpy as np
 import pyarrow as pa
+from lancedb.index import Bitmap, BTree, IvfSq
 
 import vlake
 from local_nodes import start_node
@@ -63,9 +64,9 @@ def load_tables(lake: vlake.Connection, database: Any, row_count: int) -> None:
     table.wait_until_indexed()
     batches = (it for start in starts for it in generate_rows(start, row_count).to_batches())
     peer = database.create_table("clips", batches, schema=generate_rows(0, row_count).schema)
-    peer.create_index(metric="cosine", index_type="IVF_SQ", num_partitions=row_count // 4000)
-    peer.create_scalar_index("id")
-    peer.create_scalar_index("owner", index_type="BITMAP")
+    peer.create_index("vector", config=IvfSq("cosine", num_partitions=row_count // 4000))
+    peer.create_index("id", config=BTree())
+    peer.create_index("owner", config=Bitmap())
 
 
 def list_cases(table: vlake.Table, peer: Any, row_count: int) -> dict[str, list[Call]]:
@@ -198,21 +199,26 @@ def list_cases(table: vlake.Table, peer: Any, row_count: int) -> dict[str, list[
     }
 
 
-def measure_case(name: str, calls: list[Call], seeds: range) -> None:
-    """Print the first, the median and the worst later milliseconds and the rows of each system."""
-    times, counts = np.zeros((2, len(calls), len(seeds)))
+def measure_case(name: str, calls: list[Call], seeds: range, node_id: int) -> None:
+    """Print each system's milliseconds. The median, the worst and the CPU omit the first call."""
+
+    def get_node_seconds(is_peer: bool) -> float:
+        tasks = [] if is_peer else Path(f"/proc/{node_id}/task").glob("*/schedstat")
+        return sum(int(path.read_text().split()[0]) for path in tasks) / 1e9
+
+    clocks, counts = np.zeros((len(calls), len(seeds), 2)), np.zeros((len(calls), len(seeds)))
     for seed_index, seed in enumerate(seeds):
         for index, call in enumerate(calls):
-            start_time = time.perf_counter()
+            node_seconds = get_node_seconds(index > 0)
+            start_clocks = np.array([time.perf_counter(), time.process_time()])
             counts[index, seed_index] = call(seed)
-            times[index, seed_index] = 1000 * (time.perf_counter() - start_time)
-    medians = np.median(times[:, 1:], axis=1)
+            clocks[index, seed_index] = [time.perf_counter(), time.process_time()] - start_clocks
+            clocks[index, seed_index, 1] += get_node_seconds(index > 0) - node_seconds
     cells = [
-        f"{row[0]:.1f} | {median:.1f} | {row[1:].max():.1f} | {count:.0f}"
-        for row, median, count in zip(times, medians, counts.mean(axis=1), strict=True)
+        f"{first:.1f} | {np.median(later):.1f} | {max(later):.1f} | {np.median(cpu[1:]):.1f}"
+        for (first, *later), cpu in 1000 * clocks.transpose(0, 2, 1)
     ]
-    ratio = f" | {medians[0] / medians[1]:.2f}" if len(calls) > 1 else ""
-    print(f"| {name} | {' | '.join(cells)}{ratio} |", flush=True)
+    print(f"| {name} | {counts.mean(axis=1).round()} | {' | '.join(cells)} |", flush=True)
 
 
 def main() -> None:
@@ -236,11 +242,11 @@ def main() -> None:
         if is_new:
             load_tables(lake, database, arguments.rows)
         cases = list_cases(lake.open_table("clips"), database.open_table("clips"), arguments.rows)
-        print("| Case" + " | First ms | Median ms | Worst ms | Rows" * 2 + " | Ratio |")
+        print("| Case | Rows" + " | First | Median | Worst | CPU" * 2 + " |")
         seeds = range(arguments.seed, arguments.seed + arguments.repeats + 1)
         for name, calls in cases.items():
             if re.search(arguments.cases, name):
-                measure_case(name, calls, seeds)
+                measure_case(name, calls, seeds, node.process_id)
 
 
 if __name__ == "__main__":

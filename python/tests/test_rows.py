@@ -71,6 +71,18 @@ def post_json(url, path, request, headers=()):
         return response.read()
 
 
+def measure_read_bytes(url, call):
+    def get_total():
+        with urlopen(f"{url}/metrics") as response:
+            lines = response.read().decode().splitlines()
+        prefix = 'vlake_store_bytes_total{kind="get"}'
+        return sum(float(it.split()[-1]) for it in lines if it.startswith(prefix))
+
+    start = get_total()
+    call()
+    return get_total() - start
+
+
 def run_command(url, *arguments):
     command = [BINARY, *arguments, "--url", url]
     return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
@@ -290,20 +302,6 @@ def test_update_and_scan_of_more_than_the_memory_limit(tmp_path):
 
 
 def test_exact_filter_and_vector_column_read_only_what_they_need(tmp_path):
-    def measure_read_bytes(call):
-        def get_total():
-            with urlopen(f"{url}/metrics") as response:
-                lines = response.read().decode().splitlines()
-            return sum(
-                float(it.split()[-1])
-                for it in lines
-                if it.startswith('vlake_store_bytes_total{kind="get"}')
-            )
-
-        start = get_total()
-        call()
-        return get_total() - start
-
     rng = np.random.default_rng(0)
     vectors = rng.random((4000, 256), dtype=np.float32)
     columns = {"id": np.arange(4000), "kind": np.arange(4000) % 2}
@@ -317,8 +315,10 @@ def test_exact_filter_and_vector_column_read_only_what_they_need(tmp_path):
         search = functools.partial(table.search, vectors[0], filter="kind = 0", exact=True)
         get = functools.partial(table.get, [7], columns=["vector"], include_vectors=False)
         # A measurement can include the node's own load of the file.
-        wait_until(lambda: vectors.nbytes < measure_read_bytes(search) < 2 * vectors.nbytes, 60)
-        wait_until(lambda: 0 < measure_read_bytes(get) < vectors.nbytes / 2, 60)
+        wait_until(
+            lambda: vectors.nbytes < measure_read_bytes(url, search) < 2 * vectors.nbytes, 60
+        )
+        wait_until(lambda: 0 < measure_read_bytes(url, get) < vectors.nbytes / 2, 60)
 
 
 @pytest.mark.parametrize("form", ["table", "dicts", "values"])
@@ -431,3 +431,50 @@ def test_update_of_rows_with_different_columns_writes_one_file(create_table):
     table.append(create_rows(range(2)))
     table.update([{"id": 0, "title": "new"}, {"id": 1, "price": 1}])
     assert len(set(table.get([0, 1])["file"].to_pylist())) == 1
+
+
+def test_cached_attributes_have_the_types_and_values_of_the_data_files(create_table):
+    rows = create_typed_rows(50).append_column("tags", pa.array([["a", None], [], None] * 17)[:50])
+    names = ["title", "price", "int8", "uint64", "float32", "infinity", "flag", "day", "instant"]
+    names += ["numbers", "tags"]
+    table = create_table(4, attributes=names)
+    table.append(rows)
+    # A column that is no attribute makes a call read all from the data file.
+    for read in [
+        lambda it: table.scan(columns=it).read_all(),
+        lambda it: table.get([2, 1], columns=it),
+    ]:
+        assert read(names).equals(read([*names, "blob"]).drop_columns("blob"))
+    assert table.scan(columns=names).read_all().select(names).equals(rows.select(names))
+
+
+def test_get_of_attributes_stops_reading_the_data_files(tmp_path):
+    rows = create_rows(range(200_000))
+    pq.write_table(rows, tmp_path / "rows.parquet")
+    with run_node(tmp_path, "--roles", "query,ingest") as (_, url), vlake.connect(url) as lake:
+        table = lake.create_table("shop", 4, attributes=["price", "title"])
+        table.add_files("rows.parquet")
+
+        def check_rows():
+            found = table.get(range(0, 200_000, 997), columns=["*"], include_vectors=False)
+            expected = rows.take(list(range(0, 200_000, 997))).drop_columns("vector")
+            assert found.select(expected.column_names).equals(expected)
+
+        # The rows are too many for one call to load, so a background task does.
+        assert measure_read_bytes(url, check_rows) > 0
+        wait_until(lambda: measure_read_bytes(url, check_rows) == 0, 60)
+
+
+def test_one_row_of_a_duckdb_file_is_read_without_its_whole_page(tmp_path):
+    vectors = np.random.default_rng(0).random((20_000, 256), dtype=np.float32)
+    column = pa.FixedSizeListArray.from_arrays(vectors.ravel(), 256)
+    rows = pa.table({"id": np.arange(20_000), "vector": column, "year": np.zeros(20_000)})
+    duckdb.from_arrow(rows).write_parquet(str(tmp_path / "rows.parquet"))
+    with run_node(tmp_path, "--roles", "query,ingest") as (_, url), vlake.connect(url) as lake:
+        table = lake.create_table("export", 256)
+        table.add_files("rows.parquet")
+        get = functools.partial(table.get, [12_345])
+        wait_until(lambda: 0 < measure_read_bytes(url, get) < vectors.nbytes / 10, 60)
+        table.update([{"id": it, "year": 1} for it in range(0, 20_000, 7)])
+        found = table.scan().read_all().sort_by("id")["vector"].combine_chunks()
+        assert np.array_equal(found.flatten().to_numpy(), vectors.ravel())

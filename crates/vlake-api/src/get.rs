@@ -7,7 +7,8 @@ use utoipa::ToSchema;
 
 use crate::id::Id;
 use crate::list::deserialize_truncated;
-use crate::{ColumnValues, MAX_COLUMN_COUNT, RowId, is_default};
+use crate::vector::EncodedVector;
+use crate::{ColumnValues, MAX_COLUMN_COUNT, RowId, Vector, VectorEncoding, is_default};
 
 pub(crate) fn get_true() -> bool {
     true
@@ -31,11 +32,20 @@ pub struct GetRequest {
     #[serde(default = "get_true")]
     #[schema(default = true)]
     pub include_vectors: bool,
+    /// By default `numbers`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub vector_encoding: Option<VectorEncoding>,
 }
 
 impl GetRequest {
     pub fn new(ids: Vec<RowId>) -> Self {
-        Self { ids, snapshot: None, columns: Vec::new(), include_vectors: true }
+        Self {
+            ids,
+            snapshot: None,
+            columns: Vec::new(),
+            include_vectors: true,
+            vector_encoding: None,
+        }
     }
 
     /// The memory of one returned row, without its columns.
@@ -67,7 +77,8 @@ pub struct Row {
     pub row: u32,
     /// Absent if `include_vectors` is false.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub vector: Option<Vec<f32>>,
+    #[schema(value_type = Option<EncodedVector>)]
+    pub vector: Option<Vector>,
     /// Present if the request named columns.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]

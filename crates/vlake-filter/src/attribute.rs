@@ -27,7 +27,7 @@ pub struct Attribute {
 }
 
 /// Each variant says what the [`Value::Number`] of a value is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AttributeType {
     /// 0 or 1.
@@ -138,6 +138,17 @@ pub enum Value<'a> {
     Number(i128),
     String(&'a str),
     List(#[serde(borrow)] List<'a>),
+}
+
+impl<'a> Value<'a> {
+    /// Returns `None` unless it can be a value of [`ID_ATTRIBUTE`].
+    pub fn convert_to_id(self) -> Option<RowIdRef<'a>> {
+        match self {
+            Self::Number(number) => number.try_into().ok().map(RowIdRef::Int64),
+            Self::String(text) => Some(RowIdRef::String(text)),
+            Self::Null | Self::List(_) => None,
+        }
+    }
 }
 
 impl<'a> From<RowIdRef<'a>> for Value<'a> {

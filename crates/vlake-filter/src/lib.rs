@@ -17,7 +17,9 @@ pub use attribute::{
     Attribute, AttributeId, AttributeType, ID_ATTRIBUTE, NANOS_PER_DAY, TypeSet, Value,
     decode_float, encode_float, parse_timestamp,
 };
-pub use batch::{AttributeBatch, BatchBuilder, Column, ColumnBuilder, List, encode_row, read_row};
+pub use batch::{
+    AttributeBatch, BatchBuilder, Column, ColumnBuilder, List, ScatteredRows, encode_row, read_row,
+};
 pub use predicate::{
     Comparison, ExcludedIds, ExcludedRows, Exclusions, Predicate, RangeSet, RowMask, Test,
     TextPattern,

@@ -12,6 +12,7 @@ use vlake_api::{
 };
 use vlake_catalog::{
     BaseRun, Catalog, DataFile, DeltaRun, Generation, LearnedClasses, MeasuredRecall, Snapshot,
+    Table,
 };
 use vlake_cluster::Cluster;
 use vlake_core::{Deadline, Environment, Reservation, Result};
@@ -20,7 +21,9 @@ use vlake_storage::{DiskCache, Store};
 use crate::QueryOptions;
 use crate::admission::Resources;
 use crate::cache::hints::{self, Change};
-use crate::cache::{Cache, MemoryUsage, ResidencyPriority, measure_memory, search_time};
+use crate::cache::{
+    AttributeCache, Cache, MemoryUsage, ResidencyPriority, measure_memory, search_time,
+};
 use crate::fan_out::Peers;
 use crate::recall::{
     RecallMonitor, request_calibration, request_class_measurement, request_learning,
@@ -108,6 +111,11 @@ impl QueryEngine {
         reservations: &[Reservation],
     ) -> Result<GetOutput> {
         Box::pin(search::get_rows(&self.searcher, table, request, deadline, reservations)).await
+    }
+
+    /// `snapshot` is one of `table`.
+    pub fn open_attribute_cache(&self, table: &Table, snapshot: &Snapshot) -> AttributeCache {
+        AttributeCache::new(&self.searcher.cache.loader, table, snapshot)
     }
 
     /// The rows at `positions`, which are live in the snapshot of `request`. Its ids are ignored.

@@ -19,7 +19,7 @@ mod options;
 mod recall;
 mod search;
 
-pub use cache::MemoryUsage;
+pub use cache::{AttributeCache, MemoryUsage};
 pub use engine::QueryEngine;
 pub use options::QueryOptions;
-pub use search::{FoundRows, GetOutput, bind_filter_text, list_filter_attributes};
+pub use search::{FoundRows, GetOutput, RowPage, bind_filter_text, list_filter_attributes};

@@ -123,14 +123,16 @@ impl Machine {
         let response = self.call("get", snapshot, self.get_time_limit(false), get).await?;
         metrics::counter!("rows_by_id").increment(response.rows.len() as u64);
 
-        let last_row =
-            response.rows.last().and_then(|row| decode_id(&row.id).zip(row.vector.clone()));
+        let last_row = response
+            .rows
+            .last()
+            .and_then(|row| decode_id(&row.id).zip(row.vector.clone().map(|it| it.values)));
         let query = self.simulation.generate_vector();
         let convert_row = |row: vlake_api::Row| SearchResult {
             distance: Model::compute_distance(
                 table.metric,
                 &query,
-                &row.vector.unwrap_or_default(),
+                &row.vector.unwrap_or_default().values,
             ),
             id: row.id,
             file: row.file,

@@ -15,19 +15,32 @@ use serde_json::Value;
 use vlake_api::{Row, ScanResponse};
 use vlake_catalog::{Column, Snapshot};
 use vlake_core::{Error, IdType, Result, RowId};
-use vlake_filter::AttributeType;
+use vlake_filter::{AttributeType, ScatteredRows};
 
+use crate::attributes::AttributeWriter;
 use crate::json_arrays::{JsonValues, build_json_array, parse_members};
+
+/// Room for the metadata and the padding of a usual batch, so that its large buffers are copied only once.
+const METADATA_SIZE_BYTES: usize = 64 << 10;
 
 /// The first page decides the schema. The steps are CPU work.
 pub struct ArrowRowEncoder {
     id_type: IdType,
     /// `None` without vectors.
     dimension: Option<usize>,
-    /// The index in a row's `columns`, the name and the [`find_common_type`] of each encoded column.
-    columns: Vec<(usize, String, Option<DataType>)>,
+    columns: Vec<EncodedColumn>,
     includes_cursor: bool,
     stream: Option<(SchemaRef, StreamWriter<Vec<u8>>)>,
+}
+
+struct EncodedColumn {
+    /// In a row's `columns`.
+    index: usize,
+    name: String,
+    /// See [`find_common_type`].
+    common_type: Option<DataType>,
+    /// For an attribute or the id.
+    writer: Option<AttributeWriter>,
 }
 
 impl ArrowRowEncoder {
@@ -41,9 +54,15 @@ impl ArrowRowEncoder {
     ) -> Self {
         let settings = snapshot.get_settings();
         let describe_column = |(index, name): (usize, &String)| {
-            let common_type = snapshot.get_columns().get_column(name).and_then(find_common_type);
-            (name != "id" || *name != settings.id_column)
-                .then(|| (index, name.clone(), common_type))
+            let column = snapshot.get_columns().get_column(name);
+            let common_type = column.and_then(find_common_type);
+            let writer = snapshot.find_attribute(name).map(|it| AttributeWriter::new(it, column));
+            (name != "id" || *name != settings.id_column).then(|| EncodedColumn {
+                index,
+                name: name.clone(),
+                common_type,
+                writer,
+            })
         };
         Self {
             id_type: settings.id_type,
@@ -54,13 +73,20 @@ impl ArrowRowEncoder {
         }
     }
 
-    /// Returns the next bytes of the stream, which ends if `is_last`.
-    pub fn encode_page(&mut self, page: &ScanResponse, is_last: bool) -> Result<Vec<u8>> {
+    /// Returns the next bytes of the stream, which ends if `is_last`. `attributes` replace the `columns` of the rows.
+    pub fn encode_page(
+        &mut self,
+        page: &ScanResponse,
+        attributes: Option<&ScatteredRows>,
+        is_last: bool,
+    ) -> Result<Vec<u8>> {
         let (mut fields, mut arrays) = self.build_fixed_columns(&page.rows);
         let texts = page.rows.iter().flat_map(|row| &row.columns).map(|it| it.get_text());
         let members = Vec::from_iter(texts.map(|text| parse_members(text).unwrap_or_default()));
         let descriptions = page.column_types.as_ref().and_then(|it| it.parse().ok());
-        for (index, name, common_type) in &self.columns {
+        for EncodedColumn { index, name, common_type, writer } in &self.columns {
+            let attribute = attributes.zip(writer.as_ref());
+            let attribute = attribute.map(|(rows, it)| (it, rows.list_values(it.attribute.id)));
             let values = Vec::from_iter(members.iter().map(|row| row.get(*index)?.1));
             let page_field = match descriptions.as_ref().and_then(|it| it.get(name)) {
                 Some(description) => parse_field("", description),
@@ -70,12 +96,21 @@ impl ArrowRowEncoder {
                 Some((schema, _)) => {
                     let field = schema.field(fields.len());
                     let is_compatible = values.iter().all(Option::is_none)
+                        && attribute
+                            .iter()
+                            .flat_map(|it| &it.1)
+                            .all(|it| *it == vlake_filter::Value::Null)
                         || has_compatible_extension(field, page_field.as_ref());
                     Vec::from_iter(is_compatible.then(|| field.clone()))
                 }
                 None => list_candidate_fields(page_field),
             };
-            let (field, array) = build_column(name, candidates, &values)?;
+            let (field, array) = match attribute {
+                Some((writer, values)) => {
+                    build_attribute_column(name, candidates, writer, &values)?
+                }
+                None => build_column(name, candidates, &values)?,
+            };
             let mut name = name.clone();
             while fields.iter().any(|field| *field.name() == name) {
                 name = format!("columns.{name}");
@@ -106,7 +141,9 @@ impl ArrowRowEncoder {
             ("row", Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row.row.into())))),
         ];
         if let Some(dimension) = self.dimension {
-            let vectors = Vec::from_iter(rows.iter().filter_map(|row| row.vector.as_deref()));
+            let vectors = Vec::from_iter(
+                rows.iter().filter_map(|row| Some(&row.vector.as_ref()?.values[..])),
+            );
             let values = Arc::new(Float32Array::from(vectors.concat()));
             let element = Field::new_list_field(DataType::Float32, true).into();
             let vectors = FixedSizeListArray::new(element, dimension as i32, values, None);
@@ -135,7 +172,9 @@ impl ArrowRowEncoder {
             }
         };
         if !page.rows.is_empty() {
-            writer.write(&RecordBatch::try_new(schema.clone(), arrays)?)?;
+            let batch = RecordBatch::try_new(schema.clone(), arrays)?;
+            writer.get_mut().reserve(batch.get_array_memory_size() + METADATA_SIZE_BYTES);
+            writer.write(&batch)?;
         }
         if is_last {
             writer.finish()?;
@@ -156,6 +195,28 @@ fn build_column(
              as JSON"
         ))
     })
+}
+
+/// Gives the array that [`build_column`] does. Only the rarer types take the detour through JSON.
+fn build_attribute_column(
+    name: &str,
+    mut candidates: Vec<Field>,
+    writer: &AttributeWriter,
+    values: &[vlake_filter::Value<'_>],
+) -> Result<(Field, ArrayRef)> {
+    let plain_field = candidates.first().filter(|field| field.extension_type_name().is_none());
+    if let Some(array) = plain_field.and_then(|it| writer.build_array(it.data_type(), values)) {
+        return Ok((candidates.swap_remove(0), array));
+    }
+    let (mut text, mut ranges) = (Vec::new(), Vec::with_capacity(values.len()));
+    for value in values {
+        let start = text.len();
+        writer.write_value(*value, &mut text)?;
+        ranges.push(start..text.len());
+    }
+    let text = String::from_utf8_lossy(&text);
+    let texts = ranges.into_iter().map(|range| Some(&text[range]).filter(|it| *it != "null"));
+    build_column(name, candidates, &Vec::from_iter(texts))
 }
 
 /// A type that holds all values of a column whose files may disagree, as those of JSON appends do.

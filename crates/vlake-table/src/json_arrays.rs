@@ -83,7 +83,7 @@ fn parse_all<'a, T>(
     values.iter().map(|value| value.map_or(Some(None), |text| parse(text).map(Some))).collect()
 }
 
-fn cast_array(array: &ArrayRef, data_type: &DataType) -> Option<ArrayRef> {
+pub(crate) fn cast_array(array: &ArrayRef, data_type: &DataType) -> Option<ArrayRef> {
     cast_with_options(array, data_type, &CastOptions { safe: false, ..Default::default() }).ok()
 }
 

@@ -19,7 +19,7 @@ use vlake_core::{Error, MAX_DIMENSION, Result, SnapshotId};
 use crate::attributes::AttributeSizes;
 use crate::blocks::BlockChecksums;
 use crate::ids::UUID_TEXT_SIZE_BYTES;
-use crate::page::{Codec, ColumnType, ValueType};
+use crate::page::{Codec, ColumnType, SnappySegment, ValueType};
 use crate::positions::RowPositions;
 use crate::{LakeFile, legacy};
 
@@ -88,6 +88,19 @@ pub(crate) enum ExtentContent {
     Pages { pages: PageRange, dictionary: Option<PageRange> },
     /// The int64 ids `start + position * step`, which the file does not store.
     Sequence { start: i64, step: i64 },
+    /// A part of a large page of PLAIN numbers that Snappy has compressed.
+    Segment { stored: PageRange, segment: SnappySegment },
+}
+
+impl ExtentContent {
+    /// What a read must decode whole, and its dictionary page.
+    pub fn get_pages(&self) -> Option<(&PageRange, Option<&PageRange>)> {
+        match self {
+            Self::Plain { .. } | Self::Sequence { .. } => None,
+            Self::Pages { pages, dictionary } => Some((pages, dictionary.as_ref())),
+            Self::Segment { stored, .. } => Some((stored, None)),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -201,6 +214,9 @@ impl ColumnLayout {
                 ExtentContent::Pages { pages, dictionary } => {
                     dictionary.iter().chain([pages]).all(is_inside)
                 }
+                ExtentContent::Segment { stored, .. } => {
+                    is_inside(stored) && self.column_type.value_type.is_number()
+                }
             };
             (is_inside && values.start == start && start <= values.end).then_some(values.end)
         });
@@ -246,8 +262,8 @@ impl ColumnLayout {
     /// The first row from `row` on that can be read without decoding earlier rows. `row` is not 0.
     pub fn find_split_row(&self, row: u32) -> u32 {
         match self.find_extents(&(row - 1..row)).last() {
-            Some((Extent { values, content: ExtentContent::Pages { .. } }, _))
-                if self.shifts.is_empty() =>
+            Some((Extent { values, content }, _))
+                if content.get_pages().is_some() && self.shifts.is_empty() =>
             {
                 (values.end / self.values_per_row) as u32
             }
@@ -267,16 +283,13 @@ impl ColumnLayout {
             ExtentContent::Plain { offset } => {
                 offset + (values.end - values.start) * value_size_bytes
             }
-            ExtentContent::Pages { pages, .. } => pages.range.end,
-            ExtentContent::Sequence { .. } => 0,
+            _ => content.get_pages().map_or(0, |(pages, _)| pages.range.end),
         })
     }
 
     pub fn get_max_pages_memory_bytes(&self) -> usize {
-        let sizes = self.extents.iter().map(|extent| match &extent.content {
-            ExtentContent::Plain { .. } | ExtentContent::Sequence { .. } => 0,
-            ExtentContent::Pages { pages, .. } => pages.memory_bytes,
-        });
+        let sizes =
+            self.extents.iter().filter_map(|it| Some(it.content.get_pages()?.0.memory_bytes));
         sizes.max().unwrap_or(0)
     }
 
@@ -284,17 +297,16 @@ impl ColumnLayout {
     pub fn estimate_memory_bytes(&self, rows: &Range<u32>) -> usize {
         let value_size_bytes = self.column_type.value_type.get_size_bytes().unwrap_or(0);
         let mut last_dictionary_offset = None;
-        let estimate_extent = |(extent, overlap): (&Extent, Range<u64>)| match &extent.content {
-            ExtentContent::Plain { .. } | ExtentContent::Sequence { .. } => {
-                (overlap.end - overlap.start) as usize * value_size_bytes
-            }
-            ExtentContent::Pages { pages, dictionary: None } => pages.memory_bytes,
-            ExtentContent::Pages { pages, dictionary: Some(dictionary) } => {
-                let offset = dictionary.range.start;
-                let is_counted = last_dictionary_offset.replace(offset) == Some(offset);
-                pages.memory_bytes + if is_counted { 0 } else { dictionary.memory_bytes }
-            }
-        };
+        let estimate_extent =
+            |(extent, overlap): (&Extent, Range<u64>)| match extent.content.get_pages() {
+                None => (overlap.end - overlap.start) as usize * value_size_bytes,
+                Some((pages, None)) => pages.memory_bytes,
+                Some((pages, Some(dictionary))) => {
+                    let offset = dictionary.range.start;
+                    let is_counted = last_dictionary_offset.replace(offset) == Some(offset);
+                    pages.memory_bytes + if is_counted { 0 } else { dictionary.memory_bytes }
+                }
+            };
         self.find_extents(rows).map(estimate_extent).sum()
     }
 }

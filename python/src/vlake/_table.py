@@ -51,7 +51,7 @@ from vlake._writes import TableWriter
 _MAX_BATCH_VECTOR_COUNT = 1000
 _MAX_BATCH_RESULT_COUNT = 100_000
 _MAX_BATCH_RESULT_COUNT_WITH_COLUMNS = 4000
-_MAX_GET_ID_COUNT = 1000
+_MAX_GET_ID_COUNT = 10_000
 _MAX_POLL_INTERVAL_SECONDS = 1.0
 
 _LOGGER = logging.getLogger("vlake")
@@ -434,6 +434,7 @@ class Table:
             "columns": columns,
             "snapshot": snapshot,
             "include_vectors": include_vectors,
+            "vector_encoding": "base64",
         }
         responses = self._read_batches("get", request, "ids", _MAX_GET_ID_COUNT)
         field_types: dict[str, Any] = {"id": self._id_type, "file": pa.string(), "row": pa.int64()}

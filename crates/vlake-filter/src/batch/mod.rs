@@ -4,6 +4,7 @@ mod builder;
 mod column;
 mod list;
 mod packed;
+mod scattered;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use crate::{AttributeId, Value};
 pub use builder::ColumnBuilder;
 pub use column::Column;
 pub use list::List;
+pub use scattered::ScatteredRows;
 
 /// An attribute without a column is null in all rows. Cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -4,8 +4,9 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TextPattern {
-    /// With `ignores_case`, the characters of `parts` are in lower case.
-    Like { parts: Vec<LikePart>, ignores_case: bool },
+    /// With `ignores_case`, the characters of `parts` are in lower case. Each match contains `required_text`,
+    /// which is far cheaper to test.
+    Like { parts: Vec<LikePart>, ignores_case: bool, required_text: String },
     /// The text has each of these tokens, which are in lower case.
     Tokens(Vec<String>),
 }
@@ -37,7 +38,15 @@ impl TextPattern {
                 _ => create_literal(character),
             });
         }
-        Some(Self::Like { parts, ignores_case })
+        let get_character = |part: &LikePart| match part {
+            LikePart::Character(character) if !ignores_case => Some(*character),
+            _ => None,
+        };
+        // The first literal is compared only with the start of a text, which costs less than a search for it.
+        let literals = parts.split(|part| get_character(part).is_none()).skip(1);
+        let longest_literal = literals.max_by_key(|literal| literal.len()).unwrap_or_default();
+        let required_text = longest_literal.iter().filter_map(get_character).collect();
+        Some(Self::Like { parts, ignores_case, required_text })
     }
 
     pub(crate) fn parse_tokens(text: &str) -> Self {
@@ -55,10 +64,12 @@ impl TextPattern {
 
     pub fn matches(&self, text: &str) -> bool {
         match self {
-            Self::Like { parts, ignores_case: true } => {
+            Self::Like { parts, ignores_case: true, .. } => {
                 match_parts(parts, text.chars().map(fold_case))
             }
-            Self::Like { parts, .. } => match_parts(parts, text.chars()),
+            Self::Like { parts, required_text, .. } => {
+                text.contains(required_text.as_str()) && match_parts(parts, text.chars())
+            }
             Self::Tokens(tokens) => tokens.iter().all(|expected| {
                 split_tokens(text).any(|token| token.chars().map(fold_case).eq(expected.chars()))
             }),

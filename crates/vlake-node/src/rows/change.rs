@@ -169,7 +169,8 @@ impl Attempts<'_> {
         match &self.target {
             RowTarget::Filter { filter, assignment } => {
                 let selector =
-                    RowSelector::new(self.node, head, &Some(filter.clone()), None).await?;
+                    RowSelector::new(self.node, self.table, head, &Some(filter.clone()), None)
+                        .await?;
                 let selection = selector.select_all_rows(self.selection.as_ref()).await?;
                 self.rows = selection.rows.clone();
                 self.selection = Some(selection);

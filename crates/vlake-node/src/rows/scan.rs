@@ -1,14 +1,16 @@
 //! Counts the rows that match a filter, and lists them in pages.
 
 use std::future::ready;
+use std::sync::Arc;
 
 use futures::TryStreamExt;
 use vlake_api::{
     CountRequest, CountResponse, GetRequest, MAX_PAGE_SIZE, ScanRequest, ScanResponse,
 };
-use vlake_catalog::{RowPosition, Snapshot};
+use vlake_catalog::{RowPosition, Snapshot, Table};
 use vlake_core::{Deadline, Error, ErrorKind, FileId, Reservation, Result, SnapshotId};
-use vlake_query::FoundRows;
+use vlake_filter::ScatteredRows;
+use vlake_query::{FoundRows, RowPage};
 use vlake_table::expand_columns;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -31,6 +33,8 @@ pub struct ScanPage {
     pub snapshot: Snapshot,
     /// The names of each row's values, in their order.
     pub columns: Vec<String>,
+    /// See [`RowPage::attributes`].
+    pub attributes: Option<Arc<ScatteredRows>>,
 }
 
 #[derive(Clone, Copy)]
@@ -38,6 +42,8 @@ struct Cursor {
     snapshot: SnapshotId,
     next_position: RowPosition,
     filter_hash: u32,
+    /// An alias can change its table between two pages.
+    table_hash: u32,
 }
 
 impl Cursor {
@@ -46,11 +52,13 @@ impl Cursor {
         let Some(text) = request.cursor.as_deref().filter(|text| *text != "start") else {
             return Ok(None);
         };
-        let mut fields = text.splitn(4, '-');
+        let mut fields = text.splitn(5, '-');
         let mut parse_fields = || {
             let (snapshot, file_id) = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
             let next_position = RowPosition { file_id, row: fields.next()?.parse().ok()? };
-            Some(Self { snapshot, next_position, filter_hash: fields.next()?.parse().ok()? })
+            let (filter_hash, table_hash) =
+                (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
+            Some(Self { snapshot, next_position, filter_hash, table_hash })
         };
         let problem = match parse_fields() {
             None => "is neither \"start\" nor a next_cursor",
@@ -65,7 +73,7 @@ impl Cursor {
 
     fn format(self) -> String {
         let RowPosition { file_id, row } = self.next_position;
-        format!("{}-{file_id}-{row}-{}", self.snapshot, self.filter_hash)
+        format!("{}-{file_id}-{row}-{}-{}", self.snapshot, self.filter_hash, self.table_hash)
     }
 }
 
@@ -73,16 +81,20 @@ fn hash_filter(request: &ScanRequest) -> u32 {
     xxh3_64(request.filter.as_deref().unwrap_or_default().as_bytes()) as u32
 }
 
+fn hash_table(snapshot: &Snapshot) -> u32 {
+    xxh3_64(&snapshot.get_uuid().to_le_bytes()) as u32
+}
+
 impl Node {
     pub async fn count_rows(&self, table: &str, request: CountRequest) -> Result<CountResponse> {
+        let (table, snapshot) = self.open_snapshot(table, request.snapshot).await?;
         let count = async |snapshot: &Snapshot| {
             let selector =
-                RowSelector::new(self, snapshot, &request.filter, request.snapshot).await?;
+                RowSelector::new(self, &table, snapshot, &request.filter, request.snapshot).await?;
             let pieces = selector.stream_pieces(RowPosition::default(), PassOptions::WHOLE_TABLE);
             let row_count = pieces.try_fold(0, |sum, it| ready(Ok(sum + it.rows.len()))).await?;
             Ok(CountResponse { snapshot: snapshot.get_id(), row_count })
         };
-        let (table, snapshot) = self.open_snapshot(table, request.snapshot).await?;
         match count(&snapshot).await {
             Err(error) => Err(explain_expiry(
                 table.explain_read_error(&snapshot, error).await,
@@ -93,12 +105,33 @@ impl Node {
     }
 
     pub async fn scan_rows(&self, table: &str, request: &ScanRequest) -> Result<ScanPage> {
+        self.scan_page(table, request, false).await
+    }
+
+    /// With `accepts_attributes`, the page may have [`ScanPage::attributes`].
+    pub async fn scan_page(
+        &self,
+        table: &str,
+        request: &ScanRequest,
+        accepts_attributes: bool,
+    ) -> Result<ScanPage> {
         let limit = resolve_limit(request.limit, DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE)?;
         let cursor = Cursor::from_request(request)?;
         let pinned = cursor.map(|cursor| cursor.snapshot).or(request.snapshot);
         let (table, snapshot) = self.open_snapshot(table, pinned).await?;
+        if cursor.is_some_and(|cursor| cursor.table_hash != hash_table(&snapshot)) {
+            return Err(Error::invalid_argument("cursor belongs to a scan of another table"));
+        }
         let start = cursor.map(|cursor| cursor.next_position).unwrap_or_default();
-        match Box::pin(self.read_page(&snapshot, request, (start, limit), pinned)).await {
+        match Box::pin(self.read_page(
+            (&table, &snapshot),
+            request,
+            (start, limit),
+            pinned,
+            accepts_attributes,
+        ))
+        .await
+        {
             Err(error) => {
                 Err(explain_expiry(table.explain_read_error(&snapshot, error).await, pinned))
             }
@@ -108,23 +141,25 @@ impl Node {
 
     async fn read_page(
         &self,
-        snapshot: &Snapshot,
+        (table, snapshot): (&Table, &Snapshot),
         request: &ScanRequest,
         (start, limit): (RowPosition, usize),
         pinned_snapshot: Option<SnapshotId>,
+        accepts_attributes: bool,
     ) -> Result<ScanPage> {
         let (settings, columns) =
             (snapshot.get_settings(), expand_columns(snapshot, &request.columns)?);
         let get_request = GetRequest {
-            ids: Vec::new(),
             snapshot: Some(snapshot.get_id()),
             columns: columns.clone(),
             include_vectors: request.include_vectors,
+            ..GetRequest::new(Vec::new())
         };
         // The other half is for the columns and for the encoded response.
         let row_size_bytes = 2 * get_request.estimate_row_size_bytes(settings.dimension);
         let max_row_count = self.shared.result_budget.get_capacity_bytes() / 2 / row_size_bytes;
-        let selector = RowSelector::new(self, snapshot, &request.filter, pinned_snapshot).await?;
+        let selector =
+            RowSelector::new(self, table, snapshot, &request.filter, pinned_snapshot).await?;
         let (mut positions, mut next_position) =
             select_page(&selector, start, limit.min(max_row_count).max(1)).await?;
         loop {
@@ -133,7 +168,8 @@ impl Node {
                 self.reserve_rows(positions.len() * row_size_bytes, deadline).await?;
             let (engine, name) = (&self.shared.query_engine, snapshot.get_table_name());
             let found_rows = engine.locate_rows(name, get_request.clone(), positions.clone());
-            let (rows, column_types) = match found_rows.read_typed_rows(0..positions.len()).await {
+            let page = found_rows.read_page(0..positions.len(), accepts_attributes);
+            let RowPage { rows, column_types, attributes } = match page.await {
                 Err(error) if error.kind() == ErrorKind::TooLarge && positions.len() > 1 => {
                     let (file_id, row) = positions.split_off(positions.len() / 2)[0];
                     next_position = Some(RowPosition { file_id, row });
@@ -141,9 +177,14 @@ impl Node {
                 }
                 result => result?,
             };
-            let (id, filter_hash) = (snapshot.get_id(), hash_filter(request));
-            let cursor =
-                next_position.map(|it| Cursor { snapshot: id, next_position: it, filter_hash });
+            let (id, filter_hash, table_hash) =
+                (snapshot.get_id(), hash_filter(request), hash_table(snapshot));
+            let cursor = next_position.map(|it| Cursor {
+                snapshot: id,
+                next_position: it,
+                filter_hash,
+                table_hash,
+            });
             let next_cursor = cursor.map(Cursor::format);
             let response = ScanResponse { snapshot: id, rows, next_cursor, column_types };
             return Ok(ScanPage {
@@ -152,6 +193,7 @@ impl Node {
                 found_rows,
                 snapshot: snapshot.clone(),
                 columns,
+                attributes,
             });
         }
     }

@@ -1,14 +1,15 @@
 //! Finds the live rows of a snapshot that match a filter. It reads only the ids and the filter's attributes
-//! from the data files, at background priority, and needs no index.
+//! from the data files or the [`AttributeCache`], at background priority, and needs no index.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use roaring::RoaringBitmap;
-use vlake_catalog::{DataFile, DeletionVectors, FileSet, RowPosition, Snapshot};
+use vlake_catalog::{DataFile, DeletionVectors, FileSet, RowPosition, Snapshot, Table};
 use vlake_core::{Deadline, Error, ErrorKind, FileId, Priority, Result, SnapshotId};
-use vlake_filter::{Attribute, Predicate};
+use vlake_filter::{Attribute, AttributeBatch, ID_ATTRIBUTE, Predicate};
+use vlake_query::AttributeCache;
 use vlake_table::{Reader, RowFilter};
 
 use crate::Node;
@@ -51,12 +52,15 @@ struct OpenedFile {
     record: DataFile,
     reader: Reader,
     deleted_rows: RoaringBitmap,
+    /// The attributes, and perhaps the id, that its pieces take from the cache. `None` if they are too large for it.
+    cached_attributes: Option<Vec<Attribute>>,
 }
 
 #[derive(Clone)]
 pub(super) struct RowSelector {
     node: Node,
     snapshot: Snapshot,
+    cache: AttributeCache,
     filter: Option<Arc<Predicate>>,
     /// Those that `filter` names.
     attributes: Vec<Attribute>,
@@ -70,6 +74,7 @@ impl RowSelector {
     /// `pinned_snapshot` is the one that the client has named.
     pub async fn new(
         node: &Node,
+        table: &Table,
         snapshot: &Snapshot,
         filter: &Option<String>,
         pinned_snapshot: Option<SnapshotId>,
@@ -91,6 +96,7 @@ impl RowSelector {
         let attributes = attributes.cloned().collect();
         let (node, has_tombstones) = (node.clone(), snapshot.get_tombstone_count() > 0);
         Ok(Self {
+            cache: node.shared.query_engine.open_attribute_cache(table, snapshot),
             node,
             snapshot: snapshot.clone(),
             filter,
@@ -177,12 +183,20 @@ impl RowSelector {
     ) -> BoxStream<'_, Result<SelectedPiece>> {
         let list_pieces = move |file: Result<OpenedFile>| {
             let file = Arc::new(file?);
-            let OpenedFile { id, record, reader, .. } = &*file;
+            let OpenedFile { id, record, reader, cached_attributes, .. } = &*file;
             let rows = if *id == start.file_id { start.row } else { 0 }..record.row_count;
-            let pieces = reader
-                .split_rows(record, rows, options.piece_row_count, PIECE_TEXT_SIZE_BYTES)?
-                .into_iter();
-            Result::<_>::Ok(stream::iter(pieces.map(move |rows| Ok((file.clone(), rows)))))
+            let pieces = match cached_attributes {
+                Some(_) => AttributeCache::split_rows(record, rows),
+                None => reader.split_rows(
+                    record,
+                    rows,
+                    options.piece_row_count,
+                    PIECE_TEXT_SIZE_BYTES,
+                )?,
+            };
+            Result::<_>::Ok(stream::iter(
+                pieces.into_iter().map(move |rows| Ok((file.clone(), rows))),
+            ))
         };
         let pieces = self.stream_files(file_ids).map(list_pieces).try_flatten();
         let selections = pieces.map_ok(|(file, rows)| self.select_piece(file, rows));
@@ -204,7 +218,12 @@ impl RowSelector {
                 // A reader keeps the footer of its last file.
                 let reader = reader.clone().with_attributes(&self.attributes);
                 let deleted_rows = vectors.remove(&id).unwrap_or_default();
-                Ok(OpenedFile { id, record, reader, deleted_rows })
+                let ids = self.has_tombstones || self.is_id_filtered();
+                let id_attribute = ids.then(|| self.snapshot.get_settings().create_id_attribute());
+                let attributes = [&self.attributes, id_attribute.as_slice()].concat();
+                let cached_attributes =
+                    self.cache.can_hold(&record, &attributes)?.then_some(attributes);
+                Ok(OpenedFile { id, record, reader, deleted_rows, cached_attributes })
             };
             Result::<_>::Ok(stream::iter(file_ids.zip(records).map(open_file)))
         };
@@ -216,7 +235,7 @@ impl RowSelector {
         file: Arc<OpenedFile>,
         piece: Range<u32>,
     ) -> Result<SelectedPiece> {
-        let OpenedFile { id, record, reader, deleted_rows } = &*file;
+        let OpenedFile { id, record, reader, deleted_rows, cached_attributes } = &*file;
         let end = RowPosition { file_id: *id, row: piece.end };
         let mut rows = RoaringBitmap::new();
         rows.insert_range(piece.clone());
@@ -227,17 +246,73 @@ impl RowSelector {
         if rows.is_empty() || self.filter.is_none() && !self.has_tombstones {
             return Ok(SelectedPiece { end, rows });
         }
-        let row_count = piece.len() as u32;
-        let size_bytes = Reader::estimate_id_read_memory_bytes(record, &piece)
-            + Reader::estimate_attribute_memory_bytes(record, &self.attributes, row_count);
-        let _buffers = self.node.shared.write_budget.reserve_background(size_bytes).await;
-        if let Some(filter) = &self.filter {
-            rows &= reader.find_matching_rows(record, piece, filter.clone()).await?;
+        let reserve_buffers = |piece: &Range<u32>| {
+            let size_bytes = Reader::estimate_id_read_memory_bytes(record, piece)
+                + Reader::estimate_attribute_memory_bytes(
+                    record,
+                    &self.attributes,
+                    piece.len() as u32,
+                );
+            self.node.shared.write_budget.reserve_background(size_bytes)
+        };
+        if let Some(attributes) = cached_attributes {
+            let piece = AttributeCache::find_piece(record, piece.start);
+            let batch = match self.cache.get_batch(*id, &piece, attributes) {
+                Some(batch) => batch,
+                None => {
+                    let _buffers = reserve_buffers(&piece).await;
+                    self.cache.load_batch(reader, (*id, record), &piece, attributes).await?
+                }
+            };
+            return Ok(SelectedPiece {
+                end,
+                rows: self.retain_matches(*id, piece.start, batch, rows).await,
+            });
         }
-        if self.has_tombstones {
+        let _buffers = reserve_buffers(&piece).await;
+        if self.filter.is_some() {
+            let batch =
+                reader.read_attribute_batch(record, piece.clone(), self.is_id_filtered()).await?;
+            rows = self.retain_matches(*id, piece.start, batch, rows).await;
+        }
+        if self.has_tombstones && !self.is_id_filtered() {
             rows = reader.remove_hidden_rows(record, rows, self.create_row_filter(*id)).await?;
         }
         Ok(SelectedPiece { end, rows })
+    }
+
+    fn is_id_filtered(&self) -> bool {
+        self.filter.as_ref().is_some_and(|it| it.list_attribute_ids().contains(&ID_ATTRIBUTE))
+    }
+
+    /// Returns those of `rows` that match the filter. If `batch`, which starts at `first_row`, has the ids, it also
+    /// applies the tombstones.
+    async fn retain_matches(
+        &self,
+        file_id: FileId,
+        first_row: u32,
+        batch: AttributeBatch,
+        mut rows: RoaringBitmap,
+    ) -> RoaringBitmap {
+        let (filter, is_hidden) = (self.filter.clone(), self.create_row_filter(file_id));
+        let ids = batch.get_column(ID_ATTRIBUTE).filter(|_| self.has_tombstones).cloned();
+        let select = move || {
+            if let Some(filter) = filter {
+                let mask = filter.evaluate_batch(&batch);
+                rows &= RoaringBitmap::from_lsb0_bytes(
+                    first_row,
+                    &Vec::from_iter(mask.get_words().iter().flat_map(|word| word.to_le_bytes())),
+                );
+            }
+            if let Some(ids) = ids {
+                let get_id = |row| ids.get_value((row - first_row) as usize).convert_to_id();
+                let hidden =
+                    rows.iter().filter(|&row| get_id(row).is_some_and(|id| is_hidden(id, row)));
+                rows -= RoaringBitmap::from_iter(hidden);
+            }
+            rows
+        };
+        self.node.get_environment().get_compute().run(Priority::Background, select).await
     }
 
     fn create_row_filter(&self, file_id: FileId) -> RowFilter {

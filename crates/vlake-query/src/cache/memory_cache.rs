@@ -9,6 +9,7 @@ use quick_cache::sync::{Cache, DefaultLifecycle, GuardResult};
 use quick_cache::{OptionsBuilder, Weighter};
 use rustc_hash::FxBuildHasher;
 use vlake_core::{FileId, Result};
+use vlake_filter::{AttributeId, AttributeType};
 use vlake_index::ClusterId;
 
 use super::weak_map::ObjectKey;
@@ -34,6 +35,8 @@ pub(crate) enum Item {
     Entry(ClusterId, usize),
     /// The vector of this row of a data file.
     Vector(FileId, u32),
+    /// The values of an attribute in the piece of a data file that starts at this row.
+    Attribute(FileId, u32, AttributeId, Option<AttributeType>),
 }
 
 pub(crate) type Key = (ObjectKey, Item);

@@ -4,6 +4,7 @@
 //! (`table`), one decides which index sections stay in memory (`residency`), and writers and
 //! indexers send hints before they commit (`hints`). What is missing is read on demand (`loader`).
 
+mod attribute_cache;
 mod budgets;
 mod disk_segment;
 mod disk_writes;
@@ -35,6 +36,7 @@ use vlake_catalog::Catalog;
 use vlake_core::{ErrorKind, FileId, Result};
 use vlake_storage::{DiskCache, Store};
 
+pub use self::attribute_cache::AttributeCache;
 pub(crate) use self::disk_segment::{DiskAccess, DiskSegment};
 use self::index_view::{ClassesSlot, ModelSlot};
 pub(crate) use self::index_view::{IndexView, ResolvedShards};

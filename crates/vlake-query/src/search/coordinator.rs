@@ -19,7 +19,7 @@ use super::attempts::Attempts;
 use super::brute_force::{admit_and_search_all_files, lacks_filter_values, search_all_files};
 use super::criteria::{Criteria, SearchSpec};
 use super::cursor::Cursor;
-use super::data_files::{locate_neighbors, read_columns, rescore_neighbors};
+use super::data_files::{KnownRows, locate_neighbors, read_columns, rescore_neighbors};
 use super::distance_limit::limit_distance;
 use super::get::{find_query_rows, read_row_vectors};
 use super::groups::GroupPlan;
@@ -568,9 +568,15 @@ async fn add_columns(
     let known_rows: Option<Vec<_>> = rows.map(get_known_row).collect();
     let budget =
         context.resources.options.column_budgets.overflow.exclude_reservations(reservations);
-    let (values, types) =
-        Box::pin(read_columns(context, view, &positions, known_rows.as_deref(), columns, budget))
-            .await?;
+    let (values, types) = Box::pin(read_columns(
+        context,
+        view,
+        &positions,
+        known_rows.map(KnownRows::Encoded),
+        columns,
+        budget,
+    ))
+    .await?;
     let results = outcomes.iter_mut().flat_map(|outcome| &mut outcome.results);
     results.zip(values).for_each(|(result, values)| result.columns = Some(values));
     Ok(Some(types))

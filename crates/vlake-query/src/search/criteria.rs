@@ -107,11 +107,7 @@ impl Criteria {
     /// Whether each candidate holds all attributes of its row.
     pub fn returns_attributes(&self, snapshot: &Snapshot) -> bool {
         let is_available = |id| self.is_exact || snapshot.is_attribute_indexed(id);
-        let attributes = snapshot.get_attributes();
-        let find_id = |name: &String| {
-            let id = attributes.iter().find(|it| *it.name == **name)?.id;
-            (!snapshot.may_have_undescribed_extensions(name)).then_some(id)
-        };
+        let find_id = |name: &String| Some(find_column_attribute(snapshot, name)?.id);
         let columns = self.list_columns(snapshot);
         let names = columns.iter().filter(|name| **name != snapshot.get_settings().id_column);
         let mut ids = names.map(find_id).peekable();
@@ -136,6 +132,15 @@ impl Criteria {
             *row = output.into_boxed_slice().into();
         }
     }
+}
+
+/// The attribute whose values can stand for the column `name` in a response.
+pub(super) fn find_column_attribute<'a>(
+    snapshot: &'a Snapshot,
+    name: &str,
+) -> Option<&'a Attribute> {
+    let attribute = snapshot.get_attributes().iter().find(|it| *it.name == *name);
+    attribute.filter(|_| !snapshot.may_have_undescribed_extensions(name))
 }
 
 /// The selection of a search that has the filter `text` and no columns.

@@ -9,6 +9,7 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use vlake_api::ColumnValues;
 use vlake_catalog::DataFile;
 use vlake_core::{FileId, MemoryBudget, Neighbor, Result, RowId};
+use vlake_filter::ScatteredRows;
 use vlake_table::{ColumnBudgets, ColumnRead, DistanceFunction, Reader, RowPositions};
 
 use crate::admission::Context;
@@ -16,6 +17,8 @@ use crate::cache::{Item, ObjectKey, View};
 
 /// Small files are bound by the latency of the store, so many are read at once.
 const CONCURRENT_FILE_COUNT: usize = 64;
+/// Formatting this many rows takes about 100 µs.
+const MAX_INLINE_ROW_COUNT: usize = 256;
 /// Leaves a search that waits for the memory of its columns the time to read them.
 const MAX_MEMORY_WAIT: Duration = Duration::from_secs(1);
 
@@ -119,14 +122,44 @@ async fn compute_distances<'a>(
     Ok(distances)
 }
 
-/// Returns `columns` for each file id and row of `positions`, and the description of their types. If
-/// all are attributes, `known_rows` may have the id and the encoded attributes of each row.
+/// The values of rows whose requested columns are all attributes or the id.
+pub(super) enum KnownRows {
+    /// The id and the encoded attributes of each row.
+    Encoded(Vec<(RowId, Bytes)>),
+    Cached(Arc<ScatteredRows>),
+}
+
+impl KnownRows {
+    async fn format_rows(
+        &self,
+        context: &Context<'_>,
+        read: &ColumnRead,
+    ) -> Result<Vec<ColumnValues>> {
+        let (rows, read) = match self {
+            Self::Encoded(rows) => {
+                return rows
+                    .iter()
+                    .map(|(id, row)| read.format_attributes(id.into(), row))
+                    .collect();
+            }
+            Self::Cached(rows) => (rows.clone(), read.clone()),
+        };
+        let is_short = rows.get_row_count() <= MAX_INLINE_ROW_COUNT;
+        let format = move || {
+            let format_row = |index| read.format_values(|id| rows.get_value(index, id));
+            (0..rows.get_row_count()).map(format_row).collect()
+        };
+        if is_short { format() } else { context.compute(format).await }
+    }
+}
+
+/// Returns `columns` for each file id and row of `positions`, and the description of their types.
 /// `overflow` excludes what the request holds of [`ColumnBudgets::overflow`].
-pub(crate) async fn read_columns(
+pub(super) async fn read_columns(
     context: &Context<'_>,
     view: &View,
     positions: &[(FileId, u32)],
-    known_rows: Option<&[(RowId, Bytes)]>,
+    known_rows: Option<KnownRows>,
     columns: &[String],
     overflow: MemoryBudget,
 ) -> Result<(Vec<ColumnValues>, ColumnValues)> {
@@ -144,9 +177,8 @@ pub(crate) async fn read_columns(
         let read = |_, file, rows: Vec<u32>| async move {
             view.reader.read_columns(&file, &rows, attempt, reserve_buffers).await
         };
-        let format_row = |(id, row): &(RowId, Bytes)| attempt.format_attributes(id.into(), row);
-        let values = match known_rows {
-            Some(rows) => rows.iter().map(format_row).collect(),
+        let values = match &known_rows {
+            Some(rows) => rows.format_rows(context, attempt).await,
             None => read_rows(view, positions.to_vec(), read).await,
         };
         match values {

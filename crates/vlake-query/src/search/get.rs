@@ -5,16 +5,20 @@ use std::sync::Arc;
 
 use futures::future;
 use rustc_hash::FxHashMap;
-use vlake_api::{ColumnValues, GetRequest, GetResponse, MAX_GET_ROW_COUNT, Row};
+use vlake_api::{
+    ColumnValues, GetRequest, GetResponse, MAX_GET_ROW_COUNT, Row, Vector, VectorEncoding,
+};
 use vlake_catalog::DataFile;
 use vlake_core::{
     Deadline, Error, ErrorKind, FileId, MemoryBudget, Reservation, Result, RowId, RowIdRef,
 };
+use vlake_filter::ScatteredRows;
 use vlake_table::{Reader, RowPositions, convert_ids};
 
 use super::Searcher;
 use super::attempts::Attempts;
-use super::data_files::{read_columns, read_rows, reserve_read};
+use super::cached_rows::read_cached_rows;
+use super::data_files::{KnownRows, read_columns, read_rows, reserve_read};
 use super::id_lookup::{find_rows, map_ids};
 use super::id_memory::measure_long_id;
 use crate::admission::Context;
@@ -25,6 +29,13 @@ pub struct GetOutput {
     /// The memory of repeated ids and of long ones, which the request does not tell.
     pub reservation: Option<Reservation>,
     pub found_rows: FoundRows,
+}
+
+pub struct RowPage {
+    pub rows: Vec<Row>,
+    pub column_types: Option<ColumnValues>,
+    /// The values of the requested columns, in place of their JSON in `rows`.
+    pub attributes: Option<Arc<ScatteredRows>>,
 }
 
 /// The positions of the rows of a response. With them, a caller can free the rows and read them again.
@@ -63,26 +74,39 @@ impl FoundRows {
 
     /// The rows `indexes` of the response. The caller accounts for their memory.
     pub async fn read_rows(&self, indexes: Range<usize>) -> Result<Vec<Row>> {
-        Ok(self.read_typed_rows(indexes).await?.0)
+        Ok(self.read_page(indexes, false).await?.rows)
     }
 
-    /// As [`Self::read_rows`], with the description of the columns' types.
-    pub async fn read_typed_rows(
+    /// As [`Self::read_rows`]. With `accepts_attributes`, the page may have [`RowPage::attributes`].
+    pub async fn read_page(
         &self,
         indexes: Range<usize>,
-    ) -> Result<(Vec<Row>, Option<ColumnValues>)> {
+        accepts_attributes: bool,
+    ) -> Result<RowPage> {
         let Self { searcher, table_name, request, positions } = self;
         let _permit = searcher.resources.admission.admit_query()?;
         let deadline = searcher.resources.start_call();
         let attempts = Attempts::new(searcher, table_name, request.snapshot, deadline);
-        let (context, _, view) = &attempts.open_view().await?;
+        let (context, table, view) = &attempts.open_view().await?;
         let read_ids = |_, file: DataFile, rows: Vec<u32>| async move {
             map_ids(context, view, &file, &rows, |id| id).await
         };
         let read = async {
-            let ids = read_rows(view, positions[indexes.clone()].to_vec(), read_ids).await?;
+            let positions = &positions[indexes];
+            let cached =
+                read_cached_rows(searcher, context, table, view, positions, &request.columns, true)
+                    .await?;
+            let ids = match cached.as_deref().and_then(ScatteredRows::list_ids) {
+                Some(ids) => ids,
+                None => read_rows(view, positions.to_vec(), read_ids).await?,
+            };
             let budget = searcher.resources.options.column_budgets.overflow.clone();
-            create_rows(context, view, request, &positions[indexes], ids, budget).await
+            // The description of the types needs no row.
+            let attributes = cached.clone().filter(|_| accepts_attributes);
+            let cached = if attributes.is_some() { Some(Arc::default()) } else { cached };
+            let page =
+                create_rows(context, view, request, (positions, ids), cached, budget).await?;
+            Ok(RowPage { attributes, ..page })
         };
         context.run_until_deadline(read).await
     }
@@ -106,7 +130,7 @@ pub(crate) async fn get_rows(
     loop {
         let (context, table, view) = attempts.open_view().await?;
         convert_ids(view.snapshot.get_settings().id_type, &mut request.ids, "ids")?;
-        let read = read_response(&context, &table, &view, &request, &budget);
+        let read = read_response(searcher, &context, &table, &view, &request, &budget);
         match context.run_until_deadline(read).await {
             Ok((response, reservation, positions)) => {
                 let snapshot = Some(response.snapshot);
@@ -122,9 +146,10 @@ pub(crate) async fn get_rows(
 }
 
 async fn read_response(
+    searcher: &Searcher,
     context: &Context<'_>,
     table: &TableState,
-    view: &View,
+    view: &Arc<View>,
     request: &GetRequest,
     budget: &MemoryBudget,
 ) -> Result<(GetResponse, Option<Reservation>, Vec<(FileId, u32)>)> {
@@ -150,37 +175,49 @@ async fn read_response(
     let positions: Vec<_> = found.iter().map(|(_, it)| (it.file_id, it.row)).collect();
     let row_ids = found.iter().map(|&(index, _)| ids[index].clone()).collect();
     let budget = budget.exclude_reservations(reservation.as_slice());
-    let (rows, column_types) =
-        create_rows(context, view, request, &positions, row_ids, budget).await?;
+    let cached =
+        read_cached_rows(searcher, context, table, view, &positions, &request.columns, false)
+            .await?;
+    let RowPage { rows, column_types, .. } =
+        create_rows(context, view, request, (&positions, row_ids), cached, budget).await?;
     let response = GetResponse { snapshot: view.snapshot.get_id(), rows, column_types };
     Ok((response, reservation, positions))
 }
 
-/// The rows at `positions`, which have `ids`, and the description of their columns' types.
+/// The rows at `positions`, which have `ids`. Their columns come from `cached_rows`, or else from the data files.
 async fn create_rows(
     context: &Context<'_>,
     view: &View,
-    GetRequest { columns, include_vectors, .. }: &GetRequest,
-    positions: &[(FileId, u32)],
-    ids: Vec<RowId>,
+    GetRequest { columns, include_vectors, vector_encoding, .. }: &GetRequest,
+    (positions, ids): (&[(FileId, u32)], Vec<RowId>),
+    cached_rows: Option<Arc<ScatteredRows>>,
     overflow_budget: MemoryBudget,
-) -> Result<(Vec<Row>, Option<ColumnValues>)> {
+) -> Result<RowPage> {
+    let encoding = vector_encoding.unwrap_or(VectorEncoding::Numbers);
     let describe_rows = |_, file: DataFile, rows: Vec<u32>| async move {
         let vectors = if *include_vectors {
             read_vectors(context, view, &file, &rows).await?
         } else {
             Vec::new()
         };
-        let (mut vectors, positions) = (vectors.into_iter(), RowPositions::from_file(&file)?);
+        let mut vectors = vectors.into_iter().map(|values| Vector { values, encoding });
+        let positions = RowPositions::from_file(&file)?;
         let describe = |row| (file.path.clone(), positions.locate_row(row), vectors.next());
         Ok(rows.into_iter().map(describe).collect())
     };
     let read_values = async {
         match columns.is_empty() {
             true => Ok((Vec::new(), None)),
-            false => read_columns(context, view, positions, None, columns, overflow_budget)
-                .await
-                .map(|it| (it.0, Some(it.1))),
+            false => read_columns(
+                context,
+                view,
+                positions,
+                cached_rows.map(KnownRows::Cached),
+                columns,
+                overflow_budget,
+            )
+            .await
+            .map(|it| (it.0, Some(it.1))),
         }
     };
     let (descriptions, (values, column_types)) =
@@ -188,7 +225,8 @@ async fn create_rows(
     let mut values = values.into_iter();
     let create_row =
         |(id, (file, row, vector))| Row { id, file, row, vector, columns: values.next() };
-    Ok((ids.into_iter().zip(descriptions).map(create_row).collect(), column_types))
+    let rows = ids.into_iter().zip(descriptions).map(create_row).collect();
+    Ok(RowPage { rows, column_types, attributes: None })
 }
 
 /// For each of `ids`, the live row with it that was written last. `field_name` is that of the request.

@@ -12,6 +12,7 @@
 mod attempts;
 mod brute_force;
 pub(crate) mod bursts;
+mod cached_rows;
 mod calibrated_path;
 mod coordinator;
 mod covered_search;
@@ -40,13 +41,15 @@ mod view_search;
 
 use std::sync::Arc;
 
+use tokio::sync::Semaphore;
+
 pub(crate) use self::calibrated_path::{MAX_ROW_GROWTH, load_calibrated_path};
 pub(crate) use self::coordinator::{search, search_batch};
 pub(crate) use self::covered_search::select_effort;
 pub use self::criteria::{bind_filter_text, list_filter_attributes};
 pub(crate) use self::data_files::rescore_neighbors;
 pub(crate) use self::get::get_rows;
-pub use self::get::{FoundRows, GetOutput};
+pub use self::get::{FoundRows, GetOutput, RowPage};
 pub(crate) use self::index_search::{Answer, IndexPlan, PathChoice, search_index};
 pub(crate) use self::sample_queries::parse_sample_queries;
 use self::sampler::Sampler;
@@ -63,13 +66,24 @@ pub(crate) struct Searcher {
     pub shared_scans: SharedScans,
     pub sampler: Sampler,
     pub traffic: Traffic,
+    /// Held by the task that loads attributes for later calls.
+    attribute_prefetch: Arc<Semaphore>,
 }
 
 impl Searcher {
     pub fn start(resources: Arc<Resources>, peers: Arc<Peers>, cache: Arc<Cache>) -> Arc<Self> {
         let (shared_scans, sampler) = (SharedScans::default(), Sampler::default());
         let traffic = Traffic::new(resources.clone());
-        let searcher = Arc::new(Self { resources, peers, cache, shared_scans, sampler, traffic });
+        let attribute_prefetch = Arc::new(Semaphore::new(1));
+        let searcher = Arc::new(Self {
+            resources,
+            peers,
+            cache,
+            shared_scans,
+            sampler,
+            traffic,
+            attribute_prefetch,
+        });
         remote_round::register_service(&searcher);
         uncovered_scan::register_service(&searcher);
         searcher

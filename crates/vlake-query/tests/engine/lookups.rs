@@ -23,7 +23,7 @@ async fn assert_all_rows(cluster: &TestCluster, node: &TestNode) {
     assert_eq!(rows.len(), cluster.live_ids.len());
     for (row, &id) in rows.iter().zip(cluster.live_ids.iter().rev()) {
         assert_eq!(row.id, RowId::Int64(id));
-        assert_eq!(row.vector, Some(cluster.rows.row(id as usize).to_vec()));
+        assert_eq!(row.vector.as_ref().unwrap().values, cluster.rows.row(id as usize).to_vec());
         assert_eq!(row.columns.as_ref().unwrap().parse().unwrap()["title"], format!("row {id}"));
     }
 }
@@ -129,7 +129,7 @@ async fn search_by_id_uses_the_newest_live_row_and_leaves_it_out() {
         || json!({"rows": [{"id": 1, "vector": cluster.rows.row(2).to_vec()}]}).to_string().into();
     node.node.append(TABLE, RowFormat::Json, body(), None).await.unwrap();
     let rows = node.node.get_rows(TABLE, create_request([1, 1])).await.unwrap().rows;
-    let vectors: Vec<_> = rows.into_iter().map(|row| row.vector.unwrap()).collect();
+    let vectors: Vec<_> = rows.into_iter().map(|row| row.vector.unwrap().values).collect();
     assert_eq!(vectors, [1, 2].map(|index| cluster.rows.row(index).to_vec()));
     assert_eq!(list_ids(&search_by_id(1).await.unwrap().results)[0], 2);
     node.node.upsert(TABLE, RowFormat::Json, body(), None).await.unwrap();

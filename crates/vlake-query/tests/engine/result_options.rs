@@ -1,4 +1,4 @@
-//! `max_distance`, `group_by`, `cursor`, `include_vectors` and searches by `ids`, against brute force in the test.
+//! The options of a search, counts and scans, against brute force in the test.
 //!
 //! The table has base runs, deltas, uncovered files and deleted rows. Its coordinator holds no shard.
 
@@ -7,11 +7,13 @@ use std::ops::Range;
 
 use serde_json::{Value, json};
 use vlake_api::{
-    BatchSearchRequest, RowFormat, SearchRequest, SearchResponse, SearchResult, VectorEncoding,
+    BatchSearchRequest, CountRequest, GetRequest, RowFormat, ScanRequest, SearchRequest,
+    SearchResponse, SearchResult, VectorEncoding,
 };
 use vlake_cluster::Role;
 use vlake_core::{ErrorKind, Metric, RowId};
 use vlake_node::NodeOptions;
+use vlake_storage::RequestKind;
 use vlake_workload::compute_distance;
 
 use crate::attributes::set_attributes;
@@ -360,4 +362,44 @@ async fn invalid_options_are_refused_with_their_cause() {
         assert_eq!(error.kind(), ErrorKind::InvalidArgument, "{error}");
         assert!(error.to_string().contains(expected), "{error}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn count_scan_and_get_agree_with_and_without_cached_attributes() {
+    let mut fixture = Fixture::create().await;
+    let configure = |options: &mut NodeOptions| options.query.memory_bytes = 512 << 10;
+    let small_node = fixture.cluster.start_node("small", Role::Ingest, configure).await;
+    let is_match = |id: &i64| id % 5 == 2 && fixture.get_value(*id, "orthant") != "++-" && *id != 7;
+    let expected = Vec::from_iter(fixture.cluster.live_ids.iter().copied().filter(is_match));
+    let filter = "remainder = 2 AND (orthant NOT LIKE '%++-' OR orthant IS NULL) AND id != 7";
+    let (filter, columns) = (Some(filter.to_owned()), ATTRIBUTES.map(String::from).to_vec());
+    let read_rows = async |TestNode { node, .. }: &TestNode| {
+        let request = CountRequest { filter: filter.clone(), snapshot: None };
+        let count = node.count_rows(TABLE, request).await.unwrap().row_count;
+        assert_eq!(count, expected.len() as u64);
+        let (filter, columns, mut rows) = (filter.clone(), columns.clone(), Vec::new());
+        let mut request = ScanRequest { filter, columns, limit: Some(300), ..Default::default() };
+        request.include_vectors = false;
+        while rows.is_empty() || request.cursor.is_some() {
+            let page = node.scan_rows(TABLE, &request).await.unwrap().response;
+            request.cursor = page.next_cursor;
+            rows.extend(page.rows);
+        }
+        let ids = GetRequest::new(expected.iter().copied().map(RowId::Int64).collect());
+        let request = GetRequest { columns: request.columns, include_vectors: false, ..ids };
+        assert_eq!(node.get_rows(TABLE, request).await.unwrap().rows, rows);
+        rows
+    };
+    let mut repeated_read_bytes = Vec::new();
+    for node in [&fixture.nodes[0], &small_node] {
+        for (row, id) in read_rows(node).await.into_iter().zip(&expected) {
+            let values = row.columns.unwrap().parse().unwrap();
+            assert!(ATTRIBUTES.iter().all(|name| values[*name] == fixture.get_value(*id, name)));
+        }
+        let initial_bytes = node.store.get_totals(RequestKind::Get).size_bytes;
+        read_rows(node).await;
+        repeated_read_bytes
+            .push(node.store.get_totals(RequestKind::Get).size_bytes - initial_bytes);
+    }
+    assert!(repeated_read_bytes[0] == 0 && repeated_read_bytes[1] > 0, "{repeated_read_bytes:?}");
 }

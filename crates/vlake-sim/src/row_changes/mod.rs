@@ -150,7 +150,7 @@ impl<'a> RowChangeClient<'a> {
             let page = machine.call("scan", request.snapshot, None, scan).await?;
             rows.extend(page.rows.into_iter().map(|row| {
                 let values = row.columns.and_then(|it| it.parse().ok()).unwrap_or_default();
-                (decode_id(&row.id), row.vector.unwrap_or_default(), Value::Object(values))
+                (decode_id(&row.id), row.vector.unwrap_or_default().values, Value::Object(values))
             }));
             (request.snapshot, request.cursor) = (Some(page.snapshot), page.next_cursor);
             if request.cursor.is_none() {

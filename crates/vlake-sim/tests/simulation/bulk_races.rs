@@ -153,6 +153,7 @@ fn pending_write_whose_call_has_failed_takes_effect_before_later_writes() {
                     snapshot: None,
                     columns: Vec::new(),
                     include_vectors: false,
+                    vector_encoding: None,
                 };
                 let rows = other.get_rows(TABLE, request).await?.rows;
                 let live_ids: Vec<_> = rows.into_iter().map(|row| row.id).collect();

@@ -1,11 +1,16 @@
 //! The JSON text of attribute values, which is that of the same values in a data file.
 
+use std::sync::Arc;
+
 use arrow_array::timezone::Tz;
+use arrow_array::{ArrayRef, Int64Array, StringArray};
+use arrow_schema::DataType;
 use vlake_catalog::{ArrowType, Column};
 use vlake_core::Result;
 use vlake_filter::{Attribute, AttributeType, TypeSet, Value, decode_float};
 
 use super::arrow_type::describe_attribute;
+use crate::json_arrays::cast_array;
 use crate::schema::{format_date, format_timestamp, parse_zone, write_float, write_serialized};
 
 /// Above the text of any number, date or timestamp.
@@ -37,6 +42,27 @@ impl AttributeWriter {
             }
             _ => describe_attribute(value_type, column.and_then(|it| it.time_zone.as_deref())),
         })
+    }
+
+    /// The array of `values`, if `data_type` is an integer or string type that holds them.
+    pub fn build_array(&self, data_type: &DataType, values: &[Value<'_>]) -> Option<ArrayRef> {
+        let array: ArrayRef = match self.attribute.value_type? {
+            AttributeType::Integer if data_type.is_integer() => {
+                let convert = |value: &Value<'_>| match *value {
+                    Value::Number(number) => i64::try_from(number).ok().map(Some),
+                    _ => Some(None),
+                };
+                Arc::new(values.iter().map(convert).collect::<Option<Int64Array>>()?)
+            }
+            AttributeType::String if *data_type == DataType::Utf8 => {
+                Arc::new(StringArray::from_iter(values.iter().map(|value| match *value {
+                    Value::String(text) => Some(text),
+                    _ => None,
+                })))
+            }
+            _ => return None,
+        };
+        cast_array(&array, data_type)
     }
 
     /// An upper bound on what [`Self::write_value`] appends.

@@ -7,7 +7,14 @@ use vlake_core::Result;
 use super::exclusion::{Exclusion, ValueRun};
 use super::rows::RowChecker;
 use crate::layout::{ColumnLayout, Extent, ExtentContent, PageRange};
-use crate::page::{ByteReader, Codec, ColumnType, Dictionary, Page, PageHeader, PageKind};
+use crate::page::{
+    ByteReader, Codec, ColumnType, Dictionary, Page, PageHeader, PageKind, split_snappy_values,
+};
+
+/// A segment of a page has about this many times the memory of the smallest extent, which makes it two blocks.
+const SEGMENT_SIZE_FACTOR: usize = 4;
+/// Each extent enlarges the layout, so the pages of 1 MiB that most writers make stay whole.
+const MIN_SEGMENT_COUNT: usize = 4;
 
 pub(super) struct ColumnInspector {
     /// `None` if the file has no pages of the column.
@@ -53,12 +60,12 @@ impl ColumnInspector {
         }
     }
 
-    /// `page` has `header`, and is stored from `offset` on.
+    /// `page` has `header`, and is the start of `stored`, which is at `offset` in the file.
     pub fn inspect_page(
         &mut self,
         header: &PageHeader,
         page: &Page,
-        offset: u64,
+        (stored, offset): (&[u8], u64),
         codec: Codec,
         dictionary: Option<&Dictionary>,
         max_size_bytes: usize,
@@ -93,10 +100,59 @@ impl ColumnInspector {
         }
         self.check_values(&plain)?;
         self.decoded_size_bytes += plain.len() as u64;
+        if is_plain
+            && codec == Codec::Snappy
+            && self.add_segments(header, page, stored, offset, plain.len())
+        {
+            return Ok(());
+        }
         let is_addressable = is_plain && !is_compressed && value_type.get_size_bytes().is_some();
         let plain_offset = is_addressable.then(|| pages.range.end - page.values.len() as u64);
         self.add_page(pages, value_count as u64, page.has_dictionary_indexes(), plain_offset);
         Ok(())
+    }
+
+    /// Gives a large page an extent for each of its segments, so that a read of one row decompresses only that. The
+    /// first `plain_size_bytes` of its values count. Returns false if it stays whole.
+    fn add_segments(
+        &mut self,
+        header: &PageHeader,
+        page: &Page,
+        stored: &[u8],
+        offset: u64,
+        plain_size_bytes: usize,
+    ) -> bool {
+        let segment_size_bytes = SEGMENT_SIZE_FACTOR * self.min_extent_memory_bytes;
+        let value_size_bytes = self.layout.column_type.value_type.get_size_bytes();
+        let (Some(range), Some(value_size_bytes)) =
+            (header.locate_compressed_bytes(), value_size_bytes)
+        else {
+            return false;
+        };
+        if plain_size_bytes < MIN_SEGMENT_COUNT * segment_size_bytes
+            || plain_size_bytes != page.values.len()
+        {
+            return false;
+        }
+        let stream_offset = offset + range.start as u64;
+        let segments = split_snappy_values(
+            &stored[range],
+            plain_size_bytes,
+            value_size_bytes,
+            segment_size_bytes,
+        );
+        let Some(segments) = segments.filter(|it| it.len() > 1) else { return false };
+        for (range, segment) in segments {
+            let memory_bytes = 2 * range.len() + segment.decompressed_size_bytes as usize;
+            let range = stream_offset + range.start as u64..stream_offset + range.end as u64;
+            let stored = PageRange { range, codec: Codec::Snappy, memory_bytes };
+            let start = self.value_count;
+            self.value_count += u64::from(segment.plain_size_bytes) / value_size_bytes as u64;
+            let content = ExtentContent::Segment { stored, segment };
+            self.layout.extents.push(Extent { values: start..self.value_count, content });
+        }
+        self.open_pages = None;
+        true
     }
 
     /// `plain` has the values of the page whose levels were checked last.

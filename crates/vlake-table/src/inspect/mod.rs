@@ -260,7 +260,14 @@ impl Inspector {
         if let Some(column) = column {
             let dictionary = self.chunk_inspector.dictionary.as_ref();
             let max_size_bytes = self.rules.options.max_page_size_bytes;
-            column.inspect_page(header, &page, offset, chunk.codec, dictionary, max_size_bytes)?;
+            column.inspect_page(
+                header,
+                &page,
+                (&self.buffer, offset),
+                chunk.codec,
+                dictionary,
+                max_size_bytes,
+            )?;
         } else {
             let excluded = self.rules.get_excluded_positions();
             let leaf_type = if self.rules.is_copy { LeafType::Binary } else { leaf.leaf_type };

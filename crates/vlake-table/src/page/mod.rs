@@ -8,8 +8,11 @@ mod codec;
 mod encodings;
 mod hybrid;
 mod levels;
+mod snappy;
 mod thrift;
 mod values;
+
+use std::ops::Range;
 
 use bytes::Bytes;
 use parquet::basic::Encoding;
@@ -19,6 +22,7 @@ pub(crate) use codec::Codec;
 pub(crate) use encodings::{Dictionary, PhysicalFormat};
 use hybrid::visit_runs;
 pub(crate) use levels::MaxLevels;
+pub(crate) use snappy::{SnappySegment, split_snappy_values};
 pub(crate) use thrift::{
     ByteReader, encode_string_pairs, has_field, locate_list_field, visit_integers,
 };
@@ -136,6 +140,14 @@ impl PageHeader {
                 }
                 _ => 2 * self.entry_count,
             }
+    }
+
+    /// The range of the stored page that its codec has compressed.
+    pub fn locate_compressed_bytes(&self) -> Option<Range<usize>> {
+        let HeaderFields { repetition_size_bytes, definition_size_bytes, skips_codec, .. } =
+            self.fields;
+        let start = self.header_size_bytes + repetition_size_bytes + definition_size_bytes;
+        (!skips_codec).then_some(start..self.stored_size_bytes)
     }
 
     /// Returns the levels of a version 2 page, which are never compressed, and the rest of the

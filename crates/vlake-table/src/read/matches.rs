@@ -1,27 +1,39 @@
-//! Finds the rows of a file that match a filter, without reading its vectors.
+//! Reads what selects the rows of a file, which is its attributes and ids, without its vectors.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use roaring::RoaringBitmap;
 use vlake_catalog::DataFile;
 use vlake_core::Result;
-use vlake_filter::{AttributeBatch, ColumnBuilder, ID_ATTRIBUTE, Predicate};
+use vlake_filter::{Attribute, AttributeBatch, ColumnBuilder, ID_ATTRIBUTE};
 
 use super::{Reader, RowFilter};
 use crate::ids::Ids;
+use crate::layout::FileLayout;
 
 impl Reader {
-    /// Returns those of `rows` that satisfy `filter`. The reader has the attributes that it names.
-    pub async fn find_matching_rows(
+    /// About the size of one row's decoded values of `attributes`, which may include the id. It is rarely too low.
+    pub fn estimate_attribute_row_bytes(
+        file: &DataFile,
+        attributes: &[Attribute],
+    ) -> Result<usize> {
+        let (layout, rows) = (FileLayout::decode(file)?, 0..file.row_count);
+        let has_id = attributes.iter().any(|it| it.id == ID_ATTRIBUTE);
+        let id_text_bytes = if has_id { layout.estimate_id_size_bytes(&rows) } else { 0 };
+        let value_bytes = layout.attribute_sizes.sum_columns(attributes).row_size_bytes as usize;
+        Ok(value_bytes + id_text_bytes / rows.len().max(1) + attributes.len() * size_of::<u64>())
+    }
+
+    /// The reader's attributes of `rows`. With `includes_ids`, the batch also has the column [`ID_ATTRIBUTE`].
+    pub async fn read_attribute_batch(
         &self,
         file: &DataFile,
         rows: Range<u32>,
-        filter: Arc<Predicate>,
-    ) -> Result<RoaringBitmap> {
+        includes_ids: bool,
+    ) -> Result<AttributeBatch> {
         let (file, first_row, row_count) = (self.open_file(file)?, rows.start, rows.len());
         let read_ids = async {
-            if !filter.list_attribute_ids().contains(&ID_ATTRIBUTE) {
+            if !includes_ids {
                 return Ok(None);
             }
             let build_column = |ids: Ids| {
@@ -37,18 +49,14 @@ impl Reader {
             file.fetch_window(&rows, row_count as u32, self.priority).await.map(Some)
         };
         let (ids, window) = futures::try_join!(read_ids, fetch_window)?;
-        let evaluate = move || {
-            let batch = match window {
-                Some(window) => window.decode_batch(first_row)?,
-                None => AttributeBatch::new(row_count, Vec::new()),
-            };
-            let get_column =
-                |id| if id == ID_ATTRIBUTE { ids.as_ref() } else { batch.get_column(id) };
-            let mask = filter.evaluate(row_count, &get_column);
-            let rows = mask.iterate_rows().map(|index| first_row + index as u32);
-            Ok(RoaringBitmap::from_sorted_iter(rows).expect("the rows ascend"))
+        let decode = move || {
+            let batch = window.map(|window| window.decode_batch(first_row)).transpose()?;
+            let columns =
+                batch.iter().flat_map(|it| it.iterate_columns().map(|(id, it)| (id, it.clone())));
+            let columns = columns.chain(ids.map(|column| (ID_ATTRIBUTE, column)));
+            Ok(AttributeBatch::new(row_count, columns.collect()))
         };
-        let job = self.environment.get_compute().run(self.priority, evaluate);
+        let job = self.environment.get_compute().run(self.priority, decode);
         job.await.map_err(|error| file.add_context(error))
     }
 

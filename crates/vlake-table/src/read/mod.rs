@@ -32,7 +32,7 @@ use crate::schema::FileSchema;
 use crate::{ExactSearch, LoadedFile, Residency, Selection, merge_neighbors};
 use attributes::AttributeRead;
 pub use columns::{ColumnBudgets, ColumnRead, expand_columns};
-pub(crate) use columns::{LeafDecoder, LeafEntries, StoredRows};
+pub(crate) use columns::{LeafDecoder, LeafEntries, StoredRows, measure_vector_value};
 pub(crate) use file::{FetchedRange, OpenFile, Source};
 pub use stream::{EncodedBatch, RowStream, VectorBatch};
 pub use survey::SurveyBudget;

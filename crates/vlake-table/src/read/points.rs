@@ -12,18 +12,26 @@ use crate::layout::FileLayout;
 /// The memory that the concurrent reads of one call may take, unless one read needs more.
 pub(super) const MEMORY_LIMIT_BYTES: usize = 16 << 20;
 const MAX_CONCURRENT_READ_COUNT: usize = 16;
+/// A call with more reads verifies them on the compute pool.
+const MAX_INLINE_GROUP_COUNT: usize = 16;
 
 /// An upper bound on the buffers of [`read_vectors`]. A read covers whole blocks.
 pub(super) fn estimate_memory_bytes(layout: &FileLayout, rows: &[u32]) -> usize {
+    estimate_limited_memory_bytes(layout, rows, MEMORY_LIMIT_BYTES)
+}
+
+/// The same for [`read_plain_vectors`].
+pub(super) fn estimate_limited_memory_bytes(
+    layout: &FileLayout,
+    rows: &[u32],
+    limit_bytes: usize,
+) -> usize {
     let estimate_row = |&row: &u32| {
         layout.vectors.estimate_memory_bytes(&(row..row + 1))
             + 2 * layout.blocks.max_size_bytes as usize
     };
     let page_bytes = layout.vectors.get_max_pages_memory_bytes();
-    rows.iter()
-        .map(estimate_row)
-        .sum::<usize>()
-        .min(MEMORY_LIMIT_BYTES.max(page_bytes + page_bytes / 2))
+    rows.iter().map(estimate_row).sum::<usize>().min(limit_bytes.max(page_bytes + page_bytes / 2))
 }
 
 /// Returns the vector of each of `rows`.
@@ -33,11 +41,46 @@ pub(super) async fn read_vectors(
     rows: &[u32],
 ) -> Result<Vec<Vec<f32>>> {
     let sorted_rows = sort_rows(file, rows)?;
+    let decode = |window: &ColumnWindow, layout: &FileLayout, row| {
+        window.read_vectors(layout, &(row..row + 1))
+    };
+    let limits = (Priority::Foreground, MEMORY_LIMIT_BYTES);
+    let vectors = read_points(compute, limits, file, &sorted_rows, decode).await?;
+    Ok(if rows == sorted_rows { vectors } else { restore_order(rows, &sorted_rows, &vectors) })
+}
+
+/// Returns the PLAIN values of the vector of each of `sorted_rows`. The reads take about `limit_bytes` at once.
+pub(super) async fn read_plain_vectors(
+    compute: &Compute,
+    (priority, limit_bytes): (Priority, usize),
+    file: &Arc<OpenFile>,
+    sorted_rows: &[u32],
+) -> Result<Vec<Vec<u8>>> {
+    let decode = |window: &ColumnWindow, layout: &FileLayout, row| {
+        let mut bytes = Vec::new();
+        window.visit_plain(&layout.vectors.get_values(&(row..row + 1)), |plain| {
+            bytes.extend_from_slice(plain);
+            Ok(())
+        })?;
+        Ok(bytes)
+    };
+    read_points(compute, (priority, limit_bytes), file, sorted_rows, decode).await
+}
+
+type DecodeRow<T> = fn(&ColumnWindow, &FileLayout, u32) -> Result<T>;
+
+async fn read_points<T: Send + 'static>(
+    compute: &Compute,
+    (priority, limit_bytes): (Priority, usize),
+    file: &Arc<OpenFile>,
+    sorted_rows: &[u32],
+    decode: DecodeRow<T>,
+) -> Result<Vec<T>> {
     let column = &file.layout.vectors;
     // Rows in the same pages, or in about the same block, are read together.
     let mut groups: Vec<Vec<u32>> = Vec::new();
     let (mut group_limit_bytes, mut max_group_bytes) = (0, 1);
-    for &row in &sorted_rows {
+    for &row in sorted_rows {
         let estimate_from = |first_row| column.estimate_memory_bytes(&(first_row..row + 1));
         match groups.last_mut() {
             Some(group) if estimate_from(group[0]) <= group_limit_bytes => group.push(row),
@@ -48,17 +91,19 @@ pub(super) async fn read_vectors(
             }
         }
     }
-    let concurrency = (MEMORY_LIMIT_BYTES / max_group_bytes).clamp(1, MAX_CONCURRENT_READ_COUNT);
-    let reads = stream::iter(groups).map(|group| read_group(compute.clone(), file.clone(), group));
-    let vectors: Vec<Vec<f32>> = reads.buffered(concurrency).try_concat().await?;
-    Ok(restore_order(rows, &sorted_rows, &vectors))
+    let concurrency = (limit_bytes / max_group_bytes).clamp(1, MAX_CONCURRENT_READ_COUNT);
+    let is_short = groups.len() <= MAX_INLINE_GROUP_COUNT;
+    let read =
+        |group| read_group((compute.clone(), priority, is_short), file.clone(), group, decode);
+    stream::iter(groups).map(read).buffered(concurrency).try_concat().await
 }
 
-async fn read_group(
-    compute: Compute,
+async fn read_group<T: Send + 'static>(
+    (compute, priority, is_short): (Compute, Priority, bool),
     file: Arc<OpenFile>,
     rows: Vec<u32>,
-) -> Result<Vec<Vec<f32>>> {
+    decode: DecodeRow<T>,
+) -> Result<Vec<T>> {
     let row_range = rows[0]..rows[rows.len() - 1] + 1;
     let (mut plan, mut cache) = (FetchPlan::default(), PageCache::new());
     plan.add_column(&file.layout.vectors, &row_range, &cache);
@@ -66,12 +111,10 @@ async fn read_group(
     let window =
         ColumnWindow::assemble(&file.layout.vectors, &row_range, &plan, &mut fetched, &mut cache);
     let is_plain = file.layout.vectors.is_plain(&row_range);
-    let read_row = move |row: u32| {
-        window.read_vectors(&file.layout, &(row..row + 1)).map_err(|error| file.add_context(error))
-    };
+    let read_row = move |row| decode(&window, &file.layout, row).map_err(|it| file.add_context(it));
     let read_rows = move || rows.into_iter().map(read_row).collect();
     // The checksums of a few blocks take less time than a change of threads.
-    if is_plain { read_rows() } else { compute.run(Priority::Foreground, read_rows).await }
+    if is_plain && is_short { read_rows() } else { compute.run(priority, read_rows).await }
 }
 
 /// Returns the distinct `rows` in order, after checking that the file has them.

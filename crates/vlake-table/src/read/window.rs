@@ -10,7 +10,7 @@ use vlake_core::{IdType, Result};
 use super::file::{FetchedRange, OpenFile};
 use crate::ids::Ids;
 use crate::layout::{ColumnLayout, ExtentContent, FileLayout, PageRange, intersect};
-use crate::page::{ByteReader, Codec, ColumnType, Dictionary, PageHeader};
+use crate::page::{ByteReader, Codec, ColumnType, Dictionary, PageHeader, SnappySegment};
 
 /// Ranges that are at most this many blocks apart share a request.
 const MAX_GAP_BLOCK_COUNT: u64 = 2;
@@ -36,6 +36,8 @@ enum PartContent {
 pub(super) struct Pages {
     stored: FetchedRange,
     codec: Codec,
+    /// Present if `stored` is only a part of a page.
+    segment: Option<SnappySegment>,
     /// The PLAIN values of each page, with their count.
     decoded: OnceLock<Result<Vec<(usize, Bytes)>>>,
     /// In place of `decoded`, for a dictionary page.
@@ -61,22 +63,16 @@ impl FetchPlan {
 
     pub fn add_column(&mut self, column: &ColumnLayout, rows: &Range<u32>, cache: &PageCache) {
         for (extent, overlap) in column.find_extents(rows) {
-            match &extent.content {
-                ExtentContent::Plain { offset } => {
-                    let size_bytes = column.column_type.value_type.get_size_bytes().unwrap_or(0);
-                    let locate = |value| offset + (value - extent.values.start) * size_bytes as u64;
-                    self.ranges.push(locate(overlap.start)..locate(overlap.end));
-                }
-                ExtentContent::Sequence { .. } => {}
-                ExtentContent::Pages { pages, dictionary } => {
-                    for PageRange { range, .. } in dictionary.iter().chain([pages]) {
-                        match cache.get(&range.start) {
-                            Some(pages) => {
-                                drop(self.reused_pages.insert(range.start, pages.clone()))
-                            }
-                            None => self.ranges.push(range.clone()),
-                        }
-                    }
+            if let ExtentContent::Plain { offset } = extent.content {
+                let size_bytes = column.column_type.value_type.get_size_bytes().unwrap_or(0);
+                let locate = |value| offset + (value - extent.values.start) * size_bytes as u64;
+                self.ranges.push(locate(overlap.start)..locate(overlap.end));
+            }
+            let Some((pages, dictionary)) = extent.content.get_pages() else { continue };
+            for PageRange { range, .. } in dictionary.into_iter().chain([pages]) {
+                match cache.get(&range.start) {
+                    Some(pages) => drop(self.reused_pages.insert(range.start, pages.clone())),
+                    None => self.ranges.push(range.clone()),
                 }
             }
         }
@@ -95,7 +91,7 @@ impl ColumnWindow {
         let mut take_range = || fetched.next().expect("the plan has every range");
         let mut parts = Vec::new();
         for (extent, overlap) in column.find_extents(rows) {
-            let ExtentContent::Pages { pages, dictionary } = &extent.content else {
+            let Some((pages, dictionary)) = extent.content.get_pages() else {
                 let content = match extent.content {
                     ExtentContent::Sequence { start, step } => {
                         PartContent::Sequence { start, step }
@@ -105,14 +101,18 @@ impl ColumnWindow {
                 parts.push(Part { values: overlap, content });
                 continue;
             };
+            let segment = match extent.content {
+                ExtentContent::Segment { segment, .. } => Some(segment),
+                _ => None,
+            };
             let mut take_pages = |&PageRange { ref range, codec, .. }: &PageRange| {
                 let pages = plan.reused_pages.get(&range.start).cloned().unwrap_or_else(|| {
                     let (decoded, dictionary) = Default::default();
-                    Arc::new(Pages { stored: take_range(), codec, decoded, dictionary })
+                    Arc::new(Pages { stored: take_range(), codec, segment, decoded, dictionary })
                 });
                 cache.entry(range.start).or_insert(pages).clone()
             };
-            let dictionary = dictionary.as_ref().map(&mut take_pages);
+            let dictionary = dictionary.map(&mut take_pages);
             let content = PartContent::Pages { pages: take_pages(pages), dictionary };
             parts.push(Part { values: extent.values.clone(), content });
         }
@@ -194,6 +194,11 @@ impl Pages {
             let dictionary =
                 dictionary.map(|page| page.decode_dictionary(column_type)).transpose()?;
             let mut stored = self.stored.verify()?;
+            if let Some(segment) = self.segment {
+                let plain = segment.decompress_values(&stored)?;
+                let value_size_bytes = column_type.value_type.get_size_bytes().unwrap_or(1);
+                return Ok(vec![(plain.len() / value_size_bytes, plain)]);
+            }
             let mut decoded = Vec::new();
             while !stored.is_empty() {
                 let header = PageHeader::parse(&stored)?;

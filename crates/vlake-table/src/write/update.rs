@@ -222,7 +222,7 @@ impl Staging<'_> {
         let reader = self.writer.create_reader(self.head).with_priority(self.priority);
         let open_file = OpenFile::new(file, Source::Store(reader.get_store().clone()))?;
         let (compute, rows) = (self.writer.environment.get_compute(), Vec::from_iter(rows));
-        let columns = self.assignment.columns.clone();
+        let columns = (&*self.rules.settings.vector_column, self.assignment.columns.clone());
         let stored =
             StoredRows::read((compute, self.priority), &open_file, rows.clone(), columns, budget)
                 .await?;

@@ -34,7 +34,7 @@ use crate::arrow_rows::parse_field;
 use crate::errors::catch_decoder_panic;
 use crate::ids::format_uuid;
 use crate::json_arrays::{JsonValues, build_json_array, parse_members};
-use crate::read::{LeafEntries, StoredRows};
+use crate::read::{LeafEntries, StoredRows, measure_vector_value};
 use crate::schema::create_update_metadata;
 
 /// The JSON text of each new value of a row, or `None` for null.
@@ -257,19 +257,7 @@ fn copy_leaf(
     leaves: &[&LeafEntries],
     row_group: &mut RowGroupWriter<'_>,
 ) -> ParquetResult<()> {
-    let vector_value_size_bytes = match column.physical_type() {
-        _ if column.path().parts()[0] != rules.settings.vector_column
-            || column.max_rep_level() != 1 =>
-        {
-            None
-        }
-        PhysicalType::FIXED_LEN_BYTE_ARRAY => Some(column.type_length() as usize),
-        PhysicalType::FLOAT => Some(size_of::<f32>()),
-        PhysicalType::DOUBLE => Some(size_of::<f64>()),
-        _ => None,
-    };
-    // Validation has found every value in each row that is not skipped.
-    if let Some(value_size_bytes) = vector_value_size_bytes {
+    if let Some(value_size_bytes) = measure_vector_value(&column, &rules.settings.vector_column) {
         let row_size_bytes = rules.settings.dimension * value_size_bytes;
         let flatten =
             |leaf: &&LeafEntries| FlatValues { buffer: leaf.get_text().into(), row_size_bytes };

@@ -357,3 +357,32 @@ async fn column_read_fetches_only_the_pages_of_its_rows() {
     // More rows than the reader decodes at once.
     assert_columns(&(0..30_000).step_by(301).collect::<Vec<_>>()).await;
 }
+
+/// DuckDB writes pages of 100 MB.
+#[tokio::test(start_paused = true)]
+async fn point_read_of_a_large_snappy_page_takes_a_small_part_of_it() {
+    const LARGE_ROW_COUNT: u32 = 100_000;
+    let values = generate_values(LARGE_ROW_COUNT as usize * DIMENSION, 1);
+    let batch = create_float32_batch(&values, DIMENSION);
+    for version in [WriterVersion::PARQUET_1_0, WriterVersion::PARQUET_2_0] {
+        let fixture = Fixture::new(create_settings(IdType::Int64)).await;
+        let properties = WriterProperties::builder()
+            .set_writer_version(version)
+            .set_compression(Compression::SNAPPY)
+            .set_dictionary_enabled(false)
+            .set_encoding(Encoding::PLAIN)
+            .set_data_page_size_limit(usize::MAX)
+            .set_data_page_row_count_limit(usize::MAX);
+        let file = fixture.register(encode_parquet(&batch, properties)).await.unwrap();
+        let (ids, vectors) = fixture.read_rows(&file, 0..LARGE_ROW_COUNT).await.unwrap();
+        assert!(ids.into_iter().eq((0..LARGE_ROW_COUNT.into()).map(RowId::Int64)));
+        assert!(vectors == values);
+        let rows = Vec::from_iter(0..LARGE_ROW_COUNT);
+        assert!(fixture.reader.read_vectors(&file, &rows).await.unwrap().concat() == values);
+
+        let get_read_bytes = || fixture.store.get_totals(RequestKind::Get).size_bytes;
+        let initial_bytes = get_read_bytes();
+        fixture.reader.read_vectors(&file, &[LARGE_ROW_COUNT / 2]).await.unwrap();
+        assert!(get_read_bytes() - initial_bytes < file.size_bytes / 10);
+    }
+}

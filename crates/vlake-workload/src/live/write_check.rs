@@ -59,7 +59,7 @@ impl LiveTable {
         });
         let mut vectors: BTreeMap<RowId, Vec<Vec<f32>>> = BTreeMap::new();
         for row in response.await?.rows {
-            vectors.entry(row.id).or_default().extend(row.vector);
+            vectors.entry(row.id).or_default().extend(row.vector.map(|it| it.values));
         }
         let mut violations = Violations::default();
         for ids in ids.chunk_by(|left, right| (right - left) < CHUNK_ROW_COUNT as i64) {

@@ -32,7 +32,8 @@ impl Command for Get {
         let mut seen_ids = std::collections::BTreeSet::new();
         ids.retain(|id| seen_ids.insert(id.clone()));
         let include_vectors = output.is_json;
-        let mut request = GetRequest { ids: Vec::new(), snapshot, columns, include_vectors };
+        let mut request =
+            GetRequest { snapshot, columns, include_vectors, ..GetRequest::new(Vec::new()) };
         // An id may have several rows.
         let (mut remaining_ids, mut batch_size) = (&ids[..], MAX_GET_ROW_COUNT / 10);
         let mut total = None::<GetResponse>;

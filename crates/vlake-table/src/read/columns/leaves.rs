@@ -45,10 +45,15 @@ impl LeafDecoder {
         leaf: Leaf,
     ) -> Result<()> {
         // Two snapshots may have attributes of different types for one column.
-        if self.leaves.insert(index, LeafEntries::new(leaf, &self.account)).is_some() {
+        if !self.add_empty_leaf(index, leaf) {
             return Ok(());
         }
         add_spans(layout, metadata, index, &self.positions, &mut self.spans)
+    }
+
+    /// Adds a leaf of which no page is read. Returns false if it replaces one.
+    pub fn add_empty_leaf(&mut self, index: usize, leaf: Leaf) -> bool {
+        self.leaves.insert(index, LeafEntries::new(leaf, &self.account)).is_none()
     }
 
     /// Returns the ranges of the next spans, and an upper bound on the size of their requests. That

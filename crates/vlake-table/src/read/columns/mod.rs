@@ -20,7 +20,7 @@ use serde_json::value::RawValue;
 use vlake_api::{ALL_COLUMNS, ColumnValues, MAX_COLUMN_COUNT};
 use vlake_catalog::{ArrowType, Snapshot};
 use vlake_core::{Compute, Deadline, Error, Priority, Result, RowIdRef};
-use vlake_filter::{ID_ATTRIBUTE, Value, read_row};
+use vlake_filter::{AttributeId, ID_ATTRIBUTE, Value, read_row};
 
 use super::OpenFile;
 use super::points::{self, MEMORY_LIMIT_BYTES, restore_order, sort_rows};
@@ -33,7 +33,7 @@ use extensions::ExtensionTypes;
 pub(crate) use leaves::LeafDecoder;
 pub use memory::ColumnBudgets;
 use memory::{Account, ChargedVec};
-pub(crate) use stored_rows::StoredRows;
+pub(crate) use stored_rows::{StoredRows, measure_vector_value};
 
 /// Pages that are at most this far apart share a request, and so do the footer and the pages before it.
 pub(super) const MAX_GAP_BYTES: u64 = 32 << 10;
@@ -173,11 +173,18 @@ impl ColumnRead {
     /// Returns the columns, which are all attributes, of the row with `id` and `encoded_row`.
     pub fn format_attributes(&self, id: RowIdRef<'_>, encoded_row: &[u8]) -> Result<ColumnValues> {
         let values: Vec<_> = read_row(encoded_row).chain([(ID_ATTRIBUTE, id.into())]).collect();
+        self.format_values(|id| values.iter().find(|it| it.0 == id).map_or(Value::Null, |it| it.1))
+    }
+
+    /// As [`Self::format_attributes`], for the values that `get_value` returns.
+    pub fn format_values<'a>(
+        &self,
+        get_value: impl Fn(AttributeId) -> Value<'a>,
+    ) -> Result<ColumnValues> {
         let text = self.write_object(|index, text| {
             let column = &self.columns[index];
-            let id = column.writer.as_ref().map(|writer| writer.attribute.id);
-            let value = values.iter().find(|(other, _)| Some(*other) == id);
-            column.write_attribute(value.map_or(Value::Null, |&(_, value)| value), text)
+            let value = column.writer.as_ref().map(|writer| get_value(writer.attribute.id));
+            column.write_attribute(value.unwrap_or_default(), text)
         });
         text?.finish_json(1)
     }

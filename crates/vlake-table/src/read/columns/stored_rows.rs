@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
+use parquet::basic::Type as PhysicalType;
 use parquet::file::metadata::FileMetaData;
+use parquet::schema::types::ColumnDescriptor;
 use vlake_core::{Compute, Error, MemoryBudget, Priority, Result};
 
 use super::memory::Account;
@@ -11,16 +13,32 @@ use crate::attributes::list_constants;
 use crate::errors::catch_decoder_panic;
 use crate::inspect::{FOOTER_EXPANSION_FACTOR, decode_footer};
 use crate::read::OpenFile;
+use crate::read::points::{estimate_limited_memory_bytes, read_plain_vectors};
 use crate::schema::{FileSchema, Leaf, LeafType, has_wide_integers};
 
 const MAX_FETCH_SIZE_BYTES: usize = 4 << 20;
 
 pub(crate) struct StoredRows {
     pub metadata: FileMetaData,
-    /// Has the leaves of all columns but the omitted ones.
+    /// Has the leaves of all columns but the omitted ones. The one that [`measure_vector_value`] accepts has only text.
     pub decoder: LeafDecoder,
     /// The columns that the file has without storing them: partitions and range indexes.
     pub implicit_columns: Vec<String>,
+}
+
+/// The size of a value of `column`, if that is the list of floats of `vector_column`. Validation has found every value
+/// in each row that is not skipped, so a copy needs no levels.
+pub(crate) fn measure_vector_value(
+    column: &ColumnDescriptor,
+    vector_column: &str,
+) -> Option<usize> {
+    match column.physical_type() {
+        _ if column.path().parts()[0] != vector_column || column.max_rep_level() != 1 => None,
+        PhysicalType::FIXED_LEN_BYTE_ARRAY => Some(column.type_length() as usize),
+        PhysicalType::FLOAT => Some(size_of::<f32>()),
+        PhysicalType::DOUBLE => Some(size_of::<f64>()),
+        _ => None,
+    }
 }
 
 impl StoredRows {
@@ -29,7 +47,7 @@ impl StoredRows {
         (compute, priority): (&Compute, Priority),
         file: &Arc<OpenFile>,
         rows: Vec<u32>,
-        omitted_columns: Arc<[String]>,
+        (vector_column, omitted_columns): (&str, Arc<[String]>),
         budget: &MemoryBudget,
     ) -> Result<Self> {
         let account =
@@ -41,17 +59,39 @@ impl StoredRows {
         )?;
         let (tail, job_file, job_account) =
             (file.fetch_range(tail).await?, file.clone(), account.clone());
+        let (job_rows, vector_column) = (rows.clone(), vector_column.to_owned());
         let open = move || {
             let footer =
                 tail.find_neighbor(&job_file.layout.footer).expect("the tail holds the footer");
-            let positions = rows.iter().map(|row| job_file.layout.positions.locate_row(*row));
+            let positions = job_rows.iter().map(|row| job_file.layout.positions.locate_row(*row));
             let decoder = LeafDecoder::new(job_account, positions.collect());
-            let mut rows = Self::open(&job_file, &footer.verify()?, decoder, &omitted_columns)?;
-            rows.decoder.decode_spans(vec![tail]).map(|()| rows)
+            let (mut rows, vector_leaf) = Self::open(
+                &job_file,
+                &footer.verify()?,
+                decoder,
+                &vector_column,
+                &omitted_columns,
+            )?;
+            rows.decoder.decode_spans(vec![tail]).map(|()| (rows, vector_leaf))
         };
         let add_context = |error| file.add_context(error);
-        let mut rows =
+        let (mut stored, vector_leaf) =
             compute.run(priority, || catch_decoder_panic(open)).await.map_err(add_context)?;
+        if let Some(index) = vector_leaf {
+            let layout = &file.layout;
+            let value_size_bytes = layout.vectors.column_type.value_type.get_size_bytes();
+            let size_bytes =
+                rows.len() * layout.vectors.values_per_row as usize * value_size_bytes.unwrap_or(0);
+            buffers.resize(
+                size_bytes + estimate_limited_memory_bytes(layout, &rows, MAX_FETCH_SIZE_BYTES),
+            )?;
+            let vectors =
+                read_plain_vectors(compute, (priority, MAX_FETCH_SIZE_BYTES), file, &rows).await?;
+            let text = &mut stored.decoder.leaves.get_mut(&index).expect("it was added").text;
+            text.reserve(size_bytes)?;
+            vectors.iter().try_for_each(|vector| text.extend(vector))?;
+        }
+        let mut rows = stored;
         while !rows.decoder.is_finished() {
             let (ranges, size_bytes) = rows.decoder.plan_fetch(file, MAX_FETCH_SIZE_BYTES);
             buffers.resize(size_bytes)?;
@@ -63,12 +103,14 @@ impl StoredRows {
         Ok(rows)
     }
 
+    /// Also returns the index of the leaf that the caller must read by the offsets of its vectors.
     fn open(
         file: &OpenFile,
         footer: &[u8],
         mut decoder: LeafDecoder,
+        vector_column: &str,
         omitted_columns: &[String],
-    ) -> Result<Self> {
+    ) -> Result<(Self, Option<usize>)> {
         let metadata = decode_footer(footer)?;
         if !file.layout.get_field_names().is_empty() || has_wide_integers(metadata.file_metadata())
         {
@@ -78,10 +120,15 @@ impl StoredRows {
             ));
         }
         let schema = FileSchema::for_committed_file(metadata.file_metadata());
+        let (descriptor, mut vector_leaf) = (metadata.file_metadata().schema_descr(), None);
         for (_, node) in schema.columns.iter().filter(|(name, _)| !omitted_columns.contains(name)) {
             for index in node.leaves.clone() {
                 let leaf = Leaf { leaf_type: LeafType::PlainBytes, ..schema.leaves[index] };
-                decoder.add_leaf(&file.layout, &metadata, index, leaf)?;
+                if measure_vector_value(&descriptor.column(index), vector_column).is_some() {
+                    decoder.add_empty_leaf(*vector_leaf.insert(index), leaf);
+                } else {
+                    decoder.add_leaf(&file.layout, &metadata, index, leaf)?;
+                }
             }
         }
         let partitions = list_constants(&file.path, file.partition_values.as_deref());
@@ -92,6 +139,7 @@ impl StoredRows {
             .retain(|it| schema.find_column(it).is_none() && !omitted_columns.contains(it));
         implicit_columns.sort();
         implicit_columns.dedup();
-        Ok(Self { metadata: metadata.file_metadata().clone(), decoder, implicit_columns })
+        let metadata = metadata.file_metadata().clone();
+        Ok((Self { metadata, decoder, implicit_columns }, vector_leaf))
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::HeaderMap;
-use axum::http::header::{ACCEPT, CONTENT_TYPE};
+use axum::http::header::{ACCEPT, CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::channel::mpsc;
@@ -42,7 +42,7 @@ pub async fn stream_arrow_rows(
 ) -> Result<Response> {
     let is_single_page = request.limit.is_some();
     request.limit.get_or_insert(MAX_PAGE_SIZE);
-    let page = node.scan_rows(&table, &request).await?;
+    let page = node.scan_page(&table, &request, true).await?;
     let encoder = ArrowRowEncoder::new(
         &page.snapshot,
         &page.columns,
@@ -50,6 +50,8 @@ pub async fn stream_arrow_rows(
         is_single_page,
     );
     let mut page = encode_page(&node, encoder, page, is_single_page).await?;
+    // With a length, a client can read the body into one buffer.
+    let length = page.next_cursor.is_none().then(|| [(CONTENT_LENGTH, page.content.len())]);
     let (mut sender, receiver) = mpsc::channel(0);
     let task = tokio::spawn(async move {
         loop {
@@ -58,24 +60,25 @@ pub async fn stream_arrow_rows(
             drop(reservations);
             let Some(cursor) = next_cursor else { return io::Result::Ok(Bytes::new()) };
             request.cursor = Some(cursor);
-            let rows = retry_page_read(|| node.scan_rows(&table, &request)).await?;
+            let rows = retry_page_read(|| node.scan_page(&table, &request, true)).await?;
             page = encode_page(&node, encoder, rows, false).await.map_err(io::Error::other)?;
         }
     });
     // An error closes the connection, so a client cannot take a part for the whole.
     let body = Body::from_stream(receiver.map(Ok).chain(stream::once(async { task.await? })));
-    Ok(([(CONTENT_TYPE, ARROW_STREAM_TYPE)], body).into_response())
+    Ok(([(CONTENT_TYPE, ARROW_STREAM_TYPE)], length, body).into_response())
 }
 
 async fn encode_page(
     node: &Node,
     mut encoder: ArrowRowEncoder,
-    ScanPage { response, reservations, .. }: ScanPage,
+    ScanPage { response, reservations, attributes, .. }: ScanPage,
     is_single_page: bool,
 ) -> Result<EncodedPage> {
     let encode = move || {
         let next_cursor = response.next_cursor.clone().filter(|_| !is_single_page);
-        let content = encoder.encode_page(&response, next_cursor.is_none())?.into();
+        let content =
+            encoder.encode_page(&response, attributes.as_deref(), next_cursor.is_none())?.into();
         Ok(EncodedPage { encoder, content, next_cursor, reservations })
     };
     node.get_environment().get_compute().run(Priority::Background, encode).await
