@@ -28,9 +28,6 @@ impl LoadPacer {
 
     /// Returns when a read of `size_bytes` may start.
     pub async fn wait_for_read(&self, size_bytes: u64, measure_utilization: impl Fn() -> f32) {
-        if std::env::var_os("NO_PACE").is_some() {
-            return;
-        }
         let _guard = self.lock.lock().await;
         let pressure =
             (measure_utilization() - MIN_UTILIZATION) / (MAX_UTILIZATION - MIN_UTILIZATION);
