@@ -1,6 +1,50 @@
 # The loss of a node under load
 
-**Problem.** At 70% of its peak, a sharded table [refused 2,387 searches](sharded-live.md#faults-and-costly-searches) when a node was killed.
+**Problem.** At 70% of its peak, a sharded table [refused 2,387 searches](sharded-live.md#faults-and-costly-searches) when a node was killed. Most refusals followed the node's removal from the view.
 
-A successor granted its memory in the order of the shards. So when it took over the shards of a dead node, it dropped half of the scan sections that it served (109 to 56 MB), and scanned
-them from its disk. Loaded shards now come first.
+**Method.** 10M x 64 on four one-core nodes in two zones, with disk caches, S3 latency and writes, while a script read each node's metrics and the CPU time of its threads every second. The client and
+the index node shared those cores, and compilers took the rest of the machine: the CPU time of a search varied twofold between runs. Each figure is one run. The counts show the mechanisms, and the latencies show little.
+
+**Wrong guess:** that successors get searches for shards that they have not loaded. They decline them as designed, and no search read the store for that.
+
+## Four causes
+
+**The benchmark gave a node memory for 0.975 generations, not 1.3.** `--index-cache-limit` caps the whole query engine, and shards get 22/32 of it. So even a healthy node scanned some shards from its disk.
+
+**A successor evicted the shards that it served.** It granted memory in the order of the shards, whether or not it had loaded them. At the removal its scan sections fell from 109 to 56 MB, and it scanned the rest from
+its disk until the takeover had filled the memory again. When the dead node returned, they fell to 65 MB. Loaded shards now come first, and the same moments leave 99 and 104 MB.
+
+| At 1,500 searches/s and 0.975 generations | Before | Loaded shards first |
+| --- | --- | --- |
+| Refused from the removal to the restart | 30 | 10 |
+| Seconds of those with a p99 over 100 ms | 7 of 12 | 2 of 15 |
+
+**The other zone did all of the dead node's work.** Its two nodes were 90 to 95% busy, and the dead node's neighbor 55 to 70%, because a search left its zone only for a failed owner. With three nodes in a zone, the other zone's scans
+rise by a computed 47%. With 16 it is 9% on average, but about a fifth on the node that shares the most shards with the dead one.
+
+| Option | Verdict |
+| --- | --- |
+| A longer wait before the removal | It hides the takeover from a test with a restart, and the imbalance exists before the removal too |
+| The zone as a factor of the cost by calls in flight | At a high rate it sends a fifth of the calls across zones without any failure, and that traffic has a price. Not built |
+| Move scans by the latency of the calls | A busy node serves its peers before its own searches, so its calls stay fast while it refuses. Not built |
+| Compute the ideal shares from the placement | Other zones do not know when a successor has loaded a shard. Not built |
+| An owner declines while it has a backlog | If all do, each round takes two trips. Not built |
+| An owner reports the utilization of its I/O threads. Above 70%, a share that grows with the excess goes to a less busy replica | Chosen. Below that nothing crosses zones. It needs no knowledge of the failure |
+
+| A node dies for good, at 1,700 searches/s and 1.3 generations | Without | With |
+| --- | --- | --- |
+| Refused in 30 s, of 50,700 | 4,116 | 305 |
+| p50; p99 of the worst 5 s, ms | 44; 182 | 32; 169 |
+
+The nodes were 70% busy before the kill, so three of them needed 93% of their cores. That bounds this cluster, whatever the balance.
+
+**Loads took CPU time at the priority of searches.** Only their checksums and disk writes are background jobs. The reads, with their page faults, run on the I/O threads. Loading the next generation at 40 MB/s a core took nodes from 62% to over 90%
+at half of the peak: 1,016 refusals in 17 s, and a worst 5 s of 381 ms. The limit of 16 MiB in flight for each core did not depend on the load. Between a utilization of 60% and 80%, the planner's store reads now slow
+down to 12 MB/s a core. Reads from the disk cache, as after a swap, do not wait. **The cost:** a saturated node loads a generation or a fold up to three times as slowly as the [37 MB/s a core](busy-rebuild.md#loading) that it reached before.
+Skipping the pause while the node refuses searches was rejected: one stall would then start a load at full speed, which keeps the node refusing.
+
+## What is left
+
+- A successor gives the memory of its delta rows' entries to the new shards. Its searches then repeat on the compute pool until each file of those entries is open, which took 9 to 15% of a core for a few seconds.
+- With too little memory, a successor scans the new shards from its disk, although their replicas have them in memory. It does not know that.
+- A node that restarts within 10 s owns nothing while it loads. That moves some shards between the other nodes of its zone, which do not load them, so the other zone scans those too.

@@ -19,7 +19,17 @@ this also works with one zone. A rule that asked the current replica would fail 
 Scan and refine sections alternate in a base run, so each phase takes one read for each cluster, and no byte is read twice. The deltas are still loaded first, and are up to 16% more bytes.
 
 `scale_out.rs` in the engine's tests checks that the node is ready with under half of its final bytes at 32 dimensions, reads nothing from the store for a search, and gives the same results before and after.
-The time until it is ready, and the CPU time of a search meanwhile, were not measured. A round scans two or three times.
+A round scans two or three times meanwhile.
+
+The step `join` of `benchmarks/sharded_live.py` restarts a node with an empty disk. One run each, on four one-core nodes in two zones with S3 latency, on a busy machine:
+
+| Table | Ready after | Its disk cache then, of the final size | Scan sections, of the index |
+| --- | --- | --- | --- |
+| 700,000 x 768 | 2.4 s | 8.7% | 6.0% |
+| 10M x 64 | 4.4 s, of 20 s for everything | 25% | 19% |
+
+At 64 dimensions the node took a quarter of the 500 searches a second at once, and none was refused. It was 60% busy until it had the refine sections, and 33% afterwards. A tenth is out of reach there, because the scan sections alone are more.
+`/readyz` used to wait up to 30 s longer, for the refine sections.
 
 ## Files
 

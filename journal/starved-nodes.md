@@ -39,3 +39,11 @@ The two changes were measured together. On one core, both of two complete runs p
 the other, one call took 6.6 s, which the check reports: one core is too little for four nodes with a deadline of 3 s.
 
 A killed node with four or more cores can still linger while other processes saturate all of them.
+
+## Readiness under constant maintenance
+
+The check later failed in the same way on three or four busy cores. A node was ready only when its plan had nothing left to load, and that included the runs of pending folds and generations, and each
+change of the grants as the overlays grew. It then waited up to 30 s more for the same condition. It now waits until it serves each of its *current* shards, which needs no moment without loads.
+An index node does not commit a generation before the query nodes have loaded it, so a swap does not leave it cold. `new_node_is_ready_while_it_loads_the_next_generation` holds the pending reads forever.
+
+Five runs of the unchanged check then passed at a load average of 60 to 110: one on two cores, and two pairs that shared four cores with other tests. One earlier failure, in which searches missed their deadline, did not recur, and its cause is unknown.
