@@ -1,5 +1,7 @@
 //! The result of a scan: the bounds of the blocks that have a row above its threshold.
 
+use std::hint::black_box;
+
 use crate::kernels::{BATCH_BLOCK_COUNT, create_array};
 use crate::{
     BLOCK_ROW_COUNT, InstructionSet, find_selection_threshold, select_greater, vectorize,
@@ -93,7 +95,8 @@ impl Hits {
                             });
                             let drop_taken =
                                 |bound| if bound > limit { f32::NEG_INFINITY } else { bound };
-                            *bounds = create_array(|row| drop_taken(bounds[row]));
+                            // `black_box` prevents a masked store, which is slow on some processors.
+                            *bounds = black_box(create_array(|row| drop_taken(bounds[row])));
                             maxima[index] = find_max_lane(bounds);
                         },
                     );
@@ -132,8 +135,7 @@ pub fn find_max_lane(values: &[f32; BLOCK_ROW_COUNT]) -> f32 {
     let get_max = |left: f32, right: f32| if left > right { left } else { right };
     let values: [f32; 8] =
         create_array(|lane| get_max(values[lane], get_max(values[lane + 8], f32::NEG_INFINITY)));
-    let values: [f32; 4] =
-        std::hint::black_box(create_array(|lane| get_max(values[lane], values[lane + 4])));
+    let values: [f32; 4] = black_box(create_array(|lane| get_max(values[lane], values[lane + 4])));
     get_max(get_max(values[0], values[2]), get_max(values[1], values[3]))
 }
 

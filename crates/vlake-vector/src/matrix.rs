@@ -136,15 +136,30 @@ impl CodeMatrix {
         prefetch(bytemuck::cast_slice(&self.scales[rows]));
     }
 
+    /// Writes the integer product of `query` with the code of each of `rows`, and returns their scales.
+    #[inline]
+    pub fn multiply_codes(
+        &self,
+        query: &QuantizedQuery,
+        rows: Range<usize>,
+        products: &mut [i32],
+    ) -> &[f32] {
+        query.multiply_rows(
+            &self.codes[rows.start * self.dimension..rows.end * self.dimension],
+            products,
+        );
+        &self.scales[rows]
+    }
+
     /// Writes the dot product of `query` with the rows from `first_row` on.
     pub fn multiply(&self, query: &QuantizedQuery, first_row: usize, products: &mut [f32]) {
-        let codes = &self.codes[first_row * self.dimension..][..products.len() * self.dimension];
-        query.multiply_rows(codes, bytemuck::cast_slice_mut(products));
+        let rows = first_row..first_row + products.len();
+        let scales = self.multiply_codes(query, rows, bytemuck::cast_slice_mut(products));
         let query_scale = query.get_scale();
         vectorize(
             #[inline(always)]
             || {
-                for (product, scale) in products.iter_mut().zip(&self.scales[first_row..]) {
+                for (product, scale) in products.iter_mut().zip(scales) {
                     *product = product.to_bits() as i32 as f32 * query_scale * scale;
                 }
             },

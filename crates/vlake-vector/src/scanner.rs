@@ -3,9 +3,11 @@
 //! 1. The first line of each block is prefetched, in a burst. A prefetch that misses the TLB stalls the core for
 //!    the page walk, and walks overlap only if they are a few instructions apart.
 //! 2. The other lines are prefetched at an even pace, while the previous batch is scanned.
-//! 3. The batch is scanned. No branch depends on its scores.
+//! 3. A tight loop reads a byte of each line. A processor drops prefetches while its miss buffers are full, and the
+//!    scan would wait for those lines one block at a time.
+//! 4. The batch is scanned. No branch depends on its scores.
 //!
-//! journal/memory-stalls.md has the measurements.
+//! journal/memory-stalls.md and journal/flat-scan.md have the measurements.
 
 use crate::kernels::{BATCH_BLOCK_COUNT, BlockQueue, MAX_JOB_BLOCK_COUNT};
 use crate::{BLOCK_ROW_COUNT, Hits, InstructionSet, LookupTables, ScanJob};

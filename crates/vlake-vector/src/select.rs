@@ -169,7 +169,8 @@ pub fn sort_by_integer<T: Copy>(items: &mut [T], get_key: impl Fn(&T) -> i32) {
     }
     let pack = |(item, index): (&T, u32)| i64::from(get_key(item)) << 32 | i64::from(index);
     let mut keys: Vec<i64> = items.iter().zip(0..).map(pack).collect();
-    keys.sort_unstable();
+    // This sort merges runs, such as those of the clusters of consecutive branches.
+    keys.sort();
     items.iter_mut().zip(keys).for_each(|(item, key)| *item = unsorted[key as u32 as usize]);
 }
 

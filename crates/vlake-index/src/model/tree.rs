@@ -126,15 +126,16 @@ impl Centroids {
     ) {
         let start = scores.len();
         scores.resize(start + nodes.len(), 0.0);
-        self.codes.multiply(query, nodes.start, &mut scores[start..]);
-        let Some(query_term) = half_squared_norm else { return };
+        let (scores, query_scale) = (&mut scores[start..], query.get_scale());
+        let scales =
+            self.codes.multiply_codes(query, nodes.clone(), bytemuck::cast_slice_mut(scores));
+        let terms = scales.iter().zip(&self.half_squared_norms[nodes]);
         vectorize(
             #[inline(always)]
-            || {
-                for (score, centroid_term) in
-                    scores[start..].iter_mut().zip(&self.half_squared_norms[nodes])
-                {
-                    *score -= centroid_term + query_term;
+            move || {
+                for (score, (scale, centroid_term)) in scores.iter_mut().zip(terms) {
+                    let product = score.to_bits() as i32 as f32 * query_scale * scale;
+                    *score = half_squared_norm.map_or(product, |it| product - (centroid_term + it));
                 }
             },
         );

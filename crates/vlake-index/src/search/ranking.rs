@@ -98,7 +98,7 @@ impl Ranking {
     /// Whether a node with at least `min_radius` can be narrow.
     #[inline(always)]
     pub fn has_narrow_nodes(&self, min_radius: f32) -> bool {
-        min_radius < self.narrow_radius
+        min_radius < self.narrow_radius && self.threshold > f32::MIN
     }
 
     /// As [`Self::compute_priority`], without a division, for a node that is not narrow.
@@ -119,7 +119,10 @@ impl Ranking {
         let mut priorities: Vec<f32> = Vec::with_capacity(best_rows.size_hint().1.unwrap_or(0));
         let mut previous_score = f32::NAN;
         for (score, node) in best_rows {
-            let priority = self.compute_priority(node);
+            let priority = match self.has_narrow_nodes(node.radius) {
+                true => self.compute_priority(node),
+                false => self.compute_wide_priority(node),
+            };
             match priorities.last_mut() {
                 Some(best) if score == previous_score => *best = best.max(priority),
                 _ => priorities.push(priority),

@@ -26,6 +26,17 @@ pub fn run_job<T>(job: impl FnOnce() -> T) -> T {
 #[target_feature(enable = "avx2")]
 pub fn multiply_rows(query: &[i16], codes: &[i8], products: &mut [i32]) {
     let (query, codes) = (query.as_chunks::<16>().0, codes.as_chunks::<16>().0);
+    // The shortest query stays in registers.
+    match <[[i16; 16]; 4]>::try_from(query) {
+        Ok(query) => multiply_chunks(&query, codes, products),
+        Err(_) => multiply_chunks(&query, codes, products),
+    }
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+fn multiply_chunks(query: &impl AsRef<[[i16; 16]]>, codes: &[[i8; 16]], products: &mut [i32]) {
+    let query = query.as_ref();
     let (groups, remainder) = products.as_chunks_mut::<4>();
     let (group_codes, remainder_codes) = codes.split_at(groups.len() * 4 * query.len());
     for (group, codes) in groups.iter_mut().zip(group_codes.chunks_exact(4 * query.len())) {

@@ -10,7 +10,7 @@ use crate::scan_code::{BLOCK_ROW_COUNT, LookupTables, ScanJob};
 pub(crate) const BATCH_BLOCK_COUNT: usize = 16;
 /// The caller splits a longer job. Few cells have more blocks.
 pub(crate) const MAX_JOB_BLOCK_COUNT: usize = 4;
-/// A ring buffer for the batches of three stages, and for the one that is being filled.
+/// A ring buffer for three batches, and for the one that is being filled.
 const CAPACITY: usize = 4 * BATCH_BLOCK_COUNT;
 
 pub(crate) struct BlockQueue<'a> {
@@ -114,6 +114,7 @@ impl<'a> BlockQueue<'a> {
             unsafe { slice::from_raw_parts(address.cast(), line_count) }
         };
         let addresses = &self.get_batch(start)[..count];
+        // See `Scanner` for why this loop reads each line.
         let mut checksum = 0;
         for &address in addresses {
             get_lines(address).iter().for_each(|line| checksum |= line[0]);

@@ -4,8 +4,11 @@ use std::cell::RefCell;
 
 use vlake_vector::{BLOCK_ROW_COUNT, Hit, Hits};
 
-/// A round with more blocks of hits frees its buffers, so that a thread keeps little memory.
+use super::refine::Source;
+
+/// A round with more cells or blocks of hits frees its buffers, so that a thread keeps little memory.
 const MAX_KEPT_BLOCK_COUNT: usize = 1 << 12;
+const MAX_KEPT_CELL_COUNT: usize = 1 << 13;
 
 #[derive(Default)]
 pub(crate) struct Buffers {
@@ -19,6 +22,11 @@ pub(crate) struct Buffers {
     pub block_segments: Vec<u8>,
     /// The positions of the selected ones.
     pub positions: Vec<u32>,
+    /// See [`super::Selection::finish`]. It never shrinks.
+    pub word_ends: Vec<(u32, u64)>,
+    /// For each selected cell, and for each job of a scan.
+    pub bounds: Vec<[f32; 3]>,
+    pub sources: Vec<Source>,
 }
 
 /// The buffers hold arbitrary values. `work` must not call this function again.
@@ -26,7 +34,10 @@ pub(crate) fn borrow_buffers<T>(work: impl FnOnce(&mut Buffers) -> T) -> T {
     thread_local!(static BUFFERS: RefCell<Buffers> = RefCell::default());
     BUFFERS.with_borrow_mut(|buffers| {
         let output = work(buffers);
-        if buffers.hits.get_capacity().max(buffers.priorities.len()) > MAX_KEPT_BLOCK_COUNT {
+        let Buffers { hits, priorities, word_ends, bounds, sources, .. } = &*buffers;
+        let block_count = hits.get_capacity().max(priorities.len());
+        let cell_count = word_ends.len().max(bounds.len()).max(sources.len());
+        if block_count > MAX_KEPT_BLOCK_COUNT || cell_count > MAX_KEPT_CELL_COUNT {
             *buffers = Buffers::default();
         }
         output

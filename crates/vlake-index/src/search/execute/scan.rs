@@ -35,40 +35,41 @@ impl Query<'_> {
         is_hidden: &dyn Fn(RowIdRef<'_>, FileId, u32) -> bool,
     ) -> Result<RoundResult, MissingSections> {
         self.configure_scan(round.query_scale, round.allows_for_rarity);
-        borrow_buffers(|Buffers { hits, rows, .. }| {
+        borrow_buffers(|Buffers { hits, rows, bounds, sources, .. }| {
             hits.clear();
+            sources.clear();
             // Until there is a threshold, every row is a hit, so the jobs are postponed and sorted.
             let threshold = round.get_threshold();
             let capacity = selection.cells.len() + round.probes.len();
             let mut jobs = JobList {
                 scanner: threshold.map(|_| Scanner::new(&self.row_tables, threshold, hits)),
                 postponed_jobs: Vec::with_capacity(if threshold.is_some() { 0 } else { capacity }),
-                sources: Vec::with_capacity(capacity),
+                sources,
                 row_count: 0,
             };
-            let bounds = self.compute_bounds(round, &selection.cells);
+            self.compute_bounds(round, &selection.cells, bounds);
             vectorize(
                 #[inline(always)]
                 || match &round.filter {
-                    None => self.add_jobs(round, None, (selection, &bounds), parts, &mut jobs),
+                    None => self.add_jobs(round, None, (selection, bounds), parts, &mut jobs),
                     Some(filter) => {
-                        self.add_jobs(round, Some(filter), (selection, &bounds), parts, &mut jobs)
+                        self.add_jobs(round, Some(filter), (selection, bounds), parts, &mut jobs)
                     }
                 },
             );
             jobs.scanner.iter_mut().for_each(Scanner::finish);
-            let JobList { mut postponed_jobs, sources, row_count, .. } = jobs;
+            let JobList { mut postponed_jobs, row_count, .. } = jobs;
 
             let mut result = RoundResult::default();
             result.work.scanned_row_count = row_count;
             record_cpu_work(result.work.scanned_row_count * self.model.get_dimension() as u64);
-            let mut refiner = Refiner::new(self, round, parts, &sources, is_hidden);
+            let mut refiner = Refiner::new(self, round, parts, sources, is_hidden);
             let batch_ends = if threshold.is_some() { &[][..] } else { &BATCH_ENDS };
             for jobs in split_nearest_first(&mut postponed_jobs, batch_ends) {
                 let threshold = refiner.get_threshold();
                 let mut scan = |jobs: &[ScanJob<'_>]| self.row_tables.scan(jobs, threshold, hits);
                 scan(jobs);
-                scan_cached_cells(self.model, parts, &sources, jobs, &mut scan)?;
+                scan_cached_cells(self.model, parts, sources, jobs, &mut scan)?;
                 refiner.refine_hits(hits, rows);
             }
             refiner.finish(result)
@@ -146,13 +147,13 @@ impl Query<'_> {
         }
     }
 
-    /// For each of `cells`: the score of the point to which the codes of its rows refer, and the margins of
+    /// Writes for each of `cells` the score of the point to which the codes of its rows refer, and the margins of
     /// their bounds. This loop has no branch, and so is vectorized.
-    fn compute_bounds(&self, round: &Round, cells: &[SelectedCell]) -> Vec<[f32; 3]> {
+    fn compute_bounds(&self, round: &Round, cells: &[SelectedCell], bounds: &mut Vec<[f32; 3]>) {
         let codec = self.model.transform.get_scan_codec();
         let (centroid_share, norm_ratio) = (get_centroid_share(codec), codec.compute_norm_ratio());
         let (errors, deviation_count) = (&self.errors, round.deviation_count);
-        let mut bounds = vec![[0.0; 3]; cells.len()];
+        bounds.resize(cells.len(), [0.0; 3]);
         let pairs = bounds.iter_mut().zip(cells);
         vectorize(
             #[inline(always)]
@@ -171,7 +172,6 @@ impl Query<'_> {
                 }
             },
         );
-        bounds
     }
 }
 
@@ -180,7 +180,7 @@ struct JobList<'a, 'p> {
     scanner: Option<Scanner<'a>>,
     /// A job lacks its blocks, and is postponed, if only the head of its section is in RAM.
     postponed_jobs: Vec<ScanJob<'p>>,
-    sources: Vec<Source>,
+    sources: &'a mut Vec<Source>,
     row_count: u64,
 }
 

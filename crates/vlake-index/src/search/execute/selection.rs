@@ -5,8 +5,9 @@
 
 use std::ops::Range;
 
-use vlake_vector::{Bf16, get_sort_key, vectorize};
+use vlake_vector::{Bf16, get_sort_key};
 
+use super::buffers::{Buffers, borrow_buffers};
 use crate::Model;
 use crate::run::CellExtent;
 use crate::search::ranking::Node;
@@ -81,26 +82,25 @@ impl Selection {
             self.cells.sort_by_key(|cell| (cell.probe_index, cell.segment_ordinal));
         }
         let mut result = std::mem::take(&mut self.result);
-        vectorize(
-            #[inline(always)]
-            || {
-                self.describe_cells(round, &mut result);
-                if self.limit_shards(model, round) {
-                    self.describe_cells(round, &mut result);
-                }
-            },
-        );
+        borrow_buffers(|buffers| {
+            self.describe_cells(round, buffers, &mut result);
+            if self.limit_shards(model, round) {
+                self.describe_cells(round, buffers, &mut result);
+            }
+        });
         result
     }
 
-    #[inline(always)]
-    fn describe_cells(&mut self, round: &Round, result: &mut RoundResult) {
+    fn describe_cells(&mut self, round: &Round, buffers: &mut Buffers, result: &mut RoundResult) {
         let (cells, stride) = (&self.cells[..], round.cell_sample_stride);
         self.probe_starts.clear();
         self.probe_starts.resize(round.probes.len() + 1, 0);
         // Each of these lists gets an entry for each cell, and the next cell overwrites one that is not kept.
-        let (mut word_ends, mut sampled_positions) =
-            (vec![(0, 0); cells.len() + 1], vec![0; cells.len()]);
+        let Buffers { word_ends, positions, .. } = buffers;
+        word_ends.resize(word_ends.len().max(cells.len() + 1), (0, 0));
+        positions.resize(cells.len(), 0);
+        let (word_ends, sampled_positions) = (&mut word_ends[..], &mut positions[..]);
+        let probe_starts = &mut self.probe_starts[..];
         let (mut word_count, mut sampled_count, mut required_count) = (0, 0, 0);
         let (mut previous_key, mut bits) = ([u32::MAX; 3], 0);
         for (position, cell) in (0..).zip(cells) {
@@ -110,7 +110,7 @@ impl Selection {
             bits = (bits * u64::from(!is_new_word)) | (1 << (index % u64::BITS));
             (previous_key, word_count) = (key, word_count + usize::from(is_new_word));
             word_ends[word_count] = (position, bits);
-            self.probe_starts[cell.probe_index as usize + 1] = position + 1;
+            probe_starts[cell.probe_index as usize + 1] = position + 1;
             required_count += u64::from(cell.is_required);
             // A cell is sampled if its index equals its cluster modulo the stride.
             let cluster = round.probes[cell.probe_index as usize].cluster;
@@ -118,7 +118,7 @@ impl Selection {
             sampled_count += usize::from((cluster ^ index) & (stride - 1) == 0);
         }
         let mut end = 0;
-        for start in &mut self.probe_starts {
+        for start in probe_starts {
             end = end.max(*start);
             *start = end;
         }
@@ -159,7 +159,6 @@ impl Selection {
     }
 
     /// Returns whether it has dropped a cell. Of cells with equal priorities, the first ones stay.
-    #[inline(always)]
     fn limit_shards(&mut self, model: &Model, round: &Round) -> bool {
         let (limit, probes) = (round.max_shard_cell_count, &round.probes);
         let (mut start, mut is_kept) = (0, Vec::new());

@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use vlake_vector::{
-    BLOCK_ROW_COUNT, LookupTables, QuantizedQuery, ScanJob, prefetch, prefetch_line,
+    BLOCK_ROW_COUNT, LookupTables, QuantizedQuery, ScanJob, prefetch, prefetch_ends, prefetch_line,
     select_largest, visit_bits,
 };
 
@@ -150,9 +150,9 @@ impl Children {
             &families,
             |(level, (indexes, blocks))| {
                 prefetch_line(&level.centroids.radii[indexes.start]);
-                match blocks.first() {
-                    Some(byte) => prefetch_line(byte),
-                    None => prefetch_line(&level.centroids.codes.get_row(indexes.start).code[0]),
+                match level.has_codes() {
+                    true => prefetch_ends(blocks),
+                    false => level.centroids.get_centroid(indexes.start).prefetch_start(),
                 }
             },
             |(level, (indexes, blocks))| {

@@ -76,7 +76,10 @@ impl Frontier {
             #[inline(always)]
             move || {
                 for (priority, (&score, &radius)) in priorities.iter_mut().zip(nodes) {
-                    *priority = ranking.compute_priority(Node { score, radius });
+                    *priority = match ranking.has_narrow_nodes(0.0) {
+                        true => ranking.compute_priority(Node { score, radius }),
+                        false => ranking.compute_wide_priority(Node { score, radius }),
+                    };
                 }
             },
         );
