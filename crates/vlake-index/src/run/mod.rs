@@ -31,7 +31,7 @@ pub use self::reader::{SectionKind, SegmentReader};
 pub(crate) use self::refine_section::RefineLayout;
 pub use self::refine_section::{AttributeTable, RefineSection};
 pub use self::scan_section::ScanSection;
-pub(crate) use self::scan_section::{CellExtent, select_padded_radius};
+pub(crate) use self::scan_section::{CellExtent, CellStart, select_padded_radius};
 pub use self::segment::Segment;
 
 /// Seals `payload`, zeros and `footer` into a multiple of 64 bytes, so that the next section of the

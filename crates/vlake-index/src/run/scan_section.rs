@@ -22,7 +22,7 @@ use crate::{Model, SegmentInfo};
 const FORMAT: Format = Format { name: "scan section", magic: *b"VLSC", version: 2 };
 
 /// A cell's first row in the refine section and its first block, as two `u16`.
-type CellStart = [u8; 4];
+pub(crate) type CellStart = [u8; 4];
 
 /// Where the rows and the blocks of a cell are in its segment.
 #[derive(Clone, Copy)]

@@ -1,11 +1,14 @@
 //! Executes a round on the node that holds its shards. The [`Round`] states all targets and limits.
 //!
-//! `open` scores the cells of the round's clusters and fills a `selection`, which includes the `required_cells`.
+//! `open` scores the cells of the round's clusters, and gives them `cell_priorities`. The `best_cells` and the
+//! `required_cells` form a `selection`.
 //! `scan` bounds the scores of the selected rows, and `refine` scores those that can be results. `matches` and
 //! `filtered_scan` limit these steps to the rows that match a filter.
 
+mod best_cells;
 mod buffers;
 mod cached_cells;
+mod cell_priorities;
 mod filtered_scan;
 mod matches;
 mod open;

@@ -162,7 +162,7 @@ impl Selection {
     fn limit_shards(&mut self, model: &Model, round: &Round) -> bool {
         let (limit, probes) = (round.max_shard_cell_count, &round.probes);
         let (mut start, mut is_kept) = (0, Vec::new());
-        // A shard with more than `limit` cells has every `limit + 1`-th cell at least once.
+        // No shard that ends among the next `limit` cells exceeds the limit.
         while let Some(cell) = self.cells.get(limit.saturating_add(start)) {
             let cluster = probes[cell.probe_index as usize].cluster;
             let clusters = model.get_shard_clusters(model.get_shard(cluster));
