@@ -7,8 +7,8 @@
 use std::ops::Range;
 
 use vlake_vector::{
-    BLOCK_ROW_COUNT, LookupTables, QuantizedQuery, ScanJob, prefetch, prefetch_ends, prefetch_line,
-    select_largest, visit_bits,
+    BLOCK_ROW_COUNT, LookupTables, QuantizedQuery, ScanJob, list_largest, prefetch, prefetch_ends,
+    prefetch_line,
 };
 
 use super::frontier::Frontier;
@@ -227,9 +227,8 @@ impl Children {
             }
             candidates.truncate(kept_count);
             priorities.truncate(kept_count);
-            nodes.clear();
             let batch_count = MIN_BATCH_NODE_COUNT.max(count / BATCH_DIVISOR);
-            visit_bits(select_largest(priorities, batch_count), |index| nodes.push(index as u32));
+            nodes = list_largest(priorities, batch_count);
             for node in &mut nodes {
                 priorities[*node as usize] = f32::NEG_INFINITY;
                 *node = candidates[*node as usize];
