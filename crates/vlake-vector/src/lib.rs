@@ -39,7 +39,7 @@ pub use scan_code::{BLOCK_ROW_COUNT, Bf16, LookupTables, ScanCodec, ScanJob};
 pub use scanner::Scanner;
 pub use select::{
     ValueRange, count_greater, count_greater_pairs, find_selection_threshold, list_greater,
-    list_largest, measure_values, select_greater, select_largest, sort_by_integer, visit_bits,
+    measure_values, select_greater, select_largest, sort_by_integer, visit_bits,
 };
 
 /// The length of every code is a multiple of this, so that no kernel has a remainder loop.

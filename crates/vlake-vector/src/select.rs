@@ -71,10 +71,6 @@ pub fn measure_values(values: &[f32]) -> ValueRange {
 /// A selection may be smaller than requested by this share, which halves the passes over the values.
 const TOLERANCE_DIVISOR: usize = 16;
 
-/// A longer list is sampled first. The stride is a prime, so that it follows no pattern of blocks.
-const MIN_SAMPLED_LENGTH: usize = 4096;
-const SAMPLE_STRIDE: usize = 37;
-
 /// Selects the `count` largest values, or up to a sixteenth fewer. Returns a bit mask for each 64
 /// values. Ties go to the lower index. No value may be NaN.
 pub fn select_largest(values: &[f32], count: usize) -> impl Iterator<Item = u64> {
@@ -93,28 +89,6 @@ pub fn select_largest(values: &[f32], count: usize) -> impl Iterator<Item = u64>
         }
         mask
     })
-}
-
-/// As [`select_largest`], as a list of indexes in increasing order. It reads a long list only once if `count` is a small
-/// share of it.
-pub fn list_largest(values: &[f32], count: usize) -> Vec<u32> {
-    let mut indexes = Vec::with_capacity(count.min(values.len()) + 8);
-    if values.len() >= MIN_SAMPLED_LENGTH && count < values.len() / 8 {
-        // Usually a little over twice `count` values exceed this threshold.
-        let sample = Vec::from_iter(values.iter().step_by(SAMPLE_STRIDE).copied());
-        let sample_count = 2 * count / SAMPLE_STRIDE + 4;
-        let threshold = find_selection_threshold(&sample, f32::NEG_INFINITY, sample_count);
-        let mut candidates = Vec::with_capacity(4 * SAMPLE_STRIDE * sample_count);
-        list_greater(values, threshold, 0, &mut candidates);
-        if candidates.len() >= count {
-            let values = Vec::from_iter(candidates.iter().map(|&index| values[index as usize]));
-            append_indexes(select_largest(&values, count), 0, &mut indexes);
-            indexes.iter_mut().for_each(|index| *index = candidates[*index as usize]);
-            return indexes;
-        }
-    }
-    append_indexes(select_largest(values, count), 0, &mut indexes);
-    indexes
 }
 
 /// Returns a threshold of at least `min_threshold` that only the `count` largest values exceed, and those
@@ -139,32 +113,32 @@ pub fn select_greater(values: &[f32], threshold: f32) -> impl Iterator<Item = u6
 
 /// Appends `first_index` plus the index of each of `values` that exceeds `threshold`.
 pub fn list_greater(values: &[f32], threshold: f32, first_index: u32, indexes: &mut Vec<u32>) {
-    append_indexes(select_greater(values, threshold), first_index, indexes);
-}
-
-/// Appends `first_index` plus the index of each set bit. It writes them in groups, so that the length of its loop is
-/// easier to predict.
-#[inline(always)]
-fn append_indexes(masks: impl Iterator<Item = u64>, first_index: u32, indexes: &mut Vec<u32>) {
     vectorize(
         #[inline(always)]
-        move || {
-            let mut start = first_index;
-            for mut mask in masks {
-                let length = indexes.len() + mask.count_ones() as usize;
-                while mask != 0 {
-                    let mut group = [0; 8];
-                    for index in &mut group {
-                        (*index, mask) =
-                            (start + mask.trailing_zeros(), mask & mask.wrapping_sub(1));
-                    }
-                    indexes.extend_from_slice(&group);
-                }
-                indexes.truncate(length);
-                start += u64::BITS;
+        || {
+            for (start, mask) in (first_index..).step_by(64).zip(select_greater(values, threshold))
+            {
+                append_bit_indexes(mask, start, indexes);
             }
         },
     );
+}
+
+/// Appends `start` plus the index of each set bit. It writes them in groups, so that the length of its loop is easier
+/// to predict.
+#[inline(always)]
+fn append_bit_indexes(mut mask: u64, start: u32, indexes: &mut Vec<u32>) {
+    let length = indexes.len() + mask.count_ones() as usize;
+    loop {
+        let mut group = [0; 8];
+        for index in &mut group {
+            (*index, mask) = (start + mask.trailing_zeros(), mask & mask.wrapping_sub(1));
+        }
+        indexes.extend_from_slice(&group);
+        if mask == 0 {
+            return indexes.truncate(length);
+        }
+    }
 }
 
 /// Calls `visit` with the index of each set bit, in increasing order.
@@ -272,27 +246,6 @@ mod tests {
             expected.sort_unstable();
             sort_by_integer(&mut items, |item| item.0);
             assert_eq!(items, expected);
-        }
-    }
-
-    #[test]
-    fn largest_values_of_a_long_list_are_listed() {
-        let mut rng = Xoshiro256PlusPlus::seed_from_u64(7);
-        for (length, count) in [(100, 10), (5000, 1), (5000, 600), (5000, 4000), (60_000, 1000)] {
-            let random = Vec::from_iter((0..length).map(|_| rng.random::<f32>()));
-            let with_ties = Vec::from_iter(random.iter().map(|value| (20.0 * value).floor()));
-            // The sample has the largest values, and so its threshold is too high.
-            let mut misleading = random.clone();
-            misleading.iter_mut().step_by(SAMPLE_STRIDE).for_each(|value| *value += 1.0);
-            for values in [random, with_ties, misleading, vec![f32::NEG_INFINITY; length]] {
-                let actual = list_largest(&values, count);
-                assert!((count - count / TOLERANCE_DIVISOR..=count).contains(&actual.len()));
-                let mut expected = Vec::from_iter(0..length as u32);
-                expected.sort_by_key(|&index| !get_sort_key(values[index as usize]));
-                expected.truncate(actual.len());
-                expected.sort_unstable();
-                assert_eq!(actual, expected, "{count} of {length}");
-            }
         }
     }
 

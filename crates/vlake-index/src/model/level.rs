@@ -9,7 +9,7 @@ use super::{Centroids, ScanSpace, Transform};
 use crate::run::encode_residuals;
 
 /// A scan code saves less than the rescoring costs unless the 8-bit centroid is this many times larger.
-const MIN_COMPRESSION_RATIO: usize = 3;
+const MIN_COMPRESSION_RATIO: usize = 6;
 
 /// Consecutive nodes with one parent are a *family*.
 #[derive(Clone, Serialize, Deserialize)]

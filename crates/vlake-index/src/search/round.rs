@@ -63,8 +63,6 @@ pub struct Round {
     pub(crate) allows_for_rarity: bool,
     /// The keys of the best candidates of earlier rounds, best first.
     pub(crate) best_keys: Vec<f32>,
-    /// A forecast of the final k-th key. The round refines no row with a lower bound.
-    pub(crate) min_bound: f32,
     /// A round with a filter needs [`Self::apply_matches`] on the node that executes it.
     pub filter: Option<RoundFilter>,
     /// Whether the candidates get their attribute values.
@@ -119,7 +117,7 @@ impl Round {
     /// The k-th key of the earlier rounds, if they have found that many rows.
     #[inline]
     pub(crate) fn get_threshold(&self) -> Option<f32> {
-        self.best_keys.get(self.candidate_count - 1).map(|key| key.max(self.min_bound))
+        self.best_keys.get(self.candidate_count - 1).copied()
     }
 
     /// In increasing order.

@@ -130,7 +130,7 @@ impl<'a> Refiner<'a> {
         let mut block_count = SORTED_BLOCKS_PER_HIT * batch_size;
         let (mut located_hits, mut buffer) = (Vec::with_capacity(BURST_HIT_COUNT), Vec::new());
         loop {
-            hits.take_best(block_count, self.get_threshold().max(self.round.min_bound), rows);
+            hits.take_best(block_count, self.get_threshold(), rows);
             if rows.is_empty() {
                 return hits.clear();
             }

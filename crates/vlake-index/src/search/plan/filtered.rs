@@ -223,7 +223,6 @@ impl Search<'_> {
             deviation_count: 0.0,
             allows_for_rarity: false,
             best_keys: Vec::new(),
-            min_bound: f32::MIN,
             returns_attributes: false,
             keeps_equal_codes: false,
         })

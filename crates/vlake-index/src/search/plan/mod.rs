@@ -395,7 +395,6 @@ impl<'a> Search<'a> {
             deviation_count,
             allows_for_rarity: self.path == SearchPath::Conservative,
             best_keys: findings.candidates.iter().take(k).map(|row| row.key).collect(),
-            min_bound: f32::MIN,
             filter,
             returns_attributes: self.options.returns_attributes,
             keeps_equal_codes: self.options.keeps_equal_codes,

@@ -17,8 +17,6 @@ use crate::search::route::Frontier;
 
 /// A round that a check of the cells requires scans this times the required number, which grows with it.
 pub(super) const REQUIRED_CELL_FACTOR: f32 = 1.5;
-/// The k-th key rises by at least this many slopes of the best keys for each e-fold of the scanned cells.
-const FORECAST_WEIGHT: f32 = 0.4;
 /// However wrong the forecast is, a shard scans no more cells than the whole search still lacks, or
 /// than this share of the target.
 const MIN_SHARD_SHARE: f32 = 0.3;
@@ -159,16 +157,6 @@ impl Search<'_> {
         let min_priority =
             forecast.map_or(f32::NEG_INFINITY, |it| it.find_priority(*requested_cell_count));
         let max_cell_count = (target_count - ranked_count).max(MIN_SHARD_SHARE * target_count);
-        let mut min_bound = f32::MIN;
-        if let (Some([middle, .., last]), Phase::Seed) = (samples.get(rule.k / 2..), *phase) {
-            let slope =
-                (middle.key - last.key) / (samples.len() as f32 / (rule.k / 2 + 1) as f32).ln();
-            min_bound =
-                threshold + FORECAST_WEIGHT * slope * (target_count / scanned_count).max(1.0).ln();
-        }
-        Some(Round {
-            min_bound,
-            ..self.create_round(query, &new_nodes, ranking, min_priority, max_cell_count)
-        })
+        Some(self.create_round(query, &new_nodes, ranking, min_priority, max_cell_count))
     }
 }

@@ -26,7 +26,7 @@ pub(crate) fn find_nearest_clusters<const N: usize>(
     let ranking = Ranking::measure([].into_iter(), false, 0.0, f32::MIN);
     let [branches, groups, clusters] =
         [BRANCH_BEAM_WIDTH, GROUP_BEAM_WIDTH, N].map(|count| Target { ranking, count });
-    let mut descent = Descent::default();
+    let mut descent = Descent::new();
     let find_nearest = |(point, coordinates): (&[f32], &[f32])| {
         let coordinates = &mut coordinates.to_vec();
         let squared_norm = compute_dot(point, point);

@@ -7,8 +7,8 @@
 use std::ops::Range;
 
 use vlake_vector::{
-    BLOCK_ROW_COUNT, LookupTables, QuantizedQuery, ScanJob, list_largest, prefetch, prefetch_ends,
-    prefetch_line,
+    BLOCK_ROW_COUNT, LookupTables, QuantizedQuery, ScanJob, prefetch, prefetch_ends, prefetch_line,
+    select_largest, visit_bits,
 };
 
 use super::frontier::Frontier;
@@ -227,8 +227,9 @@ impl Children {
             }
             candidates.truncate(kept_count);
             priorities.truncate(kept_count);
+            nodes.clear();
             let batch_count = MIN_BATCH_NODE_COUNT.max(count / BATCH_DIVISOR);
-            nodes = list_largest(priorities, batch_count);
+            visit_bits(select_largest(priorities, batch_count), |index| nodes.push(index as u32));
             for node in &mut nodes {
                 priorities[*node as usize] = f32::NEG_INFINITY;
                 *node = candidates[*node as usize];

@@ -11,8 +11,8 @@ pub(crate) struct Descent {
     pub clusters: Children,
 }
 
-impl Default for Descent {
-    fn default() -> Self {
+impl Descent {
+    pub fn new() -> Self {
         Self {
             branches: Children::new(|model, _| &model.root),
             groups: Children::new(|model, branch| {
@@ -21,24 +21,12 @@ impl Default for Descent {
             clusters: Children::new(|model, branch| &model.branches[branch as usize].clusters),
         }
     }
-}
-
-impl Descent {
-    pub fn clear(&mut self) {
-        [&mut self.branches, &mut self.groups, &mut self.clusters]
-            .into_iter()
-            .for_each(Children::clear);
-    }
-
-    /// The number of nodes for which it has memory.
-    pub fn get_capacity(&self) -> usize {
-        let levels = [&self.branches, &self.groups, &self.clusters];
-        levels.iter().map(|level| level.scored.get_capacity() + level.coded.get_capacity()).sum()
-    }
 
     /// Forgets the previous query, and opens the root.
     pub fn start(&mut self, scorer: &Scorer<'_>) {
-        self.clear();
+        [&mut self.branches, &mut self.groups, &mut self.clusters]
+            .into_iter()
+            .for_each(Children::clear);
         let score = -scorer.half_squared_norm.unwrap_or(0.0);
         self.branches.open_parents(scorer, &[Parent { score, ..Parent::default() }]);
     }

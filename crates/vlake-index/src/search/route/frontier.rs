@@ -1,6 +1,8 @@
 //! The scored nodes of one level of the centroid tree, and which of them to visit next.
 
-use vlake_vector::{get_sort_key, list_greater, list_largest, sort_by_integer, vectorize};
+use vlake_vector::{
+    get_sort_key, select_greater, select_largest, sort_by_integer, vectorize, visit_bits,
+};
 
 use crate::search::ranking::{Node, Ranking, count_mean_greater};
 
@@ -93,9 +95,10 @@ impl Frontier {
     ) -> f32 {
         let row_priorities = self.apply_ranking(ranking).list_priorities(best_rows);
         let Some(lowest) = row_priorities.iter().copied().reduce(f32::min) else { return 0.0 };
-        let mut nodes = Vec::with_capacity(256);
-        list_greater(&self.priorities, lowest, 0, &mut nodes);
-        let higher_priorities = Vec::from_iter(nodes.into_iter().map(|it| self.get_priority(it)));
+        let mut higher_priorities = Vec::with_capacity(64);
+        visit_bits(select_greater(&self.priorities, lowest), |node| {
+            higher_priorities.push(self.priorities[node]);
+        });
         1.0 + count_mean_greater(&higher_priorities, &row_priorities)
     }
 
@@ -109,38 +112,33 @@ impl Frontier {
 
     /// The unvisited nodes among the best `target_count`, in increasing order.
     pub fn find_pending(&self, target_count: usize) -> Vec<u32> {
-        self.retain_unvisited(list_largest(&self.priorities, target_count))
+        let masks = select_largest(&self.priorities, target_count);
+        self.list_unvisited(masks, target_count.min(self.scores.len()))
     }
 
     /// The unvisited nodes with more than `priority`, in increasing order, and their priorities.
     pub fn list_pending_above(&self, priority: f32) -> (Vec<u32>, Vec<f32>) {
-        let mut nodes = Vec::with_capacity(2 * self.visited_nodes.len());
-        list_greater(&self.priorities, priority, 0, &mut nodes);
-        let nodes = self.retain_unvisited(nodes);
+        let nodes = self.list_unvisited(select_greater(&self.priorities, priority), 64);
         let priorities = nodes.iter().map(|&node| self.get_priority(node)).collect();
         (nodes, priorities)
     }
 
     /// The lowest priority of about the best `count` nodes.
     pub fn find_lowest_priority(&self, count: usize) -> f32 {
-        let nodes = list_largest(&self.priorities, count).into_iter();
-        let get_lower = |lowest: f32, priority| if priority < lowest { priority } else { lowest };
-        nodes.map(|node| self.get_priority(node)).fold(f32::INFINITY, get_lower)
+        let mut lowest = f32::INFINITY;
+        let masks = select_largest(&self.priorities, count);
+        visit_bits(masks, |node| {
+            let priority = self.priorities[node];
+            lowest = if priority < lowest { priority } else { lowest }
+        });
+        lowest
     }
 
-    fn retain_unvisited(&self, mut nodes: Vec<u32>) -> Vec<u32> {
-        let mut kept_count = 0;
-        for index in 0..nodes.len() {
-            nodes[kept_count] = nodes[index];
-            kept_count += usize::from(!self.is_visited(nodes[index]));
-        }
-        nodes.truncate(kept_count);
+    fn list_unvisited(&self, masks: impl Iterator<Item = u64>, expected_count: usize) -> Vec<u32> {
+        let mut nodes = Vec::with_capacity(expected_count);
+        let masks = masks.zip(&self.visited_masks).map(|(mask, visited)| mask & !visited);
+        visit_bits(masks, |node| nodes.push(node as u32));
         nodes
-    }
-
-    /// The number of nodes for which it has memory.
-    pub fn get_capacity(&self) -> usize {
-        self.scores.capacity()
     }
 
     pub fn mark_visited(&mut self, nodes: &[u32]) {

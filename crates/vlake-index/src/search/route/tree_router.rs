@@ -1,7 +1,5 @@
 //! Descends the centroid tree until each level has the nodes that a [`RouteTargets`] asks for.
 
-use std::cell::RefCell;
-
 use vlake_core::OutlyingClusters;
 use vlake_vector::prefetch_line;
 
@@ -17,37 +15,13 @@ use crate::{ClusterId, Model};
 /// come from the nodes that were rescored beyond the previous target.
 const SLACK_DIVISOR: usize = 6;
 
-/// A thread keeps the buffers of this many routers: a search that starts again creates one before it drops the last.
-const MAX_KEPT_DESCENT_COUNT: usize = 2;
-/// It frees those for more nodes, which take about 16 bytes each.
-const MAX_KEPT_NODE_COUNT: usize = 1 << 18;
-
-thread_local!(static KEPT_DESCENTS: RefCell<Vec<Descent>> = const { RefCell::new(Vec::new()) });
-
 pub(crate) struct TreeRouter {
     descent: Descent,
 }
 
-/// The next search reuses the buffers, which then neither grow nor miss the processor's caches.
-impl Drop for TreeRouter {
-    fn drop(&mut self) {
-        let mut descent = std::mem::take(&mut self.descent);
-        descent.clear();
-        // It fails while the thread ends.
-        let _ = KEPT_DESCENTS.try_with(|descents| {
-            let mut descents = descents.borrow_mut();
-            if descents.len() < MAX_KEPT_DESCENT_COUNT
-                && descent.get_capacity() <= MAX_KEPT_NODE_COUNT
-            {
-                descents.push(descent);
-            }
-        });
-    }
-}
-
 impl TreeRouter {
     pub fn new() -> Self {
-        Self { descent: KEPT_DESCENTS.with_borrow_mut(Vec::pop).unwrap_or_default() }
+        Self { descent: Descent::new() }
     }
 
     /// The scored clusters.
