@@ -75,6 +75,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Filters with long lists](list-filters.md)
 - [A row goes to its nearest cell](cell-assignment.md)
 - [The instructions of a calibrated search](search-instructions.md)
+- [Flat scans, and what bounds a calibrated search](flat-scan.md)
 - [The bound of outliers on the calibrated path](outlier-bound.md)
 - [How the cost of cross-modal queries grows](cross-modal-growth.md)
 

@@ -48,6 +48,9 @@ No row is known in advance to lie in a future shell, so every row needs the extr
 | Nearest 200 deleted | 100%; 0.996 | 13%; 0.976 |
 | Stored bytes a row | 106 | 122 |
 
+On 20M x 64 rows, none of 2,000 searches was rescored without deletes. With 30, 60 and 100 of a query's results deleted, 2, 6 and 48% of the stored-like searches were, and 5, 59 and 86% of the cross-modal ones.
+So a load that deletes the results of its popular queries rescores a growing share of its searches.
+
 At 768 dimensions, only 61 bytes a row are left within the target of 900, and deltas already take most of them. Rescoring begins at about 100 deleted rows there:
 25% of the searches in a loop that deletes its results, and 96% with the nearest 200 deleted. The gains below are computed from the spectrum of the differences between
 queries and their 200th neighbors. None was built.
