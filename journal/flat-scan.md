@@ -1,7 +1,7 @@
 # Flat scans, and what bounds a calibrated search
 
 **Problem.** With [better cells](cell-assignment.md) a search scanned 43% fewer rows than 081f52b, but took only 5% less CPU time. The goal was to halve the time in the index.
-**It was missed:** the search became 1.15 to 1.2 times as fast at 64 dimensions and 1.05 to 1.1 times at 768, with identical results.
+**It was missed:** the search became 1.13 to 1.18 times as fast at 64 dimensions and 1.06 to 1.13 times at 768, with identical results.
 
 **Method.** A throwaway program linked two versions of the index to one copy of the data, and ran them in alternating blocks of queries, at the effort for a recall of 0.965. One row in 400 was in an
 overlay. The machine was a saturated virtual AMD Zen 3 with AVX2, so **the AVX-512 kernels were compiled, but neither run nor timed.** The ratio of two versions varied by about 0.03. All rows are generated,
@@ -51,6 +51,9 @@ The gain of a change is the ratio of two successive measurements against the fir
 | The first lines of 16 heads are prefetched in a burst, extreme rows are aligned, and the loop over cells is specialized for searches without a filter | 1.02 / 1.03 | 1.00 / 1.00 |
 | Wide nodes are ranked without a division, routing has one pass less, and scans reuse their buffers | 1.04 / 1.03 | 1.03 / 1.02 |
 | All | **1.18 / 1.17** | **1.08 / 1.06** |
+
+Those changes made conservative searches, which scan whole clusters, 4 to 8% slower, and a `k` of 1,000 6% slower. Batches of adjacent blocks now skip the burst and the reading loop, and a large `k` sorts fewer rows
+at first. Conservative searches are then 1.01 to 1.09 times as fast as before, and a `k` of 100 or 1,000 is 0.99 to 1.12 times. Searches with a filter were not timed.
 
 **Wrong guess:** that mispredicted branches and instructions were the cost. The first change removed a quarter of the mispredictions in a simulation, and gained almost nothing.
 

@@ -7,6 +7,7 @@
 //!    scan would wait for those lines one block at a time.
 //! 4. The batch is scanned. No branch depends on its scores.
 //!
+//! A batch of adjacent blocks skips the first and the third stage, which would only disturb the processor's own prefetcher.
 //! journal/memory-stalls.md and journal/flat-scan.md have the measurements.
 
 use crate::kernels::{BATCH_BLOCK_COUNT, BlockQueue, MAX_JOB_BLOCK_COUNT};

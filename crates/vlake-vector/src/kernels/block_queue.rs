@@ -10,6 +10,8 @@ use crate::scan_code::{BLOCK_ROW_COUNT, LookupTables, ScanJob};
 pub(crate) const BATCH_BLOCK_COUNT: usize = 16;
 /// The caller splits a longer job. Few cells have more blocks.
 pub(crate) const MAX_JOB_BLOCK_COUNT: usize = 4;
+/// A sequential batch lies within this many blocks.
+const MAX_SEQUENTIAL_BLOCK_COUNT: usize = BATCH_BLOCK_COUNT + BATCH_BLOCK_COUNT / 2;
 /// A ring buffer for three batches, and for the one that is being filled.
 const CAPACITY: usize = 4 * BATCH_BLOCK_COUNT;
 
@@ -90,6 +92,14 @@ impl<'a> BlockQueue<'a> {
             [..BATCH_BLOCK_COUNT]
     }
 
+    /// Whether the blocks of the batch at `start` seem to be adjacent, so that the processor prefetches them by itself.
+    #[inline(always)]
+    fn is_sequential(&self, start: usize) -> bool {
+        let batch = self.get_batch(start);
+        let span_bytes = batch[BATCH_BLOCK_COUNT - 1].addr().wrapping_sub(batch[0].addr());
+        span_bytes < MAX_SEQUENTIAL_BLOCK_COUNT * self.block_size_bytes
+    }
+
     /// Starts to load the first `line_count` cache lines of each block of the batch at `start`.
     #[inline(always)]
     pub fn prefetch_batch(&self, start: usize, line_count: usize) {
@@ -114,13 +124,17 @@ impl<'a> BlockQueue<'a> {
             unsafe { slice::from_raw_parts(address.cast(), line_count) }
         };
         let addresses = &self.get_batch(start)[..count];
-        // See `Scanner` for why this loop reads each line.
-        let mut checksum = 0;
-        for &address in addresses {
-            get_lines(address).iter().for_each(|line| checksum |= line[0]);
+        // See `Scanner` for these two stages.
+        if !self.is_sequential(start) {
+            let mut checksum = 0;
+            for &address in addresses {
+                get_lines(address).iter().for_each(|line| checksum |= line[0]);
+            }
+            black_box(checksum);
         }
-        black_box(checksum);
-        self.prefetch_batch(start + 2 * BATCH_BLOCK_COUNT, 1);
+        if !self.is_sequential(start + 2 * BATCH_BLOCK_COUNT) {
+            self.prefetch_batch(start + 2 * BATCH_BLOCK_COUNT, 1);
+        }
 
         let (numbers, jobs) = (&self.numbers[start % CAPACITY..][..count], &self.jobs);
         let (upcoming, mut index) = (self.get_batch(start + BATCH_BLOCK_COUNT), 0);

@@ -24,8 +24,8 @@ const PREFETCH_SIZE_BYTES: usize = 1536;
 const BURST_HIT_COUNT: usize = 32;
 /// The first batch has this many hits beyond the number of candidates.
 const EXTRA_HIT_COUNT: usize = 8;
-/// The hits that are sorted first come from this many blocks for each hit of the first batch.
-const SORTED_BLOCKS_PER_HIT: usize = 2;
+/// The hits that are sorted first come from this many blocks, and half a block for each candidate.
+const MIN_SORTED_BLOCK_COUNT: usize = 32;
 /// The `f32` transform of a row and a query causes the error of a code with this step, relative to the step of
 /// the centroid's 8-bit code. That is three units of rounding in the largest coordinate.
 const ROUNDING_STEP_RATIO: f32 = 3.0 * f32::EPSILON * i8::MAX as f32;
@@ -127,7 +127,7 @@ impl<'a> Refiner<'a> {
     /// Refines the matching rows of `hits` in the order of their bounds, and empties it. `rows` is a buffer.
     pub fn refine_hits(&mut self, hits: &mut Hits, rows: &mut Vec<Hit>) {
         let mut batch_size = self.round.candidate_count + EXTRA_HIT_COUNT;
-        let mut block_count = SORTED_BLOCKS_PER_HIT * batch_size;
+        let mut block_count = MIN_SORTED_BLOCK_COUNT + self.round.candidate_count / 2;
         let (mut located_hits, mut buffer) = (Vec::with_capacity(BURST_HIT_COUNT), Vec::new());
         loop {
             hits.take_best(block_count, self.get_threshold(), rows);
