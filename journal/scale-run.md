@@ -109,3 +109,55 @@ itself was slow. It waited for its physical host's CPUs longer than it ran. Two 
 
 The question is the one above: with 14 owners in each zone, does a search stay under 100 ms at 10,000 a second, through a rebuild and a destroyed node, and what do `calibrate` and a swap take among
 500,000 clusters? The disks set the number of machines. Each has 24 GB free, so two generations in two zones need 28 query hosts, and the store needs 24 chunk hosts.
+
+The seed was 7302. The query nodes had 8 cores and 32 GB, so each held its 9 GB of the index in memory. Some machines had AVX-512 and some only AVX2, and up to 46% of one machine's CPU time was
+taken by its physical host. The cluster took 329 core-hours, of which 160 went into the first build. [The docs](../docs/performance/scale.md#one-billion-rows) have the searches' figures.
+
+### The first build failed twice
+
+| Step | Seconds on 96 cores, first build | On 224 cores, rebuild beside 10,000 searches/s |
+| --- | --- | --- |
+| Sampling and training | 147 | 92 |
+| `cell-assign` | 202 | 111 |
+| `cells` | 235, in the first collapse | 51 |
+| `assign` | 288, with 224 more cores for its second half | 203 |
+| `finish` | Stopped in the second collapse; 121 after a restart | 108 |
+| Loading on the query nodes, and calibration | 116 | About 90 |
+
+1. In `cells`, all index nodes waited for one chunk host, which had 3,000 connections and round trips of 1 to 2 s, and delivered 40 MB/s. Each read goes to a random host, so the requests in flight collect on the slowest one. Hedges
+   and retries then opened further connections. A gateway now sends at most 3 transfers to each host.
+2. To save time, I started 28 more index nodes on the idle query hosts. `finish` reads its spills in pieces of 110 KB, and the record host, which every read asks first, collapsed under 12,000 connections. It did not recover when those nodes were gone.
+   A gateway now has at most 12 reads of records in flight.
+
+Amazon S3 would have answered 503 in both cases. But the second also showed a product bug: the [limiter](store-limiter.md) raised its limit to 536 MB in flight while most reads timed out.
+
+**Wrong guess: the build is a small part of the cost.** The query hosts were idle for 20 minutes, at 224 cores. `--build-only` now gives them the index role for the first build.
+
+### What the searches showed
+
+| Guess before the run | Result |
+| --- | --- |
+| `calibrate` takes 5 to 25 minutes, because one node coordinates its searches | That was fixed just before the run. It took 33 s |
+| The conservative searches, each of which scans all clusters, set the p99 | They were 0.19% in the first 30 s, and 0.006% after 90 s |
+| The probe sets the p99, as on 15 machines | The searches of over 100 ms waited 0.4 ms for it, and 115 ms for their rounds |
+| A destroyed node is the hardest event | Nothing was refused, and 4 s had a p99 of 130 to 150 ms, while its shards moved |
+| A swap that needs no second copy in RAM is harmless | It was the one large miss. See below |
+
+- **The load of the next generation was not paced by the searches.** A node read up to 200 MB/s, its system CPU time rose from 20 to 43%, and a slow search's later rounds took 76 ms. The peer limit refused 13,818 searches.
+  For 20 s after the commit, the p99 of a second was again up to 510 ms, with 0.25 hedges a search and some waits for the disks. That was not diagnosed in the run.
+- **A search's cost crept up.** In 11 minutes, the scanned rows grew from 116,000 to 208,000, and fell to 145,000 with the new generation. The table had grown by 0.07%, and 6,600 rows were deleted.
+- **Peer calls are over half of the CPU time.** A node's profile was flat, apart from the kernels that scan codes (30%) and the allocator (5%). The tunnels took another quarter of the node's own CPU time.
+
+## A prediction for 4 billion rows
+
+This is recorded before that run, as a check of the [model](../docs/sizing.md#query-cores). The cost of a scanned row is the slope between the billion-row phases with 116,000 and 195,000 rows. The other two terms are fitted to
+those phases and to the 100M rows at 7,000 searches a second. So three parameters come from three points, and nothing has checked them yet.
+
+| | 100M, 2 nodes a zone | 1 billion, 14 | Predicted: 4 billion, 25 |
+| --- | --- | --- | --- |
+| Scanned rows in the first minutes | 36,000 | 107,000 | 205,000 |
+| Peer calls | 1.85 | 16.3 | 29 |
+| CPU ms a search | 1.4 | 6.6 | 11.9 |
+
+The question for that run: does a search stay under 100 ms at 5,000 a second with 2 million clusters and 25 owners in each zone, whose shares no longer fit in their memory, and through a destroyed node? The disks again set the size: 50 query hosts of 8 cores,
+56 chunk hosts of 2, 5 record hosts of 4, the coordinator and one index host, with about 545 cores. With `--build-only` first, the steps above give an estimate of 40 minutes, or 360 core-hours.
