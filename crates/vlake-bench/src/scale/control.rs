@@ -94,12 +94,6 @@ impl Control {
         reads.buffered(READ_CONCURRENCY).try_collect().await
     }
 
-    pub async fn count_starts(&self, host_index: usize) -> usize {
-        let (paths, prefix) =
-            (self.list_paths(STARTS_DIRECTORY).await, format_start_prefix(host_index));
-        paths.iter().filter(|path| path.starts_with(&prefix)).count()
-    }
-
     pub async fn wait_for_hosts(&self, host_indexes: Range<usize>) {
         let mut prefixes = Vec::from_iter(host_indexes.map(format_start_prefix));
         loop {

@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::process::Stdio;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tokio::time::sleep;
@@ -12,20 +11,12 @@ use super::control::{HostStart, POLL_INTERVAL};
 use super::layout::{NODE_PORT, Role};
 use crate::test_store::STORE_PREFIX;
 
-/// Between the first starts of successive nodes. Each pair of nodes proves through the store that they
-/// share it, so simultaneous starts overload the store. See journal/scale-run.md.
-const START_INTERVAL: Duration = Duration::from_millis(200);
-
 /// Starts the node again whenever it exits, and records that as a start of the host.
 pub async fn supervise_node(host: &Host<'_>, role: Role, fingerprint: u64) -> Result<()> {
     let (arguments, layout) = (host.arguments, &host.arguments.layout);
     let store_hosts =
         layout.get_host_indexes(Role::Record).start..layout.get_host_indexes(Role::Chunk).end;
-    let node_index = layout.host_index - store_hosts.end;
     host.control.wait_for_hosts(store_hosts).await;
-    if host.control.count_starts(layout.host_index).await == 1 {
-        sleep(START_INTERVAL * node_index as u32).await;
-    }
     let log_path = arguments.output_directory.join("node.log");
     let log = File::options().create(true).append(true).open(&log_path)?;
     let mut command = host.create_command("serve")?;
