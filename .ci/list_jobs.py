@@ -79,6 +79,8 @@ def list_third_jobs() -> Iterator[Job]:
     for target, shard_count in SHARD_COUNTS.items():
         yield from list_shards(target, shard_count)
     yield "python-minio", f".ci/with-minio {PYTEST} python -k minio"
+    yield "rust-azurite", f".ci/with-azurite {CARGO_TEST} --test contract -- --ignored azurite"
+    yield "python-azurite", f".ci/with-azurite {PYTEST} python/tests/test_azurite.py"
     yield from list_other_targets()
     files = ["python/tests/test_table.py", "python/tests/test_filters.py"]
     old_libraries = f"env PYTHONPATH={Path('.tools/old-libraries').resolve()}"

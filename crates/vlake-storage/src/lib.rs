@@ -1,9 +1,10 @@
 //! Access to the object store, which holds all of vlake's state, and the local disk cache.
 //!
-//! [`Store`] is the contract. [`open_store`] opens a directory or an S3 prefix, and [`MemoryStore`]
+//! [`Store`] is the contract. [`open_store`] opens a directory, or a prefix on S3 or Azure, and [`MemoryStore`]
 //! serves tests and the simulator. [`InstrumentedStore`] wraps any of them to count requests and to
 //! inject latency and faults, and [`LimitedStore`] to repeat late requests and to avoid congestion.
 
+mod azure;
 mod directory;
 mod disk_cache;
 mod fault;
@@ -25,7 +26,9 @@ pub use fault::{Fault, Latency, LatencyProfile};
 pub use instrumented::InstrumentedStore;
 pub use limiter::{LimitedStore, StoreClass, StorePermit};
 pub use memory::MemoryStore;
-pub use open::{check_put_if_absent, find_relative_path, open_store, resolve_location};
+pub use open::{
+    check_put_if_absent, find_relative_path, open_store, resolve_location, split_bucket_url,
+};
 pub use request::{Request, RequestKind, RequestTotals};
 pub use s3::S3Options;
 pub use sources::{add_sources, split_source_path};

@@ -10,6 +10,7 @@ use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 use vlake_core::{Environment, Error, Result};
 
+use crate::azure::AzureStore;
 use crate::directory::DirectoryStore;
 use crate::limiter::TransientFailure;
 use crate::s3::{S3Store, record_failed_race};
@@ -20,12 +21,21 @@ const RACING_WRITER_COUNT: u8 = 4;
 const THROTTLING_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Opens `location`: an `s3://bucket/prefix` URL, or a directory, which is created if absent.
+/// Opens `location`: an `s3://bucket/prefix` or `az://container/prefix` URL, or a directory, which is created if absent.
 pub fn open_store(location: &str, s3_options: &S3Options) -> Result<Arc<dyn Store>> {
     Ok(match Location::parse(location)? {
         Location::Directory(path) => Arc::new(DirectoryStore::open(path)?),
-        Location::S3(bucket_and_prefix) => Arc::new(S3Store::open(bucket_and_prefix, s3_options)?),
+        location => location.open_read_only(s3_options)?,
     })
+}
+
+/// Splits a URL of S3 or Azure into that of its bucket or container, and the path after its slash.
+pub fn split_bucket_url(location: &str) -> Option<(&str, &str)> {
+    let (Location::S3(rest) | Location::Azure(rest)) = Location::parse(location).ok()? else {
+        return None;
+    };
+    let (bucket, path) = rest.split_once('/').unwrap_or((rest, ""));
+    Some((&location[..location.len() - rest.len() + bucket.len()], path))
 }
 
 /// The absolute form of `location` with a trailing slash, in which a directory has no symbolic link
@@ -52,19 +62,23 @@ pub(crate) enum Location<'a> {
     Directory(&'a Path),
     /// The bucket and the prefix.
     S3(&'a str),
+    /// The container and the prefix.
+    Azure(&'a str),
 }
 
 impl<'a> Location<'a> {
     pub fn parse(text: &'a str) -> Result<Self> {
         // A mistyped URL, or one that a path library has normalized to `s3:/bucket`, must not put the
         // table on the local disk.
-        let is_directory = !text.is_empty() && !text.to_lowercase().starts_with("s3:");
+        let is_directory = !text.is_empty()
+            && !["s3:", "az:"].iter().any(|it| text.to_lowercase().starts_with(it));
         match text.split_once("://") {
             None if is_directory => Ok(Self::Directory(Path::new(text))),
             Some(("file", path)) if path.starts_with('/') => Ok(Self::Directory(Path::new(path))),
             Some(("s3", bucket_and_prefix)) => Ok(Self::S3(bucket_and_prefix)),
+            Some(("az", container_and_prefix)) => Ok(Self::Azure(container_and_prefix)),
             _ => Err(Error::invalid_argument(format!(
-                "{text:?} is neither a directory nor an s3://bucket/prefix URL"
+                "{text:?} is neither a directory nor an s3://bucket/prefix or az://container/prefix URL"
             ))),
         }
     }
@@ -74,6 +88,7 @@ impl<'a> Location<'a> {
         Ok(match self {
             Self::Directory(path) => Arc::new(DirectoryStore::open_read_only(path)?),
             Self::S3(bucket_and_prefix) => Arc::new(S3Store::open(bucket_and_prefix, s3_options)?),
+            Self::Azure(location) => Arc::new(AzureStore::open(location, s3_options)?),
         })
     }
 
@@ -84,6 +99,7 @@ impl<'a> Location<'a> {
     ) -> Result<String> {
         let (root, path) = match self {
             Self::S3(bucket_and_prefix) => ("s3://", bucket_and_prefix.to_string()),
+            Self::Azure(container_and_prefix) => ("az://", container_and_prefix.to_string()),
             Self::Directory(path) => {
                 let create_error = |error| {
                     Error::invalid_argument(format!("cannot resolve {path:?}")).with_source(error)

@@ -18,7 +18,7 @@ use crate::{Listing, Multipart, ObjectMetadata, PutOutcome, S3Options, Store, St
 
 /// Splits the path of a file in a source after its scheme or its leading slash.
 pub fn split_source_path(path: &str) -> Option<(&'static str, &str)> {
-    let prefixes = [("s3://", "s3://"), ("file:///", "/"), ("/", "/")];
+    let prefixes = [("s3://", "s3://"), ("az://", "az://"), ("file:///", "/"), ("/", "/")];
     prefixes.into_iter().find_map(|(prefix, root)| Some((root, path.strip_prefix(prefix)?)))
 }
 

@@ -55,6 +55,41 @@ async fn ceph_keeps_the_contract() {
     assert!(!store.has_blocking_reads(), "Ceph must take the code path of Amazon S3");
 }
 
+fn open_azurite_store(container: &str) -> Arc<dyn Store> {
+    let endpoint = std::env::var("VLAKE_TEST_AZURE_ENDPOINT").expect("VLAKE_TEST_AZURE_ENDPOINT");
+    let options = S3Options::for_azure_endpoint(&endpoint, "testaccount", "dGVzdHNlY3JldA==");
+    let location = format!("az://{container}/{:x}", Environment::for_system(1).generate_id());
+    limit_store(open_store(&location, &options).unwrap())
+}
+
+#[tokio::test]
+#[ignore = "needs Azurite; run it through .ci/with-azurite"]
+async fn azurite_keeps_the_contract() {
+    let store = open_azurite_store("lake");
+    check_contract(store.clone()).await;
+    store.put("empty", Bytes::new()).await.unwrap();
+    assert_eq!(store.get_range("empty", 0..1).await.unwrap_err().kind(), ErrorKind::Corrupt);
+    for path in list_paths(&*store, "odd").await {
+        store.delete(&path).await.unwrap();
+    }
+    assert_eq!(list_paths(&*store, "odd").await, [""; 0]);
+}
+
+#[tokio::test]
+#[ignore = "needs Azurite; run it through .ci/with-azurite"]
+async fn azurite_without_the_container_has_no_absent_objects() {
+    let store = open_azurite_store("absent");
+    let errors = [
+        store.get_if_present("a").await.err(),
+        store.get_range("a", 0..1).await.err(),
+        store.head("a").await.err(),
+        store.delete("a").await.err(),
+        store.put_if_absent("a", Bytes::new()).await.err(),
+        store.list_all("").await.err(),
+    ];
+    assert_eq!(errors.map(|it| it.map(|error| error.kind())), [Some(ErrorKind::Unavailable); 6]);
+}
+
 #[tokio::test]
 #[ignore = "needs the S3 server that .ci/run starts"]
 async fn minio_keeps_the_contract() {

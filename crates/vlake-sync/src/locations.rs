@@ -1,7 +1,7 @@
 //! Converts between the paths of the store and the absolute locations that lake tables record.
 
 use vlake_core::{Error, Result};
-use vlake_storage::split_source_path;
+use vlake_storage::{split_bucket_url, split_source_path};
 
 /// What other writers put in front of a location, and the form that the store uses.
 const ROOT_ALIASES: [(&str, &str); 5] = [
@@ -22,7 +22,7 @@ impl StoreLocation {
     /// `location` is the node's `--store`, which must exist.
     pub fn new(location: &str) -> Result<Self> {
         let location = normalize_root(location);
-        let locations = if location.starts_with("s3://") {
+        let locations = if split_bucket_url(&location).is_some() {
             vec![location]
         } else {
             let paths = [std::path::absolute(&location), std::fs::canonicalize(&location)];
@@ -59,7 +59,7 @@ impl StoreLocation {
         let location = self.make_absolute(location);
         if split_source_path(&location).is_none() {
             return Err(Error::invalid_argument(format!(
-                "location {location:?} is neither in a directory nor on S3"
+                "location {location:?} is neither in a directory nor on S3, nor an az:// URL"
             )));
         }
         let relative_path = self.prefixes.iter().find_map(|prefix| location.strip_prefix(prefix));

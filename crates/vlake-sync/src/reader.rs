@@ -158,7 +158,9 @@ impl LakeReader {
     /// Fails if `location` has one, and no object of `size_bytes` has the key without it.
     pub async fn check_key(&self, location: &str, size_bytes: Option<u64>) -> Result<()> {
         let url = self.store_location.make_absolute(location);
-        if !url.strip_prefix("s3://").is_some_and(|key| key.contains("//") || key.contains("/./")) {
+        if !url.split_once("://").is_some_and(|(scheme, key)| {
+            matches!(scheme, "s3" | "az") && (key.contains("//") || key.contains("/./"))
+        }) {
             return Ok(());
         }
         let object = self.store.head(&self.resolve_path(location)?).await?;

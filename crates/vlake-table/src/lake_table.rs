@@ -43,14 +43,13 @@ impl fmt::Debug for Root {
 
 impl Root {
     fn open(location: &str, s3_options: &S3Options, environment: &Environment) -> Result<Self> {
-        let Some(rest) = location.strip_prefix("s3://") else {
+        let Some((bucket_url, key_prefix)) = vlake_storage::split_bucket_url(location) else {
             let path = std::path::absolute(location.strip_prefix("file://").unwrap_or(location));
             return path.map(Self::Directory).map_err(|error| {
                 Error::invalid_argument(format!("cannot resolve {location:?}")).with_source(error)
             });
         };
-        let (bucket, key_prefix) = rest.split_once('/').unwrap_or((rest, ""));
-        let bucket_url = format!("s3://{bucket}");
+        let bucket_url = bucket_url.to_owned();
         let bucket = open_store(&bucket_url, s3_options)?;
         let bucket = Arc::new(LimitedStore::new(bucket, environment.clone()));
         Ok(Self::Prefix { bucket_url, bucket, key_prefix: key_prefix.trim_matches('/').to_owned() })

@@ -22,9 +22,10 @@ def connect(
     timeout: float = 60.0,
     retry_timeout: float = 30.0,
 ) -> "Connection":
-    """Connect to the nodes at one or several URLs, or start a node on a directory or `s3://` store.
+    """Connect to the nodes at one or several URLs, or start a node on a store.
 
-    That node serves only this connection, and does not join a cluster that uses the store.
+    A store is a directory, or an `s3://` or `az://` URL.
+    Its node serves only this connection, and does not join a cluster that uses the store.
     `token` defaults to the environment variable `VLAKE_TOKEN`. An attempt fails after `timeout`
     seconds without a response. A failed call goes to each other node, and is then repeated for
     `retry_timeout` seconds.

@@ -186,7 +186,7 @@ class Table:
     def backup(self, to: str | os.PathLike[str]) -> BackupResult:
         """Copy the table to another store, or what an earlier copy there lacks.
 
-        `to` is a directory on the node's machine, or an `s3://bucket/prefix` URL.
+        `to` is a directory on the node's machine, or an `s3://` or `az://` URL.
         """
         to = os.fspath(to)
         request = {"to": to if ":/" in to else os.path.abspath(os.path.expanduser(to))}

@@ -3,11 +3,11 @@
 //! In the last 5 minutes of a token, the providers of `object_store` hold all requests while they
 //! fetch the next one, and fail them if the issuer is down, although the token is still valid.
 
+use std::fmt::Debug;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use object_store::aws::{AwsCredential, AwsCredentialProvider};
 use object_store::{CredentialProvider, Result};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -15,23 +15,29 @@ use tokio::time::Instant;
 /// The provider has its own cache, so a refresh reaches the issuer only when a token is due.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Debug)]
-pub struct BackgroundCredentials {
-    provider: AwsCredentialProvider,
-    cache: Arc<Mutex<Option<CacheEntry>>>,
+#[derive(Debug)]
+pub struct BackgroundCredentials<Credential> {
+    provider: Arc<dyn CredentialProvider<Credential = Credential>>,
+    cache: Arc<Mutex<Option<CacheEntry<Credential>>>>,
 }
 
 /// The latest credential, and the time of the latest refresh.
-type CacheEntry = (Arc<AwsCredential>, Instant);
+type CacheEntry<Credential> = (Arc<Credential>, Instant);
 
-impl BackgroundCredentials {
-    pub fn new(provider: AwsCredentialProvider) -> Self {
+impl<Credential> Clone for BackgroundCredentials<Credential> {
+    fn clone(&self) -> Self {
+        Self { provider: self.provider.clone(), cache: self.cache.clone() }
+    }
+}
+
+impl<Credential> BackgroundCredentials<Credential> {
+    pub fn new(provider: Arc<dyn CredentialProvider<Credential = Credential>>) -> Self {
         Self { provider, cache: Arc::default() }
     }
 
-    async fn refresh_credential(self) -> Result<Arc<AwsCredential>> {
+    async fn refresh_credential(self) -> Result<Arc<Credential>> {
         let credential = self.provider.get_credential().await.inspect_err(|error| {
-            tracing::warn!(%error, "could not fetch S3 credentials");
+            tracing::warn!(%error, "could not fetch the store's credentials");
         })?;
         *self.cache.lock() = Some((credential.clone(), Instant::now()));
         Ok(credential)
@@ -39,11 +45,13 @@ impl BackgroundCredentials {
 }
 
 #[async_trait]
-impl CredentialProvider for BackgroundCredentials {
-    type Credential = AwsCredential;
+impl<Credential: Debug + Send + Sync + 'static> CredentialProvider
+    for BackgroundCredentials<Credential>
+{
+    type Credential = Credential;
 
     /// Only the first call waits for the issuer.
-    async fn get_credential(&self) -> Result<Arc<AwsCredential>> {
+    async fn get_credential(&self) -> Result<Arc<Credential>> {
         let runtime = tokio::runtime::Handle::current();
         if let Some((credential, refreshed_at)) = &mut *self.cache.lock() {
             if refreshed_at.elapsed() >= REFRESH_INTERVAL {
@@ -61,6 +69,7 @@ impl CredentialProvider for BackgroundCredentials {
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering};
 
+    use object_store::aws::AwsCredential;
     use tokio::time::sleep;
 
     use super::*;

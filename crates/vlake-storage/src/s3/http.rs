@@ -1,4 +1,4 @@
-//! The layer below the S3 client, which sees every HTTP request and response.
+//! The layer below the S3 and Azure clients, which sees every HTTP request and response.
 
 use std::sync::Once;
 use std::time::Duration;
@@ -21,6 +21,8 @@ use crate::progress::{MIN_UPLOAD_BYTES_PER_SECOND, Progress};
 /// A limit on silence, not on the whole request, so that a large read can finish. A request is
 /// hedged long before this.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub const AZURE_ERROR_CODE_HEADER: &str = "x-ms-error-code";
 
 #[derive(Debug)]
 pub struct Connector;
@@ -74,6 +76,11 @@ impl HttpService for Service {
                 .map_err(|error| HttpError::new(HttpErrorKind::Decode, error))?;
             head.extensions.insert(page);
             content = "<ListBucketResult/>".into();
+        }
+        // The response to a HEAD request has the code only in this header.
+        if let Some(code) = head.headers.get(AZURE_ERROR_CODE_HEADER).filter(|_| content.is_empty())
+        {
+            content = [b"<Error><Code>", code.as_bytes(), b"</Code></Error>"].concat().into();
         }
         if head.status.is_client_error()
             && let Ok(error) = quick_xml::de::from_reader::<_, ErrorSummary>(&content[..])

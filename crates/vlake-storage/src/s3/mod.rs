@@ -4,14 +4,14 @@
 //! why [`PutOutcome::Rejected`] proves nothing.
 
 mod atomicity;
-mod credentials;
-mod errors;
-mod http;
+pub(crate) mod credentials;
+pub(crate) mod errors;
+pub(crate) mod http;
 mod key_locks;
 mod listing;
 mod listing_order;
 mod multipart;
-mod options;
+pub(crate) mod options;
 mod part_hedging;
 mod pools;
 mod prepared_uploads;
@@ -56,13 +56,13 @@ use crate::store::{
 use crate::{Listing, Multipart, ObjectMetadata, PutOutcome, Store, StoreClass, validate_path};
 
 /// S3 requires at least 5 MiB.
-const MIN_PART_SIZE_BYTES: usize = 8 << 20;
+pub(crate) const MIN_PART_SIZE_BYTES: usize = 8 << 20;
 /// Of the reads of whole objects and of metadata on MinIO. Each holds a connection while the server is paused.
 const MAX_READ_COUNT: usize = 1024;
 /// Such a read is detached once its caller has given up and it has run for this long.
 const DETACH_DELAY: Duration = Duration::from_secs(1);
 const MAX_DETACHED_READ_COUNT: usize = 256;
-const RANGE_NOT_SATISFIABLE: u16 = 416;
+pub(crate) const RANGE_NOT_SATISFIABLE: u16 = 416;
 
 #[derive(Clone)]
 pub struct S3Store {
@@ -81,12 +81,7 @@ pub struct S3Store {
 
 impl S3Store {
     pub fn open(bucket_and_prefix: &str, options: &S3Options) -> Result<Self> {
-        let location = bucket_and_prefix.trim_end_matches('/');
-        validate_path(location).map_err(|error| error.with_context("S3 bucket and prefix"))?;
-        let (bucket, key_prefix) = match location.split_once('/') {
-            Some((bucket, prefix)) => (bucket, format!("{prefix}/")),
-            None => (location, String::new()),
-        };
+        let (bucket, key_prefix) = split_location(bucket_and_prefix, "S3 bucket")?;
         let builder = options.create_builder(bucket)?;
         let endpoint = get_endpoint(&builder);
         let listing_order = match endpoint {
@@ -100,7 +95,7 @@ impl S3Store {
             builder.with_credentials(Arc::new(credentials)).build()
         });
         let client = client.map_err(|error| {
-            Error::invalid_argument(format!("cannot use s3://{location} as a store"))
+            Error::invalid_argument(format!("cannot use s3://{bucket_and_prefix} as a store"))
                 .with_source(error)
         })?;
         Ok(Self {
@@ -356,7 +351,19 @@ impl Store for S3Store {
     }
 }
 
-fn describe_object(
+/// Returns the bucket, and the prefix of the keys, which is empty or ends with a slash.
+pub(crate) fn split_location<'a>(
+    bucket_and_prefix: &'a str,
+    bucket_kind: &str,
+) -> Result<(&'a str, String)> {
+    let location = bucket_and_prefix.trim_end_matches('/');
+    validate_path(location)
+        .map_err(|error| error.with_context(format!("{bucket_kind} and prefix")))?;
+    let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+    Ok((bucket, format_directory(prefix)))
+}
+
+pub(crate) fn describe_object(
     path: &str,
     size_bytes: u64,
     modified_at: DateTime<Utc>,

@@ -1,4 +1,4 @@
-//! The settings of the S3 client.
+//! The settings of the S3 client, and the variables that the Azure client takes too.
 
 use std::fmt;
 use std::time::Duration;
@@ -10,28 +10,41 @@ use vlake_core::{Error, Result};
 #[derive(Clone, Default)]
 pub struct S3Options {
     /// Pairs such as `("AWS_ENDPOINT_URL", "http://127.0.0.1:9000")`, named like the environment
-    /// variables of the AWS SDKs. Unknown names are ignored.
+    /// variables of the AWS and Azure SDKs. Unknown names are ignored.
     pub settings: Vec<(String, String)>,
-    /// Allows requests to the EC2 instance metadata service if `settings` names no credentials.
+    /// Allows requests to the instance metadata service if `settings` names no credentials.
     pub use_instance_credentials: bool,
 }
 
 impl S3Options {
-    /// Takes the `AWS_*` variables of the process.
+    /// Takes the `AWS_*` and `AZURE_*` variables of the process.
     pub fn from_env(use_instance_credentials: bool) -> Self {
         let settings = std::env::vars_os()
             .filter_map(|(name, value)| Some((name.into_string().ok()?, value.into_string().ok()?)))
-            .filter(|(name, value)| name.starts_with("AWS_") && !value.is_empty())
+            .filter(|(name, value)| {
+                (name.starts_with("AWS_") || name.starts_with("AZURE_")) && !value.is_empty()
+            })
             .collect();
         Self { settings, use_instance_credentials }
     }
 
     pub fn for_endpoint(endpoint: &str, access_key_id: &str, secret_access_key: &str) -> Self {
-        let settings = [
+        Self::from_settings([
             ("AWS_ENDPOINT_URL", endpoint),
             ("AWS_ACCESS_KEY_ID", access_key_id),
             ("AWS_SECRET_ACCESS_KEY", secret_access_key),
-        ];
+        ])
+    }
+
+    pub fn for_azure_endpoint(endpoint: &str, account: &str, account_key: &str) -> Self {
+        Self::from_settings([
+            ("AZURE_STORAGE_ENDPOINT", endpoint),
+            ("AZURE_STORAGE_ACCOUNT_NAME", account),
+            ("AZURE_STORAGE_ACCOUNT_KEY", account_key),
+        ])
+    }
+
+    fn from_settings(settings: [(&str, &str); 3]) -> Self {
         let settings = settings.map(|(name, value)| (name.to_owned(), value.to_owned())).to_vec();
         Self { settings, use_instance_credentials: false }
     }
@@ -39,15 +52,11 @@ impl S3Options {
     /// Sends no request.
     pub(super) fn create_builder(&self, bucket: &str) -> Result<AmazonS3Builder> {
         use AmazonS3ConfigKey as Key;
-        let client_options = ClientOptions::new()
-            .with_timeout_disabled()
-            .with_connect_timeout(Duration::from_secs(2))
-            .with_allow_http(true);
         // The `LimitedStore` retries, so that it sees each failure.
         let retry = RetryConfig { max_retries: 0, ..RetryConfig::default() };
         let mut builder = AmazonS3Builder::new()
             .with_bucket_name(bucket)
-            .with_client_options(client_options)
+            .with_client_options(create_client_options())
             .with_http_connector(super::http::Connector)
             .with_retry(retry)
             .with_disable_bulk_delete(true);
@@ -81,6 +90,14 @@ impl S3Options {
     }
 }
 
+/// The HTTP layer has its own timeouts for responses.
+pub(crate) fn create_client_options() -> ClientOptions {
+    ClientOptions::new()
+        .with_timeout_disabled()
+        .with_connect_timeout(Duration::from_secs(2))
+        .with_allow_http(true)
+}
+
 /// Also true for the alias of an access point of such a bucket.
 pub(super) fn is_directory_bucket(bucket: &str) -> bool {
     bucket.ends_with("--x-s3") || bucket.ends_with("--xa-s3")
@@ -93,7 +110,7 @@ pub(super) fn get_endpoint(builder: &AmazonS3Builder) -> Option<String> {
 }
 
 /// The client's errors quote the URL, and the signature replaces `USER:PASSWORD@` in any case.
-fn remove_user_info(url: &str) -> String {
+pub(crate) fn remove_user_info(url: &str) -> String {
     let Some((prefix, host_and_path)) = url.rsplit_once('@') else { return url.to_owned() };
     let scheme_length = prefix.find("://").map_or(0, |index| index + "://".len());
     [&prefix[..scheme_length], host_and_path].concat()

@@ -37,11 +37,8 @@ const PATH_OVERHEAD_BYTES: usize = 160;
 
 /// The URL of the directory at the absolute `location`.
 pub(super) fn format_directory_url(location: &str) -> KernelResult<Url> {
-    let (root, path) = match location.strip_prefix("s3://") {
-        Some(rest) => {
-            let (bucket, path) = rest.split_once('/').unwrap_or((rest, ""));
-            (format!("s3://{bucket}/"), path)
-        }
+    let (root, path) = match vlake_storage::split_bucket_url(location) {
+        Some((bucket_url, path)) => (format!("{bucket_url}/"), path),
         None => (format!("{DIRECTORY_SCHEME}:///"), location),
     };
     Ok(append_names(Url::parse(&root)?, path.split('/').filter(|it| !it.is_empty()).chain([""])))

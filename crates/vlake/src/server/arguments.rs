@@ -62,14 +62,15 @@ pub struct ServeArguments {
 /// The flags that `up` has too.
 #[derive(Args, Clone)]
 pub struct NodeArguments {
-    /// A directory, or s3://BUCKET/PREFIX with the credentials in AWS_* variables
+    /// A directory, s3://BUCKET/PREFIX with the credentials in AWS_* variables, or az://CONTAINER/PREFIX with
+    /// those in AZURE_* variables
     #[arg(long, env = "VLAKE_STORE")]
     pub store: String,
-    /// A directory or s3://BUCKET/PREFIX outside the store, from which files may be registered. It is
+    /// A directory, or an s3:// or az:// URL, outside the store, from which files may be registered. It is
     /// only read. Give every node the same sources
     #[arg(long = "source", env = "VLAKE_SOURCE", value_name = "URL", value_delimiter = ',')]
     pub sources: Vec<String>,
-    /// Take S3 credentials from the instance metadata service
+    /// Take the store's credentials from the instance metadata service
     #[arg(long, env = "VLAKE_INSTANCE_CREDENTIALS", value_parser = BoolishValueParser::new())]
     pub instance_credentials: bool,
     /// The peak resident memory, such as 4GiB. By default, 80% of the machine's or cgroup's

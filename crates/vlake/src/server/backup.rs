@@ -31,7 +31,7 @@ impl BackupDestinations {
     ) -> Result<(Arc<dyn Store>, DestinationGuard)> {
         if split_source_path(location).is_none() {
             return Err(Error::invalid_argument(format!(
-                "to {location:?} is neither an absolute path nor an s3://bucket/prefix URL"
+                "to {location:?} is neither an absolute path nor an s3://bucket/prefix or az://container/prefix URL"
             )));
         }
         let reserved_locations = self.reserved_locations.iter().map(|it| resolve_location(it));

@@ -1,0 +1,263 @@
+//! A store on a prefix of a container of Azure Blob Storage. Each call is one attempt.
+//!
+//! It shares the HTTP layer and the classification of errors with S3. See journal/azure.md.
+
+mod multipart;
+mod options;
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryFutureExt, stream};
+use object_store::azure::{AzureAuthorizer, MicrosoftAzure};
+use object_store::client::{HttpClient, HttpConnector, HttpRequest, HttpRequestBody};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::path::Path;
+use object_store::{GetOptions, ListResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use vlake_core::{Error, Result};
+
+use self::multipart::AzureMultipart;
+use self::options::Settings;
+use crate::limiter::TransientFailure;
+use crate::s3::credentials::BackgroundCredentials;
+use crate::s3::errors::{convert_error, get_status, has_code, is_transient};
+use crate::s3::http::{AZURE_ERROR_CODE_HEADER, Connector};
+use crate::s3::options::create_client_options;
+use crate::s3::{MIN_PART_SIZE_BYTES, RANGE_NOT_SATISFIABLE, describe_object, split_location};
+use crate::store::{create_not_found_error, create_range_error, format_directory, validate_prefix};
+use crate::{
+    Listing, Multipart, ObjectMetadata, PutOutcome, S3Options, Store, StoreClass, validate_path,
+};
+
+const ENCODED_CHARACTERS: &AsciiSet =
+    &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'.').remove(b'_');
+
+#[derive(Clone)]
+pub struct AzureStore {
+    client: MicrosoftAzure,
+    /// These three are for deletions.
+    http: HttpClient,
+    account: Arc<str>,
+    container_url: Arc<str>,
+    /// Empty, or ends with a slash.
+    key_prefix: Arc<str>,
+}
+
+impl AzureStore {
+    pub fn open(container_and_prefix: &str, options: &S3Options) -> Result<Self> {
+        let (container, key_prefix) = split_location(container_and_prefix, "Azure container")?;
+        let Settings { builder, account, endpoint } = Settings::new(options, container)?;
+        let create_store = || {
+            // Only a finished client exposes the provider that the settings select.
+            let credentials =
+                BackgroundCredentials::new(builder.clone().build()?.credentials().clone());
+            Ok(Self {
+                client: builder.with_credentials(Arc::new(credentials)).build()?,
+                http: Connector.connect(&create_client_options())?,
+                account: account.into(),
+                container_url: format!("{endpoint}/{container}").into(),
+                key_prefix: key_prefix.into(),
+            })
+        };
+        create_store().map_err(|error: object_store::Error| {
+            let message = format!("cannot use az://{container_and_prefix} as a store");
+            Error::invalid_argument(message).with_source(error)
+        })
+    }
+
+    fn get_key(&self, path: &str) -> Result<Path> {
+        validate_path(path)?;
+        Path::parse(format!("{}{path}", self.key_prefix)).map_err(|error| {
+            Error::invalid_argument(format!("path {path:?} is not a blob name")).with_source(error)
+        })
+    }
+
+    async fn list_pages(
+        &self,
+        prefix: &str,
+        delimiter: Option<&'static str>,
+    ) -> Result<Vec<ListResult>> {
+        validate_prefix(prefix)?;
+        let key_prefix = format!("{}{}", self.key_prefix, format_directory(prefix));
+        let (mut pages, mut page_token) = (Vec::new(), None);
+        while pages.is_empty() || page_token.is_some() {
+            let delimiter = delimiter.map(Into::into);
+            let options = PaginatedListOptions { delimiter, page_token, ..Default::default() };
+            let page = self.client.list_paginated(Some(&key_prefix), options).await;
+            let page = page.map_err(|error| convert_error(prefix, error))?;
+            pages.push(page.result);
+            page_token = page.page_token;
+        }
+        Ok(pages)
+    }
+
+    /// An account with a hierarchical namespace does not list in byte order, so this reads all pages and sorts them.
+    async fn list_objects(self, prefix: String, after: String) -> Result<Vec<ObjectMetadata>> {
+        let select_object = |object: ObjectMeta| {
+            let path = object.location.as_ref().strip_prefix(&*self.key_prefix)?;
+            (*path > *after && validate_path(path).is_ok()).then(|| convert_metadata(path, &object))
+        };
+        let pages = self.list_pages(&prefix, None).await?.into_iter();
+        let mut objects = Vec::from_iter(pages.flat_map(|it| it.objects).filter_map(select_object));
+        objects.sort_unstable_by(|left, right| left.path.cmp(&right.path));
+        Ok(objects)
+    }
+
+    async fn create_delete_request(
+        &self,
+        key: &Path,
+    ) -> Result<HttpRequest, Box<dyn std::error::Error + Send + Sync>> {
+        let mut request = HttpRequest::new(HttpRequestBody::empty());
+        let encoded_key = utf8_percent_encode(key.as_ref(), ENCODED_CHARACTERS);
+        *request.method_mut() = "DELETE".parse()?;
+        *request.uri_mut() = format!("{}/{encoded_key}", self.container_url).parse()?;
+        let credential = self.client.credentials().get_credential().await?;
+        AzureAuthorizer::new(&credential, &self.account).try_authorize(&mut request)?;
+        Ok(request)
+    }
+}
+
+#[async_trait]
+impl Store for AzureStore {
+    async fn get_if_present(&self, path: &str) -> Result<Option<Bytes>> {
+        let key = self.get_key(path)?;
+        ignore_absent_blob(path, async { self.client.get(&key).await?.bytes().await }.await)
+    }
+
+    async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
+        // HTTP cannot express an empty range.
+        if range.is_empty() {
+            let object = self.head(path).await?.ok_or_else(|| create_not_found_error(path))?;
+            let is_valid = range.start == range.end && range.end <= object.size_bytes;
+            return is_valid.then(Bytes::new).ok_or_else(|| create_range_error(path, &range));
+        }
+        let (key, options) =
+            (self.get_key(path)?, GetOptions::new().with_range(Some(range.clone())));
+        match async { self.client.get_opts(&key, options).await?.bytes().await }.await {
+            Ok(content) if content.len() as u64 != range.end - range.start => {
+                Err(create_range_error(path, &range))
+            }
+            Err(error) if get_status(&error) == Some(RANGE_NOT_SATISFIABLE) => {
+                Err(create_range_error(path, &range))
+            }
+            // Azurite does not answer 416 to a range that starts at the end of the blob, and the client refuses its answer.
+            Err(error @ object_store::Error::Generic { .. })
+                if !is_transient(&error) && get_status(&error).is_none() =>
+            {
+                let is_short = self.head(path).await?.is_some_and(|it| it.size_bytes < range.end);
+                Err(if is_short {
+                    create_range_error(path, &range)
+                } else {
+                    convert_error(path, error)
+                })
+            }
+            result => ignore_absent_blob(path, result)?.ok_or_else(|| create_not_found_error(path)),
+        }
+    }
+
+    async fn head(&self, path: &str) -> Result<Option<ObjectMetadata>> {
+        let object = ignore_absent_blob(path, self.client.head(&self.get_key(path)?).await)?;
+        Ok(object.map(|object| convert_metadata(path, &object)))
+    }
+
+    async fn put(&self, path: &str, content: Bytes) -> Result<()> {
+        let result = self.client.put(&self.get_key(path)?, content.into()).await;
+        result.map(drop).map_err(|error| convert_error(path, error))
+    }
+
+    async fn put_if_absent(&self, path: &str, content: Bytes) -> Result<PutOutcome> {
+        match self
+            .client
+            .put_opts(&self.get_key(path)?, content.into(), PutMode::Create.into())
+            .await
+        {
+            Ok(_) => Ok(PutOutcome::Created),
+            // Status 409 has other causes too.
+            Err(error)
+                if has_code(&error, "BlobAlreadyExists") || has_code(&error, "ConditionNotMet") =>
+            {
+                Ok(PutOutcome::Rejected)
+            }
+            Err(error) => Err(convert_error(path, error)),
+        }
+    }
+
+    async fn start_multipart(&self, path: &str) -> Result<Arc<dyn Multipart>> {
+        self.get_key(path)?;
+        Ok(Arc::new(AzureMultipart::new(self.clone(), path)))
+    }
+
+    fn get_min_part_size_bytes(&self) -> usize {
+        MIN_PART_SIZE_BYTES
+    }
+
+    async fn sync(&self, path: &str) -> Result<()> {
+        validate_path(path)
+    }
+
+    /// The client deletes only by a batch, whose errors have neither a status nor a code.
+    async fn delete(&self, path: &str) -> Result<()> {
+        let error = Error::unavailable(format!("cannot delete {path:?} in the store"));
+        let request = match self.create_delete_request(&self.get_key(path)?).await {
+            Ok(request) => request,
+            Err(cause) => return Err(error.with_source(io::Error::other(cause))),
+        };
+        let (status, cause) = match self.http.execute(request).await {
+            Err(cause) => (None, cause.into()),
+            Ok(response) => {
+                let (status, code) =
+                    (response.status(), response.headers().get(AZURE_ERROR_CODE_HEADER));
+                if status.is_success() || code.is_some_and(|code| code == "BlobNotFound") {
+                    return Ok(());
+                }
+                (Some(status.as_u16()), format!("status {status} with the code {code:?}").into())
+            }
+        };
+        let is_throttling = matches!(status, Some(429 | 503));
+        Err(match status {
+            None | Some(408 | 429 | 500..) => {
+                error.with_source(TransientFailure { is_throttling, cause })
+            }
+            Some(_) => error.with_source(io::Error::other(cause)),
+        })
+    }
+
+    fn list_after(&self, prefix: &str, after: Option<&str>) -> Listing {
+        let objects =
+            self.clone().list_objects(prefix.to_owned(), after.unwrap_or_default().to_owned());
+        objects.map_ok(|objects| stream::iter(objects).map(Ok)).try_flatten_stream().boxed()
+    }
+
+    fn has_listing_offsets(&self) -> bool {
+        false
+    }
+
+    async fn list_directories(&self, prefix: &str) -> Result<Vec<String>> {
+        let pages = self.list_pages(prefix, Some("/")).await?;
+        let names = pages.iter().flat_map(|page| &page.common_prefixes).filter_map(Path::filename);
+        Ok(names.map(String::from).collect())
+    }
+
+    fn with_class(self: Arc<Self>, _class: StoreClass) -> Arc<dyn Store> {
+        self
+    }
+}
+
+fn ignore_absent_blob<T>(path: &str, result: object_store::Result<T>) -> Result<Option<T>> {
+    match result {
+        // The client reports a directory of a hierarchical namespace so, after a response with status 200.
+        Err(error @ object_store::Error::NotFound { .. }) if get_status(&error).is_none() => {
+            Ok(None)
+        }
+        Err(error) if has_code(&error, "BlobNotFound") => Ok(None),
+        result => result.map(Some).map_err(|error| convert_error(path, error)),
+    }
+}
+
+fn convert_metadata(path: &str, object: &ObjectMeta) -> ObjectMetadata {
+    describe_object(path, object.size, object.last_modified, object.e_tag.as_deref())
+}
