@@ -17,3 +17,15 @@ Checking the location of a sync is not enough either: a Delta log or an Iceberg 
 
 **Log lines** are written when a request's record is finished or dropped. hyper drops a request when its client disconnects, which is what happens to the slowest searches, and a
 drop can still commit after that.
+
+## What a search pays
+
+The server's CPU time for the cheapest search, on a table of 10 rows in a directory store: 16 connections, seven alternating runs of 16,000 searches, on a busy machine. The later build also has grouping and paging,
+so the difference is an upper bound. In a profile, request ids and the latency by table took about 1% of the samples, and the token's hash and rules about 1.5%.
+
+| Build | Least, µs | Median, µs |
+| --- | --- | --- |
+| Before, with `--token` | 70.6 | 72.6 |
+| After, with `--token` | 74.2 | 76.1 |
+| After, with `--token-file` | 74.5 | 83.9 |
+| The same through an alias, whose log takes a second probe | 92.0 | 112.1 |
