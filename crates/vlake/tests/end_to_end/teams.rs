@@ -236,6 +236,8 @@ fn log_names_the_token_of_each_destructive_call() {
         ("admin", "POST /v1/tables/news-1/purge", json!({}), "news-1", "200"),
         ("admin", "DELETE /v1/tables/ads", json!({}), "ads", "403"),
         ("root", "DELETE /v1/tables/ads", json!({}), "ads", "200"),
+        ("admin", "POST /v1/tables", json!({"name": "news-2", "dimension": 1}), "news-2", "201"),
+        ("admin", "PUT /v1/aliases/news", json!({"table": "news-2"}), "news-2", "200"),
     ];
     for (token_name, call, body, table, status) in calls {
         let reply = cluster.send(token_name, call, body);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::Json;
+use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use utoipa::IntoParams;
@@ -12,6 +12,7 @@ use vlake_api::*;
 
 use super::Services;
 use super::extract::{EmptyBody, IdempotencyKey, JsonBody, PathParameters, TokenGrant};
+use super::request_log::BodyTable;
 use super::response::ApiResult;
 use super::routes::{Context, Errors, KeyHeader};
 
@@ -48,10 +49,10 @@ async fn set_alias(
     PathParameters(AliasPath { alias }): PathParameters<AliasPath>,
     IdempotencyKey(key): IdempotencyKey,
     JsonBody(SetAliasRequest { table }): JsonBody<SetAliasRequest>,
-) -> ApiResult<Json<Alias>> {
+) -> ApiResult<(Extension<BodyTable>, Json<Alias>)> {
     grant.check_table(&table)?;
     services.node.set_alias(&alias, &table, key).await?;
-    Ok(Json(Alias { alias, table }))
+    Ok((Extension(BodyTable(table.clone())), Json(Alias { alias, table })))
 }
 
 /// Deletes an alias. Its table stays.

@@ -23,6 +23,10 @@ const MAX_REQUEST_ID_SIZE_BYTES: usize = 128;
 /// In an overload all searches are slow, and a write to the log blocks its thread.
 const MAX_SLOW_LINES_PER_SECOND: u32 = 100;
 
+/// An extension of a response: the table that the request's body has named.
+#[derive(Clone)]
+pub struct BodyTable(pub String);
+
 pub struct RequestLog {
     slow_search_threshold: Duration,
     slow_search_count: Counter,
@@ -59,6 +63,7 @@ impl RequestLog {
             started_at: Instant::now(),
             grant: None,
             alias_target: None,
+            body_table: None,
             is_finished: false,
         }
     }
@@ -102,6 +107,7 @@ pub struct RequestRecord<'a> {
     /// `None` unless the request is authenticated.
     pub grant: Option<Arc<Grant>>,
     pub alias_target: Target,
+    body_table: Option<BodyTable>,
     is_finished: bool,
 }
 
@@ -109,6 +115,7 @@ impl RequestRecord<'_> {
     /// Adds the request id and the table of an alias to `response`, and returns the request's latency.
     pub fn finish_request(&mut self, response: &mut Response) -> Duration {
         self.is_finished = true;
+        self.body_table = response.extensions_mut().remove();
         let latency = self.record_outcome(Some(response.status()), response.extensions().get());
         let id = std::mem::replace(&mut self.id, HeaderValue::from_static(""));
         response.headers_mut().insert(REQUEST_ID_HEADER, id);
@@ -137,6 +144,7 @@ impl RequestRecord<'_> {
         let status = status.as_ref().map_or("disconnected", StatusCode::as_str);
         if self.call.is_audited {
             let call = format!("{} {}", self.request.method, self.request.uri);
+            let table = table.or(self.body_table.as_ref().map(|it| it.0.as_str()));
             tracing::info!(request_id, token, table, call, status, "audit");
             return latency;
         }

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::http::StatusCode;
+use axum::{Extension, Json};
 use serde_json::{Value, json};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -11,6 +11,7 @@ use vlake_api::*;
 
 use super::Services;
 use super::extract::{EmptyBody, IdempotencyKey, JsonBody, Parameters, TableName, TokenGrant};
+use super::request_log::BodyTable;
 use super::response::ApiResult;
 use super::routes::{Context, Errors, KeyHeader, TablePath};
 
@@ -38,10 +39,11 @@ async fn create_table(
     grant: TokenGrant,
     IdempotencyKey(key): IdempotencyKey,
     JsonBody(request): JsonBody<CreateTableRequest>,
-) -> ApiResult<(StatusCode, Json<TableStatus>)> {
+) -> ApiResult<(StatusCode, Extension<BodyTable>, Json<TableStatus>)> {
     grant.check_table(&request.name)?;
     services.node.check_table_creation(&request.name).await?;
-    Ok((StatusCode::CREATED, Json(services.node.create_table(request, key).await?)))
+    let table = Extension(BodyTable(request.name.clone()));
+    Ok((StatusCode::CREATED, table, Json(services.node.create_table(request, key).await?)))
 }
 
 /// Lists the names of the tables that the token may read.
