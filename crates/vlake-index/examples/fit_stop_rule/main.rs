@@ -5,7 +5,7 @@
 //!     --fit 1000000x768:1 10000000x64:2 data/text768 --check 2500000x768:3 --passes 3
 //! ```
 //!
-//! It prints the parameters as JSON, which go into `StopParameters::FITTED`, or with `--calibrated --min-effort 0.125`
+//! It prints the parameters as JSON, which go into `StopParameters::FITTED`, or with `--calibrated --min-effort 0.06`
 //! into `StopParameters::CALIBRATED`.
 
 mod index;

@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 use crate::{MIN_EFFORT, PROMISED_RECALL, TARGET_RECALL};
 
 /// The efforts at which a curve is measured.
-pub const CURVE_EFFORTS: [f32; 11] = [0.125, 0.18, 0.25, 0.35, 0.5, 0.7, 1.0, 1.4, 2.0, 4.0, 8.0];
+pub const CURVE_EFFORTS: [f32; 13] =
+    [0.06, 0.09, 0.125, 0.18, 0.25, 0.35, 0.5, 0.7, 1.0, 1.4, 2.0, 4.0, 8.0];
 
 /// A stratum is enabled on this many distinct queries, and its effort falls once it has the second number.
 pub const MIN_CURVE_QUERY_COUNT: usize = 80;
@@ -83,22 +84,23 @@ impl RecallCurve {
 mod tests {
     use super::*;
 
-    const RECALLS: [f64; 11] = [0.9, 0.9, 0.9, 0.9, 0.93, 0.95, 0.98, 0.99, 0.99, 0.99, 0.99];
+    const RECALLS: [f64; 13] =
+        [0.9, 0.9, 0.9, 0.9, 0.9, 0.9, 0.93, 0.95, 0.98, 0.99, 0.99, 0.99, 0.99];
 
     #[test]
     fn effort_rises_with_the_target_and_ends_with_the_curve() {
         let curve = RecallCurve::new(&[RECALLS; 200], 0.0);
         let find_effort =
             |target| curve.find_effort(target).map(|(effort, _)| (effort * 100.0).round());
-        assert_eq!([0.8, 0.95, 0.99].map(find_effort), [Some(13.0), Some(85.0), None]);
+        assert_eq!([0.8, 0.95, 0.99].map(find_effort), [Some(6.0), Some(85.0), None]);
         assert_eq!(RecallCurve::new(&[RECALLS; 200], 3.0).find_effort(0.95).unwrap().0, 3.0);
         assert_eq!(RecallCurve::default().find_effort(0.8), None);
     }
 
     #[test]
     fn uncertain_mean_does_not_meet_the_target() {
-        let mut recalls = [[1.0; 11]; 30];
-        recalls[0] = [0.0; 11];
+        let mut recalls = [[1.0; 13]; 30];
+        recalls[0] = [0.0; 13];
         assert_eq!(RecallCurve::new(&recalls, 0.0).find_effort(0.95), None);
     }
 }

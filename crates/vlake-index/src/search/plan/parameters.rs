@@ -137,6 +137,8 @@ impl StopParameters {
     pub const CALIBRATED: Self = Self {
         cluster: LevelRule { effort_exponent: 0.7, ..Self::FITTED.cluster },
         deviation_count: ByDistribution(2.1, 1.7),
+        seed_cluster_count: ByDistribution(16.0, 20.0),
+        seed_cell_count: ByDistribution(96.0, 64.0),
         scans_nearest_cluster: false,
         min_growth: 1.4,
         ..Self::FITTED
