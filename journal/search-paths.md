@@ -216,15 +216,63 @@ Both are `quick` builds on a shared, busy machine. The three changes were measur
 **The first guess was wrong.** It was that the learner wastes its time on refused queries that a class already admits. Observing all reported queries took about 0.2 s of each second: the learner lacked samples, not time.
 I did not add a filter by the vector's score. It would drop the queries that only their features make outliers, so the outer strata would be measured on a biased sample.
 
+## Step 7: a billion rows
+
+These estimates came from reading the code, for 500,000 clusters.
+
+| Step | What bounded it | Estimate |
+| --- | --- | --- |
+| `calibrate` | One node coordinated all searches. A conservative one reserves 1 KB a cluster, which is the node's whole budget for background work, so they ran one at a time and blocked the wide references | 200 such searches, 5 to 25 minutes |
+| A rebuild's calibration | The same, for each trial effort, at idle priority | 2 to 30 minutes |
+| The carry-over of the classes | One node's planning and store reads, against a timeout of 90 s | Doubled efforts after each rebuild |
+
+The searches for one sample are now a *task*, which the query nodes coordinate in turn. A task names its snapshot, so its result does not depend on the node, and a test compares the classes with those of one node.
+On 1 billion x 64 and 28 nodes of 8 cores, `calibrate` then took 33 s for 20,000 queries. The earlier code was not run at that size, and took 28 s on 100 million rows and four nodes.
+
+The smaller table had its stored-like class at the least effort, 0.125, with a recall of 0.98, and the larger one had 0.989. Curves now begin at 0.06. The gain of that was not measured on such a table.
+It leaves less slack for unmeasured queries: with it and the smaller seed round below, two sets of the second test mode need their burst (0.912 and 0.936 before it), where one did (0.928).
+
+| Change to the calibrated constants, at a recall of 0.965 on 20M x 64 and 2M x 768 | Effect | Verdict |
+| --- | --- | --- |
+| A cross-modal seed round of 20 clusters and 64 cells, not 48 and 98 | 3 to 5% less CPU time | Chosen |
+| A bound of 1.8 and 1.4 deviations, and 0.3 more in the seed round | 1.25 to 1.35 times fewer refined rows, for 3 to 8% more cells. The recall tests passed in both modes | Not chosen: it helps only a table on disk, and no real embeddings were measured |
+
+## Step 8: bursts
+
+**A change of the filters counted as a burst.** After `calibrate` with filters of 90% and then 13% of 500,000 rows, searches with the second filter disabled two or three strata, and only 21 to 40% of them stayed calibrated. On 5M rows it was 16 to 28%.
+Their vectors were usual, and only the features that depend on the selectivity had moved. Such a stratum now stays enabled, at an effort of at least 1, until it is measured on the new searches. Classes for ranges of the selectivity
+would be more exact, but each needs 550 samples or more, and a search knows its range only after its seed round.
+
+**A burst in the first stratum** shows as a fall in the share of the others. Disabling that stratum would make 80% of a class conservative, so it only starts 32 audits of each stratum without pauses, on samples from after the burst.
+In a test, queries with a recall of at most 0.7 are back at 0.997 after 500 searches.
+
+- My first version let the copies of one popular query fill the window of 16 audits. One hard query could then disable the first stratum for all. Repeated queries now get only paced audits.
+- I did not build a test for a shift in the medians of the features. A shift that it finds in 128 searches already raises the second stratum's share to about the limit of a burst.
+
+## Step 9: `dot`
+
+The scanned rows grew 4.3 to 4.6 times from 500,000 to 5M rows, and I took that for the growth of the cost. But the smaller table has 250 clusters, and a search opens all of them as outlying ones, so their extreme rows do most of the work.
+By CPU time the factors are 1.5 and 2.8. These variants ran on 4M x 64, with `fit_stop_rule --calibrated --norm-deviation 0.1`. Cells are clusters/scanned rows/modeled µs at a recall of 0.967.
+
+| Variant | Stored-like | Cross-modal |
+| --- | --- | --- |
+| None | 348/50,000/720 | 581/155,000/1,542 |
+| Half the cells for each cluster | 369/46,000/709 | 677/124,000/1,434 |
+| A quarter | 403/45,000/731 | 830/117,000/1,506 |
+| Three quarters of the extreme rows by their score along their cluster's centroid | 350/46,000/702 | 583/152,000/1,529 |
+| That, and half the cells | 353/40,000/668 | 637/112,000/1,338 |
+
+I had expected the longest rows of each cluster to answer most queries, but the gain was 1 to 3%. Scan codes probably estimate a norm too poorly. None was kept. Cells that separate rows by their norms were not tried.
+
 ## What remains
 
-1. A burst whose outlier scores are those of the first stratum is found only by audits, in seconds to minutes, and not within 500 searches.
+1. A burst with the strata's usual shares, or with a recall above 0.865 in the first stratum, is found only by paced audits, and not within 500 searches.
 2. A purge drops the classes. They could serve until new ones are learned. Classes are never retired, and an outer stratum's curve only falls from one measurement to the next.
 3. Learning starts for a whole table, not for each stratum by its cost. A class at 768 dimensions waits for 1,824 distinct queries, and the node refuses searches meanwhile (step 6). Refused batches are not sampled.
    At 64 dimensions (10M rows, 1,400 a second, 23 s to learn), a third of the first 70,000 searches got no answer. That was not measured again after step 6.
-4. The planner still has its 200 constants. I kept the three checks that no test needs: they now cost only the conservative searches, and nothing has measured what they protect on a large table.
-5. Under `dot`, a tenfold table scanned 4.3 to 4.6 times the rows, and opened 1.3 to 2.2 times the clusters. The target is 1.6 and 3.2 times the CPU time. A list of rows would be cheaper than 256 clusters.
-6. Not measured after these changes: the live job's peak on 30M x 64 and 3M x 768, a peak held for 60 s, and learning on a sharded table of real size.
+4. `search/plan` has 81 named constants and 65 fitted values. I kept the three checks that no test needs: they now cost only the conservative searches, and nothing has measured what they protect on a large table.
+5. A calibrated `dot` search opens up to 256 outlying clusters. A list of rows would be cheaper.
+6. If the measurement of the classes on a new generation fails on both calibrating nodes, and does not merely time out, the generation has no classes.
 
 ## The steps of a conservative search
 
