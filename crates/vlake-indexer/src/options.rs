@@ -116,6 +116,9 @@ pub struct BuildOptions {
     pub max_shard_row_count: u64,
     /// A step is divided into this many tasks, unless they would be too small or exceed memory.
     pub preferred_task_count: u64,
+    /// A step that reads data files prefers at most this many tasks for each that the nodes can run at once. Each
+    /// further task would add a spill, and two small reads for each shard.
+    pub max_slot_task_count: u64,
     /// The least work of a task, in bytes of `f32` values. The leader runs a rebuild that is no
     /// larger than four tasks by itself, without claims or markers.
     pub min_task_size_bytes: u64,
@@ -180,6 +183,7 @@ impl Default for BuildOptions {
             min_shard_row_count: 32_768,
             max_shard_row_count: 4 << 20,
             preferred_task_count: 64,
+            max_slot_task_count: 4,
             min_task_size_bytes: 16 << 20,
             local_spill_size_bytes: 256 << 20,
             max_fan_in: 1024,
@@ -222,6 +226,7 @@ impl IndexerOptions {
                 max_flat_cluster_count: 16,
                 min_shard_row_count: 4 * cluster_row_count,
                 preferred_task_count: 6,
+                max_slot_task_count: u64::MAX,
                 min_task_size_bytes: 2 * cluster_size_bytes as u64,
                 local_spill_size_bytes: 0,
                 max_fan_in: 4,

@@ -74,6 +74,7 @@ fn plan_is_usable_or_rejected() {
         max_merge_size_bytes: 1 << 30,
         seed: 1,
         buffer_size_bytes: 100 << 20,
+        row_task_count: 64,
         max_fan_in: 100,
         max_local_size_bytes: 1 << 30,
         max_cell_map_size_bytes: 1 << 30,

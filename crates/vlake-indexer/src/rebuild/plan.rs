@@ -12,7 +12,7 @@ use crate::backlog::estimate_entry_size_bytes;
 use crate::context::NodeContext;
 
 pub(super) const PARAMETERS_FORMAT: Format =
-    Format { name: "build parameters", magic: *b"VLBP", version: 3 };
+    Format { name: "build parameters", magic: *b"VLBP", version: 4 };
 /// The transform is trained on at least this many rows, if the table has them.
 const MIN_SAMPLE_ROW_COUNT: usize = 8192;
 /// Neighboring rows are often alike, so the sample takes at most this share of those it reads.
@@ -27,6 +27,8 @@ pub struct Parameters {
     pub seed: u64,
     /// The buffer of one task on that node. A node with less memory writes more spills.
     pub buffer_size_bytes: usize,
+    /// The tasks of a step that reads data files, unless they would be too small or exceed the buffer.
+    pub row_task_count: u64,
     pub max_fan_in: usize,
     pub max_merge_size_bytes: u64,
     /// A build whose spills are no larger runs on the leader alone.
@@ -48,7 +50,12 @@ impl Parameters {
             max_local_size_bytes =
                 capacity_bytes.min(thread_count * options.local_spill_size_bytes);
         }
+        let slot_count =
+            node.count_index_nodes().max(1) * node.background.get_task_concurrency().max(2);
         PARAMETERS_FORMAT.encode(&Self {
+            row_task_count: options
+                .preferred_task_count
+                .min(options.max_slot_task_count.saturating_mul(slot_count as u64)),
             max_local_size_bytes,
             seed,
             buffer_size_bytes,
@@ -78,6 +85,7 @@ impl Parameters {
             ("min_shard_row_count", options.min_shard_row_count, 1),
             ("max_shard_row_count", options.max_shard_row_count, 1),
             ("preferred_task_count", options.preferred_task_count, 1),
+            ("row_task_count", parameters.row_task_count, 1),
             ("max_fan_in", parameters.max_fan_in as u64, 2),
         ];
         for (name, count, min_count) in counts {
@@ -165,7 +173,7 @@ impl Plan {
     /// The rows of one task in a step that reads `row_count` rows of data files.
     pub fn compute_task_row_count(&self, row_count: u64) -> u64 {
         row_count
-            .div_ceil(self.parameters.options.preferred_task_count)
+            .div_ceil(self.parameters.row_task_count)
             .max(self.min_task_row_count)
             .min(self.max_task_row_count)
     }

@@ -25,6 +25,7 @@ fn create_plan(row_count: u64, buffer_size_bytes: usize, max_fan_in: usize) -> P
     let parameters = PARAMETERS_FORMAT.encode(&Parameters {
         seed: 0,
         buffer_size_bytes,
+        row_task_count: options.build.preferred_task_count,
         max_fan_in,
         max_merge_size_bytes: options.max_merge_size_bytes,
         max_local_size_bytes: 0,
