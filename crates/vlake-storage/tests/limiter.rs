@@ -25,11 +25,15 @@ struct Fixture {
 }
 
 impl Fixture {
-    /// Holds `object`, of 8 MiB.
     async fn new() -> Self {
+        Self::with_seed(0).await
+    }
+
+    /// Holds `object`, of 8 MiB.
+    async fn with_seed(seed: u64) -> Self {
         let store = MemoryStore::new();
         store.put("object", vec![0; 8 * MIB].into()).await.unwrap();
-        let backend = InstrumentedStore::new(Arc::new(store), Environment::for_test(0));
+        let backend = InstrumentedStore::new(Arc::new(store), Environment::for_test(seed));
         let fixture = Self { backend, sent_count: Arc::default() };
         fixture.set_hook(|_| None);
         fixture
@@ -334,6 +338,35 @@ async fn store_that_is_slow_at_any_load_gets_a_high_limit_again() {
     assert!(read_continuously(store, 3 * SECOND).await > 4000);
 }
 
+/// One of 32 servers answers 20 requests a second in turn, also those that were cancelled.
+#[tokio::test(start_paused = true)]
+async fn slow_server_of_a_store_is_not_flooded_with_background_reads_and_their_hedges() {
+    let fixture = Fixture::new().await;
+    fixture.backend.put("slow", vec![0; MIB].into()).await.unwrap();
+    let idle_at = Arc::new(Mutex::new(Instant::now()));
+    let shared_idle_at = idle_at.clone();
+    fixture.set_hook(move |request| {
+        let mut done_at = Instant::now() + 10 * MILLISECOND;
+        if request.path == "slow" {
+            let mut idle_at = shared_idle_at.lock();
+            *idle_at = Instant::now().max(*idle_at) + 50 * MILLISECOND;
+            done_at = *idle_at;
+        }
+        Some(Fault::PauseBefore(sleep_until(done_at).boxed()))
+    });
+    let store = fixture.start_node().with_class(StoreClass::Background);
+    let paths = stream::iter(["slow"].into_iter().chain(["object"; 31]).cycle());
+    let reads = paths.map(|path| store.get_range(path, 0..100_000)).buffer_unordered(2000);
+    let mut reads = reads.map(Result::unwrap);
+    let mut counts = Vec::new();
+    for _ in 0..2 {
+        counts.push(reads.by_ref().take_until(sleep(120 * SECOND)).count().await);
+    }
+    let queue_delay = idle_at.lock().saturating_duration_since(Instant::now());
+    // The slow server allows 76,800 in that time.
+    assert!(counts[1] > 25_000 && queue_delay < 20 * SECOND, "{counts:?} reads, {queue_delay:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn throttling_lowers_the_request_rate_and_fails_no_background_read() {
     let fixture = Fixture::new().await;
@@ -428,23 +461,29 @@ async fn store_counts_as_failing_only_after_lasting_errors() {
 
 #[tokio::test(start_paused = true)]
 async fn searches_soon_get_a_high_limit_again_when_the_latency_and_its_spread_grow_tenfold() {
-    check_recovery_from_tenfold_latency(StoreClass::Search, 30 * SECOND).await;
+    check_recovery_from_tenfold_latency(StoreClass::Search, 30 * SECOND, 0).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn background_work_gets_a_high_limit_again_when_the_latency_grows_tenfold() {
-    check_recovery_from_tenfold_latency(StoreClass::Background, 60 * SECOND).await;
+    check_recovery_from_tenfold_latency(StoreClass::Background, 60 * SECOND, 0).await;
 }
 
 /// An open bug: see journal/bugs/s3-servers/background-work-recovers-slowly-on-slower-store.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the limit is still low")]
 async fn background_work_soon_gets_a_high_limit_again_when_the_latency_grows_tenfold() {
-    check_recovery_from_tenfold_latency(StoreClass::Background, 30 * SECOND).await;
+    for seed in 0..8 {
+        check_recovery_from_tenfold_latency(StoreClass::Background, 30 * SECOND, seed).await;
+    }
 }
 
-async fn check_recovery_from_tenfold_latency(class: StoreClass, recovery_time: Duration) {
-    let fixture = Fixture::new().await;
+async fn check_recovery_from_tenfold_latency(
+    class: StoreClass,
+    recovery_time: Duration,
+    seed: u64,
+) {
+    let fixture = Fixture::with_seed(seed).await;
     let store = fixture.start_node().with_class(class);
     fixture.backend.set_latency(Some(LatencyProfile::S3));
     read_continuously(store.clone(), SECOND).await;

@@ -10,7 +10,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use vlake_core::{ErrorKind, Result};
 
 use super::StoreClass;
-use super::limits::{Limiter, Signal, StorePermit};
+use super::limits::{Limiter, Signal, StorePermit, can_stall};
 use crate::progress::{MIN_UPLOAD_BYTES_PER_SECOND, Progress};
 
 /// The first attempt is never cancelled, because it may only be slow. Further hedges replace older ones.
@@ -90,9 +90,16 @@ pub(super) async fn run_attempts<T, F: Future<Output = Result<T>>>(
     create_attempt: impl Fn() -> F,
 ) -> Result<T> {
     let (started_at, may_release_permit) = (Instant::now(), !shape.is_hedged && permit.is_some());
-    let late_delay = limiter.get_late_request_delay(class, shape).unwrap_or(Duration::MAX);
+    let late_delay = limiter.get_late_request_delay(class, shape);
     let mut request = pin!(repeat_request(limiter, class, shape, permit, create_attempt));
     let result = timeout(late_delay, &mut request).await;
+    if result.is_err() && can_stall(class, shape) {
+        let _guard = limiter.record_stall(class, shape);
+        let result = request.await;
+        // Without it, the limit could never grow on a store that is this slow at any load.
+        limiter.record_signal(class, shape.direction, Signal::Prompt);
+        return result;
+    }
     let signal = if result.is_ok() { Signal::Prompt } else { Signal::Congested };
     // A lost response is no congestion, and only a hedge would have ended the request in time.
     if result.is_ok() || !may_release_permit || !limiter.latencies.lock().is_lost(shape, started_at)
@@ -114,7 +121,7 @@ async fn repeat_request<T, F: Future<Output = Result<T>>>(
 ) -> Result<T> {
     let (parameters, progress) = (class.get_parameters(), Progress::default());
     let (mut retry_deadline, mut backoff) = (None, INITIAL_BACKOFF);
-    let (mut attempts, mut hedge_count) = (Attempts(Vec::new()), 0);
+    let (mut attempts, mut hedge_count, mut hedge_permits) = (Attempts(Vec::new()), 0, Vec::new());
     loop {
         attempts.start_attempt(progress.attach(create_attempt()));
         let hedge_delay = limiter.latencies.lock().get_hedge_delay(shape, hedge_count);
@@ -131,14 +138,20 @@ async fn repeat_request<T, F: Future<Output = Result<T>>>(
                     && now < started_at + shape.get_transfer_time(MIN_UPLOAD_BYTES_PER_SECOND)
                     && class != StoreClass::Commit
                     && limiter.is_link_full();
+                let is_limited = can_stall(class, shape);
+                let is_probe_only =
+                    is_limited && limiter.background_hedges.available_permits() == 0;
                 if (shape.is_hedged || permit.is_some())
                     && !may_be_uploading
                     && is_silent
-                    && limiter.latencies.lock().allow_hedge(shape, started_at)
+                    && limiter.latencies.lock().allow_hedge(shape, started_at, is_probe_only)
                 {
                     if shape.is_hedged {
                         metrics::counter!("vlake_store_hedges_total").increment(1);
                         hedge_count += 1;
+                        if is_limited && limiter.latencies.lock().is_lost(shape, started_at) {
+                            hedge_permits.extend(limiter.background_hedges.try_acquire());
+                        }
                         break;
                     }
                     drop(permit.take());

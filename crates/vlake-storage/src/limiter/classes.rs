@@ -37,6 +37,7 @@ pub(super) struct ClassParameters {
     /// the store has become slower for good. A lower class takes longer to accept that.
     pub drift: Duration,
     /// Whether late reads lower the limit although the samples are prompt. They must if calls wait for them.
+    /// Otherwise only stalled reads do.
     pub yields_to_late_reads: bool,
     /// How long a request is repeated after failures.
     pub retry_timeout: Duration,

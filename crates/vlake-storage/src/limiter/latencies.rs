@@ -57,12 +57,20 @@ impl Latencies {
         self.get_group(shape).latest_start > Some(started_at)
     }
 
-    /// Returns whether to hedge the silent attempt that began at `started_at`.
-    pub fn allow_hedge(&mut self, shape: RequestShape, started_at: Instant) -> bool {
-        if self.is_lost(shape, started_at) {
+    /// Returns whether to hedge the silent attempt that began at `started_at`. With `is_probe_only`, earlier hedges have
+    /// not helped, and probes are rare.
+    pub fn allow_hedge(
+        &mut self,
+        shape: RequestShape,
+        started_at: Instant,
+        is_probe_only: bool,
+    ) -> bool {
+        if !is_probe_only && self.is_lost(shape, started_at) {
             return true;
         }
-        let (probe_interval, now) = (self.get_hedge_delay(shape, 0), Instant::now());
+        let probe_interval =
+            if is_probe_only { get_max_delay(shape) } else { self.get_hedge_delay(shape, 0) };
+        let now = Instant::now();
         let group = self.get_group(shape);
         let is_probe_due = group.next_probe_at <= Some(now);
         if is_probe_due {

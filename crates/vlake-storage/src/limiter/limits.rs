@@ -3,12 +3,15 @@
 //! A class halves its limit when two latency samples in a row exceed its target, or when its own requests or
 //! those of a higher class are late or throttled. Samples are sent only while a limited class has
 //! work in flight.
+//!
+//! One slow server of a store gets few of the requests, but soon has most of those in flight. A class is then
+//! *stalled*: its limit falls until little more than those requests fit, and then grows slowly.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use vlake_core::Environment;
 
@@ -33,6 +36,13 @@ const VARIATION_DIVISOR: u32 = 4;
 const LATE_REQUEST_DELAY: Duration = Duration::from_millis(500);
 const LATE_REQUEST_FACTOR: u32 = 8;
 const LATE_BYTES_PER_SECOND: f64 = 8e6;
+/// A request is *stalled* after this many times the delay of a late one.
+const STALL_FACTOR: u32 = 4;
+/// A stall shows only after seconds, so for this long after one, a limit grows by one read with each update.
+const STALL_RECOVERY_DURATION: Duration = Duration::from_secs(30);
+/// The background reads that have not ended have at most this many hedges, besides probes. A hedge of a lost request
+/// ends it at once, and further ones would multiply the load of a slow server.
+const MAX_BACKGROUND_HEDGE_COUNT: usize = 16;
 /// A limit grows by at least one part in this many.
 const STEP_DIVISOR: u64 = 8;
 /// The weight that earlier signals keep with each update, so that a few requests do not decide alone.
@@ -62,6 +72,15 @@ impl Drop for StorePermit {
     }
 }
 
+/// Counts the cost of a request as stalled until it is dropped.
+pub(super) struct StallGuard<'a>(&'a Limiter, StoreClass, u64);
+
+impl Drop for StallGuard<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().classes[self.1 as usize].stalled_cost -= self.2;
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(super) enum Signal {
     Prompt,
@@ -72,6 +91,7 @@ pub(super) enum Signal {
 pub(super) struct Limiter {
     pub environment: Environment,
     pub latencies: Mutex<Latencies>,
+    pub background_hedges: Semaphore,
     state: Mutex<State>,
     has_work: Notify,
 }
@@ -97,6 +117,8 @@ struct ClassState {
     is_sample_late: bool,
     /// Includes the tickets that wait.
     ticket_count: usize,
+    stalled_cost: u64,
+    stalled_at: Option<Instant>,
     released_at: Instant,
     interval: IntervalCounts,
     /// The decaying sums of [`IntervalCounts::signal_counts`].
@@ -126,6 +148,8 @@ impl ClassState {
             decreased_at: None,
             is_sample_late: true,
             ticket_count: 0,
+            stalled_cost: 0,
+            stalled_at: None,
             released_at: Instant::now(),
             interval: IntervalCounts::default(),
             recent_signals: Default::default(),
@@ -143,6 +167,11 @@ impl ClassState {
         self.ticket_count > 0
             && self.limit == self.parameters.min_limit
             && !requests.has_excess(self.limit)
+    }
+
+    fn is_stalled(&self) -> bool {
+        let admitted_cost = self.queues[Stage::Request as usize].get_admitted_cost();
+        self.stalled_cost >= self.parameters.min_limit.max(admitted_cost / 2)
     }
 
     fn admit_waiters(&mut self) {
@@ -182,8 +211,18 @@ impl ClassState {
         let has_prompt_request = signal_counts.iter().any(|[prompt, _]| *prompt > 0);
         // Prompt requests say nothing about a limit that is far from used.
         let is_used = self.limit < initial_limit || self.limit <= 2 * peak_cost;
-        if is_congested && peak_cost > 0 {
-            self.limit = min_limit.max(self.limit / 2);
+        let mut max_limit = max_limit;
+        if self.is_stalled() {
+            self.stalled_at = Some(Instant::now());
+            // Stalled requests leave the others the minimum, in case they never end.
+            max_limit = max_limit.min(self.stalled_cost + min_limit);
+        }
+        if self.stalled_at.is_some_and(|time| time.elapsed() < STALL_RECOVERY_DURATION) {
+            max_limit = max_limit.min(self.limit + read_cost);
+        }
+        let is_congested = is_congested && peak_cost > 0;
+        if is_congested || self.limit > max_limit {
+            self.limit = (self.limit / 2).max(if is_congested { min_limit } else { max_limit });
             self.decreased_at = Some(Instant::now());
             if !std::mem::replace(&mut self.is_falling, true) {
                 self.slow_start_limit = self.limit;
@@ -199,11 +238,17 @@ impl ClassState {
     }
 }
 
+/// Whether the request counts as stalled, and not as congested, while it is late.
+pub(super) fn can_stall(class: StoreClass, shape: RequestShape) -> bool {
+    matches!(shape.direction, Direction::Read) && !class.get_parameters().yields_to_late_reads
+}
+
 impl Limiter {
     pub fn new(environment: Environment) -> Self {
         let state = State { classes: StoreClass::ALL.map(ClassState::new), failing_since: None };
         let (latencies, state) = (Mutex::default(), Mutex::new(state));
-        Self { environment, latencies, state, has_work: Notify::new() }
+        let background_hedges = Semaphore::new(MAX_BACKGROUND_HEDGE_COUNT);
+        Self { environment, latencies, background_hedges, state, has_work: Notify::new() }
     }
 
     pub async fn acquire_permit(
@@ -215,7 +260,8 @@ impl Limiter {
         let (ticket, admission) = {
             let state = &mut self.state.lock().classes[class as usize];
             if state.ticket_count == 0 && state.released_at.elapsed() > LIMIT_LIFETIME {
-                *state = ClassState { idle_latency: state.idle_latency, ..ClassState::new(class) };
+                let ClassState { idle_latency, stalled_cost, .. } = *state;
+                *state = ClassState { idle_latency, stalled_cost, ..ClassState::new(class) };
             }
             state.ticket_count += 1;
             let entry = state.queues[stage as usize].insert(cost);
@@ -241,17 +287,18 @@ impl Limiter {
         self.state.lock().classes[StoreClass::Background as usize].is_sample_late
     }
 
-    /// `None` if the request's duration is no signal.
-    pub fn get_late_request_delay(
-        &self,
-        class: StoreClass,
-        shape: RequestShape,
-    ) -> Option<Duration> {
+    pub fn get_late_request_delay(&self, class: StoreClass, shape: RequestShape) -> Duration {
         let idle_latencies = self.state.lock().classes.each_ref().map(|class| class.idle_latency);
         let idle_latency = idle_latencies.into_iter().max().expect("there are classes");
-        let delay = LATE_REQUEST_DELAY.max(LATE_REQUEST_FACTOR * idle_latency);
-        (matches!(shape.direction, Direction::Write) || class.get_parameters().yields_to_late_reads)
-            .then(|| delay + shape.get_transfer_time(LATE_BYTES_PER_SECOND))
+        let delay = LATE_REQUEST_DELAY.max(LATE_REQUEST_FACTOR * idle_latency)
+            + shape.get_transfer_time(LATE_BYTES_PER_SECOND);
+        if can_stall(class, shape) { STALL_FACTOR * delay } else { delay }
+    }
+
+    pub fn record_stall(&self, class: StoreClass, shape: RequestShape) -> StallGuard<'_> {
+        let cost = class.compute_cost(shape.reads_content, shape.size_bytes);
+        self.state.lock().classes[class as usize].stalled_cost += cost;
+        StallGuard(self, class, cost)
     }
 
     pub fn record_signal(&self, class: StoreClass, direction: Direction, signal: Signal) {
