@@ -3,10 +3,12 @@
 //! A task reserves its whole working set from a [`ResourcePool`] before it starts and never reserves from
 //! a pool again, so tasks cannot deadlock.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
+use futures::future::RemoteHandle;
 use futures::{Stream, TryStreamExt};
 use vlake_catalog::ObjectRef;
 use vlake_core::{Environment, MemoryBudget, Priority, Reservation, Result};
@@ -37,13 +39,23 @@ pub const REQUEST_CONCURRENCY: usize = 128;
 pub const READS_PER_SOURCE: usize = 2;
 /// A merge takes memory from its jobs while its reads would be smaller than this.
 const MIN_EFFICIENT_READ_SIZE_BYTES: usize = 64 << 10;
+/// Larger reads are no faster.
+pub const MAX_READ_SIZE_BYTES: usize = 4 << 20;
+/// A merge's jobs are no faster with more memory than this, so its reads may take the rest.
+const MAX_USEFUL_JOB_SIZE_BYTES: usize = 192 << 20;
+/// The merges of a node have this many bytes of reads in flight for each thread, and a read counts at least
+/// [`MIN_READ_COST_BYTES`]. Each has a connection, and a merge of 1,000 runs would start 2,000 at once.
+const THREAD_READ_SIZE_BYTES: usize = 16 << 20;
+const MIN_READ_COST_BYTES: usize = 1 << 20;
+/// Fewer threads count as this many, because small merges wait mostly for the store's latency.
+const MIN_READ_THREAD_COUNT: usize = 4;
 
 /// How a task divides the memory that its upload leaves:
 ///
 /// ```text
 /// reading rows:  | buffer: 2/3            | row jobs: 1/3 |
 /// merging runs:  | read-ahead: 1/4 | cluster jobs: 3/4    |
-/// of many runs:  | read-ahead: 1/2   | cluster jobs: 1/2  |
+/// of many runs:  | read-ahead: 1/2   | cluster jobs: 1/2  |   the jobs of a large task get less
 /// ```
 #[derive(Clone, Copy)]
 pub struct TaskMemory {
@@ -62,8 +74,11 @@ impl TaskMemory {
     }
 
     pub fn get_read_ahead_size_bytes(self, source_count: usize) -> usize {
-        (source_count * READS_PER_SOURCE * MIN_EFFICIENT_READ_SIZE_BYTES)
+        let read_count = source_count * READS_PER_SOURCE;
+        let spare_size_bytes = self.size_bytes.saturating_sub(MAX_USEFUL_JOB_SIZE_BYTES);
+        (read_count * MIN_EFFICIENT_READ_SIZE_BYTES)
             .clamp(self.size_bytes / 4, self.size_bytes / 2)
+            .max(spare_size_bytes.min(read_count * MAX_READ_SIZE_BYTES))
     }
 
     /// For the jobs that build segments beside the read-ahead of `source_count` runs.
@@ -97,6 +112,8 @@ pub struct ResourcePool {
     spill_budget: MemoryBudget,
     /// See [`Resources::reserve_threads`].
     encoding_budget: MemoryBudget,
+    /// See [`Resources::read_run`].
+    read_budget: MemoryBudget,
     /// The sum of all [`HeldMemory`].
     held_size_bytes: AtomicUsize,
 }
@@ -109,7 +126,9 @@ impl ResourcePool {
         capacity_bytes: usize,
     ) -> Self {
         let spill_capacity_bytes = capacity_bytes.saturating_sub(MIN_TASK_CAPACITY_BYTES) / 4 * 3;
+        let thread_count = environment.get_compute().get_thread_count().max(MIN_READ_THREAD_COUNT);
         let mut pool = Self {
+            read_budget: MemoryBudget::new(thread_count * THREAD_READ_SIZE_BYTES),
             environment,
             store,
             priority,
@@ -212,6 +231,7 @@ impl ResourcePool {
             _reservation: self.budget.reserve(size_bytes).await,
             size_bytes,
             encoding_budget: self.encoding_budget.clone(),
+            read_budget: self.read_budget.clone(),
             environment: self.environment.clone(),
             store: self.store.clone(),
             spill_store,
@@ -245,6 +265,7 @@ pub struct Resources {
     _reservation: Reservation,
     size_bytes: usize,
     encoding_budget: MemoryBudget,
+    read_budget: MemoryBudget,
     pub environment: Environment,
     pub store: Arc<dyn Store>,
     /// Holds block runs and samples. It is `store`, unless a rebuild keeps them in memory.
@@ -265,6 +286,22 @@ impl Resources {
     /// then upload together while the threads are idle. Drop the result before the upload.
     pub async fn reserve_threads(&self) -> Reservation {
         self.encoding_budget.reserve(self.size_bytes).await
+    }
+
+    /// Reads `range` of an input of a merge, when the node has few such reads in flight. The read is a task, because
+    /// it would keep its turn while a buffered stream is not polled.
+    pub fn read_run(
+        &self,
+        store: &Arc<dyn Store>,
+        path: &Arc<str>,
+        range: Range<u64>,
+    ) -> RemoteHandle<Result<Bytes>> {
+        let (budget, store, path) = (self.read_budget.clone(), store.clone(), path.clone());
+        let cost_bytes = (range.end.saturating_sub(range.start) as usize).max(MIN_READ_COST_BYTES);
+        self.environment.spawn_scoped(async move {
+            let _turn = budget.reserve(cost_bytes).await;
+            store.get_range(&path, range).await
+        })
     }
 
     pub fn create_upload(&self, store: &Arc<dyn Store>, path: &str) -> Upload {

@@ -14,10 +14,8 @@ use vlake_index::{ClusterId, Model};
 use super::Slice;
 use super::reader::{Source, open_base_run, open_block_run};
 use super::writer::write_block_run;
-use crate::resources::{READS_PER_SOURCE, REQUEST_CONCURRENCY, Resources};
+use crate::resources::{MAX_READ_SIZE_BYTES, READS_PER_SOURCE, REQUEST_CONCURRENCY, Resources};
 
-/// Larger reads are no faster.
-const MAX_READ_SIZE_BYTES: usize = 4 << 20;
 /// Small clusters are batched up to this size, which amortizes the cost of a job.
 const MIN_BATCH_SIZE_BYTES: usize = 512 << 10;
 

@@ -63,7 +63,7 @@ pub(super) async fn open_block_run(
     read_size_bytes: usize,
 ) -> Result<Source> {
     let store = resources.spill_store.clone();
-    let read_range = |range| store.get_range(&run.path, range);
+    let read_range = |range| resources.read_run(&store, &run.path, range);
     let directory = BlockDirectory::read(get_directory_range(&run), clusters.clone(), read_range);
     let directory = directory.await.map_err(|error| error.with_context(&run.path))?;
     let blocks = directory.get_blocks(clusters).iter().map(|block| (block.range.clone(), ()));
@@ -118,6 +118,10 @@ fn stream_sections<Info: Send + 'static>(
     read_size_bytes: usize,
     decode: impl Fn(&Info, Bytes) -> Result<Entries> + Clone + Send + 'static,
 ) -> Source {
+    // Sections that fit in the memory of all reads take one request.
+    let size_bytes: u64 = sections.iter().map(|(range, _)| range.end - range.start).sum();
+    let is_single_read = size_bytes <= (READS_PER_SOURCE * read_size_bytes) as u64;
+    let read_size_bytes = read_size_bytes * if is_single_read { READS_PER_SOURCE } else { 1 };
     let mut sections = sections.into_iter().peekable();
     let reads = std::iter::from_fn(move || {
         let mut group = vec![sections.next()?];
@@ -128,7 +132,7 @@ fn stream_sections<Info: Send + 'static>(
         let (owner, store) = (resources.clone(), store.clone());
         let (path, decode) = (run.path.clone(), decode.clone());
         Some(resources.environment.spawn_scoped(async move {
-            let bytes = store.get_range(&path, start..end).await?;
+            let bytes = owner.read_run(&store, &path, start..end).await?;
             let decode_group = move || -> Result<_> {
                 let mut slices = Vec::new();
                 for (range, info) in group {
