@@ -30,3 +30,24 @@ task of its own, which the plan asks for only when its decision depends on it.
 
 Without a fixed cost, a rebuild of 4,000 rows is worth 10 ms of searches, so the estimate has 60 s added. The distance is a mean over all added rows, so many ordinary rows can hide
 a few far ones. And rows that lie far from any centroid even after a rebuild look like drift until they are most of the table, which costs a rebuild for each 5% until then.
+
+## Why the new rows' searches stayed slow after the rebuild
+
+The table is the one above. Medians of 200 conservative searches over HTTP, in ms, from one run of each commit on a busy machine. All recalls are 0.993 to 0.998.
+
+| Table | Before: old rows' queries | New rows' | After: old rows' | New rows' |
+| --- | --- | --- | --- | --- |
+| Drifted, after its own rebuild | 1.25 | 2.75 | 1.15 | 0.91 |
+| The same rows, loaded at once | 0.99 | 1.96 | 1.33 | 0.83 |
+| Only the 30,000 new rows | | 0.80 | | 0.80 |
+
+So the cost was neither in the data nor in the table's history. A profile showed 33 times the time in refinement, for half the scanned rows.
+
+**Wrong guess:** that the new rows were outliers, because the scan space fits the majority. Their residuals have a squared norm of only 0.012 outside it, against 0.033 for the old rows. But their *mean* has 0.31 there:
+the axes are fitted to residuals, so they ignore it. A query shares that offset with the centroids, yet the bound allows for the query's whole part outside the scan space.
+
+| Option | Verdict |
+| --- | --- |
+| A bound from the query's distance to each centroid outside the scan space | Exact, but each opened cluster would need its centroid's coordinates, and the rows' offsets would change. Not built |
+| Fit the axes to the points in place of the residuals | The variation between clusters would take axes from all tables. Not built |
+| One axis for each of the sample's 16 regions whose centroid lies far outside | Chosen. It replaces the last principal axes, and changes neither the format nor a table without such a region |

@@ -54,3 +54,17 @@ multiplied the size of its largest run the most. That wrote too much at the prod
 
 Each node listed all claims every second, and at once after each lost claim. At 4 billion rows a step has 9,000 tasks, so a listing has up to 18 pages. In a step of 128 tasks or more, a node now begins with a share
 of its own, and lists every 20 s until that is done. Four nodes then made 300 claims and 36 listings for 300 tasks. The old order was not counted in that test. Every node still reads every marker, because it needs all outputs.
+
+## What grows with the table
+
+These changes followed from reading the steps at 1 and 4 billion rows of 64 dimensions, and from one build of a billion rows. Their figures are counts from the formats, not measurements.
+
+| Problem | Change |
+| --- | --- |
+| Scratch objects stayed until the publication, because a late attempt might read them. With the cell map, the store then held 433 bytes a row: 65 of samples, 88 and 152 of spills, and 128 of index | The leader deletes them after their step, which leaves a peak of 280. An attempt that misses an input checks for its task's marker before it reports damage |
+| All nodes waited while one uploaded the cell map, and the leader read it again before the first delta | The leader uploads it during the calibration, and keeps it. Overlapping that step with `assign` was tried first, but a killed node then left three claims in place of two |
+| A node's tasks shared its threads equally, so all uploaded together while the threads were idle | Only `2 + threads / 4` of them encode at once |
+| `finish` made 1.4 million reads of 110 KB, up to 2,000 at once on a node | A merge gives its jobs 192 MiB and its reads the rest, and reads a shard's part of a spill in one request if that fits. A node has at most 16 such reads in flight for each thread |
+| A lone node wrote as many spills as a cluster, and each costs every shard two reads | A step has at most 4 tasks for each that the nodes run at once, unless memory needs more |
+
+The number of reads still grows with the square of the rows: each of 954 shards reads each of 1,080 spills at 4 billion rows, with two more requests for its directory. The leader alone builds the id index, in runs of 4 million rows.

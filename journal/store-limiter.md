@@ -133,3 +133,21 @@ Each limit follows AIMD (additive increase, multiplicative decrease). While a li
 every 100 ms, and takes what exceeds the idle latency as the queue. A class halves its limit when that queue stays above its target, and
 when more than the given share of its requests, or of a higher class's, are throttled with 503 or take over 0.5 s. Because a lower class yields
 at a shorter queue, the order also holds between nodes. A small request never waits for the large ones of its class.
+
+## One slow server among many
+
+A build of a billion rows ran on a store of several servers, and one was slow. The background limit grew to its maximum while 30 to 90% of the reads timed out. The latency samples went to
+another server, and late background reads were no signal. A slow server also completes few requests, so it has a small share of the signals while it has nearly all requests in flight. And
+each of those counted as lost, because later ones completed, so it was hedged every second.
+
+`slow_server_of_a_store_is_not_flooded_with_background_reads_and_their_hedges` simulates that. The slow server allows 76,800 reads in the measured 120 s. Each row adds one change.
+
+| Change | Reads | The slow server's queue at the end, s |
+| --- | --- | --- |
+| None | 1,701 | 5,032 |
+| The limit falls while half of the cost in flight is older than 2 s, and such reads get one hedge and then only probes | 21,761 | 107 |
+| Those probes go out about once a second | 22,300 | 60 |
+| In place of that rule for hedges, at most 16 unanswered ones; and for 30 s after a stall, the limit grows by one read with each update (chosen) | 46,114 | 5.8 |
+
+**Wrong guess:** that lowering the limit would do. It grew from its minimum to its maximum in less than the 2 s that a stall takes to show, and each read got four hedges in that time. The two parts of the last
+row were not measured apart, and none of this has run on real machines yet.

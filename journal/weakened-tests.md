@@ -133,3 +133,5 @@ With that change, `tombstones_retire_during_a_rebuild_although_a_registered_file
 A copy of a whole store now needs `vlake activate`. `copy_that_brings_its_activation_before_the_end_of_its_log_takes_no_commit` asserted that the complete copy takes a commit
 without it, and now asserts the refusal, the activation and the commit. `check_of_a_copied_store_is_shared_and_outlasts_its_callers` is deleted with the listing that it tested. The corruption check
 restores only the files that differ, so that its table keeps its token. No independent tester has read these changes.
+
+The expected failure `background_work_soon_gets_a_high_limit_again_when_the_latency_grows_tenfold` passed with its one seed once fewer hedges had shifted its random latencies. It now runs 8 seeds, and still fails.

@@ -22,8 +22,9 @@ const MAX_DRIFT_WEIGHT: f64 = 4.0;
 /// They count as this many once the conservative searches have taken as much CPU time as a rebuild. So
 /// such rebuilds at most double the CPU time of those searches, even if they gain nothing.
 const COSTLY_DRIFT_WEIGHT: f64 = 200.0;
-/// The CPU time of a rebuild for each vector component, from docs/performance/build.md.
-const REBUILD_COMPONENT_SECONDS: f64 = 80e-9;
+/// The CPU time of a rebuild for each row and each vector component, from docs/performance/build.md.
+const REBUILD_ROW_SECONDS: f64 = 5e-6;
+const REBUILD_COMPONENT_SECONDS: f64 = 73e-9;
 /// Stands for a rebuild's calibration and store requests, so that a small table is not rebuilt every few seconds.
 const REBUILD_FIXED_TIME: Duration = Duration::from_secs(60);
 
@@ -206,8 +207,8 @@ fn compute_growth(stats: &TableStats, generation: &GenerationStats) -> f64 {
 
 /// In CPU time.
 fn estimate_rebuild_time(stats: &TableStats) -> Duration {
-    let component_count = stats.row_count as f64 * stats.dimension as f64;
-    REBUILD_FIXED_TIME + Duration::from_secs_f64(REBUILD_COMPONENT_SECONDS * component_count)
+    let row_seconds = REBUILD_ROW_SECONDS + REBUILD_COMPONENT_SECONDS * stats.dimension as f64;
+    REBUILD_FIXED_TIME + Duration::from_secs_f64(row_seconds * stats.row_count as f64)
 }
 
 #[cfg(test)]
