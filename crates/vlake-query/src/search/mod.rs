@@ -26,6 +26,7 @@ mod groups;
 mod id_lookup;
 mod id_memory;
 mod index_search;
+mod outcome;
 mod query_search;
 mod remote_round;
 mod rescore;

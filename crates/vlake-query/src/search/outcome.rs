@@ -1,0 +1,187 @@
+//! Turns the rows that a search has found into its results: with their final order and distances, paths and columns.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{FutureExt, future};
+use vlake_api::{ColumnValues, SearchResult, SearchStats, TakenPath, Vector};
+use vlake_catalog::{ClassSummary, Snapshot};
+use vlake_core::{FileId, Neighbor, Reservation, Result, SnapshotId};
+
+use super::criteria::{Criteria, SearchSpec};
+use super::cursor::Cursor;
+use super::data_files::{KnownRows, locate_neighbors, read_columns, rescore_neighbors};
+use super::distance_limit::limit_distance;
+use super::get::read_row_vectors;
+use super::groups::GroupPlan;
+use super::id_memory::SHORT_ATTRIBUTES_SIZE_BYTES;
+use super::index_search::Answer;
+use super::query_search::QuerySearch;
+use crate::admission::Context;
+use crate::cache::View;
+
+/// What the searches of one request have in common.
+pub(super) struct Parameters {
+    pub criteria: Criteria,
+    pub snapshot: Option<SnapshotId>,
+    pub rescore: bool,
+    /// Only a single search has one.
+    pub cursor: Option<Cursor>,
+}
+
+/// The searches of a request on one snapshot.
+pub(super) struct Plan {
+    pub vectors: Arc<Vec<Vec<f32>>>,
+    /// Its `k` has room for a query's own row. With `groups`, it is that of their first pass.
+    pub spec: SearchSpec,
+    /// For each search by id, the file id and the row that its results leave out.
+    pub query_rows: Vec<(FileId, u32)>,
+    pub groups: Option<GroupPlan>,
+}
+
+pub(super) struct Outcome {
+    /// Without their columns and vectors, which are read for all searches of a request together.
+    pub results: Vec<SearchResult>,
+    /// The file id, the row and the encoded attributes of each result, if the request has columns or `include_vectors`.
+    pub rows: Vec<((FileId, u32), Option<Bytes>)>,
+    pub stats: SearchStats,
+    pub next_cursor: Option<String>,
+}
+
+/// `answer` is that of the search with the plan's `spec`.
+pub(super) async fn select_results(
+    search: QuerySearch<'_>,
+    plan: &Plan,
+    parameters: &Parameters,
+    mut answer: Answer,
+) -> Result<Outcome> {
+    let (QuerySearch { context, view, vector, .. }, k) = (search, parameters.criteria.k);
+    search.remove_query_row(&mut answer, plan.spec.k);
+    let mut group_keys = Vec::new();
+    if let Some(groups) = &plan.groups {
+        Box::pin(groups.find_groups(search, &mut answer)).await?;
+    }
+    refine_distances(context, view, vector, parameters, &mut answer).await?;
+    if let Some(groups) = &plan.groups {
+        group_keys = groups.arrange_rows(&mut answer.neighbors)?;
+    }
+    let page_size = if plan.groups.is_some() { group_keys.len() } else { answer.neighbors.len() };
+    let cursor = parameters.cursor.as_ref().filter(|_| page_size == k);
+    let next_cursor =
+        cursor.map(|it| it.format_next(&view.snapshot, &answer.neighbors, group_keys));
+    Ok(Outcome { next_cursor, ..complete_answer(context, view, parameters, answer).await? })
+}
+
+/// Applies `rescore` and `max_distance`.
+pub(super) async fn refine_distances(
+    context: &Context<'_>,
+    view: &View,
+    vector: &[f32],
+    Parameters { criteria, rescore, .. }: &Parameters,
+    answer: &mut Answer,
+) -> Result<()> {
+    if *rescore && !criteria.is_exact {
+        Box::pin(rescore_neighbors(context, view, vector, &mut answer.neighbors)).await?;
+    }
+    match criteria.options.max_distance {
+        Some(limit) => Box::pin(limit_distance(context, view, vector, limit, answer)).await,
+        None => Ok(()),
+    }
+}
+
+/// Adds what comes from the catalog: paths and positions.
+pub(super) async fn complete_answer(
+    context: &Context<'_>,
+    view: &View,
+    parameters: &Parameters,
+    answer: Answer,
+) -> Result<Outcome> {
+    let Answer {
+        mut neighbors, probed_cluster_count, scanned_row_count, membership, is_exact, ..
+    } = answer;
+    let snapshot = &view.snapshot;
+    let mut rows = Vec::new();
+    if !parameters.criteria.columns.is_empty()
+        || parameters.criteria.options.vector_encoding.is_some()
+    {
+        rows.extend(neighbors.iter_mut().map(|it| ((it.file_id, it.row), it.attributes.take())));
+        let encoded_rows = rows.iter_mut().filter_map(|(_, attributes)| attributes.as_mut());
+        let long_rows = encoded_rows.filter(|row| row.len() > SHORT_ATTRIBUTES_SIZE_BYTES);
+        parameters.criteria.retain_requested_attributes(snapshot, long_rows);
+    }
+    if neighbors.iter().any(|neighbor| snapshot.has_skipped_rows(neighbor.file_id)) {
+        Box::pin(locate_neighbors(view, &mut neighbors)).await?;
+    }
+    let paths = neighbors.iter().map(|neighbor| snapshot.get_file_path(neighbor.file_id));
+    let paths = future::try_join_all(paths).await?;
+    let mut results = Vec::with_capacity(neighbors.len());
+    for (Neighbor { id, row, distance, .. }, path) in neighbors.into_iter().zip(paths) {
+        let file = path.into();
+        results.push(SearchResult { id, distance, file, row, vector: None, columns: None });
+    }
+    let scanned_row_count = scanned_row_count + snapshot.get_uncovered_row_count();
+    let search_path = match membership {
+        Some(_) => TakenPath::Calibrated,
+        None if is_exact || view.index.is_none() => TakenPath::Exact,
+        None => TakenPath::Conservative,
+    };
+    let query_class = membership.map(|it| ClassSummary::format_name(it.class));
+    let stats = SearchStats {
+        probed_cluster_count,
+        scanned_row_count,
+        search_path,
+        query_class,
+        ..create_stats(context, snapshot)
+    };
+    Ok(Outcome { results, rows, stats, next_cursor: None })
+}
+
+/// Also adds the vectors. Returns the description of the columns' types.
+pub(super) async fn add_columns(
+    context: &Context<'_>,
+    view: &View,
+    parameters: &Parameters,
+    outcomes: &mut [Outcome],
+    reservations: &[Reservation],
+) -> Result<Option<ColumnValues>> {
+    if let Some(encoding) = parameters.criteria.options.vector_encoding {
+        let positions = outcomes.iter().flat_map(|it| &it.rows).map(|(position, _)| *position);
+        let vectors = read_row_vectors(context, view, positions.collect()).boxed().await?;
+        for (result, values) in outcomes.iter_mut().flat_map(|it| &mut it.results).zip(vectors) {
+            result.vector = Some(Vector { values, encoding });
+        }
+    }
+    let columns = &parameters.criteria.columns;
+    if columns.is_empty() {
+        return Ok(None);
+    }
+    let rows = outcomes.iter().flat_map(|outcome| outcome.results.iter().zip(&outcome.rows));
+    let positions: Vec<_> = rows.clone().map(|(_, (position, _))| *position).collect();
+    let is_id_alone = columns.iter().all(|name| *name == view.snapshot.get_settings().id_column);
+    let get_known_row = |(result, (_, attributes)): (&SearchResult, &(_, Option<Bytes>))| {
+        Some((result.id.clone(), attributes.clone().or(is_id_alone.then(Bytes::new))?))
+    };
+    let known_rows: Option<Vec<_>> = rows.map(get_known_row).collect();
+    let budget =
+        context.resources.options.column_budgets.overflow.exclude_reservations(reservations);
+    let (values, types) = Box::pin(read_columns(
+        context,
+        view,
+        &positions,
+        known_rows.map(KnownRows::Encoded),
+        columns,
+        budget,
+    ))
+    .await?;
+    let results = outcomes.iter_mut().flat_map(|outcome| &mut outcome.results);
+    results.zip(values).for_each(|(result, values)| result.columns = Some(values));
+    Ok(Some(types))
+}
+
+pub(super) fn create_stats(context: &Context<'_>, snapshot: &Snapshot) -> SearchStats {
+    SearchStats {
+        uncovered_file_count: snapshot.count_visible_files(snapshot.get_covered_end()),
+        storage_read_count: context.get_read_count(),
+        ..SearchStats::default()
+    }
+}
