@@ -64,6 +64,11 @@ def test_exact_distance_decides_at_max_distance(create_table, vectors, metric):
                 assert set(found["id"].to_pylist()) == set(nearest["id"].to_pylist()[:count])
 
 
+def test_max_distance_of_nan_is_refused(table):
+    with pytest.raises(vlake.InvalidArgumentError, match="max_distance nan"):
+        table.search(id=1, max_distance=np.nan)
+
+
 def test_large_group_hides_no_other(table, vectors):
     order = np.argsort(compute_distances("cosine", vectors, vectors[0]))
     expected = list(dict.fromkeys(f"video {0 if it < 10_000 else it // 10}" for it in order))[:20]

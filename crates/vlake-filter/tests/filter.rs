@@ -7,8 +7,8 @@ use rand::{RngExt, SeedableRng};
 use vlake_core::{ErrorKind, RowIdRef};
 use vlake_filter::AttributeType::*;
 use vlake_filter::{
-    Attribute, AttributeBatch, BatchBuilder, Column, ColumnBuilder, ExcludedIds, Filter, List,
-    NANOS_PER_DAY, Predicate, Value, decode_float, encode_float, parse_timestamp,
+    Attribute, AttributeBatch, AttributeType, BatchBuilder, Column, ColumnBuilder, ExcludedIds,
+    Filter, List, NANOS_PER_DAY, Predicate, Value, decode_float, encode_float, parse_timestamp,
 };
 
 const STRINGS: [&str; 7] = ["", "a", "a\0", "ab", "o'neil", "z", "é"];
@@ -357,5 +357,28 @@ fn only_single_ids_that_the_whole_filter_excludes_are_taken_from_it() {
             |ids: ExcludedIds| ["a", "c"].map(|id| ids.contains(RowIdRef::String(id)));
         let actual = ExcludedIds::take_from(&mut filter).map(is_excluded);
         assert_eq!(actual, is_taken.then_some([true, false]), "{text}");
+    }
+}
+
+#[test]
+fn like_on_a_column_equals_like_on_each_row() {
+    let attributes =
+        [Attribute { id: 1, name: "text".into(), value_type: Some(AttributeType::String) }];
+    // All texts of up to 4 letters, so that occurrences overlap and cross the ends of the strings.
+    let spell = |number: u32| format!("{number:b}")[1..].replace('0', "a").replace('1', "b");
+    let (texts, mut builder) = (Vec::from_iter((1..32).map(spell)), ColumnBuilder::default());
+    builder.push(Value::Null);
+    texts.iter().for_each(|text| builder.push(Value::String(text)));
+    let batch = AttributeBatch::new(texts.len() + 1, vec![(1, builder.finish())]);
+    for part in &texts {
+        for pattern in [format!("%{part}%"), format!("%{part}"), format!("a_{part}%")] {
+            for operator in ["LIKE", "NOT LIKE"] {
+                let filter = Filter::parse(&format!("text {operator} '{pattern}'")).unwrap();
+                let predicate = filter.bind(&attributes).unwrap();
+                let is_match = |row: &usize| predicate.matches_row(&|id| batch.get_value(id, *row));
+                let expected = (0..batch.get_row_count()).filter(is_match);
+                assert!(predicate.evaluate_batch(&batch).iterate_rows().eq(expected), "{pattern}");
+            }
+        }
     }
 }

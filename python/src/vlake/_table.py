@@ -363,6 +363,9 @@ class Table:
         """
         if [vectors is None, id is None, ids is None].count(False) != 1:
             raise InvalidArgumentError("search takes either vectors or id or ids")
+        # JSON would turn either into null, which is no limit.
+        if isinstance(max_distance, float | np.floating) and not max_distance > -np.inf:
+            raise InvalidArgumentError(f"max_distance {max_distance} is not a finite number")
         columns = convert_list("columns", columns)
         request: dict[str, Any] = {"k": k, "exact": exact, "rescore": rescore, "columns": columns}
         request |= {"snapshot": snapshot} | ({} if filter is None else {"filter": filter})

@@ -8,6 +8,7 @@ use std::iter::once;
 use std::ops::Range;
 
 use bytes::Bytes;
+use memchr::memmem::Finder;
 use serde::{Deserialize, Serialize};
 use vlake_core::{Error, Result};
 
@@ -160,12 +161,12 @@ impl Column {
                 {
                     return self.select_ranks(set, |text| self.rank_string(dictionary, text));
                 }
-                let ranks = RowMask::from_fn(dictionary.ends.get_length(), |index| {
-                    test.matches(Value::String(self.get_string(dictionary, index)))
-                });
-                RowMask::from_fn(row_count, |row| {
-                    self.get_rank(row).is_some_and(|rank| ranks.contains(rank as usize))
-                })
+                let (ranks, codes) =
+                    (self.select_strings(dictionary, test), self.open(self.header.codes));
+                let first_code = self.get_first_code() as usize;
+                // The code of a null wraps around to a rank that no string has.
+                let get_rank = |row| (codes.get_integer(row) as usize).wrapping_sub(first_code);
+                RowMask::from_fn(row_count, |row| ranks.contains(get_rank(row)))
             }
             (
                 Test::Contains(text) | Test::Lacks(text),
@@ -188,6 +189,31 @@ impl Column {
             }
             _ => RowMask::new(row_count, false),
         }
+    }
+
+    /// The ranks of the strings that match `test`.
+    fn select_strings(&self, dictionary: Dictionary, test: &Test) -> RowMask {
+        let count = dictionary.ends.get_length();
+        let is_match = |index| test.matches(Value::String(self.get_string(dictionary, index)));
+        let Test::Text { pattern, expected } = test else {
+            return RowMask::from_fn(count, is_match);
+        };
+        // One search of the concatenated strings skips those that lack a part of the pattern.
+        let (ends, text) = (self.open(dictionary.ends), self.open(dictionary.text).bytes);
+        let finder = Finder::new(pattern.get_required_text());
+        let find_from = |start| Some(start + finder.find(text.get(start..)?)?);
+        let mut next_offset = find_from(0);
+        RowMask::from_fn(count, |index| {
+            let end = ends.get_integer(index) as usize;
+            if next_offset.is_none_or(|offset| offset + finder.needle().len() > end) {
+                // An occurrence that starts in this string reaches into the next one.
+                next_offset =
+                    next_offset.and_then(|it| if it < end { find_from(end) } else { Some(it) });
+                return !expected;
+            }
+            next_offset = find_from(end);
+            is_match(index)
+        })
     }
 
     /// `count_lesser` returns how many ranks have a value below its argument.

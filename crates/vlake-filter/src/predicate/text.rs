@@ -62,6 +62,14 @@ impl TextPattern {
         }
     }
 
+    /// A part of every text that matches. It may be empty.
+    pub(crate) fn get_required_text(&self) -> &str {
+        match self {
+            Self::Like { required_text, .. } => required_text,
+            Self::Tokens(_) => "",
+        }
+    }
+
     pub fn matches(&self, text: &str) -> bool {
         match self {
             Self::Like { parts, ignores_case: true, .. } => {
