@@ -232,7 +232,9 @@ impl<'a> Context<'a> {
         // Reads that fill the budget cannot overlap.
         let budget_share = size_bytes as f64 / budget.get_capacity_bytes().max(1) as f64;
         self.timer.add_work(TIME_PER_READ.mul_f64(budget_share.min(1.0)));
-        budget.queue_read(&self.read_turn, self.priority, self.may_shed, reserve).await
+        budget
+            .queue_read(&self.read_turn, self.priority, self.may_shed, self.is_costly(), reserve)
+            .await
     }
 
     /// Counts store reads that the query waited for, on this node or another.

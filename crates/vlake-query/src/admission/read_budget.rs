@@ -26,10 +26,27 @@ pub(crate) struct ReadBudget {
     total: MemoryBudget,
     background_share: MemoryBudget,
     background_turn: Mutex<()>,
-    waiting_searches: Backlog,
+    /// For the columns of filters. Their loads hold it while they wait for their slices.
+    column_share: MemoryBudget,
+    /// For ordinary and for costly searches. The few reads of the former must not wait behind the thousands of the latter.
+    queues: [SearchQueue; 2],
     /// The end of the latest wait of a read.
     queued_at: parking_lot::Mutex<Option<Instant>>,
+}
+
+struct SearchQueue {
+    waiting_searches: Backlog,
     new_searches: StartQueue,
+}
+
+impl SearchQueue {
+    fn new() -> Self {
+        let detector = StandingDelay::new(QUEUE_DELAY, QUEUE_DELAY);
+        Self {
+            waiting_searches: Backlog::new(MAX_WAITING_SEARCH_COUNT),
+            new_searches: StartQueue::new(Resource::Store, 1, detector),
+        }
+    }
 }
 
 impl ReadBudget {
@@ -40,13 +57,9 @@ impl ReadBudget {
             total: MemoryBudget::new(2 * half_bytes),
             background_share: MemoryBudget::new(half_bytes),
             background_turn: Mutex::default(),
-            waiting_searches: Backlog::new(MAX_WAITING_SEARCH_COUNT),
+            column_share: MemoryBudget::new(half_bytes),
+            queues: [SearchQueue::new(), SearchQueue::new()],
             queued_at: None.into(),
-            new_searches: StartQueue::new(
-                Resource::Store,
-                1,
-                StandingDelay::new(QUEUE_DELAY, QUEUE_DELAY),
-            ),
         }
     }
 
@@ -56,7 +69,8 @@ impl ReadBudget {
 
     /// Whether searches wait for their reads, or a read has had to queue since `time`.
     pub fn has_backlog_since(&self, time: Instant) -> bool {
-        self.waiting_searches.is_full() || *self.queued_at.lock() >= Some(time)
+        self.queues.iter().any(|queue| queue.waiting_searches.is_full())
+            || *self.queued_at.lock() >= Some(time)
     }
 
     /// Runs `reserve` with one read at a time in the queue for each `turn`, so that queries take turns
@@ -70,6 +84,7 @@ impl ReadBudget {
         turn: &ReadTurn,
         priority: Priority,
         may_shed: bool,
+        is_costly: bool,
         reserve: impl Future<Output = T>,
     ) -> Result<T> {
         if priority == Priority::Background {
@@ -78,16 +93,18 @@ impl ReadBudget {
         }
         let mut has_started = turn.lock().await;
         if may_shed && !*has_started {
-            self.new_searches.check_capacity()?;
-            self.new_searches.wait_for_turn(true, self.waiting_searches.wait_for_room()).await?;
+            let SearchQueue { waiting_searches, new_searches } =
+                &self.queues[usize::from(is_costly)];
+            new_searches.check_capacity()?;
+            new_searches.wait_for_turn(true, waiting_searches.wait_for_room()).await?;
             *has_started = true;
         }
-        Ok(self.count_backlog(reserve).await)
+        Ok(self.count_backlog(is_costly, reserve).await)
     }
 
     /// Counts a started search's `wait` for the store, so that new searches wait behind it.
-    pub async fn count_backlog<T>(&self, wait: impl Future<Output = T>) -> T {
-        let mut wait = pin!(self.waiting_searches.count_work(wait));
+    pub async fn count_backlog<T>(&self, is_costly: bool, wait: impl Future<Output = T>) -> T {
+        let mut wait = pin!(self.queues[usize::from(is_costly)].waiting_searches.count_work(wait));
         if let Poll::Ready(output) = futures::poll!(&mut wait) {
             return output;
         }
@@ -105,6 +122,22 @@ impl ReadBudget {
         };
         [share, Some(self.total.reserve(size_bytes).await)]
     }
+
+    /// As [`Self::reserve`], for the columns of a filter. They take at most half of the budget.
+    pub async fn reserve_columns(
+        &self,
+        priority: Priority,
+        size_bytes: usize,
+    ) -> impl Sized + use<> {
+        let share = match priority {
+            Priority::Foreground => {
+                let size_bytes = size_bytes.min(self.column_share.get_capacity_bytes());
+                Some(self.column_share.reserve(size_bytes).await)
+            }
+            Priority::Background => None,
+        };
+        (share, self.reserve(priority, size_bytes).await)
+    }
 }
 
 #[cfg(test)]
@@ -117,6 +150,29 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
+    async fn ordinary_read_does_not_wait_behind_the_columns_of_costly_searches() {
+        const SIZE_BYTES: usize = 1 << 10;
+        let (budget, started_at) = (ReadBudget::new(8 * SIZE_BYTES), Instant::now());
+        let load_column = async |_| {
+            let (turn, reserve) =
+                (Mutex::default(), budget.reserve_columns(Priority::Foreground, SIZE_BYTES));
+            let buffers = budget.queue_read(&turn, Priority::Foreground, true, true, reserve).await;
+            sleep(QUEUE_DELAY).await;
+            buffers.is_err()
+        };
+        let read_row = async {
+            let (turn, reserve) =
+                (Mutex::default(), budget.reserve(Priority::Foreground, SIZE_BYTES));
+            budget.queue_read(&turn, Priority::Foreground, true, false, reserve).await.unwrap();
+            started_at.elapsed()
+        };
+        let (refusals, read_time) =
+            future::join(future::join_all((0..30).map(load_column)), read_row).await;
+        assert_eq!(read_time, Duration::ZERO);
+        assert!(refusals.contains(&true));
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn shared_scan_gets_every_second_read_beside_many_background_rounds() {
         const READ_TIME: Duration = Duration::from_millis(10);
         const SIZE_BYTES: usize = 4 << 10;
@@ -124,7 +180,8 @@ mod tests {
         let run_round = async |_| {
             let turn = Mutex::default();
             let reserve = budget.reserve(Priority::Background, SIZE_BYTES);
-            let _buffers = budget.queue_read(&turn, Priority::Background, false, reserve).await;
+            let _buffers =
+                budget.queue_read(&turn, Priority::Background, false, false, reserve).await;
             sleep(READ_TIME).await;
         };
         let scan_files = async {

@@ -175,8 +175,12 @@ impl Loader {
             return self.background_store.get_range(path, range).await;
         }
         let size_bytes = get_range_size(&range) as usize;
-        let acquire_permit =
-            || context.resources.read_budget.count_backlog(self.store.reserve_capacity(size_bytes));
+        let acquire_permit = || {
+            context
+                .resources
+                .read_budget
+                .count_backlog(context.is_costly(), self.store.reserve_capacity(size_bytes))
+        };
         let read_span = |span| self.store.get_range(path, span);
         self.merged_reads.read_range(path, range, acquire_permit, read_span).await
     }

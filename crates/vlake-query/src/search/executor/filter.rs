@@ -202,13 +202,19 @@ impl Executor {
         let columns = shard.directory.get_groups()[group_index].columns.iter();
         let columns = columns.filter(|column| attribute_ids.contains(&column.attribute_id));
         let size_bytes: u64 = columns.map(ColumnInfo::get_memory_bytes).sum();
-        let _reservation = context.reserve_read_buffers(size_bytes as usize).await?;
+        // A search that loads columns is costly already in the queue for their buffers.
+        let (_, missing) = shard.resolve_group(loader, group_index, attribute_ids);
+        if !missing.is_empty() {
+            context.mark_costly(estimate_column_load_time(missing));
+        }
+        let reserve =
+            context.resources.read_budget.reserve_columns(context.priority, size_bytes as usize);
+        let _reservation = context.queue_read(size_bytes as usize, reserve).await?;
         let (group, missing) = shard.resolve_group(loader, group_index, attribute_ids);
         let (mut group, mut loads) = (group.into_owned(), Vec::new());
         if !missing.is_empty() {
             // A filter can need the columns of all groups, whose loads must not start in one burst.
             let cpu_time = estimate_column_load_time(missing.iter().copied());
-            context.mark_costly(cpu_time);
             drop(context.wait_for_turn(cpu_time).await);
         }
         for &info in &missing {
