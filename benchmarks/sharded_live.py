@@ -100,7 +100,8 @@ def run_cluster(options: argparse.Namespace, name: str, *flags: object) -> Any:
     time.sleep(2)
     cluster_flags = [flag for cores in options.query_cores for flag in ["--query-node", cores]]
     cluster_flags += ["--index-node", options.index_cores, "--zones", ZONE_COUNT, "--s3-latency"]
-    cluster_flags += ["--cache-root", get_cache_root(options)]
+    # A node's address decides its shards, so with the same ports it finds them in its disk cache.
+    cluster_flags += ["--cache-root", get_cache_root(options), "--port", options.port]
     cluster_flags += ["--client-threads", options.client_threads, *options.live_flags.split()]
     report = run_live(
         options,
@@ -167,6 +168,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--memory-limit", default="8GiB", help="of each node")
     parser.add_argument("--setup-memory-limit", default="24GiB", help="holds all scan codes")
     parser.add_argument("--cache-root", type=Path, help="by default in DIRECTORY")
+    parser.add_argument("--port", type=int, default=17700, help="of the first node")
     parser.add_argument("--calibration-queries", type=int, default=2000, help="of each class")
     parser.add_argument("--rate", type=int, default=4000, help="the peak, without the peak step")
     parser.add_argument("--max-p99-ms", type=float, default=70)
