@@ -82,6 +82,8 @@ class Pod:
             replacements[f"={mount['mountPath']}/"] = f"={path}/"
             if volumes[mount["name"]].get("secret") == {"secretName": "tokens"}:
                 write_token_file(path / "tokens.json")
+        # This comes last, because `directory` may be below a mount path.
+        replacements[VALUES["store"]] = str(directory / "store")
         arguments = container["args"]
         for text, replacement in replacements.items():
             arguments = [argument.replace(text, replacement) for argument in arguments]
@@ -102,7 +104,7 @@ def test_pods_form_a_cluster_that_survives_a_restart(
         "env.VLAKE_THREADS": 2,
         "env.VLAKE_MEMORY_LIMIT": "1GiB",
     }
-    objects = render_chart(VALUES | local_values | {"store": directory / "store"})
+    objects = render_chart(VALUES | local_values)
     services = {it["metadata"]["name"]: it for it in objects if it["kind"] == "Service"}
     # The process id keeps the addresses of concurrent runs apart.
     network = "127.{}.{}".format(*divmod(256 + os.getpid() % 60_000, 256))

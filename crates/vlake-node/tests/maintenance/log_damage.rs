@@ -24,9 +24,14 @@ async fn each_snapshot_is_read_without_any_one_checkpoint_root() {
     assert!(roots.len() > 2);
     for path in roots {
         let store = original.store.copy_objects().await;
+        let activator = store.start_node(&[Role::Query], 4).await;
+        activator.activate_table().await.unwrap();
+        let expected = activator.read_history().await.unwrap();
+        assert!(history.iter().all(|(id, rows)| expected.get(id) == Some(rows)));
+        activator.node.stop().await;
         store.0.delete(&path).await.unwrap();
         let node = store.start_node(&[Role::Query], 5).await;
-        assert_eq!(node.read_history().await.expect(&path), history);
+        assert_eq!(node.read_history().await.expect(&path), expected);
         node.expire_history().await;
         node.node.stop().await;
     }
