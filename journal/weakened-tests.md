@@ -135,3 +135,6 @@ without it, and now asserts the refusal, the activation and the commit. `check_o
 restores only the files that differ, so that its table keeps its token. No independent tester has read these changes.
 
 The expected failure `background_work_soon_gets_a_high_limit_again_when_the_latency_grows_tenfold` passed with its one seed once fewer hedges had shifted its random latencies. It now runs 8 seeds, and still fails.
+
+With one seed, the race of `replacement_commits_while_folds_keep_retiring_deletes_of_its_rows` no longer occurred, and it failed. It now pauses the replacement only at a read of its new file, waits
+for a fold, and keeps its assertions. No independent tester has read that change.

@@ -251,12 +251,19 @@ fn purge_rewrites_the_copy_that_an_earlier_purge_commits_under_it() {
 fn replacement_commits_while_folds_keep_retiring_deletes_of_its_rows() {
     run_with_and_without_restarts(fold_at_once, async |simulation| {
         let replacement = register_files(simulation).await?;
-        let trap = simulation.set_pause_trap(is_data_read);
+        // Background work may read the registered files, but only the replacement reads its new one.
+        let registered_paths = replacement.removed_paths.clone();
+        let trap = simulation.set_pause_trap(move |machine, request| {
+            is_data_read(machine, request)
+                && registered_paths.iter().all(|it| **it != *request.path)
+        });
         let delete = async {
             let (paused_machine, _) = trap.wait_for_hit().await?;
             for id in REGISTERED_IDS {
                 // Reading its files takes as long as many folds.
                 if id == REGISTERED_IDS.start + 30 {
+                    let has_fold = |head: &Snapshot| head.get_tombstone_count() < 30;
+                    simulation.wait_for_head("a delete is retired", has_fold).await?;
                     paused_machine.resume();
                 }
                 simulation.get_machine(1).write_once(Write::Delete(vec![id])).await?;
