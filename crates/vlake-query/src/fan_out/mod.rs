@@ -21,6 +21,7 @@ pub(crate) use self::distribution::{Work, distribute_work};
 use self::long_calls::LongCalls;
 pub(crate) use self::long_calls::LongService;
 use self::peer_loads::PeerLoads;
+pub(crate) use self::peer_loads::SearchLoad;
 pub(crate) use self::placement::{Placement, PlacementCache, is_holder, select_remote_owners};
 use crate::QueryOptions;
 
@@ -52,6 +53,10 @@ impl Peers {
     /// Of this node, for its replies to scans.
     pub fn measure_utilization(&self) -> f32 {
         self.loads.lock_state().measure_local_utilization(Instant::now())
+    }
+
+    pub fn measure_search_load(&self) -> SearchLoad {
+        self.loads.lock_state().measure_search_load()
     }
 
     pub fn record_utilization(&self, peer: &Address, utilization: f32) {

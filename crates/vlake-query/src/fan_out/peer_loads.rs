@@ -33,6 +33,19 @@ const DECLINE_DURATION: Duration = Duration::from_millis(250);
 const MAX_RETRY_COUNT: u32 = 128;
 const ANSWERS_PER_RETRY: u32 = 20;
 
+/// The moving averages of [`SearchLoad`] span about this many calls.
+const RECENT_CALL_COUNT: u32 = 512;
+const USUAL_CALL_COUNT: u32 = 16_384;
+
+/// How the searches of this node fare.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct SearchLoad {
+    pub utilization: f32,
+    /// Two moving averages of the median latency of a call. Zero before the first call.
+    pub recent_call_seconds: f32,
+    pub usual_call_seconds: f32,
+}
+
 #[derive(Default)]
 pub(crate) struct PeerLoads(Mutex<LoadState>);
 
@@ -45,6 +58,9 @@ pub(crate) struct LoadState {
     pub last_latency: Duration,
     /// The answers that must arrive before the retry budget is full again.
     retry_debt: u32,
+    /// Its utilization comes from `meter`.
+    search_load: SearchLoad,
+    averaged_call_count: u32,
     meter: RefCell<UtilizationMeter>,
     /// See [`Self::draw_fraction`].
     last_fraction: Cell<f32>,
@@ -106,6 +122,24 @@ pub(super) struct PeerStatus<'a> {
 impl LoadState {
     pub(super) fn measure_local_utilization(&self, now: Instant) -> f32 {
         self.meter.borrow_mut().measure_utilization(now)
+    }
+
+    pub(super) fn measure_search_load(&self) -> SearchLoad {
+        SearchLoad {
+            utilization: self.measure_local_utilization(Instant::now()),
+            ..self.search_load
+        }
+    }
+
+    fn update_latency_averages(&mut self) {
+        self.averaged_call_count = USUAL_CALL_COUNT.min(self.averaged_call_count + 1);
+        let SearchLoad { recent_call_seconds, usual_call_seconds, .. } = &mut self.search_load;
+        for (average, call_count) in
+            [(recent_call_seconds, RECENT_CALL_COUNT), (usual_call_seconds, USUAL_CALL_COUNT)]
+        {
+            let divisor = call_count.min(self.averaged_call_count) as f32;
+            *average += (self.median_latency.as_secs_f32() - *average) / divisor;
+        }
     }
 
     pub(super) fn record_utilization(&mut self, peer: &Address, utilization: f32) {
@@ -212,7 +246,11 @@ impl Call<'_> {
         }
         state.retry_debt = state.retry_debt.saturating_sub(1);
         load.min_latency = load.min_latency.min(latency);
-        latency - load.min_latency
+        let queue_delay = latency - load.min_latency;
+        if priority == Priority::Foreground && !self.is_local {
+            state.update_latency_averages();
+        }
+        queue_delay
     }
 
     /// An error ends the peer's silence, but says nothing about its latency.

@@ -191,14 +191,19 @@ impl DiskCache {
     /// Returns a blocking job that removes every value that is not in the same object as one of
     /// `kept_keys`. A value that is put after this call stays, even if the job has not run.
     pub fn prepare_removal(&self, kept_keys: &[CacheKey]) -> impl FnOnce() + use<> {
+        let (values, cache) = (self.list_other_values(kept_keys), self.clone());
+        move || values.iter().for_each(|(key, _)| cache.remove(key))
+    }
+
+    /// The values that are not in the same object as one of `kept_keys`, with their sizes.
+    pub fn list_other_values(&self, kept_keys: &[CacheKey]) -> Vec<(CacheKey, u64)> {
         let kept_objects: HashSet<u64> =
             kept_keys.iter().map(|key| key.get_object_hash()).collect();
-        let mut key_hashes: Vec<u128> =
-            self.shared.index.lock().sizes.iter().map(|(key_hash, _)| *key_hash).collect();
-        key_hashes
-            .retain(|&key_hash| !kept_objects.contains(&CacheKey(key_hash).get_object_hash()));
-        let shared = self.shared.clone();
-        move || key_hashes.into_iter().for_each(|key_hash| shared.remove(key_hash))
+        let describe_value = |(hash, size_bytes): (&u128, &u64)| (CacheKey(*hash), *size_bytes);
+        let mut values: Vec<_> =
+            self.shared.index.lock().sizes.iter().map(describe_value).collect();
+        values.retain(|(key, _)| !kept_objects.contains(&key.get_object_hash()));
+        values
     }
 }
 

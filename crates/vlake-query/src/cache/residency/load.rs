@@ -74,6 +74,7 @@ async fn find_refine_sources(
 /// Waits until the node may read the sections of `kinds` of `group`, and has the memory for them and for a copy.
 async fn reserve_load(
     cache: &Cache,
+    need: ResidencyPriority,
     groups: GroupLoader<'_>,
     group: &Group,
     kinds: &[SectionKind],
@@ -82,9 +83,12 @@ async fn reserve_load(
     let mut load_reservation = None;
     if cache.resources.admission.activity.is_serving() {
         load_reservation = Some(cache.planner.load_budget.reserve(size_bytes as usize).await);
-        if !kinds.iter().all(|&kind| groups.is_on_disk(group, kind)) {
-            let measure_utilization = || cache.peers.measure_utilization();
-            cache.planner.pacer.wait_for_read(size_bytes, measure_utilization).await;
+        // Until then, searches scan the shard from the disk or on a peer, which costs more than its load.
+        let is_urgent = (need == ResidencyPriority::Optional || groups.shard.scans.is_none())
+            && kinds.iter().all(|&kind| groups.is_on_disk(group, kind));
+        if !is_urgent {
+            let measure_load = || cache.peers.measure_search_load();
+            cache.planner.load_pacer.wait_for_transfer(size_bytes, measure_load).await;
         }
     }
     (load_reservation, cache.loader.reserve_buffers(groups.context.priority, 2 * size_bytes).await)
@@ -101,7 +105,8 @@ async fn store_refines(
     let mut loads = Vec::new();
     for group in &shard.files.groups {
         loads.push(async move {
-            let _reservation = reserve_load(cache, groups, group, &[SectionKind::Refine]).await;
+            let _reservation =
+                reserve_load(cache, load.demand.need, groups, group, &[SectionKind::Refine]).await;
             groups.store_refines(group).await.inspect(|()| loader.record_progress(context.priority))
         });
     }
@@ -127,7 +132,8 @@ async fn load_sections(
     let mut loads = Vec::new();
     for group in &shard.files.groups {
         loads.push(async move {
-            let _reservation = reserve_load(cache, groups, group, refine_use.list_kinds()).await;
+            let _reservation =
+                reserve_load(cache, demand.need, groups, group, refine_use.list_kinds()).await;
             let (mut scans, refines) = groups.load_group(group, refine_use).await?;
             if level == Level::Heads {
                 scans = scans.iter().map(ScanSection::copy_head).collect();

@@ -19,13 +19,14 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use vlake_core::{Error, MemoryBudget, Priority, Result};
+use vlake_storage::{CacheKey, DiskCache};
 
 use self::grants::get_slot_id;
 pub(super) use self::grants::{Grant, Level, SlotHistory};
-use self::pacer::LoadPacer;
+use self::pacer::TransferPacer;
 use self::plan::{Load, plan_loads};
 pub(super) use self::swap::Swap;
-use super::loader::{CONCURRENT_READ_COUNT, format_disk_key};
+use super::loader::{CONCURRENT_READ_COUNT, format_disk_key, split_by_size};
 use super::memory_usage::{measure_memory, record_metrics};
 use super::shard::ShardSlot;
 use super::{Cache, ObjectKey};
@@ -67,7 +68,8 @@ pub(super) struct Planner {
     knows_all_tables: AtomicBool,
     /// Bounds the bytes that are being read or verified while the node serves searches.
     load_budget: MemoryBudget,
-    pacer: LoadPacer,
+    load_pacer: TransferPacer,
+    removal_pacer: TransferPacer,
 }
 
 impl Planner {
@@ -80,7 +82,8 @@ impl Planner {
             backlog,
             knows_all_tables,
             load_budget: MemoryBudget::new(max_load_bytes),
-            pacer: LoadPacer::new(thread_count),
+            load_pacer: TransferPacer::new(thread_count),
+            removal_pacer: TransferPacer::new(thread_count),
         }
     }
 
@@ -201,7 +204,10 @@ pub(super) async fn run_planner(cache: Arc<Cache>) {
 
 /// Removes the base runs that no view refers to from the disk cache. `cached_objects` holds those
 /// that were in use at the previous call.
-fn remove_superseded_objects(cache: &Cache, cached_objects: &mut Option<FxHashSet<ObjectKey>>) {
+fn remove_superseded_objects(
+    cache: &Arc<Cache>,
+    cached_objects: &mut Option<FxHashSet<ObjectKey>>,
+) {
     let Some(disk) = &cache.loader.disk else { return };
     if !cache.planner.knows_all_tables() {
         return;
@@ -209,14 +215,25 @@ fn remove_superseded_objects(cache: &Cache, cached_objects: &mut Option<FxHashSe
     let objects: FxHashSet<_> = cache.shards.list_keys().into_iter().map(|(key, _)| key).collect();
     if cached_objects.as_ref().is_none_or(|previous| !previous.is_subset(&objects)) {
         let keys: Vec<_> = objects.iter().map(|key| format_disk_key(key, &(0..0))).collect();
-        // After a swap all nodes delete thousands of files at once, which must not delay searches.
-        let (compute, job) =
-            (cache.resources.environment.get_compute().clone(), disk.prepare_removal(&keys));
-        cache
-            .resources
-            .spawn_background(async move { compute.run(Priority::Background, job).await });
+        let values = disk.list_other_values(&keys);
+        cache.resources.spawn_background(remove_values(cache.clone(), disk.clone(), values));
     }
     *cached_objects = Some(objects);
+}
+
+/// After a swap all nodes delete thousands of files at once, which must not delay searches.
+async fn remove_values(cache: Arc<Cache>, disk: DiskCache, values: Vec<(CacheKey, u64)>) {
+    const BATCH_SIZE_BYTES: u64 = 8 << 20;
+    for batch in split_by_size(&values, BATCH_SIZE_BYTES, |(_, size_bytes)| *size_bytes) {
+        // An earlier removal that is still running has listed some of them too.
+        let batch: Vec<_> = batch.iter().filter(|(key, _)| disk.contains(key)).copied().collect();
+        let size_bytes = batch.iter().map(|(_, size_bytes)| size_bytes).sum();
+        let disk = disk.clone();
+        let remove = move || batch.iter().for_each(|(key, _)| disk.remove(key));
+        cache.resources.environment.get_compute().run(Priority::Background, remove).await;
+        let measure_load = || cache.peers.measure_search_load();
+        cache.planner.removal_pacer.wait_for_transfer(size_bytes, measure_load).await;
+    }
 }
 
 /// Returns the id of the demand's slot.

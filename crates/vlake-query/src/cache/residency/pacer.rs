@@ -1,39 +1,54 @@
-//! Slows the planner's store reads while the node's I/O threads are busy.
+//! Slows the planner's transfers while the node is busy with searches, and further if those get slower.
 //!
-//! Receiving a read takes CPU time and page faults at the priority of searches, so the background priority of the
-//! rest of a load does not protect them. See journal/failover.md.
+//! Receiving a read takes CPU time and page faults at the priority of searches, and mass deletions stall the disk. The
+//! background priority of the rest of that work does not protect searches. See journal/failover.md.
 
 use std::time::Duration;
 
 use tokio::sync::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-/// Between these utilizations, the pause after each byte grows from zero to its maximum.
-const MIN_UTILIZATION: f32 = 0.6;
-const MAX_UTILIZATION: f32 = 0.8;
-/// The rate that a saturated node keeps, so that it still completes a takeover or a swap.
-const MIN_BYTES_PER_THREAD_SECOND: f32 = 12e6;
+use crate::fan_out::SearchLoad;
 
-pub(super) struct LoadPacer {
-    min_bytes_per_second: f32,
-    /// Held during a pause, which spaces the reads of all loads evenly.
-    lock: Mutex<()>,
+/// Between these utilizations, the pauses grow from zero to their full length.
+const MIN_UTILIZATION: f32 = 0.2;
+const MAX_UTILIZATION: f32 = 0.4;
+/// The rates of a busy node. It keeps the lower one in any case, so that a takeover or a swap ends.
+const MIN_BYTES_PER_THREAD_SECOND: f32 = 4e6;
+const MAX_BYTES_PER_THREAD_SECOND: f32 = 12e6;
+/// The lower rate applies when the calls to peers are slower by this share than before the transfers. All nodes
+/// load a generation at once, so that also shows the delay that this node causes.
+const MAX_SLOWDOWN: f32 = 0.2;
+/// A transfer after a pause of this length takes a new baseline.
+const BASELINE_LIFETIME: Duration = Duration::from_secs(10);
+
+pub(super) struct TransferPacer {
+    thread_count: usize,
+    /// The latency before the transfers, and its last use. The lock is held during a pause, which spaces all
+    /// transfers evenly.
+    baseline: Mutex<Option<(f32, Instant)>>,
 }
 
-impl LoadPacer {
+impl TransferPacer {
     pub fn new(thread_count: usize) -> Self {
-        let min_bytes_per_second = MIN_BYTES_PER_THREAD_SECOND * thread_count as f32;
-        Self { min_bytes_per_second, lock: Mutex::new(()) }
+        Self { thread_count, baseline: Mutex::new(None) }
     }
 
-    /// Returns when a read of `size_bytes` may start.
-    pub async fn wait_for_read(&self, size_bytes: u64, measure_utilization: impl Fn() -> f32) {
-        let _guard = self.lock.lock().await;
-        let pressure =
-            (measure_utilization() - MIN_UTILIZATION) / (MAX_UTILIZATION - MIN_UTILIZATION);
-        if pressure > 0.0 {
-            let seconds = pressure.min(1.0) * size_bytes as f32 / self.min_bytes_per_second;
-            sleep(Duration::from_secs_f32(seconds)).await;
+    /// Returns when a transfer of `size_bytes` may start.
+    pub async fn wait_for_transfer(&self, size_bytes: u64, measure_load: impl Fn() -> SearchLoad) {
+        let mut baseline = self.baseline.lock().await;
+        let SearchLoad { utilization, recent_call_seconds, usual_call_seconds } = measure_load();
+        let baseline_seconds = baseline
+            .filter(|(seconds, used_at)| *seconds > 0.0 && used_at.elapsed() < BASELINE_LIFETIME)
+            .map_or(usual_call_seconds, |(seconds, _)| seconds);
+        *baseline = Some((baseline_seconds, Instant::now()));
+        let weight = (utilization - MIN_UTILIZATION) / (MAX_UTILIZATION - MIN_UTILIZATION);
+        if weight > 0.0 {
+            let slowdown = recent_call_seconds / baseline_seconds.max(f32::MIN_POSITIVE) - 1.0;
+            let byte_seconds = (slowdown / MAX_SLOWDOWN / MIN_BYTES_PER_THREAD_SECOND)
+                .clamp(MAX_BYTES_PER_THREAD_SECOND.recip(), MIN_BYTES_PER_THREAD_SECOND.recip());
+            let thread_bytes = size_bytes as f32 / self.thread_count as f32;
+            sleep(Duration::from_secs_f32(weight.min(1.0) * byte_seconds * thread_bytes)).await;
         }
     }
 }
@@ -41,17 +56,33 @@ impl LoadPacer {
 #[cfg(test)]
 mod tests {
     use futures::future::join_all;
-    use tokio::time::Instant;
 
     use super::*;
 
+    /// The seconds that 240 MB take on two threads. The latencies are in milliseconds.
+    async fn time_transfers(pacer: &TransferPacer, utilization: f32, latencies: [f32; 2]) -> f32 {
+        let [recent_call_seconds, usual_call_seconds] = latencies.map(|it| it / 1000.0);
+        let load = || SearchLoad { utilization, recent_call_seconds, usual_call_seconds };
+        let started_at = Instant::now();
+        join_all((0..30).map(|_| pacer.wait_for_transfer(8_000_000, load))).await;
+        started_at.elapsed().as_secs_f32().round()
+    }
+
     #[tokio::test(start_paused = true)]
-    async fn rate_falls_with_the_utilization_to_its_minimum() {
-        let pacer = LoadPacer::new(2);
-        for (utilization, expected_seconds) in [(0.5, 0), (0.7, 5), (0.8, 10), (1.0, 10)] {
-            let started_at = Instant::now();
-            join_all((0..30).map(|_| pacer.wait_for_read(8_000_000, || utilization))).await;
-            assert_eq!(started_at.elapsed().as_secs_f32().round(), expected_seconds as f32);
+    async fn rate_falls_with_the_utilization_and_with_the_latency_of_calls() {
+        let pacer = TransferPacer::new(2);
+        for (utilization, latencies, expected_seconds) in [
+            (0.1, [0.0, 0.0], 0.0),
+            (1.0, [0.0, 0.0], 10.0),
+            (0.3, [5.0, 5.0], 5.0),
+            (0.5, [5.5, 5.0], 15.0),
+            (0.1, [9.0, 5.0], 0.0),
+            // The usual latency follows a long load, and the baseline does not.
+            (0.5, [9.0, 9.0], 30.0),
+        ] {
+            assert_eq!(time_transfers(&pacer, utilization, latencies).await, expected_seconds);
         }
+        sleep(BASELINE_LIFETIME).await;
+        assert_eq!(time_transfers(&pacer, 0.5, [9.0, 9.0]).await, 10.0);
     }
 }
