@@ -39,9 +39,27 @@ rise by a computed 47%. With 16 it is 9% on average, but about a fifth on the no
 The nodes were 70% busy before the kill, so three of them needed 93% of their cores. That bounds this cluster, whatever the balance.
 
 **Loads took CPU time at the priority of searches.** Only their checksums and disk writes are background jobs. The reads, with their page faults, run on the I/O threads. Loading the next generation at 40 MB/s a core took nodes from 62% to over 90%
-at half of the peak: 1,016 refusals in 17 s, and a worst 5 s of 381 ms. The limit of 16 MiB in flight for each core did not depend on the load. Between a utilization of 60% and 80%, the planner's store reads now slow
-down to 12 MB/s a core. Reads from the disk cache, as after a swap, do not wait. **The cost:** a saturated node loads a generation or a fold up to three times as slowly as the [37 MB/s a core](busy-rebuild.md#loading) that it reached before.
-Skipping the pause while the node refuses searches was rejected: one stall would then start a load at full speed, which keeps the node refusing.
+at half of the peak: 1,016 refusals in 17 s, and a worst 5 s of 381 ms. The limit of 16 MiB in flight for each core did not depend on the load.
+
+## A swap at a billion rows
+
+28 nodes of 8 cores answered 10,000 searches a second and were 55% busy. They had the first fix, and neither the spill nor a pacer. A destroyed node cost no refusal, and 3 s with a p99 of 140 ms. The swap was worse:
+
+| Phase | What the nodes did | Searches |
+| --- | --- | --- |
+| Loading, 65 s | Each read about 200 MB/s. System time rose from 20 to 43%, which is 9 ms for each MB | The later rounds of slow searches took 76 ms, against 26. p99 of 300 ms, and 3.8% refused in the worst 30 s |
+| From 4 s after the commit | The old generation's files were deleted. The cores were half idle, and a thread waited for the disk | p99 of 300 to 500 ms, and 0.25 hedges a search |
+
+| Option for the loads | Verdict |
+| --- | --- |
+| Pauses between a utilization of 60% and 80%, down to 12 MB/s a thread | Landed first. These nodes would hardly have reached it, and that rate still costs them a tenth of their cores |
+| No pause while the node refuses searches | One stall would start a load at full speed, which keeps the node refusing. Not built |
+| A low fixed rate | Machines with cheaper reads would wait for nothing. Not built |
+| From 40% on, 12 MB/s a thread, and down to 4 as the median call gets up to a fifth slower than before the load | Chosen. The rate is proportional, because a controller that halves and adds would keep probing the rate that hurts |
+
+The deletions have a pacer of the same kind, and so do the refine sections that move from the disk into the freed memory. Scan sections on the disk do not wait, because searches need them.
+**That the deletions caused the stalls is an inference** from their start, one release delay after the commit, and from the wait for the disk. **The cost:** a busy node loads a generation or a fold 3 to 9 times as slowly as the
+[37 MB/s a core](busy-rebuild.md#loading) that it reached before. For that cluster, 65 s become a computed 100 to 300 s.
 
 ## What is left
 
