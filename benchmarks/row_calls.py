@@ -227,6 +227,7 @@ def main() -> None:
     parser.add_argument("--rows", type=int, default=60_000, help="a multiple of 20,000")
     parser.add_argument("--binary", default="vlake")
     parser.add_argument("--threads", type=int, default=3)
+    parser.add_argument("--memory-limit", default="16GiB", help="of the node")
     parser.add_argument("--cases", default="", help="a regular expression for their names")
     parser.add_argument("--repeats", type=int, default=7)
     parser.add_argument("--seed", type=int, default=0, help="a later run of changes needs new ones")
@@ -236,7 +237,7 @@ def main() -> None:
     store.mkdir(parents=True, exist_ok=True)
     database = lancedb.connect(arguments.directory / "lancedb")
     with start_node(
-        arguments.binary, str(store), arguments.threads, "--memory-limit", "4GiB"
+        arguments.binary, str(store), arguments.threads, "--memory-limit", arguments.memory_limit
     ) as node:
         lake = vlake.connect(node.url)
         if is_new:
