@@ -17,8 +17,8 @@ named a later entry. That missed a copy that lacked only deletes. A changed stam
 
 | Case | What the token keeps | What decides |
 | --- | --- | --- |
-| `chown`, `chmod`, a relabeled volume | Its timestamp | Its file and its directory were created before the record, so it stays active |
-| `cp -a`, `cp -al` | Its timestamp | Its file or its directory was created after the record. Linux lets no program set that time. |
+| `chown`, `chmod`, a relabeled volume | Its timestamp | Its file and its directory have the recorded creation time, so it stays active |
+| `cp -a`, `cp -al` | Its timestamp | Its file or its directory has [another creation time](copy-over-its-original-counts-as-active.md). Linux lets no program set that time. |
 | Replication of a bucket | Its timestamp and its ETag | The record has another bucket's name |
 
 A replica with the same bucket name and metadata, as of MinIO's site replication, is the same store for a node. While it lags, it breaks the assumption that a read sees

@@ -183,7 +183,7 @@ impl Table {
         let (record, stamp) =
             future::try_join(read_record, Stamp::read(store, &token_path)).await?;
         let Some(recorded) = record.and_then(|it| Stamp::decode(&it)) else { return Ok(false) };
-        let is_active = recorded.matches_token(&stamp, store, &token_path, &record_path).await?;
+        let is_active = recorded.matches_token(&stamp);
         if is_active {
             self.inner.activation.set_active();
         }
