@@ -14,7 +14,10 @@ use vlake_storage::DiskCache;
 
 use crate::attributes::set_attributes;
 use crate::harness::{BASE_ROW_COUNT, K, TABLE, TestCluster, TestNode, list_ids};
-use crate::recall::{BAD_EFFORT, commit_bad_effort, enable_monitor, publish_index_that_lacks_rows};
+use crate::recall::{
+    BAD_EFFORT, commit_bad_effort, enable_monitor, publish_index_that_lacks_rows,
+    select_hard_queries,
+};
 
 const ROW_COUNT: usize = BASE_ROW_COUNT + 1000;
 
@@ -238,11 +241,12 @@ async fn monitor_raises_the_effort_for_filtered_searches_with_low_recall() {
         let (mut cluster, indexer) = create_table().await;
         indexer.node.stop().await;
         commit_bad_effort(&cluster).await;
-        let filters = ["remainder < 80", "remainder < 90"];
+        let filters = ["remainder < 60", "remainder < 80"];
+        select_hard_queries(&mut cluster, &filters.map(Some)).await;
         let (actual, expected) =
             run_filtered_monitor(&mut cluster, &recorder.handle(), filters, uses_brute_force).await;
         assert!(
-            expected < 0.92 && (actual - expected).abs() < 0.01,
+            expected < 0.9 && (actual - expected).abs() < 0.01,
             "{actual}, expected {expected}"
         );
 

@@ -15,19 +15,20 @@ use vlake_storage::{Fault, LatencyProfile, RequestKind};
 use vlake_workload::{Generator, Stream};
 
 use crate::harness::{DIMENSION, K, TABLE, TestCluster, TestNode, measure_index_bytes};
-use crate::recall::{BAD_EFFORT, commit_bad_effort};
+use crate::recall::{BAD_EFFORT, commit_bad_effort, select_hard_queries};
 
 #[tokio::test(start_paused = true)]
 async fn monitor_repairs_a_bad_calibration() {
     let (mut cluster, _indexer) = TestCluster::create_indexed().await;
     let generation = commit_bad_effort(&cluster).await.get_generation().unwrap().number;
+    select_hard_queries(&mut cluster, &[None]).await;
     let node = cluster
         .start_node("query", Role::Query, |options| {
             options.query.monitor_cpu_share = 0.02;
             options.query.monitor_window_size = 80;
         })
         .await;
-    assert!(cluster.compute_recall(&cluster.search_all(&node).await) < 0.95);
+    assert!(cluster.compute_recall(&cluster.search_all(&node).await) < 0.9);
 
     for query in cluster.queries.iter().cycle().take(100) {
         node.search(query).await;

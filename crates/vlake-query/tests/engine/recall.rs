@@ -17,7 +17,7 @@ use vlake_node::NodeOptions;
 use vlake_storage::Store;
 use vlake_workload::{Generator, GroundTruth, Stream, Vectors, compute_distance};
 
-use crate::harness::{BASE_ROW_COUNT, DIMENSION, K, TABLE, TestCluster, TestNode};
+use crate::harness::{BASE_ROW_COUNT, DIMENSION, K, TABLE, TestCluster, TestNode, list_ids};
 
 pub const BAD_EFFORT: f32 = 0.01;
 const QUERY_COUNT: usize = 200;
@@ -37,6 +37,29 @@ fn create_bad_measurement() -> MeasuredRecall {
 
 pub async fn commit_bad_effort(cluster: &TestCluster) -> Snapshot {
     commit_measurement(cluster, Some(create_bad_measurement())).await
+}
+
+/// Replaces the queries by the hardest of four times as many, so that their recall at [`BAD_EFFORT`] is low on any index.
+/// The queries are searched with each of `filters` in turn.
+pub async fn select_hard_queries(cluster: &mut TestCluster, filters: &[Option<&str>]) {
+    let (node, query_count) =
+        (cluster.start_node("selector", Role::Query, |_| {}).await, cluster.queries.len());
+    let candidates = Generator::new(7, DIMENSION).generate_rows(Stream::Query, 0..4 * query_count);
+    let mut queries_by_filter = vec![Vec::new(); filters.len()];
+    for (index, vector) in candidates.outer_iter().map(|it| it.to_vec()).enumerate() {
+        let filter = filters[index % filters.len()].map(String::from);
+        let request = SearchRequest { filter, ..SearchRequest::new(vector.clone(), K) };
+        let search =
+            async |request| list_ids(&node.node.search(TABLE, request).await.unwrap().results);
+        let expected = search(SearchRequest { exact: true, ..request.clone() }).await;
+        let found_count = search(request).await.iter().filter(|id| expected.contains(id)).count();
+        queries_by_filter[index % filters.len()].push((found_count, vector));
+    }
+    node.node.stop().await;
+    queries_by_filter.iter_mut().for_each(|queries| queries.sort_by_key(|it| it.0));
+    for (index, query) in cluster.queries.iter_mut().enumerate() {
+        query.clone_from(&queries_by_filter[index % filters.len()][index / filters.len()].1);
+    }
 }
 
 async fn commit_measurement(cluster: &TestCluster, recall: Option<MeasuredRecall>) -> Snapshot {
