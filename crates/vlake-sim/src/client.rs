@@ -192,8 +192,9 @@ impl Machine {
         };
         let awaits_updates =
             world.history.lock().may_change_rows && matches!(*write, Write::Replace(_));
-        let time_limit =
-            (!is_bulk && !awaits_index && !awaits_updates).then_some(MAX_RESPONSE_TIME);
+        // A replacement first waits until the pending updates are visible, which has the same limit.
+        let time_limit = (!is_bulk && !awaits_index)
+            .then_some(MAX_RESPONSE_TIME * (1 + u32::from(awaits_updates)));
         let options = WriteOptions { is_deferred, ..key.into() };
         let send = async move |node: Node| match &*write {
             Write::Append(rows) => {
