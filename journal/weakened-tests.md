@@ -117,24 +117,20 @@ An independent tester (a model) read the changed tests, and judged these to be w
 | `injected_delay_counts_as_slow_read_time_in_the_foreground` | It requires half of the delay |
 | `drift_starts_a_rebuild_of_a_table_of_constant_size` | The weighting of distant rows, which it turns off, and which has tests of its own |
 
-The tester did not read one more: in simulations with row changes, a replacement of files has no limit of 3 s, because it may wait for pending updates. One seed took 4.65 s.
+Another independent tester (a model) read the diffs of the later changes, and the removed assertions of all tests from `f314bfcf` to `58ea1561`.
 
-Two tests of an entry on half of MinIO's drives expected three competing writers to get three snapshots, and one run got two. [Helping](commit-helping.md) lets such writers share an entry. The tests now
-give each write a key, and require it in the snapshot of its receipt. No independent tester has read that change.
-
-The seed from the table gave the engine's tests another index, and three of them lost their preconditions. `monitor_repairs_a_bad_calibration` and `monitor_raises_the_effort_for_filtered_searches_with_low_recall`
-now begin with a recall below 0.95 and 0.92, not below 0.9, and the latter has wider filters. `ordinary_searches_overtake_costly_ones_of_which_the_excess_is_refused` keeps its assertions, with another query:
-two of the first query's searches with a large `k` were not treated as costly. The first two tests are weaker, and no independent tester has read these changes.
-
-`node_that_takes_over_a_damaged_build_publishes_a_correct_index` waits for a scratch object of one kind at random times. A build now deletes those after their steps, so the first node's deletes
-fail in that test, and it chooses among the same objects as before. No independent tester has read that change.
-With that change, `tombstones_retire_during_a_rebuild_although_a_registered_file_is_lost_or_rewritten` lost its precondition: the rebuild ended although one put was held. It now holds two, as the test before it does.
-
-A copy of a whole store now needs `vlake activate`. `copy_that_brings_its_activation_before_the_end_of_its_log_takes_no_commit` asserted that the complete copy takes a commit
-without it, and now asserts the refusal, the activation and the commit. `check_of_a_copied_store_is_shared_and_outlasts_its_callers` is deleted with the listing that it tested. The corruption check
-restores only the files that differ, so that its table keeps its token. No independent tester has read these changes.
-
-The expected failure `background_work_soon_gets_a_high_limit_again_when_the_latency_grows_tenfold` passed with its one seed once fewer hedges had shifted its random latencies. It now runs 8 seeds, and still fails.
-
-With one seed, the race of `replacement_commits_while_folds_keep_retiring_deletes_of_its_rows` no longer occurred, and it failed. It now pauses the replacement only at a read of its new file, waits
-for a fold, and keeps its assertions. No independent tester has read that change.
+| Test | Change | Verdict |
+| --- | --- | --- |
+| Simulations with row changes | A replacement of files had no time limit, because it may wait for pending updates. One seed took 4.65 s. | It was weaker, and is partly restored: the limit is 6 s, and a healthy node may not fail the call. The wait is a known issue. |
+| Two tests of an entry on half of MinIO's drives | [Helping](commit-helping.md) lets competing writers share an entry, so three writers need not get three snapshots. | As strict. Each write's key must be in the snapshot of its receipt, and each new snapshot must be that of a receipt. |
+| `monitor_repairs_a_bad_calibration`, `monitor_raises_the_effort_for_filtered_searches_with_low_recall` | With another index they began at a recall below 0.95 and 0.92, and the latter had wider filters. | They were weaker, and are restored to 0.9 and the earlier filters. They select the hardest quarter of 160 queries, so no particular index is needed. |
+| `ordinary_searches_overtake_costly_ones_of_which_the_excess_is_refused` | Another query, because two searches for the first one were not treated as costly | As strict: the assertions are the same. |
+| `node_that_takes_over_a_damaged_build_publishes_a_correct_index` | The first node's deletes fail, so that the scratch objects of all steps remain. | As strict. Another test covers a late attempt whose inputs are deleted. |
+| `tombstones_retire_during_a_rebuild_although_a_registered_file_is_lost_or_rewritten` | It holds two puts in place of one, or the rebuild would end. | As strict |
+| `copy_that_brings_its_activation_before_the_end_of_its_log_takes_no_commit` | A complete copy must refuse a commit until it is activated. | Stricter, and the changelog has the new behavior |
+| `check_of_a_copied_store_is_shared_and_outlasts_its_callers` | Deleted | The listing that it tested is gone. |
+| The corruption check | It restores only the files that differ, so that its table keeps its token. | As strict. The token is the last kind that it damages, so no other kind runs on a read-only table. |
+| `background_work_soon_gets_a_high_limit_again_when_the_latency_grows_tenfold`, an expected failure | It passed with its one seed once fewer hedges had shifted its latencies, and now runs 8. | Stricter: all 8 must pass to end it. |
+| `takeover_of_a_dead_nodes_shards_evicts_no_shard_that_is_served` | It no longer requires that the successor's resident bytes grow. | As strict: cut off from all peers, the successor must answer without a store read. |
+| `replacement_commits_while_folds_keep_retiring_deletes_of_its_rows` | With one seed its race no longer occurred. It now pauses the replacement only at a read of its new file, and waits for a fold. | As strict: the assertions are the same, and the race is forced. |
+| `each_snapshot_is_read_without_any_one_checkpoint_root` | It activates its copy of the store first. | As strict: the copy must have each snapshot of the original. |
