@@ -55,3 +55,5 @@ So the cost stops growing once a group fills a pass, but ten such groups cost 6 
 
 One query was paged through 11,000 rows on each of the first two tables. The recall of a page against the nearest remaining rows was 0.999. Through Python, the first 100 pages of 10 took 3 to 4 ms each, and
 the last pages of 50 took 19 to 28 ms. The last cursor had 15 KB.
+
+[Calls on rows](../docs/performance/rows.md) has the times beside LanceDB's.

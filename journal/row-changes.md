@@ -33,7 +33,7 @@ These were judged on paper, and have no figures.
 - **Copy through Arrow or JSON.** Both change some types, such as INT96 and intervals. The copy reads levels and physical values with the point reader, which fetches only the pages of the selected rows.
   The purge's splitter also keeps types, but decodes the whole file.
 - **Select through the index's attribute groups.** That would be faster on a large table, but it needs a fan-out to the shards' owners and a second path for uncovered files and unindexed attributes.
-  It is the next step for speed.
+  The groups also lack each row's position in its file. A [cache](#a-cache-of-decoded-attributes) was built instead.
 
 ## What the design changed elsewhere
 
@@ -41,7 +41,7 @@ These were judged on paper, and have no figures.
 - An update that began before a purge can commit a copy of a row that was deleted meanwhile. So a purge looks for later files again if a row change took effect during one of its parts.
 - The simulator found that a compaction got 503 when a second update of its files was pending after it had waited for the first. A replacement now takes the lock too, and waits for those updates.
 
-## Times
+## Times of the first version
 
 Milliseconds, as the median and the worst of three alternating runs. The rows are generated, with three attributes, in a directory store. vlake was the `dev` build (`opt-level = 1`), on three cores of a
 heavily loaded machine that it shared with its client. LanceDB 0.42.1 ran in the client's process, without indexes. So these figures are only a rough guide.
@@ -67,6 +67,38 @@ heavily loaded machine that it shared with its client. LanceDB 0.42.1 ran in the
 
 The goal was half of LanceDB's time. One of these 16 cases is near it, and the others take 1.2 to 9 times as long as LanceDB. Nothing was profiled. The likely causes are that a scan builds Arrow from JSON text
 one page at a time, that an update decodes the levels of whole vector pages, and that a filter builds a dictionary of each attribute before it tests it.
+
+## A cache of decoded attributes
+
+A count spent its time decoding the same pages into the same columns. A node now keeps those columns in its section cache, in pieces of 32,768 rows of a file. That is one path for covered and uncovered files and for
+unindexed attributes, and it also serves `get`, which an index that is ordered by cluster cannot. Its limit is that a table whose attributes exceed a quarter of that cache gains nothing. For such a table, selecting through the
+index's groups is still the next step.
+
+Loading every missing piece within a `get` was rejected on paper: 10,000 random ids of a large table would decode all of it. A call loads up to 131,072 rows, and otherwise reads pages as before and starts a background load.
+
+The figures are medians in milliseconds of `benchmarks/row_calls.py` on 1M rows, in the `quick` profile on a loaded machine. They come from separate runs, in which LanceDB's medians differed by up to a factor of 2.
+
+| Change | Call | Before | After |
+| --- | --- | --- | --- |
+| The cache | Count 1% | 108 | 2.9 |
+| | Delete 1% by filter | 80 | 15 |
+| The cache, and one `memmem` over a dictionary for the longest literal of a pattern | Count with `LIKE` | 479 | 8.8 |
+| The cache, and Arrow arrays of integers and strings without JSON | Scan 1% without vectors | 275 | 14 |
+| | Scan all without vectors | 3,293 | 652 |
+| Base64 vectors, and batches of 10,000 ids in place of 1,000 | Get 10,000 with vectors | 2,665 | 609 |
+| An update reads vectors by their offsets, and decodes no levels | Update 10,000 ids | 2,210 | 647 |
+| That, and the cache | Update 1% by filter | 1,792 | 468 |
+
+On 60,000 rows, the count with `LIKE` took 27 ms before, 11 to 13 ms with the cache alone, and 2.5 to 3.4 ms with `memmem`. The other changes were not timed by themselves.
+
+The first run on 1M rows showed almost no gain for the titles, because they did not fit the cache of a node with 4 GiB. There the scan of all rows took 4,282 ms, against 3,293 before. LanceDB was 1.2 times slower in that run
+too, so the difference may be noise. The figures above are those of a node with 16 GiB. [The current times](../docs/performance/rows.md) include LanceDB's.
+
+## Large Snappy pages
+
+DuckDB writes pages of 100 MB, and a read of one vector decompressed a whole one. A cache of decompressed pages would have helped only small tables. But Snappy's compressors start afresh after each 64 KiB, so validation now
+walks the stream's elements, and records points across which no copy reaches, about every 512 KiB. A search with `rescore` on such a file takes 1.9 times as long as on ingested rows (4.9 and 2.7 ms, 50,000 x 768).
+Other codecs have no such points. Pages of the usual 1 MiB stay whole, because each point enlarges the file's layout in the catalog.
 
 ## Filters
 
