@@ -7,6 +7,7 @@ import os
 import signal
 import subprocess
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pytest
@@ -72,6 +73,28 @@ def test_calls_to_a_paused_node_leave_the_loop_running_and_can_be_cancelled(tmp_
         assert (await append).row_count == len(VECTORS)
         assert await count in (0, len(VECTORS))
         assert await connection.list_tables() == ["media"]
+
+    with run_node(tmp_path) as (node, url):
+        asyncio.run(run_calls())
+
+
+@pytest.mark.parametrize("read", [anext, lambda reader: reader.read_all()])
+def test_cancelled_read_of_a_scan_loses_no_row(tmp_path: Path, read: Any) -> None:
+    async def list_ids(reader: Any) -> list[int]:
+        return [row_id async for batch in reader for row_id in batch["id"].to_pylist()]
+
+    async def run_calls() -> None:
+        table = await (await vlake.connect_async(url, timeout=3600)).create_table("media", 64)
+        await table.append(ROWS)
+        reader = aiter(await table.scan(include_vectors=False))
+        ids = (await anext(reader))["id"].to_pylist() if read is anext else []
+        node.send_signal(signal.SIGSTOP)
+        os.waitpid(node.pid, os.WUNTRACED)
+        with pytest.raises(asyncio.TimeoutError):
+            await asyncio.wait_for(read(reader), 0.1)
+        node.send_signal(signal.SIGCONT)
+        first_ids, second_ids = await asyncio.gather(list_ids(reader), list_ids(reader))
+        assert sorted(ids + first_ids + second_ids) == list(range(len(VECTORS)))
 
     with run_node(tmp_path) as (node, url):
         asyncio.run(run_calls())

@@ -128,6 +128,20 @@ def test_scan_stays_on_its_snapshot(create_table):
     assert table.scan(limit=10_001).read_all().num_rows == 10_001
 
 
+def test_scan_continues_after_a_failed_page(create_table, monkeypatch):
+    def refuse_request(*_):
+        raise vlake.UnavailableError("injected")
+
+    table = create_table(1)
+    table.append({"id": np.arange(10_500), "vector": np.ones((10_500, 1))})
+    reader = table.scan()
+    first_batch = reader.read_next_batch()
+    with monkeypatch.context() as patch, pytest.raises(vlake.UnavailableError, match="injected"):
+        patch.setattr("vlake._transport.Transport.read_arrow", refuse_request)
+        reader.read_next_batch()
+    assert first_batch.num_rows + reader.read_all().num_rows == 10_500
+
+
 def test_scan_has_the_types_of_the_files(create_table):
     table, rows = create_table(4), create_typed_rows(6)
     assert table.scan().read_all().num_rows == table.count_rows() == 0

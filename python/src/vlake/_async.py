@@ -1,14 +1,17 @@
 """The asyncio client. Each of its methods runs that of the blocking client on the event loop."""
 
+import asyncio
 import functools
 import os
+from collections import deque
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
-from typing import Any, Concatenate, TypeVar
+from typing import Any, Concatenate, TypeVar, cast
 
 import pyarrow as pa
 
 from vlake._connection import Connection, connect
 from vlake._event_loop import Parameters, Result, run_on_event_loop
+from vlake._rows import ScanBatches
 from vlake._table import Table
 
 _Output = TypeVar("_Output")
@@ -56,30 +59,44 @@ def _wrap_generator(
         self: Any, /, *args: Parameters.args, **kwargs: Parameters.kwargs
     ) -> AsyncIterator[Result]:
         items = await run_on_event_loop(method, self._blocking, *args, **kwargs)
-        async for item in _iterate_on_event_loop(items):
-            yield item
+        while (item := await run_on_event_loop(lambda: next(items, _END))) is not _END:
+            yield cast(Result, item)
 
     return run_method
 
 
-async def _iterate_on_event_loop(items: Iterator[Any]) -> AsyncIterator[Any]:
-    while (item := await run_on_event_loop(lambda: next(items, _END))) is not _END:
-        yield item
+class AsyncBatchReader(AsyncIterator[pa.RecordBatch]):
+    """The result of `AsyncTable.scan`. `async for` yields its record batches.
 
+    A read that fails or is cancelled consumes no batch. Tasks may share a reader.
+    """
 
-class AsyncBatchReader:
-    """The result of `AsyncTable.scan`. `async for` yields its record batches."""
-
-    def __init__(self, schema: pa.Schema, batches: Iterator[pa.RecordBatch]) -> None:
-        self.schema = schema
+    def __init__(self, batches: ScanBatches) -> None:
+        self.schema = batches.schema
         self._batches = batches
+        self._unread_batches = deque[pa.RecordBatch]()
+        self._lock = asyncio.Lock()
 
-    def __aiter__(self) -> AsyncIterator[pa.RecordBatch]:
-        return _iterate_on_event_loop(self._batches)
+    async def __anext__(self) -> pa.RecordBatch:
+        async with self._lock:
+            if not self._unread_batches and not await self._fetch_batch():
+                raise StopAsyncIteration
+            return self._unread_batches.popleft()
 
     async def read_all(self) -> pa.Table:
         """Return the batches that have not been read."""
-        return pa.Table.from_batches([batch async for batch in self], self.schema)
+        async with self._lock:
+            while await self._fetch_batch():
+                pass
+            batches, self._unread_batches = self._unread_batches, deque()
+        return pa.Table.from_batches(batches, self.schema)
+
+    async def _fetch_batch(self) -> bool:
+        """Return false at the end of the scan."""
+        batch = await run_on_event_loop(lambda: next(self._batches, None))
+        if batch is not None:
+            self._unread_batches.append(batch)
+        return batch is not None
 
 
 class AsyncTable:
@@ -109,7 +126,7 @@ class AsyncTable:
     list_loads = _wrap_method(Table.list_loads)
     purge = _wrap_method(Table.purge)
     request_rebuild = _wrap_method(Table.request_rebuild)
-    scan = _wrap_and_convert(Table.scan, lambda parts: AsyncBatchReader(*parts))
+    scan = _wrap_and_convert(Table.scan, AsyncBatchReader)
     search = _wrap_method(Table.search)
     set_attributes = _wrap_method(Table.set_attributes)
     set_retention = _wrap_method(Table.set_retention)

@@ -5,6 +5,7 @@ import datetime
 import decimal
 import math
 import uuid
+from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, cast
 
@@ -20,39 +21,56 @@ from vlake._values import convert_values, is_missing
 _MAX_PAGE_SIZE = 10_000
 
 
+class ScanBatches(Iterator[pa.RecordBatch]):
+    """Reads the first page now, which gives the schema, and each other one when it is needed.
+
+    A generator would end at an exception, so a caller that continued would lose the other rows.
+    """
+
+    def __init__(
+        self, transport: Transport, table_path: str, request: dict[str, Any], limit: int | None
+    ) -> None:
+        self._transport, self._path, self._request = transport, f"{table_path}/scan", request
+        self._limit, self._row_count = limit, 0
+        self._cursor: bytes | None = b"start"
+        self._batches = deque[pa.RecordBatch]()
+        page = self._read_page(self._cursor)
+        snapshot = (page.schema.metadata or {})[b"snapshot"]
+        self.schema = page.schema.with_metadata({b"snapshot": snapshot})
+        self._add_page(page)
+
+    def __next__(self) -> pa.RecordBatch:
+        while not self._batches:
+            if self._cursor is None or self._row_count == self._limit:
+                raise StopIteration
+            self._add_page(self._read_page(self._cursor))
+        return self._batches.popleft()
+
+    def _read_page(self, cursor: bytes) -> pa.Table:
+        limit = _MAX_PAGE_SIZE if self._limit is None else self._limit - self._row_count
+        fields = {"cursor": cursor.decode(), "limit": min(limit, _MAX_PAGE_SIZE)}
+        return self._transport.read_arrow(self._path, self._request | fields)
+
+    def _add_page(self, page: pa.Table) -> None:
+        if page.num_rows and not page.schema.equals(self.schema):
+            raise InvalidArgumentError(
+                f"a page of the scan has the types {page.schema.types}, and the first one has "
+                f"{self.schema.types}; store each column with one type in all files"
+            )
+        self._batches.extend(page.replace_schema_metadata(self.schema.metadata).to_batches())
+        self._row_count += page.num_rows
+        self._cursor = (page.schema.metadata or {}).get(b"next_cursor")
+
+
 def scan_rows(
     transport: Transport, table_path: str, request: dict[str, Any], limit: int | None
 ) -> pa.RecordBatchReader:
-    """Read the first page now, which gives the schema, and each other one when it is needed."""
-
-    def read_page(cursor: str, row_count: int) -> pa.Table:
-        page_size = _MAX_PAGE_SIZE if limit is None else min(limit - row_count, _MAX_PAGE_SIZE)
-        return transport.read_arrow(
-            f"{table_path}/scan", request | {"cursor": cursor, "limit": page_size}
-        )
-
-    def iterate_batches(page: pa.Table) -> Iterator[pa.RecordBatch]:
-        row_count = 0
-        while True:
-            cursor = (page.schema.metadata or {}).get(b"next_cursor")
-            if page.num_rows and not page.schema.equals(schema):
-                raise InvalidArgumentError(
-                    f"a page of the scan has the types {page.schema.types}, and the first one has "
-                    f"{schema.types}; store each column with one type in all files"
-                )
-            yield from page.replace_schema_metadata(schema.metadata).to_batches()
-            row_count += page.num_rows
-            if cursor is None or row_count == limit:
-                return
-            page = read_page(cursor.decode(), row_count)
-
-    first_page = read_page("start", 0)
-    snapshot = (first_page.schema.metadata or {})[b"snapshot"]
-    schema = first_page.schema.with_metadata({b"snapshot": snapshot})
+    """Return a reader of the rows of the scan `request`, at most `limit` of them."""
+    batches = ScanBatches(transport, table_path, request, limit)
     if is_on_event_loop():
         # Arrow's reader would block the loop, so `AsyncTable.scan` makes its own from these.
-        return cast(pa.RecordBatchReader, (schema, iterate_batches(first_page)))
-    return pa.RecordBatchReader.from_batches(schema, iterate_batches(first_page))
+        return cast(pa.RecordBatchReader, batches)
+    return pa.RecordBatchReader.from_batches(batches.schema, batches)
 
 
 def encode_update(
