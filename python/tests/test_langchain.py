@@ -58,6 +58,23 @@ def test_metadata_returns_unchanged_and_attributes_filter(create_table: CreateTa
     assert list_ids(store.get_by_ids(ids)) == ["1", "3"]
 
 
+def test_metadata_key_may_have_the_name_of_a_column(create_table: CreateTable) -> None:
+    table = create_table(2, id_column="key", attributes=["text", "metadata"])
+    metadatas = [{"key": "a", "text": "b", "metadata": "c"}, {}]
+    store = VlakeVectorStore.from_texts(["1 0", "0 1"], LiteralEmbeddings(), metadatas, table=table)
+    assert [it.metadata for it in store.similarity_search("1 0")] == metadatas
+
+
+def test_integer_id_has_one_spelling(create_table: CreateTable) -> None:
+    store = VlakeVectorStore(create_table(2), LiteralEmbeddings())
+    store.add_texts(["1 0"], ids=["7"])
+    other_ids = ["007", " 7", "0_7", "seven", str(1 << 63)]
+    for other_id in other_ids:
+        with pytest.raises(vlake.InvalidArgumentError, match="id_type"):
+            store.add_texts(["0 1"], ids=[other_id])
+    assert store.get_by_ids([*other_ids, "7"]) == [Document("1 0", id="7")]
+
+
 @pytest.mark.parametrize("metric", ["cosine", "l2", "dot"])
 def test_retrievers_apply_thresholds_and_diversity(create_table: CreateTable, metric: str) -> None:
     store = VlakeVectorStore(create_table(2, metric=metric, id_type="string"), LiteralEmbeddings())

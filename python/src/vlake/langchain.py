@@ -1,6 +1,7 @@
 """A LangChain vector store. It needs the extra `vlake[langchain]`."""
 
 import json
+import re
 import secrets
 import uuid
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -13,6 +14,7 @@ from langchain_core.embeddings import Embeddings
 from langchain_core.vectorstores import VectorStore
 from langchain_core.vectorstores.utils import maximal_marginal_relevance
 
+from vlake._arguments import convert_list
 from vlake._errors import InvalidArgumentError
 from vlake._table import Table
 
@@ -82,8 +84,9 @@ class VlakeVectorStore(VectorStore):
         status = self.table.get_status()
         row_ids = [_convert_id(it, status.id_type) for it in ids]
         vectors, rows = self._embedding.embed_documents(texts), {}
+        attributes = set(status.attributes) - {self._text_column, self._metadata_column}
         for row_id, text, metadata, vector in zip(row_ids, texts, metadatas, vectors, strict=True):
-            others = {key: value for key, value in metadata.items() if key not in status.attributes}
+            others = {key: value for key, value in metadata.items() if key not in attributes}
             # Of several documents with one id, the last stays.
             rows[row_id] = {key: metadata[key] for key in metadata if key not in others} | {
                 status.id_column: row_id,
@@ -102,6 +105,8 @@ class VlakeVectorStore(VectorStore):
 
     def get_by_ids(self, ids: Sequence[str], /) -> list[Document]:
         """Return the documents with `ids`. An id without a document is left out."""
+        if self.table._id_type != pa.string():
+            ids = [it for it in convert_list("ids", ids) if _is_int64(it)]
         return self._convert_rows(self.table.get(ids, columns=["*"], include_vectors=False))
 
     def similarity_search(self, query: str, k: int = 4, **kwargs: Any) -> list[Document]:
@@ -166,6 +171,7 @@ class VlakeVectorStore(VectorStore):
                 for name, value in row.items()
                 if name not in _RESULT_FIELDS and value is not None
             }
+            columns.pop(self.table._id_column, None)
             if self._text_column not in columns:
                 raise InvalidArgumentError(
                     f"row {row['id']!r} has no value in text_column {self._text_column!r}; "
@@ -180,11 +186,19 @@ class VlakeVectorStore(VectorStore):
 def _convert_id(document_id: str | None, id_type: str) -> str | int:
     if id_type == "string":
         return uuid.uuid4().hex if document_id is None else document_id
-    try:
-        return secrets.randbits(63) if document_id is None else int(document_id)
-    except ValueError as error:
-        message = f'id {document_id!r} is not an integer: create the table with id_type="string"'
-        raise InvalidArgumentError(message) from error
+    if document_id is None:
+        return secrets.randbits(63)
+    if not _is_int64(document_id):
+        raise InvalidArgumentError(
+            f'id {document_id!r} is not a plain int64: create the table with id_type="string"'
+        )
+    return int(document_id)
+
+
+def _is_int64(document_id: str) -> bool:
+    """`int` would also take "007", and give two documents one id."""
+    is_decimal = re.fullmatch("0|-?[1-9][0-9]{0,18}", str(document_id)) is not None
+    return is_decimal and -(1 << 63) <= int(document_id) < 1 << 63
 
 
 def _encode_metadata(metadata: Mapping[str, Any]) -> str:
