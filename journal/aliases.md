@@ -18,8 +18,9 @@ The price is that names are checked across two logs, so a race can create a tabl
 A search runs on the cached table of its alias while the probe of the aliases runs, and again if that finds a change. For a name that is not a cached alias, the aliases are read only
 after the call has found no table. Other calls resolve the name first, because a write cannot be taken back.
 
-A call is repeated only if its body is small. The first version kept every body for that, so a bulk append held its memory while it waited for a rebuild. A large write can therefore get 404
-on a node that has not yet heard that the table of its name was dropped and replaced by an alias.
+A call is repeated only if its body is small. The first version kept every body for that, so a bulk append held its memory while it waited for a rebuild. A large call therefore gets 503
+on a node that has not yet heard that the table of its name was dropped and replaced by an alias, and its client repeats it. It first got 404, which no client repeats.
+Reading the table's head before the body would avoid both, but add a round trip to each large write.
 
 **Calls of several requests.** The first design resolved the alias in each request. A batch of searches pins the snapshot number of its first response, and after a switch that number
 is an old snapshot of the other table, with deleted rows. So responses name their table, the command line keeps to the first one, and Python resolves the alias before such a call.

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use vlake_api::Alias;
-use vlake_catalog::{ALIAS_LOG_NAME, Aliases};
+use vlake_catalog::{ALIAS_LOG_NAME, Aliases, IdempotencyKey};
 use vlake_core::{Error, ErrorKind, Result};
 
 use crate::tables::create_key;
@@ -40,12 +40,12 @@ impl Node {
                 return Err(Error::new(ErrorKind::TableExists, message));
             }
         }
-        let key = create_key(idempotency_key, &format!("{alias}/{table}"));
+        let key = create_alias_key(idempotency_key, alias, table);
         run_call("the commit", self.shared.catalog.set_alias(alias, table, key.as_ref())).await
     }
 
     pub async fn delete_alias(&self, alias: &str, idempotency_key: Option<String>) -> Result<()> {
-        let key = create_key(idempotency_key, alias);
+        let key = create_alias_key(idempotency_key, alias, "");
         run_call("the commit", self.shared.catalog.delete_alias(alias, key.as_ref())).await
     }
 
@@ -108,4 +108,9 @@ impl Node {
     async fn read_aliases(&self) -> Result<Aliases> {
         run_call("reading the aliases", self.shared.catalog.read_aliases()).await
     }
+}
+
+/// All aliases share one log, but a key is scoped to its alias. `table` is empty for a deletion.
+fn create_alias_key(key: Option<String>, alias: &str, table: &str) -> Option<IdempotencyKey> {
+    create_key(key.map(|key| format!("{alias}/{key}")), table)
 }

@@ -87,6 +87,35 @@ fn name_can_pass_between_a_table_and_an_alias() {
 }
 
 #[test]
+fn large_write_is_repeatable_on_a_node_that_missed_the_drop_of_its_table() {
+    let (server, _peer) = start_nodes();
+    let stale_node = server.start_peer(&["--standalone", "--roles", "ingest"]);
+    let rows = json!({"rows": [{"id": 3, "vector": [1], "text": "x".repeat(200_000)}]});
+    for name in ["a", "b", "c"] {
+        server.post("/v1/tables", json!({"name": name, "dimension": 1})).expect_status(201);
+        stale_node.get(&format!("/v1/tables/{name}")).expect_status(200);
+        send_delete(&server, &format!("/v1/tables/{name}")).expect_status(200);
+        set_alias(&server, name, "v1").expect_status(200);
+        let append = || stale_node.post(&format!("/v1/tables/{name}/append"), rows.clone());
+        // The node may also have read the drop in the background.
+        Some(append()).filter(|it| it.status != 503).unwrap_or_else(append).expect_status(200);
+    }
+    assert_eq!(server.post("/v1/tables/v1/count", json!({})).body["row_count"], 4);
+}
+
+#[test]
+fn idempotency_key_is_scoped_to_its_alias() {
+    let (server, _peer) = start_nodes();
+    for alias in ["a", "b"] {
+        let send = |table| {
+            let request = server.create_request(Method::PUT, &format!("/v1/aliases/{alias}"));
+            send_request(request.header("idempotency-key", "deploy").json(&json!({"table": table})))
+        };
+        assert_eq!(["v1", "v1", "v2"].map(|table| send(table).status), [200, 200, 409]);
+    }
+}
+
+#[test]
 fn invalid_calls_change_nothing() {
     let (server, peer) = start_nodes();
     send_delete(&server, "/v1/aliases/t").expect_error(404, "table_not_found", "alias");

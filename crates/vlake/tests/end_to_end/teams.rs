@@ -30,6 +30,7 @@ impl Cluster {
         let copy_directory = directory.path().join("copies/news");
         entries[2]["paths"] = json!(["incoming/news/", copy_directory]);
         entries.push(create_entry("root", &["*"], "admin"));
+        entries.push(create_entry("suffix", &["*es"], "admin"));
         std::fs::write(directory.path().join("tokens.json"), json!(entries).to_string()).unwrap();
         let log = File::create(directory.path().join("log")).unwrap();
         let common = ["--token-file", "tokens.json", "--log-level", "info", "--log-format", "json"];
@@ -121,6 +122,8 @@ fn alias_gives_no_access_to_its_table() {
 
     assert_eq!(set_alias("root", "news", "ads"), 200);
     assert_eq!(list_aliases(), json!([]));
+    assert_eq!(set_alias("admin", "news", "news-1"), 403);
+    cluster.send("admin", "DELETE /v1/aliases/news", json!({})).expect_status(403);
     let calls = ["GET /v1/tables/news", "GET /v1/store/files?prefix=incoming/news&table=news"];
     for reply in
         calls.map(|call| cluster.send("admin", call, Value::Null)).into_iter().chain([search()])
@@ -128,6 +131,16 @@ fn alias_gives_no_access_to_its_table() {
         assert!(!format!("{:?} {}", reply.headers, reply.body).contains("ads"));
         reply.expect_status(403);
     }
+}
+
+#[test]
+fn activation_of_the_aliases_needs_a_token_for_all_tables() {
+    let cluster = Cluster::start(&[]);
+    cluster.send("root", "PUT /v1/aliases/a", json!({"table": "ads"})).expect_status(200);
+    let activate = |token_name| {
+        cluster.send(token_name, "POST /v1/tables/_aliases/activate", json!({})).status
+    };
+    assert_eq!(["suffix", "root"].map(activate), [403, 200]);
 }
 
 #[test]
@@ -238,6 +251,8 @@ fn log_names_the_token_of_each_destructive_call() {
         ("root", "DELETE /v1/tables/ads", json!({}), "ads", "200"),
         ("admin", "POST /v1/tables", json!({"name": "news-2", "dimension": 1}), "news-2", "201"),
         ("admin", "PUT /v1/aliases/news", json!({"table": "news-2"}), "news-2", "200"),
+        ("admin", "POST /v1/tables", json!({"name": "ads", "dimension": 1}), "ads", "403"),
+        ("admin", "PUT /v1/aliases/news", json!({"table": "ads"}), "ads", "403"),
     ];
     for (token_name, call, body, table, status) in calls {
         let reply = cluster.send(token_name, call, body);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::http::StatusCode;
 use axum::response::Response;
 use futures::future;
-use vlake_core::Result;
+use vlake_core::{Error, ErrorKind, Result};
 use vlake_node::Node;
 
 use super::tokens::Grant;
@@ -54,12 +54,7 @@ impl Resolver<'_> {
             Box::pin(future::join(call(target.clone()), self.resolve_name())).await
         } else {
             let result = call(target.clone()).await;
-            let is_absent = result.as_ref().map_or_else(
-                |error| error.kind() == vlake_core::ErrorKind::TableNotFound,
-                |response| response.status() == StatusCode::NOT_FOUND,
-            );
-            // The call may have found that the table was dropped, and an alias may have its name now.
-            if !is_absent || target.is_some() {
+            if !may_have_become_alias(target, &result) {
                 return result;
             }
             (result, self.resolve_name().await)
@@ -72,4 +67,28 @@ impl Resolver<'_> {
         *target = fresh_target;
         Box::pin(call(target.clone())).await
     }
+
+    /// For a call whose body is gone, so that only its client can repeat it if `target` was outdated.
+    pub async fn check_result(
+        &self,
+        target: &Target,
+        result: Result<Response>,
+    ) -> Result<Response> {
+        if may_have_become_alias(target, &result) && self.resolve_name().await?.is_some() {
+            let name = self.name;
+            let message =
+                format!("table {name:?} has been replaced by an alias: repeat the request");
+            return Err(Error::unavailable(message));
+        }
+        result
+    }
+}
+
+/// A call on `target` may have found that its table was dropped, and an alias may have that name now.
+fn may_have_become_alias(target: &Target, result: &Result<Response>) -> bool {
+    target.is_none()
+        && result.as_ref().map_or_else(
+            |error| error.kind() == ErrorKind::TableNotFound,
+            |response| response.status() == StatusCode::NOT_FOUND,
+        )
 }

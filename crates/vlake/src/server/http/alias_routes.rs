@@ -9,12 +9,15 @@ use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use vlake_api::*;
+use vlake_core::Result;
 
 use super::Services;
+use super::alias_resolution::Resolver;
 use super::extract::{EmptyBody, IdempotencyKey, JsonBody, PathParameters, TokenGrant};
 use super::request_log::BodyTable;
 use super::response::ApiResult;
 use super::routes::{Context, Errors, KeyHeader};
+use super::tokens::Grant;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
@@ -49,10 +52,15 @@ async fn set_alias(
     PathParameters(AliasPath { alias }): PathParameters<AliasPath>,
     IdempotencyKey(key): IdempotencyKey,
     JsonBody(SetAliasRequest { table }): JsonBody<SetAliasRequest>,
-) -> ApiResult<(Extension<BodyTable>, Json<Alias>)> {
-    grant.check_table(&table)?;
-    services.node.set_alias(&alias, &table, key).await?;
-    Ok((Extension(BodyTable(table.clone())), Json(Alias { alias, table })))
+) -> (Extension<BodyTable>, ApiResult<Json<Alias>>) {
+    let body_table = BodyTable::new(&table);
+    let change = async {
+        grant.check_table(&table)?;
+        check_current_table(&services, &grant, &alias).await?;
+        services.node.set_alias(&alias, &table, key).await?;
+        Ok(Json(Alias { alias, table }))
+    };
+    (Extension(body_table), change.await)
 }
 
 /// Deletes an alias. Its table stays.
@@ -62,10 +70,17 @@ async fn set_alias(
 )]
 async fn delete_alias(
     services: Context,
+    grant: TokenGrant,
     PathParameters(AliasPath { alias }): PathParameters<AliasPath>,
     IdempotencyKey(key): IdempotencyKey,
     _: EmptyBody,
 ) -> ApiResult<Json<Value>> {
+    check_current_table(&services, &grant, &alias).await?;
     services.node.delete_alias(&alias, key).await?;
     Ok(Json(json!({})))
+}
+
+/// A token that changed the alias of a foreign table would get the rows that are written through it.
+async fn check_current_table(services: &Services, grant: &Grant, alias: &str) -> Result<()> {
+    Resolver { node: &services.node, grant, name: alias }.resolve_name().await.map(drop)
 }

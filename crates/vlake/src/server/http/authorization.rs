@@ -7,6 +7,7 @@ use axum::http::HeaderMap;
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::request::Parts;
 use axum::http::uri::Authority;
+use vlake_catalog::ALIAS_LOG_NAME;
 use vlake_core::{Error, ErrorKind, Result};
 
 use super::call::{Call, Scope};
@@ -72,6 +73,9 @@ impl Authorizer {
 pub(super) fn authorize_call(grant: &Grant, call: &Call, request: &Parts) -> Result<()> {
     let reason = match (&call.scope, grant.access) {
         (Scope::AllTables, _) if !grant.allows_all_tables() => "is limited to some tables",
+        (Scope::Table(name), _) if name == ALIAS_LOG_NAME && !grant.allows_all_tables() => {
+            "is limited to some tables"
+        }
         (_, Access::Read) if call.access > Access::Read => "is read-only",
         (_, Access::Write) if call.access > Access::Write => "lacks the access admin",
         (Scope::Table(name) | Scope::Alias(name), _) => return grant.check_table(name),

@@ -217,17 +217,24 @@ impl Api {
             Some(table) => Box::pin(self.services.node.receive_write(table, read)).await,
             None => read.await,
         };
+        let check_result = async |target: &Target, result| match &resolver {
+            Some(resolver) => Box::pin(resolver.check_result(target, result)).await,
+            None => result,
+        };
         let RequestBody { content, _reservation } = match read {
             Ok(body) => body,
-            Err(error) => return Ok(self.refuse_request(error, body)),
+            Err(error) => {
+                return check_result(alias_target, Ok(self.refuse_request(error, body))).await;
+            }
         };
         // A call that can be repeated keeps its body, whose memory a waiting write must release.
         if content.len() > SMALL_BODY_SIZE_BYTES && parts.method != Method::DELETE {
-            if let Some(resolver) = resolver.filter(|_| call.name == "search") {
+            if let Some(resolver) = resolver.as_ref().filter(|_| call.name == "search") {
                 *alias_target = resolver.resolve_name().await?;
             }
             let table = alias_target.as_deref().or(table_name);
-            return Box::pin(self.dispatch_request(parts, table, grant, content)).await;
+            let result = Box::pin(self.dispatch_request(parts, table, grant, content)).await;
+            return check_result(alias_target, result).await;
         }
         let content = &content;
         let dispatch = move |target: Target| async move {

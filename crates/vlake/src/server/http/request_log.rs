@@ -25,7 +25,14 @@ const MAX_SLOW_LINES_PER_SECOND: u32 = 100;
 
 /// An extension of a response: the table that the request's body has named.
 #[derive(Clone)]
-pub struct BodyTable(pub String);
+pub struct BodyTable(String);
+
+impl BodyTable {
+    /// Truncates `name`, which has not been validated.
+    pub fn new(name: &str) -> Self {
+        Self(format!("{name:.256}"))
+    }
+}
 
 pub struct RequestLog {
     slow_search_threshold: Duration,

@@ -39,11 +39,14 @@ async fn create_table(
     grant: TokenGrant,
     IdempotencyKey(key): IdempotencyKey,
     JsonBody(request): JsonBody<CreateTableRequest>,
-) -> ApiResult<(StatusCode, Extension<BodyTable>, Json<TableStatus>)> {
-    grant.check_table(&request.name)?;
-    services.node.check_table_creation(&request.name).await?;
-    let table = Extension(BodyTable(request.name.clone()));
-    Ok((StatusCode::CREATED, table, Json(services.node.create_table(request, key).await?)))
+) -> (Extension<BodyTable>, ApiResult<(StatusCode, Json<TableStatus>)>) {
+    let body_table = BodyTable::new(&request.name);
+    let creation = async {
+        grant.check_table(&request.name)?;
+        services.node.check_table_creation(&request.name).await?;
+        Ok((StatusCode::CREATED, Json(services.node.create_table(request, key).await?)))
+    };
+    (Extension(body_table), creation.await)
 }
 
 /// Lists the names of the tables that the token may read.
