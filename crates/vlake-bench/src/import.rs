@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use vlake_core::Environment;
-use vlake_storage::{LimitedStore, S3Options, Store, StoreClass};
+use vlake_storage::{CloudOptions, LimitedStore, Store, StoreClass};
 use vlake_workload::Dataset;
 
 use crate::data::{DataArguments, FloatType, PartArguments, write_parquet};
@@ -44,7 +44,7 @@ pub fn open_store(location: &Path) -> Result<Arc<dyn Store>> {
     if !location.starts_with("s3:") {
         std::fs::create_dir_all(location)?;
     }
-    Ok(vlake_storage::open_store(&location.to_string_lossy(), &S3Options::from_env(false))?)
+    Ok(vlake_storage::open_store(&location.to_string_lossy(), &CloudOptions::from_env(false))?)
 }
 
 pub struct ImportFiles {

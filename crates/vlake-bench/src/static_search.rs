@@ -13,7 +13,7 @@ use vlake_client::{CalibrateRequest, MAX_CALIBRATION_VECTOR_COUNT};
 use vlake_cluster::Role;
 use vlake_core::{Environment, Metric};
 use vlake_node::Node;
-use vlake_storage::{S3Options, Store, open_store};
+use vlake_storage::{CloudOptions, Store, open_store};
 use vlake_workload::live::K;
 use vlake_workload::ndarray::{Array2, Axis};
 use vlake_workload::{Dataset, GroundTruth, QueryClass, RowSource, Vectors, npy};
@@ -101,7 +101,7 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
     );
     let temporary_directory = tempfile::tempdir()?;
     let directory = arguments.store.as_deref().unwrap_or(temporary_directory.path());
-    let store = open_store(&directory.to_string_lossy(), &S3Options::default())?;
+    let store = open_store(&directory.to_string_lossy(), &CloudOptions::default())?;
     let build = match directory.join(TABLE).exists() {
         true => BuildReport::default(),
         false => {

@@ -12,7 +12,7 @@ use vlake_cluster::{
 };
 use vlake_core::{Environment, Error, ErrorKind};
 use vlake_storage::{
-    Fault, InstrumentedStore, LatencyProfile, MemoryStore, RequestKind, S3Options, Store,
+    CloudOptions, Fault, InstrumentedStore, LatencyProfile, MemoryStore, RequestKind, Store,
     open_store,
 };
 
@@ -325,7 +325,7 @@ async fn one_node_deletes_each_expired_object() {
 #[tokio::test]
 async fn future_timestamp_of_another_object_ends_no_lease() {
     let directory = tempfile::tempdir().unwrap();
-    let store = open_store(directory.path().to_str().unwrap(), &S3Options::default()).unwrap();
+    let store = open_store(directory.path().to_str().unwrap(), &CloudOptions::default()).unwrap();
     store.put("_cluster/secret", "".into()).await.unwrap();
     let lease = Lease { duration: 600 * SECOND, purges: Default::default() };
     LeaseHolder::new("node:1", 1).write_lease(&*store, &lease).await.unwrap();

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use tokio::time::Instant;
 use vlake_core::{Environment, ReadMode, Result};
-use vlake_storage::{CacheKey, DiskCache, S3Options, open_store};
+use vlake_storage::{CacheKey, CloudOptions, DiskCache, open_store};
 
 const VALUE_SIZE_BYTES: usize = 4 << 20;
 
@@ -24,7 +24,7 @@ async fn time_calls<T>(name: &str, mut call: impl AsyncFnMut(u32) -> T) {
 async fn main() -> Result<()> {
     let parent = std::env::args().nth(1).expect("the first argument is a directory");
     let directory = tempfile::tempdir_in(parent).expect("the directory is writable");
-    let store = open_store(&directory.path().to_string_lossy(), &S3Options::default())?;
+    let store = open_store(&directory.path().to_string_lossy(), &CloudOptions::default())?;
     let value = Bytes::from(vec![1; VALUE_SIZE_BYTES]);
     store.put("table/log/0/large", value.clone()).await?;
 

@@ -5,6 +5,7 @@
 //! inject latency and faults, and [`LimitedStore`] to repeat late requests and to avoid congestion.
 
 mod azure;
+mod cloud_options;
 mod directory;
 mod disk_cache;
 mod fault;
@@ -21,6 +22,7 @@ mod store;
 mod upload;
 mod upload_tag;
 
+pub use cloud_options::CloudOptions;
 pub use disk_cache::{CacheKey, CacheReader, DiskCache};
 pub use fault::{Fault, Latency, LatencyProfile};
 pub use instrumented::InstrumentedStore;
@@ -30,7 +32,6 @@ pub use open::{
     check_put_if_absent, find_relative_path, open_store, resolve_location, split_bucket_url,
 };
 pub use request::{Request, RequestKind, RequestTotals};
-pub use s3::S3Options;
 pub use sources::{add_sources, split_source_path};
 pub use stall::StallMonitor;
 pub use store::{

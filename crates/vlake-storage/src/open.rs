@@ -14,7 +14,7 @@ use crate::azure::AzureStore;
 use crate::directory::DirectoryStore;
 use crate::limiter::TransientFailure;
 use crate::s3::{S3Store, record_failed_race};
-use crate::{CHECK_PREFIX, PutOutcome, S3Options, Store};
+use crate::{CHECK_PREFIX, CloudOptions, PutOutcome, Store};
 
 const RACING_WRITER_COUNT: u8 = 4;
 /// A MinIO server that has restarted throttles all writes for about 15 s.
@@ -22,10 +22,10 @@ const THROTTLING_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Opens `location`: an `s3://bucket/prefix` or `az://container/prefix` URL, or a directory, which is created if absent.
-pub fn open_store(location: &str, s3_options: &S3Options) -> Result<Arc<dyn Store>> {
+pub fn open_store(location: &str, cloud_options: &CloudOptions) -> Result<Arc<dyn Store>> {
     Ok(match Location::parse(location)? {
         Location::Directory(path) => Arc::new(DirectoryStore::open(path)?),
-        location => location.open_read_only(s3_options)?,
+        location => location.open_read_only(cloud_options)?,
     })
 }
 
@@ -84,11 +84,13 @@ impl<'a> Location<'a> {
     }
 
     /// Creates nothing in the location.
-    pub fn open_read_only(&self, s3_options: &S3Options) -> Result<Arc<dyn Store>> {
+    pub fn open_read_only(&self, cloud_options: &CloudOptions) -> Result<Arc<dyn Store>> {
         Ok(match self {
             Self::Directory(path) => Arc::new(DirectoryStore::open_read_only(path)?),
-            Self::S3(bucket_and_prefix) => Arc::new(S3Store::open(bucket_and_prefix, s3_options)?),
-            Self::Azure(location) => Arc::new(AzureStore::open(location, s3_options)?),
+            Self::S3(bucket_and_prefix) => {
+                Arc::new(S3Store::open(bucket_and_prefix, cloud_options)?)
+            }
+            Self::Azure(location) => Arc::new(AzureStore::open(location, cloud_options)?),
         })
     }
 

@@ -14,7 +14,7 @@ use vlake_core::{Error, Result};
 
 use crate::open::{Location, find_relative_path};
 use crate::store::create_not_found_error;
-use crate::{Listing, Multipart, ObjectMetadata, PutOutcome, S3Options, Store, StoreClass};
+use crate::{CloudOptions, Listing, Multipart, ObjectMetadata, PutOutcome, Store, StoreClass};
 
 /// Splits the path of a file in a source after its scheme or its leading slash.
 pub fn split_source_path(path: &str) -> Option<(&'static str, &str)> {
@@ -27,7 +27,7 @@ pub fn add_sources(
     store: Arc<dyn Store>,
     store_location: &str,
     locations: &[String],
-    s3_options: &S3Options,
+    cloud_options: &CloudOptions,
 ) -> Result<Arc<dyn Store>> {
     let open_source = |text: &String| {
         if find_relative_path(text, store_location)?.is_some() {
@@ -35,7 +35,7 @@ pub fn add_sources(
         }
         let location = Location::parse(text)?;
         Ok(Source {
-            store: location.open_read_only(s3_options)?,
+            store: location.open_read_only(cloud_options)?,
             prefix: location.format_prefix(|path| std::path::absolute(path))?,
             store_prefix: find_relative_path(store_location, text)?,
         })

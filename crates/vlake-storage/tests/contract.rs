@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 use vlake_core::{Environment, ErrorKind};
 use vlake_storage::{
-    InstrumentedStore, LimitedStore, MemoryStore, ObjectMetadata, Part, PutOutcome, S3Options,
+    CloudOptions, InstrumentedStore, LimitedStore, MemoryStore, ObjectMetadata, Part, PutOutcome,
     Store, StoreClass, Upload, check_put_if_absent, open_store,
 };
 use vlake_test_store::{DelayedKeys, start_local_store};
@@ -34,7 +34,7 @@ async fn limited_store_keeps_the_contract() {
 async fn directory_store_keeps_the_contract() {
     let directory = tempfile::tempdir().unwrap();
     let location = directory.path().join("new/store");
-    check_contract(open_store(location.to_str().unwrap(), &S3Options::default()).unwrap()).await;
+    check_contract(open_store(location.to_str().unwrap(), &CloudOptions::default()).unwrap()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -57,7 +57,7 @@ async fn ceph_keeps_the_contract() {
 
 fn open_azurite_store(container: &str) -> Arc<dyn Store> {
     let endpoint = std::env::var("VLAKE_TEST_AZURE_ENDPOINT").expect("VLAKE_TEST_AZURE_ENDPOINT");
-    let options = S3Options::for_azure_endpoint(&endpoint, "testaccount", "dGVzdHNlY3JldA==");
+    let options = CloudOptions::for_azure_endpoint(&endpoint, "testaccount", "dGVzdHNlY3JldA==");
     let location = format!("az://{container}/{:x}", Environment::for_system(1).generate_id());
     limit_store(open_store(&location, &options).unwrap())
 }
@@ -142,7 +142,7 @@ fn open_minio_clients<const COUNT: usize>() -> [Arc<dyn Store>; COUNT] {
 fn open_s3_clients<const COUNT: usize>(endpoint_variable: &str) -> [Arc<dyn Store>; COUNT] {
     let endpoint = std::env::var(endpoint_variable).expect(endpoint_variable);
     let location = format!("s3://lake/contract/{:x}/", Environment::for_system(1).generate_id());
-    let options = S3Options::for_endpoint(&endpoint, "testkey", "testsecret");
+    let options = CloudOptions::for_s3_endpoint(&endpoint, "testkey", "testsecret");
     std::array::from_fn(|_| open_store(&location, &options).unwrap())
 }
 

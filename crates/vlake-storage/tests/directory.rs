@@ -9,10 +9,10 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tempfile::TempDir;
 use vlake_core::{Environment, ErrorKind};
-use vlake_storage::{Part, S3Options, Store, Upload, open_store};
+use vlake_storage::{CloudOptions, Part, Store, Upload, open_store};
 
 fn open_directory(directory: &TempDir) -> Arc<dyn Store> {
-    open_store(directory.path().to_str().unwrap(), &S3Options::default()).unwrap()
+    open_store(directory.path().to_str().unwrap(), &CloudOptions::default()).unwrap()
 }
 
 #[tokio::test]
@@ -83,12 +83,12 @@ async fn nothing_is_absent_or_stored_once_the_root_is_gone() {
     };
     let replace: fn(&Path) = |root| {
         fs::remove_dir_all(root).unwrap();
-        open_store(root.to_str().unwrap(), &S3Options::default()).unwrap();
+        open_store(root.to_str().unwrap(), &CloudOptions::default()).unwrap();
     };
     for change_root in [remove, empty, replace] {
         let directory = tempfile::tempdir().unwrap();
         let root = directory.path().join("store");
-        let store = open_store(root.to_str().unwrap(), &S3Options::default()).unwrap();
+        let store = open_store(root.to_str().unwrap(), &CloudOptions::default()).unwrap();
         store.put("log/1", Bytes::new()).await.unwrap();
         change_root(&root);
         // The second round finds the names in the kernel's cache.
@@ -126,7 +126,7 @@ async fn listing_follows_links_except_to_an_ancestor() {
 fn unusable_location_is_named() {
     let file = tempfile::NamedTempFile::new().unwrap();
     for location in ["", "gs://bucket", "s3:/bucket", "S3:bucket", file.path().to_str().unwrap()] {
-        let error = open_store(location, &S3Options::default()).err().unwrap();
+        let error = open_store(location, &CloudOptions::default()).err().unwrap();
         assert_eq!(error.kind(), ErrorKind::InvalidArgument);
         assert!(error.to_string().contains(&format!("{location:?}")), "{error}");
     }

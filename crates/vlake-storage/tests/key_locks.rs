@@ -13,7 +13,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::timeout;
 use vlake_core::{Environment, ErrorKind};
-use vlake_storage::{LimitedStore, PutOutcome, S3Options, Store, open_store};
+use vlake_storage::{CloudOptions, LimitedStore, PutOutcome, Store, open_store};
 
 /// Well below the 30 s for which MinIO would keep the lock.
 const TIMEOUT: Duration = Duration::from_secs(15);
@@ -79,7 +79,7 @@ async fn open_stores<F: Future<Output = ()> + Send + 'static>(
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let stores = [get_address(), listener.local_addr().unwrap().to_string()].map(|address| {
         let options =
-            S3Options::for_endpoint(&format!("http://{address}"), "testkey", "testsecret");
+            CloudOptions::for_s3_endpoint(&format!("http://{address}"), "testkey", "testsecret");
         open_store(&location, &options).unwrap()
     });
     let spawner = environment.clone();
@@ -126,7 +126,7 @@ async fn minio_keeps_every_entry_that_is_probed_during_its_put() {
     const ENTRY_COUNT: usize = 200;
     let endpoint = std::env::var("VLAKE_TEST_S3_ENDPOINT").expect("VLAKE_TEST_S3_ENDPOINT is set");
     let location = format!("s3://lake/probes/{:x}", Environment::for_system(1).generate_id());
-    let options = S3Options::for_endpoint(&endpoint, "testkey", "testsecret");
+    let options = CloudOptions::for_s3_endpoint(&endpoint, "testkey", "testsecret");
     // As in a node, a request is repeated if MinIO has closed its connection after a trial of its pools.
     let store = open_store(&location, &options).unwrap();
     let (store, next_index) = (LimitedStore::new(store, Environment::for_test(0)), Cell::new(0));

@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use vlake_core::{Environment, ErrorKind};
 use vlake_storage::{
-    LimitedStore, PutOutcome, S3Options, Store, Upload, check_put_if_absent, open_store,
+    CloudOptions, LimitedStore, PutOutcome, Store, Upload, check_put_if_absent, open_store,
 };
 
 const UPLOAD_STARTED: &str =
@@ -43,7 +43,7 @@ async fn open_served_store(router: axum::Router) -> Arc<dyn Store> {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     Environment::for_test(0).spawn(async { axum::serve(listener, router).await.unwrap() });
-    let options = S3Options::for_endpoint(&endpoint, "key", "secret");
+    let options = CloudOptions::for_s3_endpoint(&endpoint, "key", "secret");
     let store = open_store("s3://bucket/prefix", &options).unwrap();
     Arc::new(LimitedStore::new(store, Environment::for_test(0)))
 }
@@ -304,7 +304,8 @@ async fn abandoned_reads_of_a_paused_minio_are_bounded() {
     let router = axum::Router::new().fallback(handler);
     Environment::for_test(0).spawn(async { axum::serve(listener, router).await.unwrap() });
     let store =
-        open_store("s3://bucket", &S3Options::for_endpoint(&endpoint, "key", "secret")).unwrap();
+        open_store("s3://bucket", &CloudOptions::for_s3_endpoint(&endpoint, "key", "secret"))
+            .unwrap();
     // The first put detects the server.
     tokio::select! {
         _ = store.put_if_absent("entry", Bytes::new()) => panic!("the server is paused"),

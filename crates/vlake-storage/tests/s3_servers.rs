@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::time::{Instant, sleep, timeout};
 use vlake_core::{Environment, ErrorKind};
-use vlake_storage::{LimitedStore, Part, S3Options, Store, check_put_if_absent, open_store};
+use vlake_storage::{CloudOptions, LimitedStore, Part, Store, check_put_if_absent, open_store};
 
 /// Compares keys as the server does.
 type GetSortKey = fn(&str) -> Vec<String>;
@@ -161,7 +161,7 @@ async fn start_server(server: Server) -> (Arc<Mutex<Server>>, Arc<dyn Store>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     Environment::for_test(0).spawn(async { axum::serve(listener, router).await.unwrap() });
-    let options = S3Options::for_endpoint(&endpoint, "key", "secret");
+    let options = CloudOptions::for_s3_endpoint(&endpoint, "key", "secret");
     let store = open_store("s3://bucket/prefix", &options);
     (server, Arc::new(LimitedStore::new(store.unwrap(), Environment::for_test(0))))
 }

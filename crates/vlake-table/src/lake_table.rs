@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use parquet::schema::types::{BasicTypeInfo, SchemaDescriptor};
 use vlake_core::{Deadline, Environment, Error, ErrorKind, Result};
-use vlake_storage::{LimitedStore, S3Options, Store, open_store, split_source_path};
+use vlake_storage::{CloudOptions, LimitedStore, Store, open_store, split_source_path};
 
 /// The directories of a table that hold its metadata.
 const METADATA_DIRECTORIES: [&str; 3] = ["_delta_log", ".hoodie", "metadata"];
@@ -42,7 +42,11 @@ impl fmt::Debug for Root {
 }
 
 impl Root {
-    fn open(location: &str, s3_options: &S3Options, environment: &Environment) -> Result<Self> {
+    fn open(
+        location: &str,
+        cloud_options: &CloudOptions,
+        environment: &Environment,
+    ) -> Result<Self> {
         let Some((bucket_url, key_prefix)) = vlake_storage::split_bucket_url(location) else {
             let path = std::path::absolute(location.strip_prefix("file://").unwrap_or(location));
             return path.map(Self::Directory).map_err(|error| {
@@ -50,7 +54,7 @@ impl Root {
             });
         };
         let bucket_url = bucket_url.to_owned();
-        let bucket = open_store(&bucket_url, s3_options)?;
+        let bucket = open_store(&bucket_url, cloud_options)?;
         let bucket = Arc::new(LimitedStore::new(bucket, environment.clone()));
         Ok(Self::Prefix { bucket_url, bucket, key_prefix: key_prefix.trim_matches('/').to_owned() })
     }
@@ -97,10 +101,10 @@ impl EnclosingTableProbe {
     pub fn open(
         store: &str,
         sources: &[String],
-        s3_options: &S3Options,
+        cloud_options: &CloudOptions,
         environment: &Environment,
     ) -> Result<Self> {
-        let open_root = |location: &str| Root::open(location, s3_options, environment);
+        let open_root = |location: &str| Root::open(location, cloud_options, environment);
         let open_source = |location: &String| open_root(location).map(|it| (it.get_location(), it));
         let sources = sources.iter().map(open_source).collect::<Result<_>>()?;
         Ok(Self { store: Some(open_root(store)?), sources })

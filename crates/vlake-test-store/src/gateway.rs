@@ -19,7 +19,7 @@ use bytes::Bytes;
 use md5::{Digest, Md5};
 use serde::Deserialize;
 use tokio::net::TcpListener;
-use vlake_storage::S3Options;
+use vlake_storage::CloudOptions;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::listing::merge_entries;
@@ -70,11 +70,11 @@ impl Gateway {
     }
 
     /// Serves a free loopback port until the current runtime ends. Returns the options of a client.
-    pub async fn start(self) -> Result<S3Options> {
+    pub async fn start(self) -> Result<CloudOptions> {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         let endpoint = format!("http://{}", listener.local_addr()?);
         tokio::spawn(self.serve(listener));
-        Ok(S3Options::for_endpoint(&endpoint, "testkey", "testsecret"))
+        Ok(CloudOptions::for_s3_endpoint(&endpoint, "testkey", "testsecret"))
     }
 
     async fn serve(self, listener: TcpListener) -> Result<()> {

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use tokio::net::TcpListener;
-use vlake_storage::S3Options;
+use vlake_storage::CloudOptions;
 
 use crate::{DelayedKeys, Gateway, GeneratedFiles, StoreAddresses, StoreNode};
 
@@ -16,7 +16,7 @@ pub async fn start_local_store(
     directory: &Path,
     generated_files: Option<GeneratedFiles>,
     delayed_keys: DelayedKeys,
-) -> Result<S3Options> {
+) -> Result<CloudOptions> {
     let mut nodes = Vec::new();
     for index in 0..NODE_COUNT {
         let listener = TcpListener::bind("127.0.0.1:0").await?;

@@ -13,7 +13,9 @@ use vlake_catalog::{
     Catalog, CatalogOptions, DataFile, IdempotencyKey, Operation, Table, TableSettings,
 };
 use vlake_core::{Environment, ErrorKind, MemoryBudget, Result, RowId, SnapshotId};
-use vlake_storage::{LimitedStore, MemoryStore, S3Options, Store, check_put_if_absent, open_store};
+use vlake_storage::{
+    CloudOptions, LimitedStore, MemoryStore, Store, check_put_if_absent, open_store,
+};
 
 struct Server {
     process: Child,
@@ -94,7 +96,7 @@ impl Server {
     }
 
     fn open_store(&self) -> Arc<dyn Store> {
-        let options = S3Options::for_endpoint(&self.endpoint, "testkey", "testsecret");
+        let options = CloudOptions::for_s3_endpoint(&self.endpoint, "testkey", "testsecret");
         let store = open_store("s3://lake", &options).unwrap();
         Arc::new(LimitedStore::new(store, Environment::for_system(1)))
     }

@@ -13,7 +13,7 @@ use tokio::sync::{Mutex, oneshot};
 use tokio::time::{sleep, timeout};
 use vlake_catalog::{Catalog, CatalogOptions, Operation, Receipt, Table, TableSettings};
 use vlake_core::{Environment, ErrorKind, Result, RowId};
-use vlake_storage::{PutOutcome, S3Options, Store, check_put_if_absent, open_store};
+use vlake_storage::{CloudOptions, PutOutcome, Store, check_put_if_absent, open_store};
 
 type Parameters = BTreeMap<String, String>;
 
@@ -153,7 +153,7 @@ async fn start_server() -> (Arc<Mutex<MockMinio>>, Arc<dyn Store>) {
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     let router = axum::Router::new().fallback(handle_request).with_state(Arc::clone(&server));
     environment.spawn(async { axum::serve(listener, router).await.unwrap() });
-    let options = S3Options::for_endpoint(&endpoint, "key", "secret");
+    let options = CloudOptions::for_s3_endpoint(&endpoint, "key", "secret");
     let store = open_store("s3://lake", &options).unwrap();
     check_put_if_absent(&*store, &environment).await.unwrap();
     (server, store)

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use vlake_catalog::{Snapshot, TableSettings};
 use vlake_core::{Environment, IdType};
-use vlake_storage::{S3Options, open_store};
+use vlake_storage::{CloudOptions, open_store};
 use vlake_workload::{Dataset, RowSource, Vectors};
 
 use self::table::{DirectTable, get_index_size_bytes, is_idle};
@@ -89,7 +89,7 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
         id_type: if arguments.id_size.is_some() { IdType::String } else { IdType::Int64 },
         ..TableSettings::new(source.dataset.get_dimension())
     };
-    let store = open_store(&directory.to_string_lossy(), &S3Options::default())?;
+    let store = open_store(&directory.to_string_lossy(), &CloudOptions::default())?;
     let table = DirectTable::open(&environment, store, settings).await?;
     let import_rows = |rows: Range<usize>| {
         let rows = rows.start..rows.end.min(source.get_row_count());

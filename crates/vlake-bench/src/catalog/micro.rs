@@ -10,7 +10,7 @@ use vlake_catalog::{
     Catalog, CatalogOptions, DataFile, ObjectKind, Operation, Table, TableSettings,
 };
 use vlake_core::{Environment, RowId, RowIdRef};
-use vlake_storage::{MemoryStore, S3Options, Store, open_store};
+use vlake_storage::{CloudOptions, MemoryStore, Store, open_store};
 
 use crate::embedded::TABLE;
 
@@ -46,7 +46,7 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
     let mut results = BTreeMap::new();
     let directory = tempfile::tempdir()?;
     let location = directory.path().to_string_lossy();
-    let table = create_table(open_store(&location, &S3Options::default())?).await?;
+    let table = create_table(open_store(&location, &CloudOptions::default())?).await?;
     let probe = async |_| Ok(table.get_fresh_head().await.map(drop)?);
     results.insert("fresh_head_on_directory_ns", measure_ns(200_000, probe).await?);
 

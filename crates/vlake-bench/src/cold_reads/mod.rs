@@ -13,7 +13,9 @@ use vlake_cluster::Role;
 use vlake_core::{Environment, Metric};
 use vlake_index::{Branch, IndexOptions, Model, ShardMap, Transform};
 use vlake_node::Node;
-use vlake_storage::{InstrumentedStore, LatencyProfile, RequestKind, S3Options, Store, open_store};
+use vlake_storage::{
+    CloudOptions, InstrumentedStore, LatencyProfile, RequestKind, Store, open_store,
+};
 use vlake_workload::live::{K, Latencies, LatencySummary};
 use vlake_workload::{GroundTruth, QueryClass, RowSource, Vectors};
 
@@ -79,7 +81,7 @@ pub async fn run_benchmark(arguments: &Arguments) -> Result<()> {
         (arguments.rows.min(dataset.get_row_count()), arguments.file_rows.get());
     let directory = tempfile::tempdir()?;
     let environment = Environment::for_system(rayon::current_num_threads());
-    let store = open_store(&directory.path().to_string_lossy(), &S3Options::default())?;
+    let store = open_store(&directory.path().to_string_lossy(), &CloudOptions::default())?;
     let store = Arc::new(InstrumentedStore::new(store, environment.clone()));
     embedded::ingest_rows(&environment, store.clone(), &dataset, row_count, file_row_count).await?;
     embedded::build_index(&environment, store.clone()).await?;

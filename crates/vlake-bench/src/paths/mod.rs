@@ -11,7 +11,7 @@ use vlake_client::{BatchSearchRequest, CreateTableRequest, MAX_K, RowId};
 use vlake_cluster::Role;
 use vlake_core::{Environment, IdType};
 use vlake_node::{Node, NodeOptions};
-use vlake_storage::{S3Options, Store, open_store};
+use vlake_storage::{CloudOptions, Store, open_store};
 use vlake_workload::Dataset;
 use vlake_workload::live::K;
 
@@ -50,7 +50,7 @@ impl Setup {
     fn open(meter: &MeterArguments, data: &DataArguments, store_directory: &Path) -> Result<Self> {
         Ok(Self {
             environment: Environment::for_system(meter.threads.get()),
-            store: open_store(&store_directory.to_string_lossy(), &S3Options::default())?,
+            store: open_store(&store_directory.to_string_lossy(), &CloudOptions::default())?,
             dataset: Arc::new(data.open_dataset()?),
         })
     }

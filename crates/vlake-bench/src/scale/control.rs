@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
-use vlake_storage::{PutOutcome, S3Options, Store, open_store};
+use vlake_storage::{CloudOptions, PutOutcome, Store, open_store};
 
 pub const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const READ_CONCURRENCY: usize = 32;
@@ -43,13 +43,15 @@ pub fn get_unix_time() -> f64 {
 pub struct Control(Arc<dyn Store>);
 
 impl Control {
-    pub fn open(run_name: &str, s3_options: &S3Options) -> Result<Self> {
-        Ok(Self(open_store(&format!("s3://lake/runs/{run_name}"), s3_options).context("--name")?))
+    pub fn open(run_name: &str, cloud_options: &CloudOptions) -> Result<Self> {
+        Ok(Self(
+            open_store(&format!("s3://lake/runs/{run_name}"), cloud_options).context("--name")?,
+        ))
     }
 
     /// For the values that all runs on one table share.
-    pub fn open_shared(s3_options: &S3Options) -> Result<Self> {
-        Ok(Self(open_store("s3://lake/shared", s3_options)?))
+    pub fn open_shared(cloud_options: &CloudOptions) -> Result<Self> {
+        Ok(Self(open_store("s3://lake/shared", cloud_options)?))
     }
 
     pub async fn write_value(&self, path: &str, value: &impl Serialize) {

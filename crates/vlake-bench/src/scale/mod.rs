@@ -21,7 +21,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tokio::net::TcpListener;
 use tokio::time::sleep;
-use vlake_storage::S3Options;
+use vlake_storage::CloudOptions;
 use vlake_test_store::{Gateway, StoreNode};
 use vlake_workload::Dataset;
 
@@ -84,7 +84,7 @@ struct Host<'a> {
     arguments: &'a Arguments,
     dataset: Arc<Dataset>,
     /// For the gateway of this host.
-    s3_options: S3Options,
+    cloud_options: CloudOptions,
     control: Control,
 }
 
@@ -114,9 +114,9 @@ async fn run_role(arguments: &Arguments) -> Result<()> {
     let start = HostStart::new(layout.host_index, generator.compute_fingerprint());
     let files = Some(store.create_files(generator)?);
     let gateway = Gateway::new(layout.get_store_addresses(), files, store.get_delayed_keys())?;
-    let s3_options = gateway.start().await?;
-    let control = Control::open(&arguments.name, &s3_options)?;
-    let host = Host { arguments, dataset, s3_options, control };
+    let cloud_options = gateway.start().await?;
+    let control = Control::open(&arguments.name, &cloud_options)?;
+    let host = Host { arguments, dataset, cloud_options, control };
     eprintln!("host {} has the role {role:?}", layout.host_index);
 
     if role == Role::Coordinator {

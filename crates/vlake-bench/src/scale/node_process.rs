@@ -30,7 +30,7 @@ pub async fn supervise_node(host: &Host<'_>, role: Role, fingerprint: u64) -> Re
     } else {
         command.args(["--roles", "index"]);
     }
-    command.args(&arguments.node_flags).envs(host.s3_options.settings.iter().cloned());
+    command.args(&arguments.node_flags).envs(host.cloud_options.settings.iter().cloned());
     command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);
     loop {
         let mut child = command.spawn().context("cannot run vlake")?;

@@ -131,7 +131,7 @@ impl Host<'_> {
         let mut history = History::default();
         history.record_append(row_count, 0);
         let saved_history =
-            Control::open_shared(&self.s3_options)?.read_value(HISTORY_PATH).await?;
+            Control::open_shared(&self.cloud_options)?.read_value(HISTORY_PATH).await?;
         let history = saved_history.unwrap_or(history);
         ensure!(
             status.row_count == history.get_row_count() as u64,
@@ -150,7 +150,7 @@ impl Host<'_> {
 
     /// A later run on the same table continues with it.
     pub(super) async fn save_history(&self, history: &History) -> Result<()> {
-        Control::open_shared(&self.s3_options)?.write_value(HISTORY_PATH, history).await;
+        Control::open_shared(&self.cloud_options)?.write_value(HISTORY_PATH, history).await;
         Ok(())
     }
 

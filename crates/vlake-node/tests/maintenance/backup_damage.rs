@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use vlake_api::{ActivateRequest, RowFormat, SearchRequest};
 use vlake_cluster::Role;
 use vlake_core::{ErrorKind, RowId};
-use vlake_storage::{Fault, RequestKind, S3Options, Store, open_store};
+use vlake_storage::{CloudOptions, Fault, RequestKind, Store, open_store};
 
 use crate::support::*;
 
@@ -328,7 +328,7 @@ async fn backup_succeeds_if_the_copy_can_replay_a_lost_tombstone_chunk() {
 async fn backup_removes_the_recent_staging_file_of_a_crashed_backup() {
     let (source, directory) = (TestNode::start(&WRITER_ROLES).await, tempfile::tempdir().unwrap());
     let destination =
-        open_store(directory.path().to_str().unwrap(), &S3Options::default()).unwrap();
+        open_store(directory.path().to_str().unwrap(), &CloudOptions::default()).unwrap();
     let staging_path = directory.path().join("_staging/.tmp0123456789abcDEF");
     std::fs::write(&staging_path, "erased row").unwrap();
     source.node.back_up_table(TABLE, destination, |_| Ok(())).await.unwrap();

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use vlake_cluster::{LocalNetwork, Role};
 use vlake_core::Environment;
 use vlake_node::{Node, NodeOptions};
-use vlake_storage::{Fault, InstrumentedStore, RequestKind, S3Options, Store, add_sources};
+use vlake_storage::{CloudOptions, Fault, InstrumentedStore, RequestKind, Store, add_sources};
 
 use crate::support::*;
 
@@ -105,7 +105,7 @@ async fn verify_with_a_stalled_source_blocks_no_other_verify_and_resumes() {
     let source = directory.path().to_str().unwrap().to_owned();
     let path = format!("{source}/export.parquet");
     std::fs::write(&path, writer.store.0.get("export.parquet").await.unwrap()).unwrap();
-    let store = add_sources(writer.store.0.clone(), "/store", &[source], &S3Options::default());
+    let store = add_sources(writer.store.0.clone(), "/store", &[source], &CloudOptions::default());
     let store = TestStore(InstrumentedStore::new(store.unwrap(), Environment::for_test(1)).into());
     store.start_node_with(&[Role::Ingest], 4, true).await.change_files(&[&path], &[]).await;
     let (stalled, _) = start_stalled_node(&store, 64 << 10).await;

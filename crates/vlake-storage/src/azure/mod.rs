@@ -30,7 +30,7 @@ use crate::s3::options::create_client_options;
 use crate::s3::{MIN_PART_SIZE_BYTES, RANGE_NOT_SATISFIABLE, describe_object, split_location};
 use crate::store::{create_not_found_error, create_range_error, format_directory, validate_prefix};
 use crate::{
-    Listing, Multipart, ObjectMetadata, PutOutcome, S3Options, Store, StoreClass, validate_path,
+    CloudOptions, Listing, Multipart, ObjectMetadata, PutOutcome, Store, StoreClass, validate_path,
 };
 
 const ENCODED_CHARACTERS: &AsciiSet =
@@ -48,7 +48,7 @@ pub struct AzureStore {
 }
 
 impl AzureStore {
-    pub fn open(container_and_prefix: &str, options: &S3Options) -> Result<Self> {
+    pub fn open(container_and_prefix: &str, options: &CloudOptions) -> Result<Self> {
         let (container, key_prefix) = split_location(container_and_prefix, "Azure container")?;
         let Settings { builder, account, endpoint } = Settings::new(options, container)?;
         let create_store = || {

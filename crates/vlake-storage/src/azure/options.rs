@@ -4,7 +4,7 @@ use object_store::RetryConfig;
 use object_store::azure::{AzureConfigKey as Key, MicrosoftAzureBuilder};
 use vlake_core::{Error, Result};
 
-use crate::S3Options;
+use crate::CloudOptions;
 use crate::s3::http::Connector;
 use crate::s3::options::{create_client_options, remove_user_info};
 
@@ -25,7 +25,7 @@ pub struct Settings {
 
 impl Settings {
     /// Sends no request.
-    pub fn new(options: &S3Options, container: &str) -> Result<Self> {
+    pub fn new(options: &CloudOptions, container: &str) -> Result<Self> {
         // The `LimitedStore` retries, so that it sees each failure.
         let mut builder = MicrosoftAzureBuilder::new()
             .with_container_name(container)
@@ -66,7 +66,7 @@ mod tests {
     /// No client is built here, so nothing can be contacted.
     #[test]
     fn settings_without_complete_credentials_are_refused() {
-        let mut options = S3Options::for_azure_endpoint("http://127.0.0.1:1", "account", "a2V5");
+        let mut options = CloudOptions::for_azure_endpoint("http://127.0.0.1:1", "account", "a2V5");
         assert!(Settings::new(&options, "lake").is_ok());
         options.settings.retain(|(name, _)| name != "AZURE_STORAGE_ACCOUNT_KEY");
         for name in

@@ -42,7 +42,6 @@ use self::key_locks::{Condition, KeyLockDetection};
 use self::listing::{Page, read_page};
 use self::listing_order::ListingOrder;
 use self::multipart::S3Multipart;
-pub use self::options::S3Options;
 use self::options::{get_endpoint, is_directory_bucket};
 use self::part_hedging::PartHedging;
 use self::pools::PoolCheck;
@@ -53,7 +52,9 @@ use crate::store::{
     create_not_found_error, create_range_error, create_unreadable_error, format_directory,
     validate_prefix,
 };
-use crate::{Listing, Multipart, ObjectMetadata, PutOutcome, Store, StoreClass, validate_path};
+use crate::{
+    CloudOptions, Listing, Multipart, ObjectMetadata, PutOutcome, Store, StoreClass, validate_path,
+};
 
 /// S3 requires at least 5 MiB.
 pub(crate) const MIN_PART_SIZE_BYTES: usize = 8 << 20;
@@ -80,9 +81,9 @@ pub struct S3Store {
 }
 
 impl S3Store {
-    pub fn open(bucket_and_prefix: &str, options: &S3Options) -> Result<Self> {
+    pub fn open(bucket_and_prefix: &str, options: &CloudOptions) -> Result<Self> {
         let (bucket, key_prefix) = split_location(bucket_and_prefix, "S3 bucket")?;
-        let builder = options.create_builder(bucket)?;
+        let builder = options.create_s3_builder(bucket)?;
         let endpoint = get_endpoint(&builder);
         let listing_order = match endpoint {
             _ if is_directory_bucket(bucket) => ListingOrder::Other,

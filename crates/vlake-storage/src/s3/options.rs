@@ -1,56 +1,16 @@
-//! The settings of the S3 client, and the variables that the Azure client takes too.
+//! The settings of the S3 client.
 
-use std::fmt;
 use std::time::Duration;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::{ClientOptions, RetryConfig};
 use vlake_core::{Error, Result};
 
-#[derive(Clone, Default)]
-pub struct S3Options {
-    /// Pairs such as `("AWS_ENDPOINT_URL", "http://127.0.0.1:9000")`, named like the environment
-    /// variables of the AWS and Azure SDKs. Unknown names are ignored.
-    pub settings: Vec<(String, String)>,
-    /// Allows requests to the instance metadata service if `settings` names no credentials.
-    pub use_instance_credentials: bool,
-}
+use crate::CloudOptions;
 
-impl S3Options {
-    /// Takes the `AWS_*` and `AZURE_*` variables of the process.
-    pub fn from_env(use_instance_credentials: bool) -> Self {
-        let settings = std::env::vars_os()
-            .filter_map(|(name, value)| Some((name.into_string().ok()?, value.into_string().ok()?)))
-            .filter(|(name, value)| {
-                (name.starts_with("AWS_") || name.starts_with("AZURE_")) && !value.is_empty()
-            })
-            .collect();
-        Self { settings, use_instance_credentials }
-    }
-
-    pub fn for_endpoint(endpoint: &str, access_key_id: &str, secret_access_key: &str) -> Self {
-        Self::from_settings([
-            ("AWS_ENDPOINT_URL", endpoint),
-            ("AWS_ACCESS_KEY_ID", access_key_id),
-            ("AWS_SECRET_ACCESS_KEY", secret_access_key),
-        ])
-    }
-
-    pub fn for_azure_endpoint(endpoint: &str, account: &str, account_key: &str) -> Self {
-        Self::from_settings([
-            ("AZURE_STORAGE_ENDPOINT", endpoint),
-            ("AZURE_STORAGE_ACCOUNT_NAME", account),
-            ("AZURE_STORAGE_ACCOUNT_KEY", account_key),
-        ])
-    }
-
-    fn from_settings(settings: [(&str, &str); 3]) -> Self {
-        let settings = settings.map(|(name, value)| (name.to_owned(), value.to_owned())).to_vec();
-        Self { settings, use_instance_credentials: false }
-    }
-
+impl CloudOptions {
     /// Sends no request.
-    pub(super) fn create_builder(&self, bucket: &str) -> Result<AmazonS3Builder> {
+    pub(super) fn create_s3_builder(&self, bucket: &str) -> Result<AmazonS3Builder> {
         use AmazonS3ConfigKey as Key;
         // The `LimitedStore` retries, so that it sees each failure.
         let retry = RetryConfig { max_retries: 0, ..RetryConfig::default() };
@@ -116,13 +76,6 @@ pub(crate) fn remove_user_info(url: &str) -> String {
     [&prefix[..scheme_length], host_and_path].concat()
 }
 
-/// Omits the values, which include secrets.
-impl fmt::Debug for S3Options {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_list().entries(self.settings.iter().map(|(name, _)| name)).finish()
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -130,13 +83,14 @@ mod tests {
     /// No client is built here, so nothing can be contacted.
     #[test]
     fn settings_without_complete_credentials_are_refused() {
-        let complete = S3Options::for_endpoint("http://127.0.0.1:1", "key", "secret");
-        assert!(complete.create_builder("lake").is_ok());
+        let complete = CloudOptions::for_s3_endpoint("http://127.0.0.1:1", "key", "secret");
+        assert!(complete.create_s3_builder("lake").is_ok());
         assert!(!format!("{complete:?}").contains("secret"));
         for setting_count in 0..complete.settings.len() {
             let settings = complete.settings[..setting_count].to_vec();
-            let error =
-                S3Options { settings, ..S3Options::default() }.create_builder("lake").unwrap_err();
+            let error = CloudOptions { settings, ..CloudOptions::default() }
+                .create_s3_builder("lake")
+                .unwrap_err();
             assert!(error.to_string().contains("AWS_ACCESS_KEY_ID"), "{error}");
         }
     }
@@ -144,15 +98,15 @@ mod tests {
     /// No client is built here either.
     #[test]
     fn directory_bucket_of_amazon_s3_uses_sessions() {
-        let with_endpoint = S3Options::for_endpoint("http://127.0.0.1:1", "key", "secret");
+        let with_endpoint = CloudOptions::for_s3_endpoint("http://127.0.0.1:1", "key", "secret");
         let settings = with_endpoint.settings[1..].to_vec();
-        let without_endpoint = S3Options { settings, ..S3Options::default() };
+        let without_endpoint = CloudOptions { settings, ..CloudOptions::default() };
         for (options, bucket, expected) in [
             (&without_endpoint, "lake--use1-az4--x-s3", "true"),
             (&without_endpoint, "lake", "false"),
             (&with_endpoint, "lake--use1-az4--x-s3", "false"),
         ] {
-            let builder = options.create_builder(bucket).unwrap();
+            let builder = options.create_s3_builder(bucket).unwrap();
             assert_eq!(builder.get_config_value(&AmazonS3ConfigKey::S3Express).unwrap(), expected);
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use vlake_core::{Error, Result};
-use vlake_storage::{S3Options, Store, open_store, resolve_location, split_source_path};
+use vlake_storage::{CloudOptions, Store, open_store, resolve_location, split_source_path};
 
 /// What a store keeps beside its tables.
 const STORE_DIRECTORIES: [&str; 2] = ["_checks", "_staging"];
@@ -11,7 +11,7 @@ const STORE_DIRECTORIES: [&str; 2] = ["_checks", "_staging"];
 pub struct BackupDestinations {
     /// The node's store and its sources.
     pub reserved_locations: Vec<String>,
-    pub s3_options: S3Options,
+    pub cloud_options: CloudOptions,
 }
 
 /// The directories of one destination to which a backup may write.
@@ -45,7 +45,7 @@ impl BackupDestinations {
         for directory in directories.iter().map(String::as_str).chain(STORE_DIRECTORIES) {
             guard.check_directory(directory, true)?;
         }
-        Ok((open_store(&guard.location, &self.s3_options)?, guard))
+        Ok((open_store(&guard.location, &self.cloud_options)?, guard))
     }
 }
 

@@ -27,7 +27,7 @@ use vlake_cluster::{Member, MemberState, Role, TcpTransport, get_api_address};
 use vlake_core::{Compute, Environment};
 use vlake_node::{MemoryPlan, Node, NodeOptions};
 use vlake_storage::{
-    DiskCache, InstrumentedStore, LimitedStore, MemoryStore, S3Options, Store, StoreClass,
+    CloudOptions, DiskCache, InstrumentedStore, LimitedStore, MemoryStore, Store, StoreClass,
     add_sources, check_put_if_absent, open_store,
 };
 use vlake_sync::{StoreLocation, Synchronizer};
@@ -156,9 +156,9 @@ async fn start_services(
     let compute = Compute::with_threads(limits.thread_count);
     let environment = Environment::new(host.clone(), rand::random(), compute.clone());
 
-    let s3_options = S3Options::from_env(arguments.instance_credentials);
-    let store = open_store(&arguments.store, &s3_options).context("cannot use --store")?;
-    let store = add_sources(store, &arguments.store, &arguments.sources, &s3_options)
+    let cloud_options = CloudOptions::from_env(arguments.instance_credentials);
+    let store = open_store(&arguments.store, &cloud_options).context("cannot use --store")?;
+    let store = add_sources(store, &arguments.store, &arguments.sources, &cloud_options)
         .context("cannot use --source")?;
     let store = InstrumentedStore::new(store, environment.clone());
     // The node has a limiter of its own. This one repeats the requests that precede it.
@@ -179,7 +179,7 @@ async fn start_services(
     options.table.enclosing_table_probe = vlake_table::EnclosingTableProbe::open(
         &arguments.store,
         &arguments.sources,
-        &s3_options,
+        &cloud_options,
         &environment,
     )?;
     options.is_standalone = *standalone;
@@ -212,7 +212,7 @@ async fn start_services(
         allows_faults: arguments.allow_fault_injection,
     };
     let reserved_locations = arguments.sources.iter().chain([&arguments.store]).cloned().collect();
-    let backup_destinations = BackupDestinations { reserved_locations, s3_options };
+    let backup_destinations = BackupDestinations { reserved_locations, cloud_options };
     let synchronizer = Synchronizer::new(node.clone(), StoreLocation::new(&arguments.store)?);
     let slow_readers = Arc::new(Semaphore::new(limits.memory_bytes / MEMORY_PER_SLOW_READER_BYTES));
     Ok(Services {

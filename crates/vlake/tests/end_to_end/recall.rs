@@ -6,7 +6,7 @@ use serde_json::json;
 use vlake_api::Sample;
 use vlake_catalog::{Catalog, CatalogOptions, Operation};
 use vlake_core::{Environment, Metric};
-use vlake_storage::{S3Options, open_store};
+use vlake_storage::{CloudOptions, open_store};
 use vlake_workload::npy::write_array;
 use vlake_workload::{GroundTruth, Vectors};
 
@@ -54,7 +54,7 @@ fn sample_returns_only_live_rows_before_and_after_a_rebuild() {
 #[tokio::main]
 async fn commit_bad_effort(server: &Server) -> u64 {
     let location = server.get_directory().join("store");
-    let store = open_store(location.to_str().unwrap(), &S3Options::default()).unwrap();
+    let store = open_store(location.to_str().unwrap(), &CloudOptions::default()).unwrap();
     let catalog = Catalog::new(Environment::for_system(1), store, None, CatalogOptions::default());
     let table = catalog.open_table("t").await.unwrap();
     let head = table.get_fresh_head().await.unwrap();
