@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::env;
 
 use rand::rngs::Xoshiro256PlusPlus;
-use rand::seq::index;
+use rand::seq::{SliceRandom, index};
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Distribution, Gamma, StandardNormal};
 use rayon::prelude::*;
@@ -386,8 +386,20 @@ fn queries_of_a_second_model_refine_about_as_many_rows_as_the_others() {
         *row = normalize_vector(&add_vectors(row, &offset));
     }
     let queries = [first_rows.split_off(34_000), second_rows.split_off(6000)];
-    let rows = [first_rows, second_rows].concat();
-    let index = build_index(Metric::Cosine, &rows, rows.len(), true);
+    let mut rows = [first_rows, second_rows].concat();
+    rows.shuffle(&mut rng);
+    // A smaller or sorted sample would give the model no projection.
+    let sample = Vec::from_iter(rows.iter().step_by(4).flatten().copied());
+    let training = Training {
+        cluster_row_count: 2000,
+        sample_stride: 4,
+        branch_count: 2,
+        ..Training::default()
+    };
+    let model =
+        train_model_with(Metric::Cosine, &sample, dimension, ShardMap::Neighboring, training);
+    let entries = encode_rows(&model, &rows.concat(), dimension);
+    let index = Index::build(model, &entries, FileId::MAX);
     check_recall("second model", &index, Metric::Cosine, &rows, &queries[1]);
     let count_refined_rows =
         |query: &Vec<f32>| measure_search(&index, query, REQUEST).1.refined_row_count;
