@@ -94,3 +94,49 @@ single process got about 10% slower, mostly in `assign`, which these changes har
 
 The profile is otherwise flat: no function exceeds 10%. In a process's first build, up to 17% is the kernel
 zeroing new pages, which may be why first builds are the slowest.
+
+## Routing through groups
+
+With 500,000 clusters of 64 dimensions, a row was compared with 707 branches and all 4,242 clusters of six of them, in both passes. That was most of the CPU time of a build of a billion rows.
+The times are µs a row in memory, on a model that was trained on 16 rows a cluster, with a cell map of random codes and the real size. The machine was busy, and the first line's second figure ranged from 18.8 to 22.5.
+
+| Change | Training pass | Real pass |
+| --- | --- | --- |
+| None | 9.6 | 18.8 |
+| Centroids in the lanes, and sorted lists of keys; 20 groups of 12 branches | 9.2 | 11.5 |
+| Batches of 11,000 rows in place of 2,800 | 7.6 | 10.9 |
+| The two beams selected from all scores of a row, in place of sorted lists | 7.3 | 9.5 |
+| The scores of a tile written before any is compared | 6.6 | 9.1 |
+| The same code with six whole branches | 10.0 | 13.5 |
+
+Each of a row's 8 candidates is on average as near as before: 0.2726 to 0.4304 in squared distance, against 0.2727 to 0.4305. Trees below 340 clusters a branch keep whole branches. In three
+comparisons on such trees, all entries and segments had the same bytes as before. A batch of 1,000 rows, as in a delta, takes 13.7 µs a row.
+
+**Wrong guess:** that 2.7 times fewer centroids would take 2.7 times less time. Inserting into a list of 20 cost more than the products that it saved, and a fused loop over 16 scores compiled to
+partial stores that stalled the next load. Storing each row's candidates for the second pass would save about 6 µs more, for 32 bytes a row. It was not built.
+
+## Roofline
+
+AVX2 multiplies 32 pairs of bytes a cycle, and the kernel reached 72 a nanosecond beside a busy sibling thread. The shares are from profiles at 512 MiB, before the changes below.
+
+| Work | 2M x 64: products a row | Share, % | 500k x 768: products a row | Share, % |
+| --- | --- | --- | --- | --- |
+| Training pass: transform and routing | 14,000 | 8 | 90,000 | 8 |
+| Cell map: projection and 6 iterations | 24,000 | 9 | 367,000 | 11 |
+| Real pass: transform, routing, projection and 500 cell codes | 14,000 | 23 | 336,000 | 19 |
+| Ground truth of 512 queries | 33,000 | 10 | 393,000 | 10 |
+| Segments: projection, 4 iterations and codes | 16,000 | 13 | 327,000 | 13 |
+| Reads, writes, copies, changes of threads, the model and the calibration | | 37 | | 39 |
+| All products at the kernel's rate; the whole build, µs a row | 1.4; 10 | | 21; 72 | |
+
+Twice the peer's speed allows 7.5 and 33 µs a row. A fast transposition into panels, an unrolled Hadamard kernel, one search for the best of all cells, and fewer and larger reads
+saved 4 to 23% of the CPU time at 64 dimensions and 10 to 16% at 768, in three simultaneous pairs each, and 6% at 8M x 64. They were not timed apart. The store's reads fell from 20,000 to 13,100, and from 31,400 to 13,900.
+
+The profile is flat apart from the products: no other function exceeds 6%. What could close the gap at 768 dimensions, by estimate:
+
+| Idea | Saves, % |
+| --- | --- |
+| Keep the first pass's candidates and coordinates for the second | 10 |
+| Axes of 5 bits for the two projections that only choose cells, so that AVX2 can add products in 16 bits | 4 |
+| Entries that refer to the bytes of a read, in place of three copies | 4 |
+| Read no ids in the training pass, and align a job's reads with the checksums' blocks | 3 |

@@ -41,7 +41,8 @@ The table is the one above. Medians of 200 conservative searches over HTTP, in m
 | The same rows, loaded at once | 0.99 | 1.96 | 1.33 | 0.83 |
 | Only the 30,000 new rows | | 0.80 | | 0.80 |
 
-So the cost was neither in the data nor in the table's history. A profile showed 33 times the time in refinement, for half the scanned rows.
+So the cost was neither in the data nor in the table's history. A profile showed 33 times the time in refinement, for half the scanned rows. In the test of 40,000 rows, 100 such queries refined 228,608 rows before the change and 12,430 after it; the others refine 10,200.
+That test first passed without the change: its sample was sorted by model, so the held-out rows fitted no projection.
 
 **Wrong guess:** that the new rows were outliers, because the scan space fits the majority. Their residuals have a squared norm of only 0.012 outside it, against 0.033 for the old rows. But their *mean* has 0.31 there:
 the axes are fitted to residuals, so they ignore it. A query shares that offset with the centroids, yet the bound allows for the query's whole part outside the scan space.
