@@ -37,6 +37,7 @@ def draw_recall(axes: Axes, report: dict[str, Any]) -> None:
         else:
             style = "--" if index["parameters"].get("is_graph") else "-"
             axes.plot(recalls, rates, style, marker=".", label=index["name"])
+    axes.locator_params(axis="x", nbins=5)
     title = f"{report['data']}, {report['query_class']}"
     axes.set(title=title, xlabel="recall@10", ylabel="queries/s on one core", yscale="log")
 

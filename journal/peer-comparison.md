@@ -64,3 +64,9 @@ The generated sets became smaller, so that a comparison fits two cores. The peer
 **Wrong guess:** that the gains [inside the index](search-instructions.md) would show through a node. On real text, the index alone took 160 to 220 µs, and a search through the node 620. Three causes are known, and their shares were not measured:
 the machine was slower in that hour, 2% of the searches were conservative, and the build had no LTO. Without LTO, `array::from_fn` and `array::map` are not inlined into the kernels. Their closures were about a tenth of a profile, and a later commit replaced
 them there. On the images, 4,500 calibration queries admitted only 91% of the stored-like ones. One run of `081f52b` on the text gave 2,530 searches a second, and the compared build 1,550 just after it.
+
+## After the flat scans
+
+The generated sets were measured again on a busy Zen 3 machine, with new seeds. The earlier ratios to the best peer were 1.1 / 1.9 at 768 dimensions and 0.5 / 0.6 at 64, on Zen 5, so the difference is not that of the
+[changes](flat-scan.md) alone. At 64 dimensions the load changed during the first run, which gave 0.6 / 0.5. A second run gave 0.9 / 0.8, and the documentation has the medians of both. The calibration aims at 0.965, but the recalls of
+those two builds were 0.970 to 0.977. A cross-modal search scanned 45,000 to 56,000 rows, where the index alone had reached 0.965 with 28,000 on another seed.
