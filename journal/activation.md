@@ -93,3 +93,11 @@ every answer was right. The script kills a node when the token appears, so the p
 The backups of 0.2.0-dev have no record that tells them from tables. So a table of that release counts
 as a backup, and needs `vlake activate`, if it has no `markers` directory, no node of an earlier release has left an object in `_cluster`, and the store's
 timestamps do not show that its files and its log entries were written in turn.
+
+## Further rules
+
+A node reads the token and the record until it has found them, or until a peer announces an entry that it has written.
+
+If no earlier node has run on the store, a table of version 1 or 2 without markers counts as a backup, unless none of its objects is older than the entry that it names, and one is newer than that entry and older than the last.
+
+A restored table can have objects that name an entry after its head. A purge deletes them.

@@ -24,3 +24,14 @@ Reading the table's head before the body would avoid both, but add a round trip 
 
 **Calls of several requests.** The first design resolved the alias in each request. A batch of searches pins the snapshot number of its first response, and after a switch that number
 is an old snapshot of the other table, with deleted rows. So responses name their table, the command line keeps to the first one, and Python resolves the alias before such a call.
+
+## The stored form
+
+The aliases of a store are the map `aliases`, from an alias to a table's name, in the state of the table `_aliases`. The first alias creates that table, with
+dimension 1. It has no rows, no listing has it, and only an activation can name it. Its log, checkpoints, activation and GC are those of any table, and no backup
+has it. Other states omit the field.
+
+The change `SetAlias { alias, table }` sets an entry, or removes it if `table` is nil. It is rejected if the map would exceed 10,000 entries. Its idempotency key
+is the alias, a slash and the client's key. A node checks
+against the tables' logs before it commits, so concurrent calls can create a table and an alias with one name, or drop the table of a new alias. A node that
+has opened the table ignores the alias.

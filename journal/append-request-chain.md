@@ -45,3 +45,20 @@ that take longer on S3. These are an independent tester's figures (a model), on 
 | No wait for the neighbors after three slow checks | Chosen. On such a store the wait never had their result. The parent is still checked beside the put, and the successor by the probes and the listing. |
 
 So the protection is the same, and a search after an idle period still waits for one listing, beside its three reads. I did not repeat the tester's measurement.
+
+## The schedule of the checks, and writes on a cached head
+
+A node finds the head by probing entry numbers, 16 in parallel.
+
+| When | Check |
+| --- | --- |
+| A put of N+1, and a read of new entries | Entry N still has its nonce, and no entry follows an absent one. A put waits 10 ms for this, and then runs beside it. After three checks that took longer, it does not wait. |
+| A probe, once the last check is older than 1 s or than 50 times its duration | The same, for entries N and N+2 |
+| A probe or a put, once the last listing is older than 5 s or, without peers, than 1,000 times its duration | One listing, which runs beside the probe's read, shows no entry behind an absent N+1. A store that [does not list in byte order](../docs/storage.md) gets two: one of that entry's directory, and one of the names of its siblings. A node that is not idle repeats it earlier, in the background, and a committer starts it when it grants a write's permit. |
+
+So a running node that gets no announcement notices a gap after its head up to 5 s late.
+
+A node that reaches all its peers starts a write of up to 256 KiB on its cached head, beside a probe. Only a refusal and the receipt of a write with a client's key wait for
+that probe. If it finds a newer head, a refused or repeated write starts again there. If the key is in an entry after the cached head, and the probe finds
+the table dropped, the write gets 503, because the commit may be its own or an earlier call's. Every write belongs to the table that its probe finds.
+So a node that pauses before that probe has read the log treats the write as one that has arrived after the pause, even if the table was created again meanwhile.

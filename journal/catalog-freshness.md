@@ -124,3 +124,17 @@ The check of the log's end, once a second, is now renewed by one probe before it
 It matters where a `HEAD` of an existing object is slower than a miss, as in the benchmark's store.
 
 Not built: announcing an entry before its put, so that nodes probe it and its successor together. The wait could then fall to that of one read of the entry, about 10 ms less.
+
+## The intervals and timeouts as built
+
+Waiting queries share these probes. Overlapping probes start at least 5 ms apart, and one that is
+unanswered after 20 ms is repeated. Until one succeeds, that delay doubles, up to 500 ms. A committer
+announces each entry to its peers, so a probe rarely finds one.
+
+If the store takes over 2 ms to answer, only one query node in 16, and at least 4, probe it. The others
+send their probes to one of those, and go to the store if it has not answered in 60 ms. A node that
+reaches neither answers 503. These intervals and timeouts grow with the median duration of a probe, so a
+store that is slow or throttling gets fewer requests.
+
+A probe times out after 30 s, but a load of the log that it started continues, and later probes wait for it.
+Meanwhile that table answers 503, and the node indexes the others.

@@ -47,3 +47,14 @@ An expiry is a commit, which supersedes a snapshot, which must expire in turn. T
 With the fence as a separate commit, each commit would start two chains, and an idle table would soon get
 one in every round. The fence therefore moves only together with an expiry, or when it is 256 snapshots
 behind.
+
+## The schedule as built
+
+The committer writes a marker when no entry follows within 0.5 s, or longer under a long retention. The second that is added to an age covers the resolution of S3's timestamps. `vlake verify` uses the same reachability function as GC.
+
+A round lists `objects/`, the data buckets that the fence has passed since the previous round, and one
+bucket at random, for uploads that ended late. Index nodes run a round every tenth of the retention,
+but at least every 5 minutes and at most every 5 s. While a table does not change, they skip rounds until
+a snapshot can expire. Once the snapshot of its last change is the oldest, rounds are 10 minutes apart
+and back off to one a day. The commit of an expiry is itself a snapshot, with the same rows and index,
+so the snapshot before it may outlive the retention.

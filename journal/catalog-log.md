@@ -69,3 +69,13 @@ The history check on real processes found two more. A write whose response was l
 table was dropped, and then report 404, which promises that nothing was applied. Replacing the search of the log by
 the key index had missed that the index goes with the table, so that one case searches the log again. And a key
 lookup on a snapshot that expired meanwhile reported data loss instead of starting again on the head.
+
+## Keys of dropped tables, and when a checkpoint is written
+
+A client's key that the table lacks is also looked up in the tables of that
+name that were dropped in that time: in their last states or, once GC has deleted those, in their log entries.
+
+The node that wins an entry starts a checkpoint after 256 entries, or earlier if 16,384 files or 32,768
+keys have accumulated.
+
+Each run of the key index has over 8 times the records of the next. Once 16 deletion vector objects have accumulated, a checkpoint writes one for each affected file chunk.

@@ -29,3 +29,8 @@ A damaged root could not be replaced once GC had deleted its parent and a side o
 passed or failed with the timing of GC. Starting GC's own replay at the parent would double its reads, and a second copy of each root
 would leave the replay nearly untested. The state lists the parent's root and the side objects since then instead, so GC keeps them and
 `verify` checks them.
+
+## Tombstone chunks
+
+A checkpoint reuses its parent's tombstone chunks. It confirms that all of them exist, and reads the one that has gone longest without a
+check. From a lost or damaged chunk on, it writes them again from the node's memory. `verify` reads them all, and commits such checkpoints at once.

@@ -64,3 +64,14 @@ its former pause of four puts in every 600 ms. At one commit a second, nothing i
 `posted_delete_takes_effect_before_an_append_that_began_after_its_call` loses rows if a call may be posted without the proof that it began before the last entry.
 None of 2,100 fresh seeds of the simulator failed, 600 of them with a small scan budget. `vlake-bench commits` with 64 writers and S3 latency reached 99.2 of 100 commits a second,
 with a median of 211 ms and a p99 of 381 ms, in one run of a development build.
+
+## When a writer posts and puts
+
+| A writer | Does |
+| --- | --- |
+| Puts entries less than 600 ms apart | It lists the inbox beside them, at most every 200 ms. |
+| Has listed a post, or has lost an entry (two if it reaches all its peers), or does not reach all its peers and did not write entry N | It posts. |
+| Finds only posts of the writer of entry N | It puts at once, so two writers take turns. |
+| Finds other posts | It waits until their writers have posted for N+1, for at most three puts (300 to 900 ms). |
+| Then has the lowest hash among the writers of those posts | It reads them, and puts N+1 with up to 256 of their commands before its own. A drop ranks first. |
+| Sees no entry after that wait and as long again (at least 500 ms), has waited for a quarter of the time that a call had left, or is two puts from a deadline | It does the same. |

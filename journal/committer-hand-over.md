@@ -54,3 +54,11 @@ It ran five times with these changes, in development builds on six cores of a ma
 
 The first run had no trace, so its cause is not established. In run 4 an upsert took 2.85 s without any injected fault, while the proxy measured 37 writing requests of over 0.45 s each.
 A longer stall of MinIO would therefore fail the check.
+
+## The rules as built
+
+The preferred committer is an ingest node, chosen by rendezvous hashing among those that are reachable, ready and not degraded. A node that wins an entry with a hedge
+*claims* the role for 30 s. Every announcement and every reply carries the claim with the highest entry, so all nodes select its holder, and the
+replaced committer forwards its own writes too. A new claim ends the hedges of the other nodes, and restarts their timers. The role affects only latency.
+
+A submitter forwards its command again whenever the committer changes. It hedges after a third of the time until its deadline, and takes the first outcome.

@@ -63,3 +63,16 @@ a record of its skipped ids, which an earlier release added, the upserts and tho
 added the file by a replacement, or if an older file has left the table and the log no longer has the registration.
 
 If the old file is overwritten, vlake needs [its record of the skipped ids](../docs/format/table.md#skipped-ids). Without one, every added row may be a filled one.
+
+## What the writer does for a lost file and for skipped rows
+
+If a removed file is lost, an added row whose id no other removed file has may be a copy or a new row. `ambiguous_ids` holds such ids.
+
+A later delete that matches causes a rejection, and the writer looks the id up among the longer hashes
+in its memory. It compares the files again only if the id is there, or if those hashes exceed its memory. Such a write is never pending,
+unless the client has deferred it. If an added row's id was deleted, the writer looks up the lost file's rows with that id in the id index, and refuses
+the call if no run covers the file.
+
+A skipped row has no entry in a deletion vector. If a filled row may come from a file below `retired_tombstone_file_id_end` or `retired_file_id_end`, the writer looks for its id in the log entries after the file's `start_snapshot`.
+
+A purge leaves deleted rows out of its copies, instead of listing their positions. The state keeps a copy's `new_rows` until the tombstones that must not hide them have retired.

@@ -72,3 +72,28 @@ Then a table that has `month=06` in such an attribute would have refused every w
 
 `verify` restores a file chunk from the log. A registered path or a released write can be in the log twice, so such records must encode to the checksums in the chunk's path table.
 That fails once a release has added a field to the record, or has removed one that was set, as `load_snapshot` was. `verify` then reports the damage, and restores nothing wrong.
+
+## What the upgrade does, and the state of earlier versions
+
+Versions 1 to 3 are decoded into the frozen types of `legacy/`, and converted to the current types by field name. An entry records the
+version of its rules, so its replay leads to the state that its writer derived.
+
+In versions 1 and 2, only a comparison with what its reference records ties an object to its path, which does not detect every foreign object. Markers and key pointers still have version 1.
+
+1. The node reads every file chunk, key chunk and deletion vector object of the head, and writes it to a new path in version 4. It also
+   writes the path tables, the tombstone chunks and a root. It restores a damaged file chunk from the log, and stops at any other damage.
+   With `activate --force`, it keeps the reference to a damaged object instead, and the key runs up to the last damaged one.
+2. It commits the entry, which installs all these objects as a checkpoint. If the table is from before version 3, the entry also marks each
+   attribute's type as inferred, unless the table's creation declared it.
+
+A node that dies before step 2 leaves only unreachable objects. If several nodes upgrade a table at once, one of them commits. The old
+objects are deleted when the snapshots that need them have expired.
+
+`RecordColumns` adds the columns of files of version 1 to the table's set. For files from before the upgrade, `VerifyColumns` adds which attributes they have with only nulls, and which columns have extension types.
+
+- Entries before version 3 set none of `last_write_snapshot`, `last_detach_snapshot` and `retired_tombstone_file_id_end`.
+- The fields `load_snapshot` and `load_fence_snapshot` of version 3 are ignored.
+- A purge that was swept before version 4 is complete without `CompletePurge`. Versions 1 and 2 keep only the latest purge.
+
+An upgrade sets `unrecorded_file_id_end` for a table that has had a source, and the next sync clears it: all skipped rows of the files below it count as deleted.
+For a table with skipped rows, it searches the entries before format version 3 for a detachment, and assumes one if there are 10,000 or more, or if one is damaged.

@@ -32,3 +32,9 @@ the same idle period and then ran as often as the preferred node. Its backoff is
 
 Each table kept 64 recent snapshots of about 10 KB. Releasing them by age alone would leave the memory proportional to the commit rate,
 so each table gets a share of the catalog's cache, and keeps the last four for 5 s in any case.
+
+## The intervals as built
+
+Background work follows the announcements, which a committer repeats until they arrive. A node polls a
+log, and lists the store for new tables, once a second while its view changes or a node with a heartbeat
+cannot be reached. Otherwise the whole cluster does so about once a minute. A search always probes.

@@ -102,3 +102,11 @@ sync lists and registers all files again, because it did not record their identi
 metadata file among the ancestors of the new one. Format version 2 recorded no metadata file, so the first sync after it needs a higher
 sequence number, or must find a file with the synced snapshot that is not later than the new one. Until the first sync, a [purge](../docs/erasure.md) counts all rows with a null vector as deleted, because no
 earlier release recorded which of them the source has deleted.
+
+## What a sync records about columns
+
+The catalog only compares the `fingerprint` of a source's version. Its second line, if any, has the JSON types of the columns that contain a struct, and its third those of the others.
+
+A sync that replaces all files lists the new files' partition columns in `replaced_columns`, and the columns that were recorded with
+another type. Every sync lists the inferred float attributes whose width differs from the source's, and the other `double` columns whose files all have 32 bits. When it takes effect, they overwrite those of
+the table's set, and a float attribute takes the width of its column under the same id. Entries before format version 4 only narrow it.

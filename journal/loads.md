@@ -95,3 +95,7 @@ Parts that a load balancer spreads over several nodes were not measured: each wa
 - An expired load is forgotten when a new load needs its capacity, unless it is an append with rows and fingerprints.
 - An aborted append that has rows and fingerprints is kept like an expired load, so that `match_input` refuses its rerun. Either is forgotten when a load with
   its digest, or with all values of one of its fingerprint lists, finishes. A second `DELETE` forgets it too.
+
+## The record of a finished load
+
+A record of `finished` has the hash of the load's digest, the fingerprints of its files' first rows, its `client_id` and its snapshot. It expires below `oldest_key_snapshot`.

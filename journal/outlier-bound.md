@@ -35,3 +35,12 @@ A search whose results refute the bound doubles its width, and gets the whole bo
 These are at equal effort. A calibration makes up for the lost recall with a few percent more cells.
 
 **Wrong guess:** that a [longer query](query-stretch.md) would help captions, whose best length is far above the limit of 4. With limits of 8 and 16, they refined as many rows, at a recall 0.002 and 0.004 lower.
+
+## Outlying clusters
+
+Under `dot`, the best row may be one with a large norm, far from any centroid that a search would open. Each delta,
+`PublishGeneration` and the generation therefore have `outlying_clusters`: up to 256 pairs of a cluster and the distance by which its farthest
+row exceeds the cluster's trained radius, farthest first. A cluster qualifies if that distance exceeds a typical radius,
+or if a row's norm exceeds that of the cluster's training rows by a quarter of one. The
+generation's list covers all covered files, and a search opens those of its clusters that could hold a better row. If the list has 16 pairs or more, a conservative search
+[opens the other clusters too](../docs/recall.md#data-that-costs-more). The list is empty under other metrics and in version 1.

@@ -104,3 +104,10 @@ Other codecs have no such points. Pages of the usual 1 MiB stay whole, because e
 
 `len` of a list needs the index to know each length, because its postings omit repeated and null elements. A column's dictionary can hold both numbers and strings, so the length became one more posting, and the
 layout did not change. The elements of an `integer_list` are stored as decimal text, which reuses the whole path of string lists.
+
+## Beside other writes
+
+A pending update is released like any other abandoned write.
+
+A replacement that finds `last_row_change_snapshot` after its `checked_snapshot` carries those deletes over itself: a purge by position, and another one by id,
+or by a new comparison if an id has several rows.

@@ -14,3 +14,8 @@ Each new filter has room for three times the ids so far, and at most 16 million,
 
 With 2,000 deletes of 20,000 ids in one thread, in the test profile on a busy machine, a commit took 1.5 ms at the median, 16 ms at p99 and 34 ms at most. A lookup of a live id took 0.55 µs. One of a deleted id
 took 8.9 µs, because it probes up to 128 tables, which is more than before. Such ids are at most a hundredth of that table. The old code was not timed in the same way, and neither were whole searches.
+
+## Tombstones that cannot retire
+
+If the tombstones near their memory limit during a build or a deferred load, the leader reads the ids
+of all files, and commits `ResolveTombstones`. For a covered file that is lost or damaged, it takes the positions from a fold.

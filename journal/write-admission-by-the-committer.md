@@ -74,3 +74,11 @@ the load generator's own delay had counted as latency.
   takes eight samples when it starts. That moved the random latencies of the throttling test, which then wasted 10.2% of its requests against a
   limit of 10%. Background work had yielded only at a tenth, which cannot keep the waste below a tenth. It now yields at 8%.
 - **Hedges finished the collapse at 100 Mbit/s.** Uploads were assumed to move at 1 MB/s or more. Sixteen of them got less, so all were sent twice.
+
+## The rule as built
+
+Before a node uploads the files of a write, it asks the committer for a permit. The committer limits the
+bytes that the cluster uploads at once by AIMD on the duration of its log puts and of the uploads, and admits
+smaller writes first. A write waits for at most a quarter of its time, less what it has waited on its own node. It then gets
+429 if the committer or its own node finds the store congested. Otherwise it proceeds without a permit, as it does if the
+committer does not answer.
