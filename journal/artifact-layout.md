@@ -56,3 +56,30 @@ the best rows and stays within 24 B of RAM; it was not itself measured in this t
 
 Training on 32 rows a centroid instead of 128 costs 9 to 14%. A flat k-means instead of the two-level
 tree saves 13% at 1,250 clusters, and is not affordable at a million.
+
+## Earlier versions
+
+A model of version 1 has no groups, no codes of centroids, no second rotation, no short codes and no cluster that keeps
+vectors. With those defaults its runs are valid runs of version 2, and an index node replaces it by a rebuild.
+
+Version 3 has the layout of version 2, and marks how the generation's rows are encoded. An index node rebuilds a generation of version 2 if its metric is `dot`
+or its scan space is projected. Until then, searches read more of it.
+
+| | Before version 3 | Version 3 |
+| --- | --- | --- |
+| An [outlier's](../docs/format/index.md#base-run) squared residual outside the scan space | Over 4 times the typical one | Over 1.5 times |
+| [Outlying clusters](outlier-bound.md#outlying-clusters) under `dot` | May lack those that qualify by a row's norm | Complete, up to 256 |
+| A point with a norm above 10^12 | May have each coordinate clamped to that value | Is scaled to that norm |
+
+A model of version 1 has no tails either, and no outlying clusters. A base run of version 1 has no attribute groups, and its directory has only the segments, without the offsets. Every delta of release 0.1.0 has a directory of one page. A generation whose build began before catalog format version 4 may lack the postings of list lengths.
+
+## How the model's parts are chosen
+
+- The scan space has the fewest of 192, 256, ..., 512 dimensions that hold 93% of the residual variance, and the offsets of up to 16 distant groups of rows.
+- Query axes are the directions of a projected scan space in which recent queries share an offset.
+- A search recognizes queries on rarely used dimensions from the tails.
+- A branch with 192 or more clusters has groups of about 48 consecutive clusters.
+- The codes of centroids are absent if a code exceeds a sixth of `D` bytes, if the clusters' centroids take less than 1.5 MiB, or if the mean branch has fewer than 192 clusters.
+- A cluster keeps vectors if a quarter of its training rows are too near to another one for fine codes to order them.
+- With the hash in a fine code, a large group of almost equal vectors has 256 codes, and a group of copies has one.
+- A delta's blocks and directory pages follow the shards, so an owner reads its part in one range.

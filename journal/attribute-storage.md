@@ -41,3 +41,10 @@ These were rejected from estimates, not measured.
 - **Binary search in a dictionary of 65,536 numbers** took 15% of a search with a range filter on 1% of 5M rows, nearly all of it in cache
   misses. With two steps of interpolation and an exponential search from there it takes 3.5% of a serving node's mixed filtered load. The two
   profiles are of different loads, so they give the gain only roughly.
+
+## Sizes, and the groups of deltas
+
+A base run stores each value twice: a result's values come from its refine section, and filters read the groups. A builder with little memory writes smaller groups. Columns follow the segments of their group, but not always directly.
+
+A column takes 2 bytes a row besides its distinct values. A node that opens it derives each row's code from the postings, in 1 or 2 more bytes.
+A delta run has no groups: a query node builds them from the entries as it loads each shard's overlays.

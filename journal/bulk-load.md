@@ -117,3 +117,26 @@ A review found a wrong answer. An append was waiting for its delta, and its repe
 once. The write still counted as unacknowledged, so a later delete did not hide its rows. Such a repetition now waits until the rows are
 visible. Without that, `deferred_repetition_of_a_queued_append_returns_only_when_it_is_visible` finds 240 rows where 200 are expected.
 The random scenarios missed it because they never send `defer`.
+
+## The waits and restarts as built
+
+A writer waits before its commit while
+deltas, uncovered rows and queued rows together exceed the delta budget, or while the last two exceed two scan budgets. It also waits for the
+rebuild of a table that has four times the rows of its model's training, and more than a scan budget. Each shard that a fold
+commits makes room. A write within the scan budget waits for a fold or a rebuild for only half of its timeout, and then commits. It is
+refused only while the queue for deltas is full and the leader has a delta to build, or while a first build is registered and the uncovered
+and queued rows exceed eight scan budgets. The waiting writer asks the table's leader twice a second whether it reaches the store and whether its latest
+work succeeded. If not, it commits directly, or releases its pending write.
+
+A committer asks the nodes for their open write calls, and releases a pending write that none reports within 200 ms. For a deferred one, it asks again for up to 500 ms.
+
+A deferred write begins a build. If one is running:
+
+| It arrives | What happens |
+| --- | --- |
+| Before `assign` ends, and since the build began a deferred load has grown the table by a fifth, or ordinary commits have doubled it | The leader abandons the build and begins another, for up to 10 minutes after the generation's first build |
+| Before `assign` ends, otherwise | `extend` puts it into the base runs |
+| Later | The next build takes it |
+
+Visible rows beyond the delta budget remain only from writes that were committed while nothing was indexed. They get no deltas, and
+go into base runs in the same way. A first generation covers them with deltas if they take between 1 and 16 scan budgets. Every step is finite, so a generation is published under any rate of ingest.

@@ -74,3 +74,7 @@ some expire, and it still requires that each purge ends.
 
 A node that can read the store but not renew its lease fills its caches again. It reads each table's log every second, so it evicts a purge's rows within
 those 3 s, and it clears its caches if a read fails.
+
+## The lease's schedule
+
+A lease is rewritten every minute or eighth of its duration, and when it changes. It is deleted when the node stops, or after ten durations. A node overwrites `_cluster/listing-time` before it lists the leases.

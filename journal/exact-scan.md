@@ -44,3 +44,11 @@ the buffers.
 
 Concurrent queries do not share a pass over the files that are in memory. With an indexer running, those are a few MB
 and stay in the CPU's cache. Streamed files have [a shared pass](shared-scan.md) now, which also lowered the 32 queries above to 3.
+
+## When a file index is written
+
+An append or upsert writes a file index beside its data file, unless it would exceed 80 MiB or the
+node lacks the memory to build it. It
+lets a node scan an uncovered file from a fifth of the memory. If it is absent or damaged, the node
+computes the same content from the data file. Garbage collection deletes it some time after the
+index covers the file.

@@ -97,3 +97,7 @@ objects are deleted when the snapshots that need them have expired.
 
 An upgrade sets `unrecorded_file_id_end` for a table that has had a source, and the next sync clears it: all skipped rows of the files below it count as deleted.
 For a table with skipped rows, it searches the entries before format version 3 for a detachment, and assumes one if there are 10,000 or more, or if one is damaged.
+
+## What the fixtures hold
+
+`format-1` has three tables, with two generations, deltas, an uncovered file, tombstones, deletion vectors, checkpoints and a projecting model. Those of versions 2 and 3 have three tables, with a pending write, an unfinished purge and a Delta source, and a backup. The tests verify, search, rebuild and append to copies of them. `python/tests/fixtures/keyed-writes` holds a keyed write of each release.

@@ -32,3 +32,10 @@ is merged when the later ones have twice its entries. A lookup then reads at mos
 
 [Filters and lookups](measurements/filters.md#lookups) has the times. With S3 latency a lookup waits for the slowest leaf of all runs, and then for the
 vector. A Bloom filter for each run would save the leaves of the runs that lack the id, for about 10 bits of memory a row on every node. It was not tried.
+
+## When a run is written
+
+An index node appends a run when 65,536 rows or 32 files have none, and merges a run with the later ones when they have twice its entries. A lookup
+reads the ids of the rows after the last run from their data files. It does the same for a damaged run, which it also removes, so that the run is written again.
+
+A merge drops the entries that are no longer live.

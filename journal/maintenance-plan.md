@@ -52,3 +52,10 @@ the axes are fitted to residuals, so they ignore it. A query shares that offset 
 | A bound from the query's distance to each centroid outside the scan space | Exact, but each opened cluster would need its centroid's coordinates, and the rows' offsets would change. Not built |
 | Fit the axes to the points in place of the residuals | The variation between clusters would take axes from all tables. Not built |
 | One axis for each of the sample's 16 regions whose centroid lies far outside | Chosen. It replaces the last principal axes, and changes neither the format nor a table without such a region |
+
+## The thresholds as built
+
+A delta is built at most every `delta_interval`, and `max_delta_count` grows with the deltas' files. Both are fields of `IndexerOptions`.
+
+- `drift`: the added rows' mean squared distance to their centroids is over 1.3 times the training rows', and growth is 20%. The farther they are, the less growth is needed: 5% from a factor of 2.2 on. Below 4,096 added rows it needs the full 20%.
+- `cost`: the added rows are that far, growth is 0.1%, and the generation's conservative searches have taken 60 s and [a time for each row](../docs/performance/build.md#cpu-time).

@@ -77,3 +77,23 @@ to 0.33 to 0.44 s. For float32 the noise (0.7 to 2.1 s before, 0.6 to 1.4 s afte
 - *`serde_json` parses floats exactly.* By default it can be off by one unit in the last place, which
   changed float64 columns on their way through. Its `float_roundtrip` feature would apply to every
   search request too, so these columns use the standard library's parser.
+
+## Sizes and thresholds of a layout
+
+A layout takes about 200 bytes for 1,000 rows of 768 dimensions, and about 50 bytes for each
+MiB of a large file.
+
+- A block also ends before the footer and around the pages of the other columns, where the block or the page has at least 8 KiB.
+- A column chunk has a page map if that saves a read 8 KiB.
+- A read of `Plain` takes the blocks of the values that it needs, and a read of `Pages` or of a `Segment` takes all of it.
+- Reads reserve their memory by `attribute_sizes`.
+- A sync keeps a file while its `identity` is equal. Neither a sync nor an earlier release writes the skipped ids.
+
+Pages that take less than half a block are joined into one extent. A Snappy page with over eight blocks of PLAIN numbers has a `Segment` for about every two.
+
+A compressed page is decoded whole, so reading one takes its stored plus its decompressed size.
+Most writers make pages of 1 MiB, and DuckDB of up to 100 MiB.
+
+Validation reads the whole file once. It checks every id and vector, and decodes every value of the other columns with
+the code that `columns` uses, so a committed file can be read in every way. An error names the file, the column and the
+cause, and for an id or a vector the row (from 0).

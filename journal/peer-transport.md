@@ -128,3 +128,13 @@ whole index from the store: 99.9% of the searches were refused, although all dat
 | A peer without a heartbeat is only the last choice | A sole owner that is really cut off would hold each search for a second. |
 | It is unreachable unless the node's own last heartbeat failed too | Heartbeats are 5 s apart, so the collapse would still last that long. |
 | It is unreachable once the node's own *later* heartbeat has succeeded, which is sent at once | Chosen. |
+
+## Connections and heartbeats as built
+
+A node has up to three connections to a peer: for scans, for requests above 128 KiB, and for all other calls. So commits,
+probes and pings never wait behind scans or pushed files.
+
+A node whose heartbeat fails tells its peers, which then write theirs at once. If that succeeds, they count the node as unreachable.
+If it fails too, the store is at fault, and all keep serving their shards. So searches continue on a store that is full.
+
+A node deletes its heartbeat when it leaves. A caller cancels a scan that it no longer needs.

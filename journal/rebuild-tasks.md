@@ -68,3 +68,27 @@ These changes followed from reading the steps at 1 and 4 billion rows of 64 dime
 | A lone node wrote as many spills as a cluster, and each costs every shard two reads | A step has at most 4 tasks for each that the nodes run at once, unless memory needs more |
 
 The number of reads still grows with the square of the rows: each of 954 shards reads each of 1,080 spills at 4 billion rows, with two more requests for its directory. The leader alone builds the id index, in runs of 4 million rows.
+
+## The steps as built
+
+Scratch objects go after their last step, so the store holds at most one copy of the entries beside the new base runs, or two during a merge pass. The progress object is replaced every second. A node abandons a build whose parameters have a count of zero or above 2^30.
+
+- `sample` reads slices of a range of rows, and keeps each live row with the same probability. `placeholder` writes a constant vector to train on.
+- `queries` chooses sampled rows and live searches while the model is trained.
+- `partition` transforms some samples and sorts them by branch: the nearest in round 0, and then that of the nearest cluster. `branch` trains clusters from those of the previous round, then groups and encodes their centroids.
+- `cell-assign` uses the cell map of the previous pass, if there is one.
+- `merge` merges a range of shards from adjacent spills while there are more than the fan-in. The ranges keep its output at about 8 GiB at most.
+
+`extend` is skipped for fewer rows than one task's. `catch-up` rounds
+repeat while they have over four tasks' rows and shrink by a quarter. The leader adds the last deltas itself.
+
+`partition` and `branch` alternate for three rounds. A table with a single branch has no `root`, `partition` or `branch` step: `model` trains everything.
+Two kinds of build run on the table's leader alone and write no claims or markers: one of at most
+64 MiB of `f32` values, and one that a cluster's only index node begins if its spills fit in that
+node's memory and in 256 MiB a thread. With int64 ids and memory to spare, their samples and spills
+stay in memory too. After a crash such a build starts its steps again.
+
+A node starts a task while it puts the claim, and cancels it if the put is rejected. It renews the claim every third of the timeout. In a step of 128 tasks or more, its first tasks are those whose index, modulo the number of index nodes, is its rank.
+
+A node also writes a marker every 10 minutes while its jobs complete, or while it waits for its rate limit, for
+another build or for the query nodes. The cause of an abandonment is recorded in the catalog, and so is an error that repeats for 15 s without progress.

@@ -86,3 +86,12 @@ A node *hedges* a request that has been silent for three times the usual latency
 request again, and takes the first answer. So a lost response costs a few round trips. A response that is still arriving is not hedged.
 While no similar request completes, the node sends one hedge at a time, so hedges do not add to an overload. While the link to the store has
 a queue, an upload is hedged only after its transfer time at 250 KB/s.
+
+## Open cache files, and objects of the store
+
+A running node keeps up to half
+of its descriptor limit open, and the space of such a file is freed when the node evicts it or stops.
+
+- A backup deletes the staging files of its destination that have content and no lock.
+- On MinIO, a listing omits a table's directory if an object has the same path. So `_tables/TABLE` is created with the table, or by the first node that lists it.
+- `_cluster/puts/TABLE` is rewritten every 200 ms while the put is late.

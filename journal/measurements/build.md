@@ -8,7 +8,7 @@ RAM. The hosts have other tenants, and the same build took from 18 to 37 s on on
 So compare only figures of one table. A build that spills to the store writes about 2.5 times the index's
 size, and these times include no disk for that.
 
-The build times below exclude the pass that trains the [cell map](../../docs/format/build.md#cell-map). With it, a build reads the data files once more, and takes 1.4 to 2.6 times the CPU time
+The build times below exclude the pass that trains the [cell map](../cell-assignment.md#the-maps-size-and-its-limits). With it, a build reads the data files once more, and takes 1.4 to 2.6 times the CPU time
 ([measurements](../cell-assignment.md)).
 
 ## Speed
