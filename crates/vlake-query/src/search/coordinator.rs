@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::stream::FuturesOrdered;
+use futures::{FutureExt, TryStreamExt};
 use vlake_api::{
     BatchSearchRequest, BatchSearchResponse, MAX_BATCH_VECTOR_COUNT, MAX_K, SearchRequest,
     SearchResponse, SearchStats,
@@ -338,12 +339,13 @@ async fn search_vectors(
 
     // A task for each vector spreads a batch over the threads. Each vector after the first takes a
     // turn in the queue, so a batch gets the share of as many searches as it has tasks.
-    let tasks = stream::iter(0..vectors.len()).map(|index| {
+    let first_task_count = if plan.spec.selection.returns_attributes() { 1 } else { task_count };
+    let mut new_tasks = (0..vectors.len()).map(|index| {
         let exact_neighbors = exact_results.next();
         let (task_searcher, table, view) = (searcher.clone(), table.clone(), view.clone());
         let (plan, parameters) = (plan.clone(), parameters.clone());
         // A vector that has waited for the request's own work gets a new deadline.
-        let has_waited = is_exact || index >= task_count;
+        let has_waited = is_exact || index >= first_task_count;
         let deadline = if has_waited { searcher.resources.start_call() } else { deadline };
         searcher.resources.environment.spawn_scoped(async move {
             let context =
@@ -376,15 +378,20 @@ async fn search_vectors(
             context.run_until_deadline(Box::pin(search)).await
         })
     });
-    let (mut tasks, mut outcomes) = (tasks.buffered(task_count), Vec::<Outcome>::new());
-    while let Some(mut outcome) = tasks.try_next().await? {
+    let mut tasks = FuturesOrdered::from_iter(new_tasks.by_ref().take(first_task_count));
+    let mut outcomes = Vec::<Outcome>::new();
+    while let Some(outcome) = tasks.try_next().await? {
         id_memory.add_results(&outcome.results).await?;
         let attributes = outcome.rows.iter().filter_map(|(_, attributes)| attributes.as_ref());
-        if !id_memory.try_add_attributes(attributes.map(Bytes::len)) {
-            // `add_columns` then reads the data files.
-            outcome.rows.iter_mut().for_each(|(_, attributes)| *attributes = None);
-        }
+        let has_memory = id_memory.try_add_attributes(attributes.map(Bytes::len));
         outcomes.push(outcome);
+        if !has_memory {
+            // `add_columns` then reads the data files for all rows, so no result needs its attributes.
+            let rows = outcomes.iter_mut().flat_map(|it| &mut it.rows);
+            rows.for_each(|(_, attributes)| *attributes = None);
+        }
+        let free_count = id_memory.limit_task_count(task_count).saturating_sub(tasks.len());
+        tasks.extend(new_tasks.by_ref().take(free_count));
     }
     let column_context =
         Context::for_search(&searcher.resources, searcher.resources.start_call(), false);

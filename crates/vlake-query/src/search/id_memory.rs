@@ -37,6 +37,8 @@ pub(super) struct IdMemory {
     reserved_bytes: usize,
     /// Of the results so far, without the first [`SHORT_ATTRIBUTES_SIZE_BYTES`] of each row.
     attribute_bytes: usize,
+    /// The largest part of `attribute_bytes` that one search has added.
+    max_search_attribute_bytes: usize,
     /// The reservations allow for [`COPY_COUNT`] copies of attributes of this size.
     reserved_attribute_bytes: usize,
     reservations: Vec<Reservation>,
@@ -67,6 +69,7 @@ impl IdMemory {
             text_bytes: 0,
             reserved_bytes: 0,
             attribute_bytes: 0,
+            max_search_attribute_bytes: 0,
             reserved_attribute_bytes: 0,
             reservations: Vec::new(),
         };
@@ -119,9 +122,18 @@ impl IdMemory {
     /// Whether the request may keep further results' attributes, of `row_sizes_bytes`. They can exceed the estimate.
     pub fn try_add_attributes(&mut self, row_sizes_bytes: impl Iterator<Item = usize>) -> bool {
         let long_sizes = row_sizes_bytes.map(|it| it.saturating_sub(SHORT_ATTRIBUTES_SIZE_BYTES));
-        self.attribute_bytes += long_sizes.sum::<usize>();
+        let size_bytes = long_sizes.sum();
+        self.attribute_bytes += size_bytes;
+        self.max_search_attribute_bytes = self.max_search_attribute_bytes.max(size_bytes);
         // A result holds one copy, and the columns of the response have their own reservation.
         self.try_reserve_attributes(self.attribute_bytes / COPY_COUNT)
+    }
+
+    /// How many of `task_count` searches may run at once, if each finds attributes as long as the longest so far.
+    pub fn limit_task_count(&self, task_count: usize) -> usize {
+        let free_bytes = self.reserved_attribute_bytes.saturating_sub(self.attribute_bytes);
+        let allowed_bytes = task_count * UNRESERVED_TEXT_BYTES + free_bytes;
+        (allowed_bytes / self.max_search_attribute_bytes.max(1)).clamp(1, task_count)
     }
 
     pub async fn add_results(&mut self, results: &[SearchResult]) -> Result<()> {
