@@ -14,8 +14,11 @@
 - [A slow backup of a busy table never ended](backup/backup-of-busy-table-never-ends.md)
 - [`verify` of a backup missed a damaged file index of an earlier snapshot](backup/backup-verify-misses-earlier-file-index.md)
 - [A backup without its last log entry passed `verify`](backup/backup-without-last-entry-passes-verify.md)
+- [A backup without an optional index object needs `activate --force` (open)](backup/backup-without-optional-object-needs-force.md)
 - [A backup could write into a source or into the store](backup/backup-writes-into-source.md)
 - [A backup wrote to a foreign file that half of MinIO's drives hold](backup/backup-writes-partial-foreign-file.md)
+- [Every backup left out the cell map, and could not be activated](backup/cell-map-was-left-out-of-backups.md)
+- [A store that was copied back over its original counted as active (fixed)](backup/copy-over-its-original-counts-as-active.md)
 - [`verify` passed on a backup whose record was damaged](backup/damaged-backup-record-passes-verify.md)
 - [An interrupted backup made the earlier one unreadable](backup/interrupted-backup-destroys-earlier-backup.md)
 - [The interrupted first backup of a recreated table could not be completed](backup/interrupted-backup-of-recreated-table-cannot-resume.md)
@@ -24,7 +27,7 @@
 - [A backup of 081f52b on which an earlier node has run is upgraded (open)](backup/old-backup-on-which-a-node-has-run-is-upgraded.md)
 - [A partial copy of a registered file blocked later backups](backup/partial-copy-blocks-backups.md)
 - [A partial copy of a table of registered files took writes](backup/partial-copy-of-registered-files-takes-writes.md)
-- [A partial copy that has its activation takes commits (open)](backup/partial-copy-with-its-activation-takes-commits.md)
+- [A partial copy that has its activation took commits (open for a table of an earlier release)](backup/partial-copy-with-its-activation-takes-commits.md)
 - [A paused backup reported losses of an intact table](backup/paused-backup-reports-false-losses.md)
 - [A query node's calibration ended the searches of older nodes, and blocked backups](backup/periodic-calibration-commits-to-standby-table.md)
 - [A refused backup corrupted the restored table](backup/refused-backup-corrupts-restored-table.md)
@@ -184,7 +187,7 @@
 - [An ids file that started with `PARE` was taken for Parquet](loads/ids-file-refused-for-first-id.md)
 - [`ingest` committed a part of an invalid input](loads/ingest-commits-part-of-invalid-input.md)
 - [`ingest` asked for a retry without its key](loads/ingest-exit-3-without-key-duplicates-rows.md)
-- [An `ingest` that was killed during its last call repeated its rows on another machine (open for a changed input)](loads/ingest-killed-in-finish-repeats-rows.md)
+- [An `ingest` that was killed during its last call repeated its rows on another machine](loads/ingest-killed-in-finish-repeats-rows.md)
 - [`ingest` numbered a `.npy` file over the ids of another file](loads/ingest-numbers-npy-over-ids-of-same-command.md)
 - [`ingest` can reorder the rows that have one id](loads/ingest-reorders-rows-with-one-id.md)
 - [The unchanged rerun of `ingest` was refused after it had inferred a type](loads/ingest-rerun-refused-after-type-inference.md)
@@ -325,6 +328,7 @@
 
 - [A Python write failed while another thread imported pandas](python/concurrent-pandas-import-fails-write.md)
 - [A column of an Arrow extension type came back as its storage](python/extension-column-returns-storage-values.md)
+- [The LangChain store lost metadata, and gave two documents one id](python/langchain-store-changes-metadata-and-ids.md)
 - [An attribute of pandas periods was returned as ordinals in an upgraded table, or if its files disagreed](python/period-attribute-returns-ordinals.md)
 - [A Polars list of categories aborted the interpreter](python/polars-categorical-list-aborts-interpreter.md)
 - [A nested Polars list of categoricals raised `PanicException`](python/polars-nested-categorical-list-panics.md)
@@ -352,6 +356,7 @@
 - [Python split a 0-dimensional array of a string into characters](python/python-splits-array-without-dimensions.md)
 - [An Arrow table with an empty chunk was refused](python/python-table-with-empty-chunk-is-refused.md)
 - [Python truncated float16 vectors beside a list of integers](python/python-truncates-float16-vectors.md)
+- [A scan ended without an error after a cancelled or failed read](python/scan-ends-silently-after-a-cancelled-read.md)
 - [A slice of a nested Polars column was stored with other rows' values](python/sliced-polars-array-stores-wrong-values.md)
 
 ## recall
@@ -481,6 +486,7 @@
 - [A node without tokens answered a foreign `Host`](server/foreign-host-header-reads-rows.md)
 - [One old failure made a later load visible without an index](server/old-merge-failure-releases-healthy-load.md)
 - [A scan of all columns omitted those that the table had not recorded](server/scan-of-all-columns-omits-unrecorded-ones.md)
+- [A token for some tables could change the alias of another team's table](server/scoped-token-changes-alias-of-foreign-table.md)
 - [A token with surrounding whitespace never matched](server/token-with-whitespace-never-matches.md)
 - [Updates fragmented a table with two schemas](server/updates-fragment-a-table-with-two-schemas.md)
 - [A password in an endpoint's URL appeared in errors](server/url-password-appears-in-errors.md)
