@@ -45,3 +45,8 @@ From two nodes on, the cores are the limit, so this does not show that the rate 
 took 23.5 to 24% of the CPU time, and the registering node the rest.
 
 The first batch of a deferred load begins a build, which the later ones abandon: five times in a rehearsal with 20 batches. Larger batches make that rarer, and it was left alone.
+
+## On 3 and on 16 cores
+
+With the nodes and the store on 3 cores of a busy machine, 4 nodes registered 707 to 873 files a second, and one node 542. `c75ed3f` had 49 to 51 in the runs between them, at 6.8 to 7.6 ms of CPU time a file against 2.2 to 2.7.
+Those cores were the limit: [on 16](../docs/performance/scale.md#import), the same command exceeds the goal of 2,000.
