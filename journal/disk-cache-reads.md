@@ -58,6 +58,8 @@ That is the case for which a disk cache exists, and reads were serial. Now a mis
 process dropped the files' pages in a loop: 145; 147; 150 before, and 534; 510; 535 after (recall 0.969 and 0.982, on two builds of the
 table). The two changes were not measured apart. io_uring would need unsafe code, and container runtimes often refuse it; it was not tried.
 
+A scan that misses on the I/O thread is repeated, so a node with many misses [starts on the pool](sharded-live.md#the-profile).
+
 ## A memory map
 
 A C program read five random rows of 1,536 bytes from each randomly chosen cache file, of 759 MiB in all. CPU time, three runs:

@@ -85,3 +85,8 @@ The check after each append of the run is unchanged, and allows no miss: an `exa
   the admission probe late. It now yields after each search, and retries a refusal.
 - On many machines, one S3 endpoint limited a node to the 60 MB/s of one link. A name that resolves
   to several MinIO nodes made sampling 3.4 times faster.
+
+## A peak of 3 s overstates the rate
+
+5bd85c03 passed a trial at 14,000 searches a second, and then answered 10,570 over 60 s. The answered rate varied by 4% between three runs, and the peak by 27%. By it, that commit has 1.16 times the
+rate of 081f52b. The earlier 8f8c78c4 had peaks of 11,500, 9,500 and 9,500, at 0.68 to 0.87 ms a search, and published one or two rebuilds in the 60 s. Why 5bd85c03 published none was not examined.
