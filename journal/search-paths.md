@@ -264,6 +264,22 @@ By CPU time the factors are 1.5 and 2.8. These variants ran on 4M x 64, with `fi
 
 I had expected the longest rows of each cluster to answer most queries, but the gain was 1 to 3%. Scan codes probably estimate a norm too poorly. None was kept. Cells that separate rows by their norms were not tried.
 
+## Step 10: deleted neighbors
+
+On a billion rows, a search's scanned rows grew from 116,000 to 208,000 in 11 minutes, while the benchmark deleted 6,600 results of mostly popular queries. With `h` deleted neighbors per `k`, the work had grown as
+`(1 + h)^0.75` up to a factor of 3, and as `(1 + h / 3)^0.75` beyond. In this experiment on 6M x 64, a client repeats one query and deletes each page. Cells are recall/scanned rows of the page after `h` pages, for 320, 320, 120 and 40 queries.
+
+| Factor | Stored-like, `h` = 1 | 3 | 10 | 40 | Cross-modal, `h` = 1 | 3 | 10 | 40 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 0.973/21k | 0.980/43k | 0.973/76k | 0.995/369k | 0.976/158k | 0.979/293k | 0.968/389k | 0.998/1,566k |
+| `(1 + h)^0.6` | 0.969/18k | 0.975/39k | 0.988/121k | 1.000/478k | 0.968/130k | 0.974/259k | 0.988/663k | 1.000/1,909k |
+| `(1 + h)^0.5` (chosen) | 0.965/17k | 0.964/32k | 0.976/91k | 0.990/313k | 0.965/117k | 0.964/206k | 0.981/486k | 0.995/1,383k |
+| `(1 + h)^0.35` | 0.956/15k | 0.945/25k | 0.945/61k | 0.955/167k | 0.955/96k | 0.944/153k | 0.950/306k | 0.970/787k |
+| `(1 + h)^0.2` | 0.952/13k | 0.919/19k | 0.867/42k | 0.803/86k | 0.943/83k | 0.923/115k | 0.872/185k | 0.822/396k |
+
+The first page has 0.967, with 9,200 and 65,000 rows. The guess was that the exponent 0.35, the cost of searching for more rows, would do. It does not, because the rows that each page misses stay behind as the nearest.
+So most of the growth is needed. These searches were not classified. A client's are, and deleted neighbors can give them an outer stratum's effort too. Features that count the deleted rows as results would avoid that, and were not built.
+
 ## What remains
 
 1. A burst with the strata's usual shares, or with a recall above 0.865 in the first stratum, is found only by paced audits, and not within 500 searches.

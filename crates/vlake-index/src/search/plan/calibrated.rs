@@ -7,16 +7,14 @@ use std::sync::Arc;
 
 use super::classify::{Admission, classify_query};
 use super::parameters::{ByDistribution, StopParameters};
-use super::rank_rule::HIDDEN_EXPONENT;
 use super::{Search, SearchPath};
 use crate::classes::{Membership, SearchFeatures, SearchKind, TrafficClasses, normalize_query};
 use crate::search::query::Query;
 use crate::search::round::Round;
 
 /// Few of a stratum's samples lie among deleted or excluded rows, where the rows that earlier searches have missed stay
-/// behind. The rank rule allows for many such rows. The first ones raise the work faster, up to this factor, because a
-/// calibrated search has no slack.
-const MAX_HIDDEN_WORK_FACTOR: f32 = 3.0;
+/// behind. Their recall stays level if the work grows as this power of one plus the hidden rows per `k`.
+const HIDDEN_WORK_EXPONENT: f32 = 0.5;
 /// The base effort of a search among deleted rows whose features no stratum admits: that for which the rank rule was
 /// fitted. See journal/bugs/commits/deleted-neighbors-bypass-classification.md.
 const UNMEASURED_EFFORT: f32 = 1.0;
@@ -89,11 +87,11 @@ impl Search<'_> {
     /// Gives the rank rule the base effort, raised for the hidden rows that the search has met so far.
     pub(super) fn update_effort(&mut self) {
         let rule = &self.attempt.rule;
-        let work_factor = (1.0 + self.estimate_hidden_ratio()).powf(HIDDEN_EXPONENT);
+        let work_factor = (1.0 + self.estimate_hidden_ratio()).powf(HIDDEN_WORK_EXPONENT);
+        // The rule applies this factor itself. It is that of the conservative path.
         let rule_factor =
             rule.compute_hidden_factor(self.count_hidden_rows() as f32 / rule.k as f32);
-        let effort =
-            self.base_effort * (work_factor.min(MAX_HIDDEN_WORK_FACTOR) / rule_factor).max(1.0);
+        let effort = self.base_effort * work_factor / rule_factor;
         self.attempt.rule.effort = ByDistribution(effort, effort);
     }
 

@@ -13,7 +13,7 @@ use crate::search::ranking::{Node, Ranking};
 const GROWTH_DRIFT: f32 = 0.5;
 
 /// The share of the rows that a search misses falls as the effort to the power of minus one over this.
-pub(super) const HIDDEN_EXPONENT: f32 = 0.75;
+const HIDDEN_EXPONENT: f32 = 0.75;
 /// This many deleted rows per k halve the growth that a further round needs. Otherwise the last clusters
 /// of a table would never be opened, however many of their rows have stayed behind.
 const HIDDEN_GROWTH_RATIO: f32 = 10.0;
