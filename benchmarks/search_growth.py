@@ -29,6 +29,8 @@ CHUNK_ROW_COUNT = 100_000
 QUERY_BLOCK_SIZE = 32
 NORM_LOG_SIGMA = 0.1
 PASS_COUNT = 3
+# A table measures its strata again on the first seconds of searches with another filter.
+FILTER_WARM_UP_SECONDS = 12
 BUCKET_COUNT = 100_000
 # Each has a metric, a k, and the buckets that its filter matches, whatever their rows' vectors.
 Metric = Literal["cosine", "dot"]
@@ -64,12 +66,13 @@ def load_table(url: str, metric: Metric, rows: Any) -> vlake.Table:
     return table
 
 
-def send_searches(node: Process, bodies: list[dict[str, Any]]) -> tuple[list[Any], float]:
+def send_searches(node: Process, queries: Any, k: int, bucket_end: int) -> tuple[list[Any], float]:
     """Also returns the node's CPU seconds."""
     connection = http.client.HTTPConnection(node.url.removeprefix("http://"))
     headers, responses = {"Content-Type": "application/json"}, []
     start_seconds = node.get_foreground_cpu_seconds()
-    for body in bodies:
+    for vector in queries.tolist():
+        body = {"vector": vector, "k": k, "filter": format_filter(bucket_end)}
         connection.request("POST", "/v1/tables/rows/search", json.dumps(body), headers)
         responses.append(json.load(connection.getresponse()))
     return responses, node.get_foreground_cpu_seconds() - start_seconds
@@ -78,10 +81,7 @@ def send_searches(node: Process, bodies: list[dict[str, Any]]) -> tuple[list[Any
 def measure_searches(
     node: Process, rows: Any, queries: Any, k: int, bucket_end: int
 ) -> dict[str, Any]:
-    bodies = [
-        {"vector": it, "k": k, "filter": format_filter(bucket_end)} for it in queries.tolist()
-    ]
-    passes = [send_searches(node, bodies) for _ in range(PASS_COUNT)]
+    passes = [send_searches(node, queries, k, bucket_end) for _ in range(PASS_COUNT)]
     responses, cpu_seconds = passes[0][0], min(seconds for _, seconds in passes)
     row_ids = np.flatnonzero(compute_buckets(np.arange(len(rows))) < bucket_end)
     rows = rows[row_ids] if len(row_ids) < len(rows) else rows
@@ -121,6 +121,9 @@ def measure_table(
             start_time = time.monotonic()
             table.calibrate(samples, k, filter=format_filter(bucket_end))
             seconds = round(time.monotonic() - start_time, 1)
+            end_time = time.monotonic() + FILTER_WARM_UP_SECONDS * (bucket_end < BUCKET_COUNT)
+            while time.monotonic() < end_time:
+                send_searches(node, samples, k, bucket_end)
             line = {"rows": len(rows), "case": case, "queries": path.stem, "calibrate_s": seconds}
             print(
                 json.dumps(line | measure_searches(node, rows, queries, k, bucket_end)), flush=True
