@@ -82,8 +82,15 @@ The aim is met for `id NOT IN` alone, and on the smaller table only narrowly: th
 - **A hash table from value to code** in each column would replace the dictionary's search, which is still a third of `IN`, and half of it for strings. It would double the memory of a column of unique numbers. Not built.
 - **A shorter encoding for owners** was not built, and the cost of sending a list was not measured.
 
+## Excluded values that are far from the query
+
+Each value of a `NOT IN` on an attribute counted as a deleted row next to the query. A search now counts the rows of its opened clusters that fail the filter, and subtracts those that an unrelated list would have there.
+On 5M x 64, in alternating runs, the median fell from 21.6 to 10.9 ms for integers, and from 31.0 to 19.5 ms for strings. The later binary had other changes too, which left `IN` and the unfiltered search level.
+
+My first version added two deviations, and counted the whole list once a search had opened all clusters. On 300,000 rows it scanned 3.1 times the rows of a search without the list. Now a round that has opened over half of the clusters keeps the earlier estimate.
+
 ## What remains
 
 - `IN` grows with the table: every value is tested in every group, at about 3 ns. Only an index from an id to its cluster would end that, and the [id index](id-index.md) leads to files.
-- `NOT IN` on an attribute still counts every value as a deleted row next to the query. So does a list of ids under an `OR`, or beside a range of ids. The scan would need a second bitmap, of the rows that only the list excludes.
+- `NOT IN` on an attribute still counts every value as a deleted row next to the query if many other rows fail the filter, such as nulls. The scan would need a second bitmap, of the rows that only the list excludes.
 - An owner on another node decodes and translates the list again in each round.

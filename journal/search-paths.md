@@ -288,7 +288,8 @@ So most of the growth is needed. These searches were not classified. A client's 
    At 64 dimensions (10M rows, 1,400 a second, 23 s to learn), a third of the first 70,000 searches got no answer. That was not measured again after step 6.
 4. `search/plan` has 81 named constants and 65 fitted values. I kept the three checks that no test needs: they now cost only the conservative searches, and nothing has measured what they protect on a large table.
 5. A calibrated `dot` search opens up to 256 outlying clusters. A list of rows would be cheaper.
-6. If the measurement of the classes on a new generation fails on both calibrating nodes, and does not merely time out, the generation has no classes.
+6. One run of `search_growth.py` on 8M rows logged a burst in a second stratum while it sent searches with a filter of 13%. I have not found out why.
+7. If the measurement of the classes on a new generation fails on both calibrating nodes, and does not merely time out, the generation has no classes.
 
 ## The steps of a conservative search
 
