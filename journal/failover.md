@@ -61,6 +61,21 @@ The deletions have a pacer of the same kind, and so do the refine sections that 
 **That the deletions caused the stalls is an inference** from their start, one release delay after the commit, and from the wait for the disk. **The cost:** a busy node loads a generation or a fold 3 to 9 times as slowly as the
 [37 MB/s a core](busy-rebuild.md#loading) that it reached before. For that cluster, 65 s become a computed 100 to 300 s.
 
+## On an idle machine
+
+`benchmarks/sharded_live.py target/quick DIRECTORY --rows 15000000 --index-cores 24-31 --rate 10000 --recall-samples 100`, with all these changes, on six nodes of 4 AMD EPYC cores, without LTO. The step `faults` also had
+`--live-flags=--no-rebuilds`, and `swap` had `--lifecycle-seconds 130`. The peak of 10,000 was assumed, not measured. At 5,000 a second, two of the nodes were 40 and 47% busy.
+
+| Step | Searches a second | Refused | p99 of the worst 5 s, ms | Recall; cross-modal |
+| --- | --- | --- | --- | --- |
+| A killed and restarted node, and a paused one: run 1 | 7,000 | 0 | 80 | 0.953; 0.967 |
+| Run 2 | 7,000 | 0 | 47 | 0.978; 0.967 |
+| Run 3 | 7,000 | 0 | 48 | 0.980; 0.969 |
+| A rebuild, published 64 s after its request | 5,000 | 0 | 50 | 0.977; 0.970 |
+
+Only the paused node failed searches, 35 to 38 in a run. No answer broke a check. The old code did not run beside these, so they do not show what the pacer gains, and the billion rows were not repeated with it.
+On 100M x 64, one run with only the first two causes fixed had no refusal at 4,600 a second, and 93 ms in its worst 5 s.
+
 ## What is left
 
 - A successor gives the memory of its delta rows' entries to the new shards. Its searches then repeat on the compute pool until each file of those entries is open, which took 9 to 15% of a core for a few seconds.
