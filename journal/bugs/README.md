@@ -478,6 +478,7 @@
 - [One snapshot had different results on a node that could not hold an uncovered file](searches/results-depend-on-file-cache.md)
 - [A search with large finite values never ended](searches/search-with-large-vector-freezes-node.md)
 - [Cold searches timed out on a node that had just lost its peers (likely cause fixed)](searches/searches-time-out-beside-killed-and-resumed-nodes.md)
+- [A shard that its owner declined in part returned rows twice](searches/shard-declined-in-part-returns-rows-twice.md)
 - [A slow reader of a large `get` blocked other clients](searches/slow-reader-of-rows-blocks-other-clients.md)
 - [Searches exceed 3 s when nodes restart at a publication (not reproduced)](searches/slow-searches-after-restart-at-publication.md)
 

@@ -192,14 +192,17 @@ async fn serve_round(searcher: Arc<Searcher>, request: RoundRequest) -> Result<R
     let scan = async {
         let executor =
             Executor::load(&context, &index, &header.decode_vector(), exclusions).await?;
-        round.probes.retain(|probe| {
-            let shard = executor.model.get_shard(probe.cluster);
-            let slot = &index.slots[shard as usize];
-            let is_accepted =
-                slot.is_warm() || slot.is_resident() || required_shards.contains(&shard);
-            declined_shards.extend((!is_accepted).then_some(shard));
-            is_accepted
-        });
+        // A slot can change at any time. A shard that is partly scanned and also declined would return rows twice.
+        let is_accepted = |shard: &ShardId| {
+            let slot = &index.slots[*shard as usize];
+            slot.is_warm() || slot.is_resident() || required_shards.contains(shard)
+        };
+        let accepted_shards: Vec<_>;
+        (accepted_shards, declined_shards) =
+            round.list_shards(&executor.model).partition(is_accepted);
+        if !declined_shards.is_empty() {
+            round = round.select(&executor.model, &accepted_shards);
+        }
         let _permit = context.admit_peer_round(executor.predict_cpu_time(&round))?;
         let sample_count = round.sample_count;
         let mut result = executor.execute_round(&context, round).await?;
