@@ -215,3 +215,41 @@ on a store with the latency of a distant MinIO, or up to 64 writers whose links 
 The overload runs also charge time. Each machine has one core, on which a task costs a fixed time plus a time for each
 vector component or byte that it handles, and each network interface has a bandwidth. They offer three times the peak
 rate, and check the goodput, the p99 and the recovery: `cargo test -p vlake-sim overload -- --show-output`.
+
+## Tests that force a case of a promise
+
+Random faults rarely reach these cases of the [promises](../docs/guarantees.md#promises), so each has a scripted test.
+
+| Promise | Test | Crate |
+| --- | --- | --- |
+| Durability | `put_that_is_stored_but_reports_an_error_commits_once`, `put_that_reports_an_error_and_is_stored_later_commits_once`, `put_that_is_rejected_with_nothing_stored_is_repeated_for_the_same_entry`, `query_does_not_use_a_probe_that_started_before_it_arrived` | `vlake-catalog` |
+| | `retry_that_is_acknowledged_from_an_unsynced_entry_survives_a_power_failure`, `node_that_paused_for_longer_than_the_retention_answers_on_a_fresh_snapshot`, `pending_write_whose_call_has_failed_takes_effect_before_later_writes` | `vlake-sim` |
+| | `put_and_sync_make_the_file_and_every_unsynced_ancestor_durable`, `directory_store_keeps_the_contract`, `minio_keeps_the_contract`, `store_that_ignores_the_condition_of_a_put_is_refused`, `server_that_fails_only_the_last_race_is_refused_until_its_record_is_deleted` | `vlake-storage` |
+| Snapshot isolation | `rows_deleted_during_a_rebuild_stay_deleted_although_the_old_generation_folded_them`, `row_deleted_in_an_uncovered_file_stays_deleted_after_a_fold_and_a_rebuild`, `second_of_two_indexers_that_publish_one_interval_is_rejected`, `delta_of_the_old_generation_is_rejected_after_the_swap`, `merge_whose_inputs_a_fold_has_taken_is_rejected`, `owner_that_is_behind_the_coordinator_catches_up_before_it_answers`, `owner_that_is_on_a_newer_generation_answers_for_the_requested_snapshot` | `vlake-sim` |
+| | `paused_committer_does_not_replay_a_delete_over_a_newer_row` | `vlake-catalog` |
+| | `concurrent_exact_searches_share_a_pass_and_keep_their_own_snapshots`, `search_that_a_delete_outdates_is_repeated_while_the_probe_is_in_flight` | `vlake-query` |
+| Atomic commits | `promises_hold_after_a_crash_during_a_store_write`, `appends_and_upserts_that_are_refused_as_overload_never_take_effect`, `builder_that_wakes_after_it_was_abandoned_and_replaced_cannot_publish`, `writer_that_pauses_while_its_table_is_dropped_and_created_again_commits_nothing` | `vlake-sim` |
+| Kept answers | All of `tests/simulation/kept_answer_races.rs` | `vlake-sim` |
+| Updates and deletes by filter | `promises_hold_for_updates_and_deletes_by_filter_under_random_faults`, and all of `tests/simulation/row_change_races.rs` | `vlake-sim` |
+| Never blocked | `sender_commits_directly_when_the_committer_pauses_before_its_put`, `node_without_peers_commits_while_a_committer_puts_back_to_back`, `sender_whose_store_is_fast_again_does_not_wait_for_a_committer_without_a_store`, `sender_that_would_lose_a_direct_commit_forwards_to_the_next_committer`, `late_stale_answer_and_lost_second_attempt_share_one_timeout`, `sixty_four_busy_nodes_whose_links_are_all_cut_share_entries`, `slow_committer_hands_its_role_over_and_gets_it_back_when_it_is_fast_again`, `overload_is_refused_in_time_and_keeps_the_goodput`, `probes_and_commits_do_not_starve_each_other_on_a_store_whose_reads_block_writes` | `vlake-catalog` |
+| | `search_reads_the_store_when_all_owners_are_paused`, `stalled_exact_search_does_not_hold_the_read_buffers_of_other_searches`, `search_that_is_longer_than_the_retention_fails_at_its_deadline`, `silent_owners_cause_no_refusal_under_load` | `vlake-query` |
+| | `exact_searches_leave_a_short_queue_at_a_saturated_store`, `searches_that_would_queue_in_the_network_are_refused`, `scans_of_a_bulk_backlog_share_a_pass_and_the_excess_is_refused_at_once` | `vlake-query` |
+| | All of `tests/simulation/overload.rs` | `vlake-sim` |
+| | `bulk_write_commits_without_an_index_when_indexing_stops` | `vlake-sim` |
+| Progress | `generation_swap_publishes_the_queued_write_whose_delta_it_outdates`, `bulk_writes_complete_between_rebuilds_that_run_back_to_back`, `builder_with_ten_times_the_latency_publishes_under_constant_ingest_and_gc` | `vlake-sim` |
+| | `rebuild_of_40_minutes_publishes_at_the_first_attempt_under_constant_change` | `vlake-indexer` |
+| Recall | All of `tests/recall` | `vlake-node` |
+| | `every_class_of_filters_has_the_promised_recall_and_selective_ones_scan_little` | `vlake-index` |
+| | All of `tests/engine/filters.rs` | `vlake-query` |
+| Measured recall equals brute force | All of `tests/engine/recall.rs` | `vlake-query` |
+| | `search_finds_the_nearest_live_rows_behind_10000_deleted_ones` | `vlake-sim` |
+| Retention | `pinned_query_whose_snapshot_expires_under_it_is_refused`, `indexer_that_pauses_across_the_fence_and_a_gc_round_is_fenced`, `writer_whose_staged_file_was_collected_stages_it_again`, `wrong_clocks_neither_shorten_nor_extend_the_retention` | `vlake-sim` |
+| | `every_retained_snapshot_can_be_replayed_after_each_round`, `registered_files_and_foreign_objects_are_never_deleted` | `vlake-catalog` |
+| Removal | All of `tests/simulation/removal_races.rs` | `vlake-sim` |
+| | All of `tests/catalog/removal.rs` | `vlake-catalog` |
+| | `no_object_and_no_cache_holds_a_purged_row`, `table_recovers_from_a_lost_file` | `vlake` |
+| | All of `tests/maintenance/purge.rs` | `vlake-node` |
+| Backups | All of `tests/maintenance/backup.rs` | `vlake-node` |
+| Integrity | `damage_to_any_object_gives_a_cold_node_an_error_or_the_right_answer`, `lost_or_damaged_index_object_is_rebuilt_from_the_data_files` | `vlake-sim` |
+| | `checkpoint_whose_root_could_not_be_stored_is_not_published`, `torn_or_lost_checkpoint_roots_are_replaced_by_a_replay`, `damaged_path_tables_and_file_chunks_are_restored_by_verify` | `vlake-catalog` |
+| | `damaged_file_is_a_miss_and_can_be_put_again` | `vlake-storage` |
