@@ -45,6 +45,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [The metadata of stored Parquet files](parquet-metadata.md)
 - [A filter on an attribute that no file has](absent-attributes.md)
 - [Importing millions of files](import.md)
+- [Azure Blob Storage](azure.md)
 
 ## The index and its search
 
@@ -128,6 +129,10 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [The Python client](python-client.md)
 - [Files and arguments as users give them](user-input.md)
 - [Backups, sources and standalone nodes](backup.md)
+- [Aliases](aliases.md)
+- [The asyncio client](async-client.md)
+- [Groups, pages and distance limits of a search](result-options.md)
+- [Tokens for some tables](scoped-tokens.md)
 
 ## Tests and measurements
 
@@ -144,19 +149,23 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 
 ## Measurements of earlier commits
 
-- [Building the index](measurements/build.md)
-- [Catalog performance](measurements/catalog.md)
-- [Many nodes](measurements/cluster.md)
-- [Faults, overload and skew](measurements/faults.md)
-- [Filters and lookups](measurements/filters.md)
-- [Ingest, data file reads and the Python client](measurements/ingest.md)
-- [A table's lifetime](measurements/lifetime.md)
-- [Kinds of search](measurements/queries.md)
-- [Routing in a very large table](measurements/routing.md)
-- [The scan](measurements/scan.md)
-- [Soak](measurements/soak.md)
-- [The cost of recall](measurements/recall.md)
-- [The sizing model, and its checks](measurements/sizing.md)
+Each page has the method, the full command and the results.
+
+| Subject | Program |
+| --- | --- |
+| [The speed and memory of a build](measurements/build.md) | `vlake-bench build`, `bulk-load` and `amplification` |
+| [Commits, and tables of many files](measurements/catalog.md) | `vlake-bench commits`, `files` and `catalog` |
+| [Many nodes](measurements/cluster.md) | `vlake-bench load` and `live --address` |
+| [Faults, overload and skew](measurements/faults.md) | `vlake-bench live` with `--event`, `--overload` or `--viral-fraction` |
+| [Filters, lookups and interfaces](measurements/filters.md) | `filtered_search.py`, `id_lookups.py` and `compare_interfaces.py` in `benchmarks/` |
+| [Appends and reads of data files](measurements/ingest.md) | `benchmarks/ingest.py` |
+| [150 days in the life of a table](measurements/lifetime.md) | `vlake-bench lifetime` |
+| [Kinds of search, little memory and cold caches](measurements/queries.md) | `vlake-bench paths`, `memory-limit` and `cold-reads` |
+| [Routing among 2 million clusters](measurements/routing.md) | The example `routing` of `vlake-index` |
+| [The scan against the memory bandwidth](measurements/scan.md) | The example `scan_bandwidth` of `vlake-vector` |
+| [One hour under load](measurements/soak.md) | `benchmarks/soak.py` |
+| [The cost of recall](measurements/recall.md) | |
+| [The sizing model, and its checks](measurements/sizing.md) | |
 
 ## Bugs
 

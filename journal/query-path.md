@@ -145,3 +145,42 @@ A short scan runs on the I/O thread that received the request, also if it reads 
 page cache. Long scans, and those that wait for the disk, run on the compute pool. There the reads of a batch overlap.
 A [costly search](../docs/overload.md#how-a-node-decides) runs in slices, between which the I/O threads serve the others.
 On Linux, an I/O thread that finds itself on the core of another moves to a free one.
+
+## What a node holds, and what it does after a failure
+
+Each shard has two owners, which rendezvous hashing selects. With `--zone`, it has one owner in each zone instead, and the nodes of a zone get equal numbers of shards. A search then calls
+another zone only if an owner is slow, has failed, or is over 70% busy and busier than its replica. Use at least two zones with similar node counts. Query nodes without the flag form a zone of their own.
+
+If the indexes of all tables fit in a node's memory, the node holds all of them and calls no other node. On a large query node, the memory for the index is about 0.7 times `--memory-limit`,
+less 3.5 GiB. If they do not fit, the memory goes to these parts, in order:
+
+| Part | Where a search reads it otherwise |
+| --- | --- |
+| Models and the directories of runs | The store |
+| The scan codes and attributes of the owned shards' delta rows | The store |
+| The scan sections of owned shards | The disk cache, or else the store |
+| The attributes of owned shards | The disk cache, or else the store |
+| The refine sections of owned shards | The disk cache, or else the store |
+| Other shards | Their owners |
+
+**Give a node a disk cache with `--cache-dir` if its share of the index does not fit in memory.** Without one, each refined row costs a store read of its cluster.
+
+Tables that were searched in the last minute come first, so a node can have any number of tables. The first searches of an evicted table read the store, and the node loads it again within 3 s.
+
+Query nodes load a new data file, delta or generation before it is committed, so that no search waits for the store afterwards. A node that missed that message loads the object when it sees the commit.
+
+A node that joins with an empty disk cache [serves its shards](scale-out.md) once it has their scan sections and deltas. The scan sections are about 6% of the index at 768 dimensions, and 18% at 64.
+Until it has the refine sections too, it fetches single rows from the earlier owners. It loads everything first if the refine sections fit in its memory, or if no owner has them on disk.
+
+| Event | Effect |
+| --- | --- |
+| An owner is slow or paused, or a node's own scan waits for its disk | A replica gets the same request, within a retry budget, and the slower call is cancelled. |
+| An owner fails or becomes unreachable | Its replica gets the request at once. |
+| No owner answers for 1 s | The coordinator reads the shard from the store. Later calls of that search wait at most a third of its remaining time. |
+| A node's process stalls, or its cache disk is slow or rejects writes | The node is `degraded` until 5 s after that ends, and the last choice of its peers. It fails `/readyz`, unless over a third of the query nodes are degraded or unavailable. |
+| Three reads of the cache disk in a row take over 50 ms | The node logs a warning, and its searches read the store for 5 s before they try the disk again. |
+| A node joins or drains | Shards move only when their new owners can serve them. A draining node also waits until they have the refine sections. |
+| A node is unreachable for 10 s | Its shards get new owners. The replicas scan them until the new owners have loaded them. |
+| A cached or transferred block fails its checksum | It is read from the store again. |
+| An index object is damaged or missing in the store | The search fails with `data_loss`, and the node requests a rebuild. |
+| The snapshot expires during a search | A pinned search gets 410. Any other starts again on the newest snapshot, up to 3 times within its deadline. |

@@ -291,6 +291,43 @@ So most of the growth is needed. These searches were not classified. A client's 
 6. One run of `search_growth.py` on 8M rows logged a burst in a second stratum while it sent searches with a filter of 13%. I have not found out why.
 7. If the measurement of the classes on a new generation fails on both calibrating nodes, and does not merely time out, the generation has no classes.
 
+## The rules of learning as built
+
+A table starts to learn from its live searches when the conservative ones take a quarter of a node's cores, or one of them takes 100 ms. Both are
+estimated from the searches' work. A table that has classes goes on while conservative searches take 0.5% of the cores. Every node sends samples to one query
+node, also of the searches that it refuses. That node measures them and commits the result, so a search has the same answer on every node.
+From 8,192 clusters (about 16 million rows) on, all query nodes share the searches of a measurement.
+
+| Term | Meaning |
+| --- | --- |
+| Class | The distribution of one kind of traffic. Queries whose mean is far from the others' get their own class. So do searches with a filter, and those with a `k` above 11, 33, 101 and 333. A table has at most 16. Ids that `NOT IN` excludes count as deleted rows, and not as a filter |
+| Outlier score | How unusual a query is for its nearest class: by the Mahalanobis distance of its vector, and by what its search has found, such as the distance and the ranks of its results |
+| Stratum | A range of that score. The first has 80% of a class, and each further one 97% of the rest. Usual vectors whose searches are far outside these ranges, as with a much more selective filter, get a range of their own. A class has at most ten |
+
+A stratum takes the calibrated path once 80 distinct live queries in it were measured. Near-identical queries count once. It gets the effort at which their mean
+recall, less two standard errors, is 0.965. With 224 queries it is measured again, and allows for one standard error. A popular query outside all strata is measured by itself, and then admits its near-identical copies.
+
+The true neighbors come from a *wide reference*: a search for more rows at an effort of 12, without the conservative checks, whose results are ordered by their exact distances. Its cost is sublinear.
+For 16 queries of a stratum, a conservative search checks it. If that finds more than 1% of their neighbors, or an audit of the class has failed, all queries get a conservative search too.
+
+A search is classified before it starts and again when it is complete. If its results are unusual, it goes on with the effort of an outer stratum,
+or starts again on the conservative path. Deleted or excluded rows that are nearer than its results raise its effort. If `k` or more of them
+are deleted, a search without a filter stays in its stratum, and unusual results raise only its effort: to at least 1 if no stratum admits them.
+
+| Event | Effect |
+| --- | --- |
+| A rebuild | All sample queries are measured on the new generation before it is published: on idle cores, and after 20 s beside the searches. If that fails or takes 90 s, it is published with twice the previous efforts, and measured afterwards |
+| New rows | When the index has grown by 2%, all sample queries are measured again. Until that is done, each further 5% add the measured effort once more, up to six times |
+| An audit | Within the [monitor's budget](../docs/recall.md#the-monitor), live queries of each stratum are measured in turn, against both reference searches. A stratum is disabled if its last 16 have a mean below 0.865, its last 64 below 0.915, its last 256 below 0.94, or its last 1,024 below 0.952 |
+| A burst | A stratum is disabled at once if its last 48 searches on a node, without their repetitions, are too large a share of their class: over 45% for the second stratum, and 7% for later ones. Each stratum of the class then gets 32 audits at once. So it does if the first stratum leaves the others under a quarter of their usual share, for 192 searches |
+| Other filters | If most searches of such a burst have a filter and a usual vector, the stratum stays enabled. It has an effort of at least 1 until 224 new queries have been measured |
+| A disabled stratum | Its queries are conservative until 80 new ones have been measured |
+| A [purge](../docs/erasure.md) | The table loses its classes, because their samples are clients' queries, and learns again |
+
+- A burst is noticed at once only if it changes the shares of the strata. In the first stratum, it also needs 16 distinct queries and a recall below 0.865, and the audits' conservative searches take time. Otherwise only the paced audits notice it.
+- Audits are slow: each costs about 100 ms of the monitor's budget, plus the time of a conservative search. On 8 cores that is at most one a second, and eight for a stratum whose last results were poor.
+- While a table learns in an overload, each node samples up to 1,024 searches a second, including refused single searches of up to 32 KiB. Refused batches are not sampled.
+
 ## The steps of a conservative search
 
 1. *Route.* Descend the centroid tree through the best branches and their best groups of clusters. In a large
