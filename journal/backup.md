@@ -1,5 +1,7 @@
 # Backups, sources and standalone nodes
 
+**Partly superseded.** A backup is now read-only until it is [activated](activation.md), and a large Python write is a [load](loads.md).
+
 ## Backup
 
 The recipe of 0.1.0 was a shell loop that had to copy objects in the right order and outrun garbage collection.

@@ -1,5 +1,7 @@
 # Commits on a saturated store
 
+**Partly superseded.** Commits are still forwarded, but [other rules](#what-has-replaced-these-rules) handle a late or unreachable committer.
+
 **Problem.** A submitter forwards its commit to one ingest node, and commits directly after 1 s without an answer. A bulk load
 saturates MinIO, so a put of a log entry takes about a second. All submitters then time out together and race for the same key,
 whose lock serializes their puts. The committer gets slower, and the next forwarded commit times out too.

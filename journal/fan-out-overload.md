@@ -1,5 +1,7 @@
 # Overload of a cluster that fans out
 
+**Superseded.** [One peer limit](peer-limit.md) and [one deadline](overload-control.md) have replaced these rules. The collapse that they prevent is described here.
+
 **Problem.** On 250M rows and 16 machines, an overload of searches stopped commits for 3 minutes. A rule was added afterwards (at
 most 64 searches while the median call takes over 50 ms), but the collapse had never been reproduced.
 

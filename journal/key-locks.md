@@ -1,5 +1,7 @@
 # MinIO's key locks
 
+**Partly superseded.** Probes [no longer list the log](#the-listings-are-gone).
+
 **Problem.** MinIO locks a key for each read, so nodes paused their probes during each commit, and searches waited for the pause. It also
 locks the key of a conditional put before it reads the body. A node that was cut off halfway through a delete of 2,000 ids gave every
 healthy node 503 for searches and appends. The workaround was enabled for every endpoint outside Amazon.

@@ -1,5 +1,7 @@
 # Files from a data lake
 
+**Partly superseded.** [A later entry](file-identity.md) decides whether a file outside a lake table's directory belongs to one.
+
 ## Problem
 
 Real directories are not plain lists of Parquet files. A Delta table keeps its deleted rows in old files, which 0.1.0 registered

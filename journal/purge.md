@@ -1,5 +1,7 @@
 # Purge
 
+**Partly superseded.** The phase `caches` now waits for [cache leases](cache-leases.md).
+
 A delete only hid a row. Its values stayed in the data file forever, and in other objects for an unknown time. [The guide](../docs/erasure.md)
 says what a purge promises.
 

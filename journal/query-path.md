@@ -1,5 +1,7 @@
 # The query path
 
+**Partly superseded.** Later entries have the present [admission](overload-control.md), [hedging](flat-dispatch.md), [memory plan](index-memory-plan.md) and [kept answers](kept-answers.md).
+
 The index search costs 0.1 to 1 ms, so everything around it has to cost microseconds, and no search may wait for a
 store read. [docs/queries.md](../docs/queries.md) describes the result. Unless stated otherwise, rates are from
 `vlake-bench live` on a 32-core AMD EPYC machine that ran nothing else, with three alternating runs of each variant.

@@ -41,7 +41,7 @@ writes in turn, and requires a second node to publish the same build.
 
 `--max-rebuild-row-rate` spaces the starts of a node's tasks. At 400 rows a second, a rebuild of 1M rows published after 2,544 s,
 which is how the 40-minute rebuild is tested. Its gain for other requests was not measured. It is off by default: no fixed rate
-suits every store, and [the pacer](store-pacing.md) finds one that keeps vlake's own requests fast.
+suits every store, and [the store limiter](store-limiter.md) finds one that keeps vlake's own requests fast.
 
 ## Merges and folds
 

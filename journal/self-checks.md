@@ -1,5 +1,7 @@
 # A search that checks its own pruning
 
+**Partly superseded.** The checks for unusual rows now run only on [the conservative path](search-paths.md).
+
 ## Problem
 
 After [the first fixes](scan-bound.md), about 2% of the property test's random tables still had a class of queries below 0.95, down to

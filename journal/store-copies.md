@@ -1,5 +1,7 @@
 # A node on a copy of the store
 
+**Partly superseded.** Nodes now prove a shared store [by groups](store-proofs.md), and a copy is read-only until it is [activated](activation.md).
+
 **Problem.** A node that was started on `cp -R` of a live store had the peer secret and fresh heartbeats, so it joined the live
 cluster. Live nodes forwarded commits to it and installed its entries. With 3 nodes and 12 tables, 4 tables lost acknowledged
 rows, their logs read 1, 2, 6, 7, 8, and `verify` was clean. Shared probes, hints, pushed files and search calls trust a peer in

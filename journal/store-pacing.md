@@ -1,5 +1,7 @@
 # Commits on a store with slow links
 
+**Superseded.** [One store limiter](store-limiter.md) has replaced the pacers.
+
 **Problem.** Under a rebuild of 30M rows on real machines, appends took up to 6.2 s below the peak rate. The cause was unknown.
 
 **Reproduction.** The [same namespaces](fan-out-overload.md), with 1 Gbit/s for the query nodes, 200 Mbit/s for each of the 2 MinIO

@@ -1,5 +1,7 @@
 # Loading shards without a stampede
 
+**Partly superseded.** [One store limiter](store-limiter.md) has replaced the pacer, and a new node now [serves before it has loaded its whole share](scale-out.md).
+
 **Problem.** 32 query machines that started at once on 250M rows served almost nothing. One had read 29 GB, seven times
 its share, and freshness probes timed out.
 

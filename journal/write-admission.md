@@ -1,5 +1,7 @@
 # Appends that saturate the store
 
+**Superseded.** [One store limiter](store-limiter.md) has replaced the pacer of appends, and [the committer admits the uploads of all nodes](write-admission-by-the-committer.md).
+
 **Problem.** On real machines, 2,000 appends in flight made a commit take 7 s, and with 64 in flight one append stalled for 20 s.
 
 **Cause.** Nothing limited the appends that a node staged, but its memory. On [two MinIO servers with slow links](measurements/cluster.md#a-saturated-store),
