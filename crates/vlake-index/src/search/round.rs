@@ -114,6 +114,21 @@ impl Round {
         }
     }
 
+    /// Removes the shards for which `is_accepted` is false, and returns them. It calls `is_accepted` once for each
+    /// shard, because its result may change: a shard that is scanned in part and also declined returns rows twice.
+    pub fn retain_shards(
+        &mut self,
+        model: &Model,
+        mut is_accepted: impl FnMut(ShardId) -> bool,
+    ) -> Vec<ShardId> {
+        let (accepted_shards, declined_shards): (Vec<_>, Vec<_>) =
+            self.list_shards(model).partition(|&shard| is_accepted(shard));
+        if !declined_shards.is_empty() {
+            *self = self.select(model, &accepted_shards);
+        }
+        declined_shards
+    }
+
     /// The k-th key of the earlier rounds, if they have found that many rows.
     #[inline]
     pub(crate) fn get_threshold(&self) -> Option<f32> {

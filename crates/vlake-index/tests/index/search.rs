@@ -288,6 +288,33 @@ fn answer_does_not_depend_on_owners_or_on_where_sections_are() {
 }
 
 #[test]
+fn answer_does_not_depend_on_when_an_owner_starts_to_decline_shards() {
+    let rows = generate_rows(10_000, 40, 1);
+    let training = Training { cluster_row_count: 100, ..Training::default() };
+    let index = build_index_with(Metric::L2, &rows, 40, 90, training);
+    let model = &index.model;
+    assert!(model.get_cluster_count() > 2 * model.get_shard_count());
+    for vector in generate_rows(5, 40, 2).chunks(40) {
+        let expected = run_search(&index, vector, REQUEST).0;
+        // The owner releases all its shards after it has read their state `check_count` times.
+        for check_count in 0..20 {
+            let mut query = Query::new(model, vector);
+            let mut search = Search::new(&query, REQUEST.k, REQUEST.effort)
+                .with_outlying_clusters(index.outlying_clusters.clone());
+            while let Some(round) = search.plan_round(&mut query) {
+                let (mut accepted, mut checks) = (round.clone(), 0..check_count);
+                let declined_shards = accepted.retain_shards(model, |_| checks.next().is_some());
+                let mut result = scan_round(&index, vector, &accepted, REQUEST);
+                let declined = round.select(model, &declined_shards);
+                result.merge(scan_round(&index, vector, &declined, REQUEST));
+                search.add_result(result);
+            }
+            assert_eq!(search.finish(&mut query), expected, "check_count {check_count}");
+        }
+    }
+}
+
+#[test]
 fn cells_of_extreme_rows_do_not_depend_on_owners_or_on_where_sections_are() {
     let rows = generate_rows(30_000, 300, 1);
     let training = Training { cluster_row_count: 500, ..Training::default() };

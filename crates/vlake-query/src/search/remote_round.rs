@@ -192,17 +192,10 @@ async fn serve_round(searcher: Arc<Searcher>, request: RoundRequest) -> Result<R
     let scan = async {
         let executor =
             Executor::load(&context, &index, &header.decode_vector(), exclusions).await?;
-        // A slot can change at any time. A shard that is partly scanned and also declined would return rows twice.
-        let is_accepted = |shard: &ShardId| {
-            let slot = &index.slots[*shard as usize];
-            slot.is_warm() || slot.is_resident() || required_shards.contains(shard)
-        };
-        let accepted_shards: Vec<_>;
-        (accepted_shards, declined_shards) =
-            round.list_shards(&executor.model).partition(is_accepted);
-        if !declined_shards.is_empty() {
-            round = round.select(&executor.model, &accepted_shards);
-        }
+        declined_shards = round.retain_shards(&executor.model, |shard| {
+            let slot = &index.slots[shard as usize];
+            slot.is_warm() || slot.is_resident() || required_shards.contains(&shard)
+        });
         let _permit = context.admit_peer_round(executor.predict_cpu_time(&round))?;
         let sample_count = round.sample_count;
         let mut result = executor.execute_round(&context, round).await?;
