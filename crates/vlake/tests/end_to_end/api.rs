@@ -300,7 +300,8 @@ fn write_whose_body_arrives_after_a_drop_commits_nothing_to_the_new_table() {
     let server = Server::start(&[]);
     server.create_table(2);
     let rows = r#"{"rows": [{"id": 1, "vector": [1, 0]}]}"#;
-    for (call, body) in [("append", rows), ("upsert", rows), ("delete", r#"{"ids": [2]}"#)] {
+    let (ids, values) = (r#"{"ids": [2]}"#, r#"{"rows": [{"id": 2, "year": 2024}]}"#);
+    for (call, body) in [("append", rows), ("upsert", rows), ("delete", ids), ("update", values)] {
         let (start, end) = body.as_bytes().split_at(5);
         let mut stream = start_request(&server, call, body.len(), start);
         std::thread::sleep(std::time::Duration::from_secs(1));

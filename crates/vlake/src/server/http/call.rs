@@ -64,10 +64,10 @@ impl<'a> Call<'a> {
         Self { scope, name: table_and_name.unwrap_or_default().1, access, is_audited }
     }
 
-    /// Whether the call's body adds or deletes rows.
+    /// Whether the call's body adds, changes or deletes rows.
     pub fn writes_rows(&self) -> bool {
         self.access == Write
-            && matches!(self.name, "append" | "upsert" | "files" | "delete" | "sync")
+            && matches!(self.name, "append" | "upsert" | "files" | "delete" | "update" | "sync")
     }
 
     pub fn get_table(&self) -> Option<&str> {
