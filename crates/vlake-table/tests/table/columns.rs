@@ -274,6 +274,8 @@ async fn partition_columns_have_the_values_of_their_paths() {
         error.to_string(),
         r#"columns has "shard", which no file of table media has; its columns are ["id", "month", "tenant", "vector", "year"]"#
     );
+    let error = fixture.read_columns(&files[0], &[0], &["*", "year"]).await.unwrap_err();
+    assert!(error.to_string().contains(r#"send only ["*"]"#), "{error}");
     // Only a column that changes the table's set takes space in a file's record.
     let names = files[1].new_columns.iter().flatten().map(|column| &*column.name);
     assert_eq!(names.collect::<Vec<_>>(), ["tenant", "month"]);

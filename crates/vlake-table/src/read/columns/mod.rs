@@ -109,6 +109,11 @@ impl ColumnRead {
             && snapshot.get_row_count() > 0
             && let Some(name) = names.iter().find(|name| !table_columns.has_column(name))
         {
+            if name == ALL_COLUMNS {
+                let message = "columns has \"*\" and other names: send only [\"*\"], which stands for all \
+                               columns but the vector, or name each column";
+                return Err(Error::invalid_argument(message));
+            }
             return Err(Error::invalid_argument(format!(
                 "columns has {}, which no file of table {} has; its columns are {}",
                 encode_json_string(name),
