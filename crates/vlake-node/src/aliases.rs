@@ -87,17 +87,28 @@ impl Node {
         Ok(())
     }
 
-    /// Fails if `name` is an alias, or if the drop of that table would break the clients of one.
-    pub async fn check_table_drop(&self, name: &str) -> Result<()> {
+    /// Fails if `name` is an alias, or if the drop of that table would break the clients of one. The error
+    /// names only an alias for which `is_visible` is true.
+    pub async fn check_table_drop(
+        &self,
+        name: &str,
+        is_visible: impl Fn(&str) -> bool,
+    ) -> Result<()> {
         let aliases = self.read_aliases().await?;
+        let table_aliases = || aliases.iter().filter(|(_, table)| ***table == *name);
         let message = if aliases.contains_key(name) && !self.has_open_table(name) {
             format!(
                 "{name:?} is an alias: delete it with `vlake delete-alias`, or drop its table by name"
             )
-        } else if let Some((alias, _)) = aliases.iter().find(|(_, table)| ***table == *name) {
+        } else if let Some((alias, _)) = table_aliases().find(|(alias, _)| is_visible(alias)) {
             format!(
                 "table {name:?} has the alias {alias:?}: first change that with `vlake set-alias`, or \
                  delete it with `vlake delete-alias`"
+            )
+        } else if table_aliases().next().is_some() {
+            format!(
+                "table {name:?} has an alias to which this token has no access: first change or delete \
+                 that with a token for all tables"
             )
         } else {
             return Ok(());

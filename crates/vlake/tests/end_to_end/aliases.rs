@@ -1,5 +1,7 @@
 //! Aliases. The second node of each test is standalone, so it learns of changes only from the store.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use reqwest::Method;
@@ -101,6 +103,39 @@ fn large_write_is_repeatable_on_a_node_that_missed_the_drop_of_its_table() {
         Some(append()).filter(|it| it.status != 503).unwrap_or_else(append).expect_status(200);
     }
     assert_eq!(server.post("/v1/tables/v1/count", json!({})).body["row_count"], 4);
+}
+
+#[test]
+fn only_reads_in_flight_follow_the_alias_when_their_table_is_dropped() {
+    let (server, peer) = start_nodes();
+    set_alias(&server, "t", "v1").expect_status(200);
+    let rows = json!({"rows": [{"id": 3, "vector": [1]}]});
+    let calls = [
+        ("count", json!({}).to_string(), "200"),
+        ("search-batch", json!({"vectors": [[1]]}).to_string(), "200"),
+        ("count", format!("{{{}}}", " ".repeat(200_000)), "503"),
+        ("append", rows.to_string(), "404"),
+    ];
+    // The node resolves the alias before it asks for the body.
+    let streams = calls.each_ref().map(|(call, body, _)| {
+        let mut stream = TcpStream::connect(peer.url.trim_start_matches("http://")).unwrap();
+        let headers = "host: localhost\r\ncontent-type: application/json\r\nconnection: close";
+        let size = format!("content-length: {}\r\nexpect: 100-continue", body.len());
+        write!(stream, "POST /v1/tables/t/{call} HTTP/1.1\r\n{headers}\r\n{size}\r\n\r\n").unwrap();
+        let mut response = *b"HTTP/1.1 ??? Continue\r\n\r\n";
+        stream.read_exact(&mut response).unwrap();
+        assert!(response.starts_with(b"HTTP/1.1 100"));
+        stream
+    });
+    set_alias(&server, "t", "v2").expect_status(200);
+    send_delete(&server, "/v1/tables/v1").expect_status(200);
+    for (mut stream, (call, body, status)) in streams.into_iter().zip(calls) {
+        stream.write_all(body.as_bytes()).unwrap();
+        let response = std::io::read_to_string(stream).unwrap();
+        assert!(response.starts_with(&format!("HTTP/1.1 {status}")), "{call}: {response}");
+        assert_eq!(response.contains("vlake-table: v2"), status == "200", "{call}: {response}");
+    }
+    assert_eq!(server.post("/v1/tables/v2/count", json!({})).body["row_count"], 1);
 }
 
 #[test]

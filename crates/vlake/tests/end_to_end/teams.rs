@@ -114,7 +114,11 @@ fn alias_gives_no_access_to_its_table() {
     assert_eq!(set_alias("admin", "news", "ads"), 403);
     assert_eq!(set_alias("write", "news", "news-1"), 403);
     assert_eq!(set_alias("root", "other", "news-1"), 200);
+    let drop_table = || cluster.send("admin", "DELETE /v1/tables/news-1", json!({}));
+    assert!(!drop_table().body.to_string().contains("other"));
+    drop_table().expect_error(400, "invalid_argument", "has an alias");
     assert_eq!(set_alias("admin", "news", "news-1"), 200);
+    drop_table().expect_error(400, "invalid_argument", "the alias \"news\"");
     search().expect_status(200);
     assert_eq!(list_aliases(), json!([{"alias": "news", "table": "news-1"}]));
     cluster.send("write", "POST /v1/tables/news/delete", json!({"ids": [1]})).expect_status(200);

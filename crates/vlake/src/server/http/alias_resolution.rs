@@ -17,6 +17,8 @@ pub struct Resolver<'a> {
     pub node: &'a Node,
     pub grant: &'a Grant,
     pub name: &'a str,
+    /// Only a read follows its alias to another table. A write may hold vectors of the first table's model.
+    pub is_read: bool,
 }
 
 impl Resolver<'_> {
@@ -50,22 +52,24 @@ impl Resolver<'_> {
         is_speculative: bool,
         call: impl Fn(Target) -> Call,
     ) -> Result<Response> {
-        let (result, fresh_target) = if is_speculative {
-            Box::pin(future::join(call(target.clone()), self.resolve_name())).await
-        } else {
-            let result = call(target.clone()).await;
-            if !may_have_become_alias(target, &result) {
-                return result;
-            }
-            (result, self.resolve_name().await)
-        };
-        let fresh_target = fresh_target?;
-        if fresh_target == *target {
-            return result;
+        let mut first_result = None;
+        if is_speculative {
+            let (result, fresh_target) =
+                Box::pin(future::join(call(target.clone()), self.resolve_name())).await;
+            let used_target = std::mem::replace(target, fresh_target?);
+            first_result = (used_target == *target).then_some(result);
         }
-        drop(result);
-        *target = fresh_target;
-        Box::pin(call(target.clone())).await
+        loop {
+            let result = match first_result.take() {
+                Some(result) => result,
+                None => call(target.clone()).await,
+            };
+            let is_not_found = is_not_found(&result);
+            match self.find_new_target(target, is_not_found).await? {
+                Some(new_target) => *target = new_target,
+                None => return result,
+            }
+        }
     }
 
     /// For a call whose body is gone, so that only its client can repeat it if `target` was outdated.
@@ -74,21 +78,28 @@ impl Resolver<'_> {
         target: &Target,
         result: Result<Response>,
     ) -> Result<Response> {
-        if may_have_become_alias(target, &result) && self.resolve_name().await?.is_some() {
+        let is_not_found = is_not_found(&result);
+        if self.find_new_target(target, is_not_found).await?.is_some() {
             let name = self.name;
-            let message =
-                format!("table {name:?} has been replaced by an alias: repeat the request");
+            let message = format!("{name:?} now names another table: repeat the request");
             return Err(Error::unavailable(message));
         }
         result
     }
+
+    /// A call on `target` that `is_not_found` may have found its table dropped. Returns the name's target if that
+    /// has changed, and the call may follow it.
+    async fn find_new_target(&self, target: &Target, is_not_found: bool) -> Result<Option<Target>> {
+        if !is_not_found || target.is_some() && !self.is_read {
+            return Ok(None);
+        }
+        Ok(Some(self.resolve_name().await?).filter(|fresh_target| fresh_target != target))
+    }
 }
 
-/// A call on `target` may have found that its table was dropped, and an alias may have that name now.
-fn may_have_become_alias(target: &Target, result: &Result<Response>) -> bool {
-    target.is_none()
-        && result.as_ref().map_or_else(
-            |error| error.kind() == ErrorKind::TableNotFound,
-            |response| response.status() == StatusCode::NOT_FOUND,
-        )
+fn is_not_found(result: &Result<Response>) -> bool {
+    result.as_ref().map_or_else(
+        |error| error.kind() == ErrorKind::TableNotFound,
+        |response| response.status() == StatusCode::NOT_FOUND,
+    )
 }

@@ -82,5 +82,6 @@ async fn delete_alias(
 
 /// A token that changed the alias of a foreign table would get the rows that are written through it.
 async fn check_current_table(services: &Services, grant: &Grant, alias: &str) -> Result<()> {
-    Resolver { node: &services.node, grant, name: alias }.resolve_name().await.map(drop)
+    let resolver = Resolver { node: &services.node, grant, name: alias, is_read: false };
+    resolver.resolve_name().await.map(drop)
 }

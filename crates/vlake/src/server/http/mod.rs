@@ -62,8 +62,8 @@ pub use self::listener::{Listener, load_tls_acceptor};
 use self::request_log::{RequestLog, RequestRecord};
 use self::response::ApiError;
 pub use self::row_stream::MEMORY_PER_SLOW_READER_BYTES;
-use self::tokens::Grant;
 pub use self::tokens::Tokens;
+use self::tokens::{Access, Grant};
 use super::injection::Injector;
 
 /// Bounds the delay of a 429 for a write with an idempotency key.
@@ -182,6 +182,7 @@ impl Api {
                 node,
                 grant,
                 name,
+                is_read: call.access == Access::Read,
             });
             // A search needs its table only after its body, and `Resolver::run_call` checks the name.
             let is_search = call.name == "search" && table_name != Some(ALIAS_LOG_NAME);
@@ -246,7 +247,7 @@ impl Api {
             Some(Resolver { name, .. })
                 if call.name.is_empty() && parts.method == Method::DELETE =>
             {
-                Box::pin(node.check_table_drop(name)).await?;
+                Box::pin(node.check_table_drop(name, |alias| grant.allows_table(alias))).await?;
                 Box::pin(dispatch(None)).await
             }
             Some(resolver) => resolver.run_call(alias_target, is_speculative, dispatch).await,

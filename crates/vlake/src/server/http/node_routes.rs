@@ -43,7 +43,8 @@ async fn list_store_files(
     grant.check_path(&request.prefix)?;
     if let Some(name) = &request.table {
         grant.check_table(name)?;
-        let target = Resolver { node: &services.node, grant: &grant, name }.resolve_name().await?;
+        let resolver = Resolver { node: &services.node, grant: &grant, name, is_read: true };
+        let target = resolver.resolve_name().await?;
         request.table = target.as_deref().map(String::from).or(request.table);
     }
     let may_commit = grant.access >= Access::Write;
