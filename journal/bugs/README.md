@@ -74,6 +74,7 @@
 - [A repeat with `defer=true` returned a snapshot without its rows](commits/repeated-key-returns-snapshot-without-its-rows.md)
 - [A resumed keyed `ingest --upsert` sets no new fence](commits/resumed-upsert-sets-no-fence.md)
 - [On a slow MinIO, probes starved the commit of a writer that was cut off](commits/slow-probes-starve-cut-off-writer.md)
+- [An update whose body arrived slowly changed a later table of that name](commits/slow-update-changes-recreated-table.md)
 - [Slow writers delayed the rounds of healthy ones past their deadline (fixed)](commits/slow-writers-delay-helping.md)
 - [A small append got 429 beside a burst](commits/small-append-gets-429-beside-burst.md)
 - [A small chunked append reserved the largest body size](commits/small-chunked-append-waits-for-large-upload.md)
@@ -481,11 +482,14 @@
 - [A shard that its owner declined in part returned rows twice](searches/shard-declined-in-part-returns-rows-twice.md)
 - [A slow reader of a large `get` blocked other clients](searches/slow-reader-of-rows-blocks-other-clients.md)
 - [Searches exceed 3 s when nodes restart at a publication (not reproduced)](searches/slow-searches-after-restart-at-publication.md)
+- [`columns` with `*` and another name got a confusing error](searches/star-beside-other-columns-has-confusing-error.md)
 
 ## server
 
 - [A node without tokens answered a foreign `Host`](server/foreign-host-header-reads-rows.md)
 - [One old failure made a later load visible without an index](server/old-merge-failure-releases-healthy-load.md)
+- [A read through an alias got 404 if the old table was dropped just after a switch](server/read-through-alias-gets-404-after-switch.md)
+- [A refused drop named an alias that the token could not list](server/refused-drop-names-foreign-alias.md)
 - [A scan of all columns omitted those that the table had not recorded](server/scan-of-all-columns-omits-unrecorded-ones.md)
 - [A token for some tables could change the alias of another team's table](server/scoped-token-changes-alias-of-foreign-table.md)
 - [A token with surrounding whitespace never matched](server/token-with-whitespace-never-matches.md)
