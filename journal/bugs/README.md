@@ -475,6 +475,7 @@
 - [Searches with `exact` got other searches refused](searches/exact-searches-take-all-permits.md)
 - [A float16 returned another value if the files disagreed on the column's type](searches/mixed-float16-returns-other-value.md)
 - [Under dot, one row with a norm of 1e13 made searches take seconds](searches/one-large-row-makes-searches-take-seconds.md)
+- [Pages and groups ended early near `max_distance`](searches/pages-end-early-near-max-distance.md)
 - [Pinned searches of several tables got 503 on a node with free memory (partly open)](searches/pinned-searches-of-several-tables-fail.md)
 - [One snapshot had different results on a node that could not hold an uncovered file](searches/results-depend-on-file-cache.md)
 - [A search with large finite values never ended](searches/search-with-large-vector-freezes-node.md)

@@ -11,13 +11,16 @@ use crate::cache::View;
 const RELATIVE_ROUNDING_ERROR: f64 = 1e-6;
 
 /// Removes the neighbors of `answer` beyond `max_distance`. The others stay sorted.
+///
+/// Returns whether the limit also excludes the rows after those neighbors. The removal of an undecided row does not
+/// show that: any number of rows with higher estimates can lie within the limit.
 pub(super) async fn limit_distance(
     context: &Context<'_>,
     view: &View,
     vector: &[f32],
     max_distance: f64,
     answer: &mut Answer,
-) -> Result<()> {
+) -> Result<bool> {
     let max_error = answer.max_distance_error + RELATIVE_ROUNDING_ERROR * max_distance.abs();
     let estimated_end = if answer.is_exact { 0 } else { view.snapshot.get_covered_end() };
     let is_undecided = |row: &mut Neighbor| {
@@ -26,7 +29,10 @@ pub(super) async fn limit_distance(
     let mut undecided_rows = Vec::from_iter(answer.neighbors.extract_if(.., is_undecided));
     rescore_neighbors(context, view, vector, &mut undecided_rows).await?;
     answer.neighbors.extend(undecided_rows);
+    // A rescored row can exceed its estimate by the error, and a later row can be below its own by as much.
+    let has_distant_row =
+        answer.neighbors.iter().any(|it| it.distance > max_distance + 2.0 * max_error);
     answer.neighbors.retain(|row| row.distance <= max_distance);
     answer.neighbors.sort_by(Neighbor::compare_distance);
-    Ok(())
+    Ok(has_distant_row || answer.neighbors.is_empty())
 }

@@ -125,11 +125,11 @@ impl GroupPlan {
     /// Replaces the neighbors of `answer`, which is that of the first pass, by the rows of the nearest groups.
     pub async fn find_groups(&self, search: QuerySearch<'_>, answer: &mut Answer) -> Result<()> {
         let (k, mut groups) = (self.spec.k, Groups::new());
-        search.limit_distance(answer).await?;
-        let mut rows = std::mem::take(&mut answer.neighbors);
         let mut pass_size = self.compute_pass_size(k * self.group_size);
+        let mut is_exhausted = search.limit_distance(answer, pass_size).await?;
+        let mut rows = std::mem::take(&mut answer.neighbors);
         loop {
-            let (is_exhausted, known_count) = (rows.len() < pass_size, groups.len());
+            let known_count = groups.len();
             self.add_rows(&mut groups, rows, is_exhausted)?;
             if is_exhausted || groups.len() == k {
                 break;
@@ -143,17 +143,17 @@ impl GroupPlan {
             let keys = self.returned_keys.iter().chain(groups.keys());
             let spec = self.plan_pass(keys, false, (k - groups.len()) * rows_per_group);
             pass_size = spec.k;
-            rows = add_work(answer, search.search_again(spec).await?);
+            (rows, is_exhausted) = run_pass(search, spec, answer).await?;
         }
-        for _ in 0..k {
+        let mut previous_count = usize::MAX;
+        loop {
             let keys = Vec::from_iter(groups.iter().filter(|it| !it.1.is_complete).map(|it| it.0));
-            if keys.is_empty() {
+            // A pass that `max_distance` has shortened may have filled no group, and would only be repeated.
+            if keys.is_empty() || std::mem::replace(&mut previous_count, keys.len()) == keys.len() {
                 break;
             }
             let spec = self.plan_pass(keys.iter().copied(), true, keys.len() * self.group_size);
-            let pass_size = spec.k;
-            let rows = add_work(answer, search.search_again(spec).await?);
-            let is_exhausted = rows.len() < pass_size;
+            let (rows, is_exhausted) = run_pass(search, spec, answer).await?;
             self.add_rows(&mut groups, rows, is_exhausted)?;
             if is_exhausted {
                 break;
@@ -210,13 +210,20 @@ impl GroupPlan {
     }
 }
 
-/// Adds the statistics of `pass` to `total`, and returns its rows.
-fn add_work(total: &mut Answer, pass: Answer) -> Vec<Neighbor> {
+/// Returns the rows of the pass, and whether no further row matches `spec`. Adds its statistics to `total`.
+async fn run_pass(
+    search: QuerySearch<'_>,
+    spec: SearchSpec,
+    total: &mut Answer,
+) -> Result<(Vec<Neighbor>, bool)> {
+    let pass_size = spec.k;
+    let mut pass = search.search_again(spec).await?;
+    let is_exhausted = search.limit_distance(&mut pass, pass_size).await?;
     total.probed_cluster_count += pass.probed_cluster_count;
     total.scanned_row_count += pass.scanned_row_count;
     total.is_exact &= pass.is_exact;
     total.membership = None;
-    pass.neighbors
+    Ok((pass.neighbors, is_exhausted))
 }
 
 fn find_group_attribute(snapshot: &Snapshot, name: &str) -> Result<Attribute> {

@@ -61,31 +61,33 @@ pub(super) async fn select_results(
     if let Some(groups) = &plan.groups {
         Box::pin(groups.find_groups(search, &mut answer)).await?;
     }
-    refine_distances(context, view, vector, parameters, &mut answer).await?;
+    let is_short = answer.neighbors.len() < k;
+    let mut is_last_page =
+        refine_distances(context, view, vector, parameters, &mut answer).await? || is_short;
     if let Some(groups) = &plan.groups {
         group_keys = groups.arrange_rows(&mut answer.neighbors)?;
+        is_last_page = group_keys.len() < k;
     }
-    let page_size = if plan.groups.is_some() { group_keys.len() } else { answer.neighbors.len() };
-    let cursor = parameters.cursor.as_ref().filter(|_| page_size == k);
+    let cursor = parameters.cursor.as_ref().filter(|_| !is_last_page);
     let next_cursor =
         cursor.map(|it| it.format_next(&view.snapshot, &answer.neighbors, group_keys));
     Ok(Outcome { next_cursor, ..complete_answer(context, view, parameters, answer).await? })
 }
 
-/// Applies `rescore` and `max_distance`.
+/// Applies `rescore` and `max_distance`. Returns whether that limit excludes all further rows.
 pub(super) async fn refine_distances(
     context: &Context<'_>,
     view: &View,
     vector: &[f32],
     Parameters { criteria, rescore, .. }: &Parameters,
     answer: &mut Answer,
-) -> Result<()> {
+) -> Result<bool> {
     if *rescore && !criteria.is_exact {
         Box::pin(rescore_neighbors(context, view, vector, &mut answer.neighbors)).await?;
     }
     match criteria.options.max_distance {
         Some(limit) => Box::pin(limit_distance(context, view, vector, limit, answer)).await,
-        None => Ok(()),
+        None => Ok(false),
     }
 }
 

@@ -37,13 +37,14 @@ impl QuerySearch<'_> {
         }
     }
 
-    pub async fn limit_distance(&self, answer: &mut Answer) -> Result<()> {
-        let Some(limit) = self.max_distance else { return Ok(()) };
-        limit_distance(self.context, self.view, self.vector, limit, answer).await
+    /// Applies `max_distance` to the `answer` of a search for `k` rows. Returns whether no further row is within it.
+    pub async fn limit_distance(&self, answer: &mut Answer, k: usize) -> Result<bool> {
+        let is_short = answer.neighbors.len() < k;
+        let Some(limit) = self.max_distance else { return Ok(is_short) };
+        Ok(limit_distance(self.context, self.view, self.vector, limit, answer).await? || is_short)
     }
 
-    /// The nearest rows of `spec` within `max_distance`. Like each search of a batch, it takes a turn in the queue,
-    /// and has its own deadline.
+    /// The nearest rows of `spec`. Like each search of a batch, it takes a turn in the queue, and has its own deadline.
     pub async fn search_again(&self, mut spec: SearchSpec) -> Result<Answer> {
         let Self { searcher, table, view, vector, .. } = *self;
         let context =
@@ -68,7 +69,6 @@ impl QuerySearch<'_> {
             self.context.run_as_work(context.run_until_deadline(Box::pin(search))).await?;
         self.context.count_reads(context.get_read_count());
         self.remove_query_row(&mut answer, spec.k);
-        self.limit_distance(&mut answer).await?;
         Ok(answer)
     }
 }

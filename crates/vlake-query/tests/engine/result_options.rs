@@ -51,7 +51,14 @@ async fn append_rows(cluster: &mut TestCluster, ids: Range<usize>) {
 
 impl Fixture {
     async fn create() -> Self {
+        Self::create_with_copies(1).await
+    }
+
+    /// The first `copy_count` rows have one vector.
+    async fn create_with_copies(copy_count: usize) -> Self {
         let mut cluster = TestCluster::create_empty(3600).await;
+        let vector = cluster.rows.row(0).to_owned();
+        (1..copy_count).for_each(|id| cluster.rows.row_mut(id).assign(&vector));
         set_attributes(&cluster, &ATTRIBUTES).await.unwrap();
         append_rows(&mut cluster, 0..BASE_ROW_COUNT).await;
         let configure = |options: &mut NodeOptions| options.indexer.fold_ratio = 10.0;
@@ -267,6 +274,27 @@ async fn pages_have_each_row_once_and_the_nearest_remaining_ones() {
         }
         assert!(pages.len() == max_page_count || remaining.is_empty());
         recall.check(&format!("pages of {k}"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pages_go_on_after_a_row_whose_estimate_is_within_max_distance() {
+    let fixture = Fixture::create_with_copies(1000).await;
+    for (index, vector) in fixture.cluster.queries.iter().enumerate() {
+        // All copies are just within the limit, and a row just beyond it can have a lower estimate.
+        let rows = fixture.rank_rows(vector);
+        let limit = rows.iter().find(|(id, _)| *id == 1).unwrap().1 + 1e-6;
+        let ids = rows.iter().filter(|row| row.1 <= limit).map(|row| row.0);
+        let groups = fixture.group_ids(ids.clone(), "parent", 1);
+        let cases = [
+            (SearchRequest::new(vector.clone(), 400), ids.count()),
+            (create_grouped_request(vector, "parent", 200, 1), groups.len()),
+        ];
+        for (request, expected_count) in cases {
+            let request = SearchRequest { max_distance: Some(limit), ..request };
+            let count = fixture.read_pages(&request, 20).await.concat().len();
+            assert!(100 * count >= 95 * expected_count, "{index}: {count} of {expected_count}");
+        }
     }
 }
 
