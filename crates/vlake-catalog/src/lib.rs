@@ -6,33 +6,33 @@
 //!
 //! | Module | Job |
 //! | --- | --- |
-//! | `state` | The state of a table, the operations and their rules |
-//! | `log`, `snapshot` | Log entries, checkpoints and chunks in the store, the cached head, and the view of one state |
-//! | `table` | The handle of a table, and the probes of its head |
-//! | `commit` | Submission, admission and group commit |
-//! | `forwarding` | Calls between nodes, which only reduce latency |
-//! | `gc` | Expiry, leases, reachability, deletion and verification |
-//! | `activation` | Which tables accept commits, and the upgrade of those of earlier releases |
-//! | `aliases` | Other names of tables |
+//! | `state`, `options` | The state of a table, the operations and their rules. No I/O |
+//! | `log`, `snapshot`, `legacy` | Log entries, checkpoints and chunks in the store, the cached head, the view of one state, and the decoders of earlier format versions |
+//! | `inspection` | Reachability, and the checks and repairs of single objects |
+//! | `reader` | [`TableReader`]: probes, announcements, earlier snapshots and their ages |
+//! | `commit` | [`TableWriter`]: submission, admission, forwarding, helping and group commit |
+//! | `activation` | The activation of a copy, and the upgrade of a table of an earlier release |
+//! | `gc` | Expiry, leases, deletion and verification |
+//! | `table` | [`Table`], which joins the earlier rows |
+//! | `catalog` | [`Catalog`]: the tables of a store, their aliases, and the handlers of peers' calls |
 //! | [`copy`] | What `vlake-backup` needs to copy a table to another store |
-//! | `legacy` | Decoders of earlier format versions |
 //!
-//! `state` uses no other module, and does no I/O. `log` and `snapshot` use only `state` and the decoders of
-//! `legacy`. The other modules implement [`Table`], and may use each other through it.
+//! A module uses only those of its own row and of earlier rows, which `layer_tests` checks.
 //!
 //! `docs/format/catalog.md` specifies the objects and the protocol.
 
 mod activation;
-mod aliases;
 mod catalog;
 mod commit;
 pub mod copy;
-mod forwarding;
 mod gc;
-mod helping;
+mod inspection;
+#[cfg(test)]
+mod layer_tests;
 mod legacy;
 mod log;
 mod options;
+mod reader;
 mod snapshot;
 mod state;
 mod table;
@@ -40,6 +40,7 @@ mod table;
 mod unit_tests;
 
 pub use catalog::{Catalog, TombstoneUsage};
+pub use commit::TableWriter;
 pub use commit::open_writes::WriteCall;
 pub use commit::row_lock::RowLocker;
 pub use commit::write_permit::WritePermit;
@@ -47,6 +48,9 @@ pub use gc::GcReport;
 pub use gc::lease::FenceLease;
 pub use gc::verify::{VerifyReport, VerifyScope};
 pub use options::CatalogOptions;
+pub use reader::delete_history::DeleteBatch;
+pub use reader::probe::ProbeMark;
+pub use reader::{SnapshotSummary, TableReader};
 pub use snapshot::Snapshot;
 pub use state::aliases::Aliases;
 pub use state::attributes::{
@@ -72,6 +76,4 @@ pub use state::types::{
     BaseExtension, BaseRun, Build, BuildFailure, BuildOutput, DataFile, DeltaRun, FoldRound,
     Generation, ObjectRef, PartitionValue, Purge, RunObject, TableSettings,
 };
-pub use table::delete_history::DeleteBatch;
-pub use table::probe::ProbeMark;
-pub use table::{SnapshotSummary, Table};
+pub use table::Table;

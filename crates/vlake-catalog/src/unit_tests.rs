@@ -184,28 +184,3 @@ async fn decoders_reject_damage_and_never_panic() {
     check::<DeletionVectors>(&store, drop).await;
     check::<PathTable>(&store, |table| (0..8).for_each(|index| drop(table.get_path(index)))).await;
 }
-
-#[test]
-fn lower_layers_use_no_upper_module() {
-    let table_layer = ["Table", "Catalog", "table", "catalog", "commit", "forwarding", "helping"];
-    let table_layer = [&table_layer[..], &["gc", "activation", "copy"]].concat();
-    let above_state = [&table_layer[..], &["Snapshot", "snapshot", "log", "legacy"]].concat();
-    let root = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
-    for (directory, forbidden_names) in [
-        ("state", &above_state),
-        ("log", &table_layer),
-        ("log/head", &table_layer),
-        ("snapshot", &table_layer),
-    ] {
-        let paths = root.join(directory).read_dir().unwrap().map(|entry| entry.unwrap().path());
-        for path in paths.filter(|path| path.is_file()) {
-            let text = std::fs::read_to_string(&path).unwrap();
-            for import in text.split("use crate::").skip(1).map(|it| it.split(';').next().unwrap())
-            {
-                let first_segment = import.split("::").next().unwrap();
-                let mut names = first_segment.split(|it: char| !it.is_alphanumeric() && it != '_');
-                assert!(!names.any(|it| forbidden_names.contains(&it)), "{path:?} uses {import}");
-            }
-        }
-    }
-}

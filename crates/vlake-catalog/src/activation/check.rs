@@ -6,11 +6,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use vlake_core::{Error, ErrorKind, Result};
 use vlake_storage::split_source_path;
 
-use crate::gc::reachability::{Extent, Reachability};
-use crate::gc::verify::check_objects;
-use crate::{Snapshot, Table, is_managed_path};
+use crate::inspection::objects::check_objects;
+use crate::inspection::reachability::{Extent, Reachability};
+use crate::{Snapshot, TableWriter, is_managed_path};
 
-impl Table {
+impl TableWriter {
     /// Fails with `Corrupt` if the store lacks a part of the table. With `force`, it checks only the log.
     pub(super) async fn check_completeness(&self, force: bool) -> Result<()> {
         let (log, cache) = (&self.inner.log, &self.inner.head);
@@ -32,7 +32,7 @@ impl Table {
     /// Fails with `Corrupt` if an object's name proves that the log had an entry after its last one.
     pub(super) async fn check_later_objects(&self) -> Result<()> {
         let Some(head) = self.inner.head.get().snapshot else { return Ok(()) };
-        let last_object = self.list_later_objects(&head).await?.into_iter().max();
+        let last_object = self.inner.log.list_later_objects(&head).await?.into_iter().max();
         self.refresh_head().await?;
         let head_id = self.inner.head.get_id();
         let Some((id, path)) = last_object.filter(|(id, _)| *id > head_id) else { return Ok(()) };

@@ -9,17 +9,19 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use vlake_cluster::{has_earlier_node_run, list_earlier_nodes};
 use vlake_core::envelope::Format;
 use vlake_core::{Error, ErrorKind, Result};
 use vlake_storage::Store;
 
-use super::{ActivationMode, Attempt, put_or_read};
-use crate::catalog::{has_log, list_root_names};
+use super::ActivationMode;
+use crate::TableWriter;
+use crate::commit::Attempt;
+use crate::log::names::{has_log, list_root_names};
 use crate::log::objects::{FORMAT_VERSION, REQUEST_CONCURRENCY};
+use crate::reader::activation::put_or_read;
 use crate::state::paths;
-use crate::{Catalog, Table};
 
 /// No table's name starts with an underscore.
 const LIST_PATH: &str = "_active/_upgrade";
@@ -29,16 +31,10 @@ const LIST_FORMAT: Format = Format { name: "upgrade list", magic: *b"VLUP", vers
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(20);
 /// A write waits this long for the upgrade of its table, which leaves it time to commit.
 const WRITE_WAIT_TIMEOUT: Duration = Duration::from_millis(1500);
-const FIRST_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// While the upgrade waits for earlier nodes or for the store.
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
-/// While it waits for the repair of a table, whose check takes a request for each object.
-const MAX_DAMAGE_RETRY_DELAY: Duration = Duration::from_secs(300);
-const TABLE_CONCURRENCY: usize = 4;
 
 #[derive(Serialize, Deserialize)]
-struct UpgradeList {
-    table_names: BTreeSet<String>,
+pub(crate) struct UpgradeList {
+    pub table_names: BTreeSet<String>,
     /// False for a location to which only backups have written.
     has_earlier_node_run: bool,
 }
@@ -54,7 +50,7 @@ impl UpgradeList {
     }
 
     /// Fails with `Unavailable` while an earlier node is live, because that may still create tables.
-    async fn read_or_create(store: &dyn Store) -> Result<Self> {
+    pub async fn read_or_create(store: &dyn Store) -> Result<Self> {
         if let Some(list) = Self::read(store).await? {
             return Ok(list);
         }
@@ -80,52 +76,9 @@ pub(super) async fn check_earlier_nodes(store: &dyn Store) -> Result<()> {
     )))
 }
 
-impl Catalog {
-    /// Returns once no table of the upgrade list awaits its upgrade. Every node runs it when it starts.
-    pub async fn upgrade_tables(&self) {
-        let list = repeat_until_done("the store", || UpgradeList::read_or_create(self.get_store()));
-        let Some(list) = list.await else { return };
-        let permits = &tokio::sync::Semaphore::new(TABLE_CONCURRENCY);
-        let upgrade_table = |name: String| async move {
-            let attempt = || async {
-                let _permit = permits.acquire().await;
-                self.open_log(&name).await?.attempt_upgrade().await
-            };
-            repeat_until_done(&name, attempt).await;
-        };
-        stream::iter(list.table_names).for_each_concurrent(None, upgrade_table).await;
-    }
-}
-
-/// Returns `None` if there is nothing to upgrade.
-async fn repeat_until_done<T, Work: Future<Output = Result<T>>>(
-    subject: &str,
-    start_work: impl Fn() -> Work,
-) -> Option<T> {
-    let mut delay = FIRST_RETRY_DELAY;
-    loop {
-        let error = match start_work().await {
-            Ok(value) => return Some(value),
-            Err(error) => error,
-        };
-        let max_delay = match error.kind() {
-            ErrorKind::TableInactive | ErrorKind::TableNotFound => return None,
-            ErrorKind::Unavailable => MAX_RETRY_DELAY,
-            _ => MAX_DAMAGE_RETRY_DELAY,
-        };
-        if error.kind() != ErrorKind::Unavailable {
-            tracing::warn!(subject, %error, "the upgrade has failed, and will be repeated");
-        } else if delay == FIRST_RETRY_DELAY {
-            tracing::info!(subject, %error, "the upgrade is pending");
-        }
-        sleep(delay).await;
-        delay = (delay * 2).min(max_delay);
-    }
-}
-
-impl Table {
+impl TableWriter {
     /// For a write to a table that is not writable.
-    pub(super) async fn wait_for_upgrade(&self) -> Result<()> {
+    pub(crate) async fn wait_for_upgrade(&self) -> Result<()> {
         self.check_upgrade_is_automatic().await?;
         let error = match timeout(WRITE_WAIT_TIMEOUT, self.attempt_upgrade()).await {
             Ok(Err(error)) if error.kind() != ErrorKind::TableInactive => error,
@@ -138,7 +91,7 @@ impl Table {
         )))
     }
 
-    fn attempt_upgrade(&self) -> Attempt {
+    pub(crate) fn attempt_upgrade(&self) -> Attempt {
         let table = self.clone();
         let work = async move {
             table.refresh_head().await?;

@@ -14,19 +14,21 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 use vlake_core::{Deadline, Error, ErrorKind, FileId, Result, SnapshotId};
 
+use crate::commit::Attempt;
+use crate::commit::dropped_keys::DroppedKeys;
+use crate::commit::helping::contention::{Contender, Intent, Observations};
+use crate::commit::helping::inbox::PostedBatch;
+use crate::commit::helping::round::compute_gather_timeout;
 use crate::commit::open_writes::OpenWrites;
 use crate::commit::plan::{Plan, PlanInput, create_commands_entry, plan_batch};
 use crate::commit::waiters::{CONFIRM_TIMEOUT, WaiterId, Waiters};
 use crate::commit::write_window::{MAX_QUEUE_DELAY, WriteWindow};
-use crate::helping::contention::{Contender, Intent, Observations};
-use crate::helping::inbox::PostedBatch;
-use crate::helping::round::compute_gather_timeout;
 use crate::log::head::Head;
 use crate::log::{Entry, is_large_batch};
 use crate::state::State;
 use crate::state::checkpoint::Checkpoint;
 use crate::state::command::{Change, Command};
-use crate::{Receipt, Snapshot, Table};
+use crate::{Receipt, Snapshot, TableWriter};
 
 const MAX_BATCH_SIZE: usize = 256;
 
@@ -114,6 +116,9 @@ pub(crate) struct Committer {
     pub open_writes: OpenWrites,
     /// The last entry whose key pointer this node has written, and when that put ended.
     pub last_pointer: tokio::sync::Mutex<(SnapshotId, Instant)>,
+    pub dropped_keys: tokio::sync::Mutex<DroppedKeys>,
+    /// The activation or the upgrade that is running.
+    pub activation_attempt: Mutex<Option<Attempt>>,
 }
 
 impl Committer {
@@ -127,6 +132,8 @@ impl Committer {
             waiters: Waiters::default(),
             open_writes: OpenWrites::default(),
             last_pointer: (0, Instant::now()).into(),
+            dropped_keys: Default::default(),
+            activation_attempt: Mutex::default(),
         }
     }
 
@@ -179,7 +186,7 @@ impl Backoff {
     }
 }
 
-impl Table {
+impl TableWriter {
     /// Commits through this node's queue. After an error the outcome is unknown.
     pub(crate) async fn commit_locally(
         &self,
@@ -190,7 +197,7 @@ impl Table {
         let (reply, outcome) = oneshot::channel();
         let claim_entry = self.inner.peers.as_ref().map_or(0, |it| it.claim.borrow().get_entry());
         let was_running = {
-            let mut queue = self.inner.committer.queue.lock();
+            let mut queue = self.committer.queue.lock();
             let arrival_number = queue.arrival_count;
             queue.arrival_count += 1;
             let queued = QueuedSubmission {
@@ -213,9 +220,9 @@ impl Table {
     async fn run_committer(self) {
         let mut contender = Contender::default();
         loop {
-            let _put_guard = self.inner.committer.put_lock.lock().await;
+            let _put_guard = self.committer.put_lock.lock().await;
             {
-                let mut queue = self.inner.committer.queue.lock();
+                let mut queue = self.committer.queue.lock();
                 queue.waiting.retain(|it| !it.reply.is_closed());
                 queue.is_task_running = !queue.waiting.is_empty();
                 if !queue.is_task_running {
@@ -228,7 +235,7 @@ impl Table {
                 Err(error) => batch.iter().map(|_| Err(error.clone())).collect(),
             };
             let postponed = batch.split_off(outcomes.len());
-            self.inner.committer.queue.lock().waiting.splice(..0, postponed);
+            self.committer.queue.lock().waiting.splice(..0, postponed);
             for (queued, outcome) in batch.into_iter().zip(outcomes) {
                 queued.reply.send(outcome).ok();
             }
@@ -241,7 +248,7 @@ impl Table {
         contender: &mut Contender,
         batch: &mut Vec<QueuedSubmission>,
     ) -> Result<Vec<Outcome>> {
-        let (committer, mut backoff) = (&self.inner.committer, Backoff::default());
+        let (committer, mut backoff) = (&self.committer, Backoff::default());
         // Whether the cached head was probed after the last submission joined the batch.
         let mut is_fresh = false;
         // A silent peer costs the batch one timeout, not one in each plan.
@@ -297,7 +304,7 @@ impl Table {
     fn return_submissions_after_claim(&self, batch: &mut Vec<QueuedSubmission>) {
         let selection = self.inner.peers.as_ref().map(|peers| peers.select_committer());
         let claim_entry = selection.filter(|it| it.peer.is_some()).map_or(0, |it| it.claim_entry);
-        self.inner.committer.refill_batch(batch);
+        self.committer.refill_batch(batch);
         for queued in batch.extract_if(.., |queued| queued.claim_entry < claim_entry) {
             queued.reply.send(Ok(Outcome::Unconfirmed)).ok();
         }
@@ -314,7 +321,7 @@ impl Table {
         outcomes: Vec<Outcome>,
         abandoned_writes: &BTreeSet<FileId>,
     ) -> Option<Vec<PostedBatch>> {
-        let committer = &self.inner.committer;
+        let committer = &self.committer;
         let concurrent_count = committer.count_queued_before(batch, head.id);
         // A refusal holds if its head was fresh, and no command of the planned entry precedes it.
         let decided_count =
@@ -364,7 +371,7 @@ impl Table {
                 head: head.clone(),
                 collected: collected.to_vec(),
                 submissions: batch.iter().map(|it| it.submission.clone()).collect(),
-                concurrent_count: self.inner.committer.count_queued_before(batch, head.id),
+                concurrent_count: self.committer.count_queued_before(batch, head.id),
                 abandoned_writes: abandoned_writes.clone(),
             };
             let posted = collected.iter().flat_map(|it| &it.submissions);
@@ -406,7 +413,7 @@ impl Table {
     pub(crate) async fn fill_log(&self, id: SnapshotId) -> Result<()> {
         let put_entries = async {
             let (_put_guard, mut backoff) =
-                (self.inner.committer.put_lock.lock().await, Backoff::default());
+                (self.committer.put_lock.lock().await, Backoff::default());
             self.refresh_head().await?;
             while let head = self.inner.head.get()
                 && let Some(snapshot) = head.snapshot.as_ref().filter(|_| head.id < id)
@@ -437,7 +444,7 @@ impl Table {
         let (id, head, started_at) = (entry.snapshot, &self.inner.head, Instant::now());
         let checks =
             future::join(head.check_for_gap(self.inner.peers.is_some()), self.check_active());
-        if self.inner.committer.observations.is_busy() {
+        if self.committer.observations.is_busy() {
             self.start_listing_if_due();
             self.inner.log.prepare_put(id + 1);
         }
@@ -484,13 +491,12 @@ impl Table {
     /// Sends the put twice more while it is late, because a request or a reply may be lost. All have
     /// the same content, so any result is as good. Reports the duration to the write window.
     async fn put_with_hedge(&self, entry: &Entry) -> Result<bool> {
-        let (log, window, started_at) =
-            (&self.inner.log, &self.inner.committer.window, Instant::now());
+        let (log, window, started_at) = (&self.inner.log, &self.committer.window, Instant::now());
         let (limit, was_unloaded) = {
             let window = window.lock();
             (window.get_put_duration_limit(), window.is_unloaded())
         };
-        let observations = &self.inner.committer.observations;
+        let observations = &self.committer.observations;
         let hedge_delay = limit.max(observations.get_mean_put_duration() * HEDGE_PUT_COUNT);
         let put_after = async |delay| {
             sleep(delay).await;
@@ -531,7 +537,7 @@ impl Table {
     fn start_checkpoint_if_due(&self) {
         let Ok(head) = self.get_cached_head() else { return };
         if !Checkpoint::is_due(head.get_state(), self.get_options())
-            || self.inner.committer.is_checkpoint_running.swap(true, Ordering::Relaxed)
+            || self.committer.is_checkpoint_running.swap(true, Ordering::Relaxed)
         {
             return;
         }
@@ -546,7 +552,7 @@ impl Table {
                     sleep(CHECKPOINT_RETRY_DELAY).await;
                 }
             }
-            table.inner.committer.is_checkpoint_running.store(false, Ordering::Relaxed);
+            table.committer.is_checkpoint_running.store(false, Ordering::Relaxed);
         });
     }
 

@@ -22,7 +22,7 @@ use crate::state::State;
 use crate::state::keys::{CommitKey, Key};
 use crate::state::paths;
 use crate::state::references::Reference;
-use crate::{Snapshot, Table};
+use crate::{Snapshot, TableWriter};
 
 /// A longer chain of drops is read in parallel, which costs a listing.
 const MAX_SEQUENTIAL_READ_COUNT: usize = 2;
@@ -50,7 +50,7 @@ struct DroppedTableKeys {
 }
 
 impl DroppedTableKeys {
-    async fn load(table: &Table, drop_id: SnapshotId) -> Result<Self> {
+    async fn load(table: &TableWriter, drop_id: SnapshotId) -> Result<Self> {
         match table.read_lifecycle_entry(drop_id).await {
             Ok((_, created_snapshot, _)) => {
                 Self::read_index(table, created_snapshot, drop_id).await
@@ -62,7 +62,7 @@ impl DroppedTableKeys {
     }
 
     async fn read_index(
-        table: &Table,
+        table: &TableWriter,
         created_snapshot: SnapshotId,
         drop_id: SnapshotId,
     ) -> Result<Self> {
@@ -132,14 +132,14 @@ impl Log {
     }
 }
 
-impl Table {
+impl TableWriter {
     /// Fails with `IdempotencyKeyReused` if a table of this name before that of `head` has committed `key`.
     pub(crate) async fn check_dropped_keys(&self, head: &Snapshot, key: &CommitKey) -> Result<()> {
         let created_snapshot = head.get_created_snapshot();
         if created_snapshot == 1 {
             return Ok(());
         }
-        let mut dropped = self.inner.dropped_keys.lock().await;
+        let mut dropped = self.committer.dropped_keys.lock().await;
         if head.get_state().watermarks.oldest_key_snapshot > created_snapshot {
             *dropped = DroppedKeys::default();
             return Ok(());

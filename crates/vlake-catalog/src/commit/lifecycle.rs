@@ -12,12 +12,12 @@ use vlake_core::envelope::Format;
 use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 
 use crate::commit::committer::Backoff;
-use crate::helping::contention::{Contender, Intent};
+use crate::commit::helping::contention::{Contender, Intent};
 use crate::log::head::{Head, create_table_not_found_error};
 use crate::log::{Body, LoadedEntry};
 use crate::state::keys::CommitKey;
 use crate::state::paths;
-use crate::{AttributeDefinition, IdempotencyKey, Snapshot, Table, TableSettings};
+use crate::{AttributeDefinition, IdempotencyKey, Snapshot, TableSettings, TableWriter};
 
 const POINTER_FORMAT: Format = Format { name: "key pointer", magic: *b"VLKP", version: 1 };
 
@@ -35,7 +35,7 @@ impl Head {
     }
 }
 
-impl Table {
+impl TableWriter {
     /// Returns the table's first snapshot. For a repeat of `key`, that table may be dropped by now.
     pub(crate) async fn commit_creation(
         &self,
@@ -109,7 +109,7 @@ impl Table {
             }
             let body = create_body(&head, key)?;
             if put_guard.is_none() {
-                put_guard = Some(self.inner.committer.put_lock.lock().await);
+                put_guard = Some(self.committer.put_lock.lock().await);
                 continue;
             }
             if let Some(snapshot) = &head.snapshot
@@ -173,7 +173,7 @@ impl Table {
         }
         for (path, id) in missing.into_iter().rev() {
             // Concurrent calls miss the same pointer, and a cancelled overwrite can destroy it.
-            let mut last_pointer = self.inner.committer.last_pointer.lock().await;
+            let mut last_pointer = self.committer.last_pointer.lock().await;
             if last_pointer.0 != id || last_pointer.1 <= started_at {
                 store.put(&path, POINTER_FORMAT.encode(&id)).await?;
                 *last_pointer = (id, Instant::now());

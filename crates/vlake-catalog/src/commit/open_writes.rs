@@ -15,17 +15,18 @@ use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use vlake_cluster::{Cluster, Service};
+use vlake_cluster::Service;
 use vlake_core::{Deadline, Error, ErrorKind, FileId, Result};
 
-use crate::forwarding::forward::Schedule;
+use crate::commit::forwarding::forward::Schedule;
 use crate::log::objects::REQUEST_CONCURRENCY;
 use crate::state::State;
 use crate::state::command::{Change, Command};
 use crate::state::keys::CommitKey;
-use crate::{Catalog, Operation, PendingWrite, Receipt, Snapshot, Table};
+use crate::{Operation, PendingWrite, Receipt, Snapshot, TableWriter};
 
-const LIST_OPEN_WRITES: Service<String, Vec<OpenWrite>> = Service::new("catalog.open_writes.v1");
+pub(crate) const LIST_OPEN_WRITES: Service<String, Vec<OpenWrite>> =
+    Service::new("catalog.open_writes.v1");
 
 /// The release of a deferred write abandons a build, so the submitter first asks again with this timeout.
 const DEFERRED_WRITE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -38,7 +39,7 @@ tokio::task_local! {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-enum OpenWrite {
+pub(crate) enum OpenWrite {
     Submitted(CommitKey),
     Committed(Receipt),
 }
@@ -72,7 +73,7 @@ impl OpenWrites {
         number.is_some()
     }
 
-    fn list_writes(&self) -> Vec<OpenWrite> {
+    pub fn list_writes(&self) -> Vec<OpenWrite> {
         self.by_number.lock().values().copied().collect()
     }
 }
@@ -101,15 +102,6 @@ impl Drop for WriteCall<'_> {
     }
 }
 
-pub(crate) fn register_service(cluster: &Cluster, catalog: &Catalog) {
-    let get_catalog = catalog.create_weak_accessor();
-    cluster.register(&LIST_OPEN_WRITES, move |name: String| {
-        let table = get_catalog().map(|catalog| catalog.find_open_table(&name));
-        let list_writes = |table: Table| table.inner.committer.open_writes.list_writes();
-        std::future::ready(table.map(|table| table.map(list_writes).unwrap_or_default()))
-    });
-}
-
 /// Whether a later write would come before `write`, or before its new rows if it is a replacement.
 fn is_ordered_by_visibility(write: &PendingWrite, state: &State) -> bool {
     !write.is_acknowledged
@@ -117,9 +109,9 @@ fn is_ordered_by_visibility(write: &PendingWrite, state: &State) -> bool {
         || state.new_rows.has_pending_rows(write.file_ids.clone())
 }
 
-impl Table {
+impl TableWriter {
     pub fn begin_write_call(&self) -> WriteCall<'_> {
-        let open_writes = &self.inner.committer.open_writes;
+        let open_writes = &self.committer.open_writes;
         WriteCall { number: open_writes.next_number.fetch_add(1, Ordering::Relaxed), open_writes }
     }
 
@@ -137,7 +129,7 @@ impl Table {
             }
             file_ids.is_empty()
         };
-        if !remove_open_writes(self.inner.committer.open_writes.list_writes())
+        if !remove_open_writes(self.committer.open_writes.list_writes())
             && let Some(peers) = &self.inner.peers
         {
             let (cluster, name) = (&peers.cluster, self.get_name().to_owned());

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use vlake_core::{Error, FileId, Result};
 
 use crate::commit::committer::{Outcome, Submission};
-use crate::helping::inbox::PostedBatch;
+use crate::commit::helping::inbox::PostedBatch;
 use crate::log::head::{Head, create_table_not_found_error};
 use crate::log::{Body, Entry, Log};
 use crate::state::State;

@@ -6,7 +6,7 @@ use tokio::time::{Instant, timeout};
 use vlake_core::{Deadline, ErrorKind, Result};
 
 use crate::state::row_changes::RowLock;
-use crate::{Operation, Snapshot, Table};
+use crate::{Operation, Snapshot, TableWriter};
 
 /// A write takes the lock when its conflicts add up to this weight.
 const LOCK_WEIGHT: u32 = 8;
@@ -26,7 +26,7 @@ pub struct RowLocker {
 }
 
 impl RowLocker {
-    pub fn new(table: &Table) -> Self {
+    pub fn new(table: &TableWriter) -> Self {
         let owner = table.get_environment().generate_u64();
         Self { owner, conflict_weight: 0, attempt_started_at: Instant::now() }
     }
@@ -38,7 +38,11 @@ impl RowLocker {
 
     /// Follows a conflict. Waits for the lock of another write, and takes it after repeated conflicts. Returns
     /// a fresh head of the table of `seen`.
-    pub async fn prepare_retry(&mut self, table: &Table, seen: &Snapshot) -> Result<Snapshot> {
+    pub async fn prepare_retry(
+        &mut self,
+        table: &TableWriter,
+        seen: &Snapshot,
+    ) -> Result<Snapshot> {
         let lock_timeout =
             (2 * self.attempt_started_at.elapsed()).clamp(MIN_LOCK_TIMEOUT, MAX_LOCK_TIMEOUT);
         let mut head = read_head(table, seen).await?;
@@ -79,12 +83,16 @@ impl RowLocker {
     }
 }
 
-async fn read_head(table: &Table, seen: &Snapshot) -> Result<Snapshot> {
+async fn read_head(table: &TableWriter, seen: &Snapshot) -> Result<Snapshot> {
     table.refresh_head().await?;
     table.get_head_of(seen).await
 }
 
-async fn wait_for_release(table: &Table, mut head: Snapshot, lock: RowLock) -> Result<Snapshot> {
+async fn wait_for_release(
+    table: &TableWriter,
+    mut head: Snapshot,
+    lock: RowLock,
+) -> Result<Snapshot> {
     while head.get_state().row_lock == Some(lock) {
         head = match timeout(POLL_INTERVAL, table.wait_for_newer_head(head.get_id())).await {
             Ok(()) => table.get_head_of(&head).await?,

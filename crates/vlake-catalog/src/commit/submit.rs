@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use vlake_core::{Deadline, Error, ErrorKind, Result, SnapshotId};
 
 use crate::commit::committer::{Outcome, Submission};
-use crate::forwarding::forward::Schedule;
+use crate::commit::forwarding::forward::Schedule;
 use crate::log::head::create_table_not_found_error;
 use crate::log::keys;
 use crate::log::objects::{Objects, REQUEST_CONCURRENCY, measure_content_bytes};
@@ -17,9 +17,9 @@ use crate::state::State;
 use crate::state::apply::create_duplicate_path_error;
 use crate::state::command::{Change, Command};
 use crate::state::keys::{CommitKey, Key};
-use crate::{DataFile, IdempotencyKey, Operation, Receipt, Snapshot, Table};
+use crate::{DataFile, IdempotencyKey, Operation, Receipt, Snapshot, TableWriter};
 
-impl Table {
+impl TableWriter {
     /// Records that no cache holds a row of the collected purge with `snapshot`. Fails with `Conflict`
     /// if that purge is done already.
     pub async fn complete_purge(&self, seen: &Snapshot, snapshot: SnapshotId) -> Result<()> {
@@ -92,7 +92,7 @@ impl Table {
                 waiter: waiter.id.clone(),
                 first_snapshot,
                 checked_snapshot: first_snapshot,
-                is_client_write: self.inner.committer.open_writes.record_submission(&command),
+                is_client_write: self.committer.open_writes.record_submission(&command),
                 command,
             };
             let mut result =

@@ -11,13 +11,13 @@ use std::time::Duration;
 use futures::future;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use vlake_cluster::{Address, Cluster, Service};
+use vlake_cluster::{Address, Service};
 use vlake_core::SnapshotId;
 
-use crate::{Catalog, Table};
+use crate::TableWriter;
 
 /// Takes the id of an entry and the numbers of waiters. Returns those that still wait.
-const CONFIRM: Service<(String, SnapshotId, Vec<u64>), Vec<u64>> =
+pub(crate) const CONFIRM: Service<(String, SnapshotId, Vec<u64>), Vec<u64>> =
     Service::new("catalog.confirm.v1");
 
 /// A sender that has stopped delays the others of its batch for this long.
@@ -36,7 +36,7 @@ pub(crate) struct WaiterId {
 pub(crate) struct Waiters(Mutex<BTreeMap<u64, SnapshotId>>);
 
 impl Waiters {
-    fn confirm_entry(&self, id: SnapshotId, mut numbers: Vec<u64>) -> Vec<u64> {
+    pub fn confirm_entry(&self, id: SnapshotId, mut numbers: Vec<u64>) -> Vec<u64> {
         let mut waiters = self.0.lock();
         numbers.retain(|number| {
             waiters.get_mut(number).map(|last_entry| *last_entry = id.max(*last_entry)).is_some()
@@ -64,23 +64,13 @@ impl Drop for Waiter<'_> {
     }
 }
 
-pub(crate) fn register_service(cluster: &Cluster, catalog: &Catalog) {
-    let get_catalog = catalog.create_weak_accessor();
-    cluster.register(&CONFIRM, move |(name, id, numbers)| {
-        let table = get_catalog().map(|catalog| catalog.find_open_table(&name));
-        let confirm = |table: Table| table.inner.committer.waiters.confirm_entry(id, numbers);
-        std::future::ready(table.map(|table| table.map(confirm).unwrap_or_default()))
-    });
-}
-
-impl Table {
+impl TableWriter {
     fn get_own_address(&self) -> Option<&Address> {
         self.inner.peers.as_ref().map(|peers| peers.cluster.get_address())
     }
 
     pub(crate) fn register_waiter(&self) -> Waiter<'_> {
-        let (waiters, number) =
-            (&self.inner.committer.waiters, self.get_environment().generate_u64());
+        let (waiters, number) = (&self.committer.waiters, self.get_environment().generate_u64());
         waiters.0.lock().insert(number, 0);
         Waiter { id: WaiterId { node: self.get_own_address().cloned(), number }, waiters }
     }
@@ -102,10 +92,7 @@ impl Table {
         };
         let mut answers = future::join_all(numbers_by_node.into_iter().map(ask_peer)).await;
         answers.push(own_numbers.map(|numbers| {
-            (
-                self.get_own_address().cloned(),
-                self.inner.committer.waiters.confirm_entry(id, numbers),
-            )
+            (self.get_own_address().cloned(), self.committer.waiters.confirm_entry(id, numbers))
         }));
         let create_ids = |(node, numbers): (Option<Address>, Vec<u64>)| {
             numbers.into_iter().map(move |number| WaiterId { node: node.clone(), number })

@@ -11,18 +11,19 @@ use std::time::Duration;
 use futures::future;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
-use vlake_cluster::{Address, Cluster, Service};
+use vlake_cluster::{Address, Service};
 use vlake_core::{Deadline, Error, Resource, Result};
 
+use crate::TableWriter;
 use crate::commit::write_window::PermitId;
-use crate::forwarding::forward::compute_committer_timeout;
-use crate::{Catalog, Table};
+use crate::reader::peers::compute_committer_timeout;
 
 /// Takes the size of the write and the longest wait.
-const ADMIT: Service<(String, PermitId, u64, Duration), Admission> =
+pub(crate) const ADMIT: Service<(String, PermitId, u64, Duration), Admission> =
     Service::new("catalog.admit.v1");
 /// Takes whether the writer's link to the store is full.
-const RELEASE: Service<(String, PermitId, bool), ()> = Service::new("catalog.release.v1");
+pub(crate) const RELEASE: Service<(String, PermitId, bool), ()> =
+    Service::new("catalog.release.v1");
 
 /// The part of a write's timeout that admission leaves for its uploads and its commit.
 const TRANSFER_TIME: Duration = Duration::from_millis(1900);
@@ -30,7 +31,7 @@ const TRANSFER_TIME: Duration = Duration::from_millis(1900);
 const REPLY_TIME: Duration = Duration::from_millis(240);
 
 #[derive(Serialize, Deserialize)]
-enum Admission {
+pub(crate) enum Admission {
     Granted,
     /// The window stayed full. That may be the fault of a paused writer, so the write is refused only
     /// if the committer or the writer itself finds the store congested.
@@ -41,31 +42,13 @@ enum Admission {
 
 /// Dropping it tells the committer that the write's uploads have ended.
 pub struct WritePermit {
-    table: Table,
+    table: TableWriter,
     id: PermitId,
     /// `None` for this node.
     committer: Option<Address>,
 }
 
-pub(crate) fn register_services(cluster: &Cluster, catalog: &Catalog) {
-    let get_catalog = catalog.create_weak_accessor();
-    cluster.register(&ADMIT, move |(name, id, size_bytes, max_wait)| {
-        let catalog = get_catalog();
-        async move { Ok(catalog?.open_log(&name).await?.grant_permit(id, size_bytes, max_wait).await) }
-    });
-    let get_catalog = catalog.create_weak_accessor();
-    cluster.register(&RELEASE, move |(name, id, is_link_full)| {
-        let table = get_catalog().map(|catalog| catalog.find_open_table(&name));
-        async move {
-            if let Some(table) = table? {
-                table.inner.committer.window.lock().release_permit(id, is_link_full);
-            }
-            Ok(())
-        }
-    });
-}
-
-impl Table {
+impl TableWriter {
     /// Waits until the cluster may upload `size_bytes` more, while the rest of the write still has two
     /// thirds of a call's timeout before `deadline`. So earlier waits shorten this one. Fails only with
     /// `Overloaded`.
@@ -99,15 +82,21 @@ impl Table {
     /// Starts the first requests of the next put, so that they run beside the upload of a write.
     fn prepare_commit(&self) {
         let (head, has_peers) = (self.inner.head.clone(), self.inner.peers.is_some());
-        if self.inner.committer.put_lock.try_lock().is_ok() {
+        if self.committer.put_lock.try_lock().is_ok() {
             self.inner.log.prepare_put(head.get_id() + 1);
         }
         self.get_environment().spawn(async move { drop(head.check_for_gap(has_peers).await) });
     }
 
-    async fn grant_permit(&self, id: PermitId, size_bytes: u64, max_wait: Duration) -> Admission {
+    /// Handles [`ADMIT`].
+    pub(crate) async fn grant_permit(
+        &self,
+        id: PermitId,
+        size_bytes: u64,
+        max_wait: Duration,
+    ) -> Admission {
         self.prepare_commit();
-        let window = &self.inner.committer.window;
+        let window = &self.committer.window;
         let admission = window.lock().request_permit(id, size_bytes);
         // At the start of a burst no upload has ended, so no log put has measured the store yet.
         let measure_store = async {
@@ -128,11 +117,11 @@ impl Table {
         let mut window = window.lock();
         if window.is_admitted(id) {
             // The permit of a writer that has died expires.
-            let table = Arc::downgrade(&self.inner);
+            let committer = Arc::downgrade(&self.committer);
             self.get_environment().spawn(async move {
                 sleep(Deadline::CALL_TIMEOUT).await;
-                if let Some(table) = table.upgrade() {
-                    table.committer.window.lock().release_permit(id, false);
+                if let Some(committer) = committer.upgrade() {
+                    committer.window.lock().release_permit(id, false);
                 }
             });
             return Admission::Granted;
@@ -147,7 +136,7 @@ impl Drop for WritePermit {
         let is_link_full = self.table.inner.log.objects.store.is_link_full();
         let Some((peers, committer)) = self.table.inner.peers.as_ref().zip(self.committer.take())
         else {
-            return self.table.inner.committer.window.lock().release_permit(self.id, is_link_full);
+            return self.table.committer.window.lock().release_permit(self.id, is_link_full);
         };
         let (cluster, request) =
             (peers.cluster.clone(), (self.table.get_name().into(), self.id, is_link_full));

@@ -8,7 +8,7 @@ use vlake_core::{Error, FileId, Result, SnapshotId};
 
 use super::RetainedObject;
 use crate::Snapshot;
-use crate::gc::reachability::{Extent, Reachability, drop_tombstones};
+use crate::inspection::reachability::{Extent, Reachability, drop_tombstones};
 use crate::log::objects::{REQUEST_CONCURRENCY, StoredObject};
 use crate::log::{Body, Log};
 use crate::state::State;

@@ -24,7 +24,7 @@ use self::losses::Losses;
 pub use self::objects::{ContentCheck, CreateFileCheck, EarlierObjects, RetainedObject};
 pub use self::replica::Replica;
 pub use crate::gc::lease::BackupLease;
-use crate::gc::reachability::Reachability;
+use crate::inspection::reachability::Reachability;
 pub use crate::log::import::{BackupRecord, Import};
 use crate::log::{Log, decode_entry};
 use crate::{Snapshot, Table};
@@ -59,7 +59,7 @@ pub struct Export {
 }
 
 impl Export {
-    /// `head` comes from [`Table::lease_retained_snapshots`]. Fails if the log has lost its end, or
+    /// `head` comes from [`crate::TableWriter::lease_retained_snapshots`]. Fails if the log has lost its end, or
     /// something that the replay of `head` needs.
     pub async fn new(table: &Table, head: &Snapshot) -> Result<Self> {
         let (log, mut losses) = (table.inner.log.clone(), Losses::default());

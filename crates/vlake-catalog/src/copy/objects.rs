@@ -8,8 +8,8 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use vlake_core::{Error, FileId, Result};
 use vlake_storage::split_source_path;
 
-use crate::gc::reachability::{Extent, Reachability};
-use crate::gc::verify::check_object;
+use crate::inspection::objects::check_object;
+use crate::inspection::reachability::{Extent, Reachability};
 use crate::state::ObjectUse;
 use crate::{DataFile, ObjectRef, Snapshot, Table};
 
@@ -133,7 +133,7 @@ impl EarlierObjects {
         objects.try_filter(move |it| future::ready(is_selected(it))).boxed()
     }
 
-    /// As [`Table::explain_read_error`], for the read of one of the objects.
+    /// As [`crate::TableReader::explain_read_error`], for the read of one of the objects.
     pub async fn explain_read_error(&self, error: Error) -> Error {
         self.table.explain_missing_object(self.head.get_oldest_snapshot(), error).await
     }

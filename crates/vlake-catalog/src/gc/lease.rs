@@ -15,9 +15,8 @@ use tokio::time::sleep;
 use vlake_core::{Result, SnapshotId};
 use vlake_storage::{ObjectMetadata, Store};
 
-use crate::log::Log;
 use crate::state::paths;
-use crate::{Snapshot, Table};
+use crate::{Snapshot, TableWriter};
 
 const FENCE_EXTENSION: &str = "lease";
 const BACKUP_EXTENSION: &str = "backup-lease";
@@ -46,16 +45,7 @@ impl BackupLease {
     }
 }
 
-impl Log {
-    /// Returns `head` as if the snapshots from `id` on were retained.
-    pub fn override_oldest_snapshot(&self, head: &Snapshot, id: SnapshotId) -> Snapshot {
-        let mut state = head.get_state().clone();
-        state.watermarks.oldest_snapshot = id;
-        Snapshot::new(state, self.objects.clone())
-    }
-}
-
-impl Table {
+impl TableWriter {
     /// Keeps the objects that are staged under `seen` from being fenced. Work that ends within a
     /// quarter of `staging_grace` makes no request for it.
     pub fn hold_fence(&self, seen: &Snapshot) -> FenceLease {

@@ -3,11 +3,9 @@
 //! The commit orders the round against every writer. A round lists the index objects and only those
 //! data files that the fence has just passed, so its cost does not depend on the number of files.
 
-pub(crate) mod age;
+mod checkpoint_repair;
 pub(crate) mod lease;
 mod orphans;
-pub(crate) mod reachability;
-pub(crate) mod restore;
 pub(crate) mod schedule;
 pub(crate) mod verify;
 
@@ -18,14 +16,16 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use vlake_core::{Deadline, ErrorKind, Result, SnapshotId};
 
 use crate::commit::lifecycle::DroppedTable;
-use crate::gc::age::Ages;
-use crate::gc::reachability::{Extent, Reachability};
+use crate::gc::lease::Leases;
+use crate::inspection::reachability::{Extent, Reachability};
 use crate::log::head::Head;
 use crate::log::objects::REQUEST_CONCURRENCY;
+use crate::reader::age::Ages;
 use crate::state::Watermarks;
 use crate::state::command::Change;
 use crate::state::paths::{BUCKET_SNAPSHOT_COUNT, Namespace, Scope, find_file_object_kind};
-use crate::{ObjectKind, Snapshot, Table};
+use crate::{ObjectKind, Snapshot, TableWriter};
+use tokio::sync::Mutex;
 
 /// A round that overlaps with another node's can find its checkpoint deleted.
 const MAX_ATTEMPT_COUNT: usize = 3;
@@ -57,24 +57,17 @@ impl Collector {
 }
 
 pub(crate) struct Round {
-    deleted_count: u64,
+    pub deleted_count: u64,
     /// The last change that the round has seen.
     pub last_change: SnapshotId,
     /// Without another change, nothing but the objects of failed writes becomes garbage for this long.
     pub idle_time: Duration,
 }
 
-impl Table {
-    /// Runs one round of expiry, fence and deletion.
-    pub async fn collect_garbage(&self) -> Result<GcReport> {
-        let deleted_object_count = self.run_gc_round().await?.deleted_count;
-        let oldest_snapshot = self.get_cached_head()?.get_oldest_snapshot();
-        Ok(GcReport { oldest_snapshot, deleted_object_count })
-    }
-
+impl TableWriter {
     /// The time from one round to the next on a table that changes.
-    pub(crate) async fn get_gc_interval(&self) -> Duration {
-        let collector = self.inner.collector.lock().await;
+    pub(crate) async fn get_gc_interval(&self, collector: &Mutex<Collector>) -> Duration {
+        let collector = collector.lock().await;
         let options = self.get_options();
         // The next round reads the retention of a table that was dropped since the last one.
         if self.inner.head.get().get_lifecycle_snapshot() > collector.lifecycle_snapshot {
@@ -89,17 +82,19 @@ impl Table {
             .max(options.min_gc_interval)
     }
 
-    pub(crate) async fn run_gc_round(&self) -> Result<Round> {
-        let mut collector = self.inner.collector.lock().await;
+    pub(crate) async fn run_gc_round(&self, collector: &Mutex<Collector>) -> Result<Round> {
+        let mut collector = collector.lock().await;
         self.refresh_head().await?;
         self.ensure_writable().await?;
         let head = self.inner.head.get();
         let ages = self.read_ages(head.id).await?;
-        self.delete_objects(ages.leases.expired_paths.clone()).await?;
+        let leases =
+            Leases::from_listing(&ages.listing, ages.now, self.get_options().staging_grace);
+        self.delete_objects(leases.expired_paths).await?;
         let (mut deleted_count, mut idle_time) = (0, Duration::MAX);
         if let Some(head) = &head.snapshot {
             let swept_fence = *collector.swept_fence.get_or_insert(head.get_fence());
-            let head = self.raise_watermarks(head, &ages).await?;
+            let head = self.raise_watermarks(head, &ages, leases.max_fence).await?;
             let (head, swept_count) = self.sweep_with_retries(head, swept_fence).await?;
             deleted_count += swept_count;
             collector.swept_fence = Some(head.get_fence());
@@ -123,7 +118,12 @@ impl Table {
     }
 
     /// Returns a head that has the raised watermarks, unless the retention has risen meanwhile.
-    async fn raise_watermarks(&self, head: &Snapshot, ages: &Ages) -> Result<Snapshot> {
+    async fn raise_watermarks(
+        &self,
+        head: &Snapshot,
+        ages: &Ages,
+        max_fence: SnapshotId,
+    ) -> Result<Snapshot> {
         let (options, old) = (self.get_options(), head.get_state().watermarks);
         let retention = Duration::from_secs(head.get_settings().retention_seconds);
         let (oldest_snapshot, fence, oldest_key_snapshot) = future::try_join3(
@@ -132,7 +132,7 @@ impl Table {
             self.find_snapshot_older_than(ages, options.key_retention, old.oldest_key_snapshot),
         )
         .await?;
-        let mut fence = fence.min(ages.leases.max_fence).max(old.fence);
+        let mut fence = fence.min(max_fence).max(old.fence);
         // What was staged up to a purge's publication must go with its snapshots, however young it is.
         fence = fence.max(head.get_state().find_expired_purge(oldest_snapshot).unwrap_or(0));
         // This commit is a snapshot that the fence will pass too. If that alone caused another, an

@@ -5,15 +5,14 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use vlake_core::{Deadline, Result, SnapshotId};
 
+use crate::TableWriter;
 use crate::log::objects::REQUEST_CONCURRENCY;
 use crate::state::command::Change;
-use crate::state::paths::BUCKET_SNAPSHOT_COUNT;
-use crate::{Snapshot, Table};
 
-impl Table {
+impl TableWriter {
     /// Afterwards, no object from before the call names a snapshot after the head.
     pub async fn delete_orphans(&self) -> Result<()> {
-        let mut objects = self.list_later_objects(&self.get_cached_head()?).await?;
+        let mut objects = self.inner.log.list_later_objects(&self.get_cached_head()?).await?;
         if objects.is_empty() {
             return Ok(());
         }
@@ -31,28 +30,5 @@ impl Table {
             move |(_, path): (SnapshotId, String)| async move { store.delete(&path).await };
         let deletions = stream::iter(objects).map(delete).buffer_unordered(REQUEST_CONCURRENCY);
         deletions.boxed().try_collect().await
-    }
-
-    /// The paths that name a snapshot after `head`, each with that snapshot.
-    pub(crate) async fn list_later_objects(
-        &self,
-        head: &Snapshot,
-    ) -> Result<Vec<(SnapshotId, String)>> {
-        let (log, namespace) = (&self.inner.log, head.get_state().get_namespace());
-        let mut directories = log.list_numbered_directories(namespace.get_data_directory()).await?;
-        directories.retain(|directory| {
-            let bucket = directory.rsplit('/').next().and_then(|name| name.parse().ok());
-            bucket >= Some(head.get_id() / BUCKET_SNAPSHOT_COUNT)
-        });
-        directories.push(namespace.get_object_directory());
-        let mut objects = Vec::new();
-        for directory in directories {
-            let mut listing = log.objects.store.list(&directory);
-            while let Some(object) = listing.try_next().await? {
-                let id = namespace.parse_scope(&object.path).map(|scope| scope.get_snapshot());
-                objects.extend(id.filter(|id| *id > head.get_id()).map(|id| (id, object.path)));
-            }
-        }
-        Ok(objects)
     }
 }

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 use vlake_cluster::Role;
 use vlake_core::SnapshotId;
 
-use crate::Table;
+use crate::TableWriter;
+use crate::gc::Collector;
 use crate::log::head::Head;
 
 /// The table's second index node runs one round in this many, in case the preferred one cannot. Each
@@ -30,28 +32,29 @@ impl Head {
     }
 }
 
-impl Table {
-    pub(crate) async fn run_gc_rounds(self) {
+impl TableWriter {
+    pub(crate) async fn schedule_gc_rounds(&self, collector: &Mutex<Collector>) {
         let mut idle_period = None;
         for number in 1u32.. {
             let started_at = Instant::now();
             let rank = self.inner.peers.as_ref().map_or(0, |it| it.find_own_rank(Role::Index));
             let period = STANDBY_ROUND_PERIOD.saturating_pow(rank as u32);
             if number.is_multiple_of(period) && self.is_writable().await.unwrap_or(false) {
-                idle_period = self.run_background_round(idle_period, period).await;
+                idle_period = self.run_background_round(collector, idle_period, period).await;
             }
-            self.wait_for_next_round(started_at, idle_period.as_ref()).await;
+            self.wait_for_next_round(collector, started_at, idle_period.as_ref()).await;
         }
     }
 
     /// The rounds of an idle table are for the objects of failed writes, and back off exponentially.
     async fn run_background_round(
         &self,
+        collector: &Mutex<Collector>,
         previous: Option<IdlePeriod>,
         period: u32,
     ) -> Option<IdlePeriod> {
         let now = Instant::now();
-        let round = self.run_gc_round().await.inspect_err(|error| {
+        let round = self.run_gc_round(collector).await.inspect_err(|error| {
             metrics::counter!("vlake_gc_failures_total").increment(1);
             tracing::warn!(table = self.get_name(), %error, "GC round failed");
         });
@@ -65,13 +68,18 @@ impl Table {
     }
 
     /// Checks again at each `min_gc_interval`, because the table may change meanwhile.
-    async fn wait_for_next_round(&self, started_at: Instant, idle_period: Option<&IdlePeriod>) {
+    async fn wait_for_next_round(
+        &self,
+        collector: &Mutex<Collector>,
+        started_at: Instant,
+        idle_period: Option<&IdlePeriod>,
+    ) {
         loop {
             let last_change = self.inner.head.get().get_last_change();
             let idle_end =
                 idle_period.filter(|it| it.last_change == last_change).map(|it| it.ends_at);
-            let end =
-                (started_at + self.get_gc_interval().await).max(idle_end.unwrap_or(started_at));
+            let end = (started_at + self.get_gc_interval(collector).await)
+                .max(idle_end.unwrap_or(started_at));
             let (remaining, step) = (end - Instant::now(), self.get_options().min_gc_interval);
             sleep(remaining.min(step)).await;
             if remaining <= step {

@@ -3,22 +3,16 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
-use vlake_core::{Error, ErrorKind, MemoryBudget, Result, SnapshotId};
+use vlake_core::{ErrorKind, Result, SnapshotId};
 
-use crate::gc::reachability::{Extent, Reachability};
-use crate::gc::restore::restore_file_list;
-use crate::log::keys::KeyChunk;
-use crate::log::objects::{Objects, REQUEST_CONCURRENCY, StoredObject};
-use crate::log::path_table::PathTable;
-use crate::log::replay_queue::wait_for_replay_memory;
-use crate::state::command::Change;
+use crate::inspection::objects::{Failures, check_object, check_objects};
+use crate::inspection::reachability::{Extent, Reachability};
+use crate::inspection::restore::restore_file_list;
+use crate::state::ObjectUse;
 use crate::state::paths::find_file_object_kind;
 use crate::state::references::Reference;
-use crate::state::tombstones::TombstoneBatch;
-use crate::state::{ObjectUse, State};
-use crate::{DataFile, DeletionVectors, ObjectKind, Snapshot, Table};
+use crate::{ObjectKind, Snapshot, TableWriter};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VerifyReport {
@@ -33,21 +27,11 @@ pub struct VerifyReport {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum VerifyScope {
     All,
-    /// For a caller that checks the data files in ranges, with [`Table::check_object_size`].
+    /// For a caller that checks the data files in ranges, with [`TableWriter::check_object_size`].
     WithoutDataFiles,
 }
 
-/// The objects that failed their check.
-type Failures = Vec<(ObjectUse, Error)>;
-
-impl Table {
-    /// Checks that every object of every retained snapshot exists with its recorded size, and that
-    /// the catalog's own objects decode and the log has no gap. Restores damaged chunks of the file
-    /// list from the log.
-    pub async fn verify(&self) -> Result<VerifyReport> {
-        self.verify_objects(VerifyScope::All).await
-    }
-
+impl TableWriter {
     pub async fn check_object_size(&self, path: &Arc<str>, size_bytes: u64) -> Result<()> {
         let object = ObjectUse {
             path: path.clone(),
@@ -57,9 +41,8 @@ impl Table {
         check_object(&self.inner.log.objects, &object).await
     }
 
-    /// As [`Self::verify`], for the objects of `scope`.
-    pub async fn verify_objects(&self, scope: VerifyScope) -> Result<VerifyReport> {
-        let _guard = self.inner.verify_lock.lock().await;
+    /// See [`crate::Table::verify`].
+    pub(crate) async fn run_verification(&self, scope: VerifyScope) -> Result<VerifyReport> {
         // Unlike a probe, a search for the head reads where a backup ends.
         let read_head = async {
             let head = self.get_fresh_head().await?;
@@ -188,53 +171,5 @@ impl Table {
             report.object_count = object_count;
         }
         Ok(failures)
-    }
-}
-
-pub(crate) async fn check_objects(objects: &Objects, uses: Vec<ObjectUse>) -> Result<Failures> {
-    let budget = &MemoryBudget::new(objects.options.cache_size_bytes);
-    let check = move |object: ObjectUse| async move {
-        // A side object is as large as its write, and nothing records that size.
-        let metadata = match object.path.ends_with(Change::EXTENSION) {
-            true => objects.store.head(&object.path).await.ok().flatten(),
-            false => None,
-        };
-        let size_bytes = metadata.map(|it| (it.size_bytes * Change::MEMORY_FACTOR) as usize);
-        let _reservation = OptionFuture::from(size_bytes.map(|it| budget.reserve(it))).await;
-        let check = async {
-            wait_for_replay_memory(size_bytes.unwrap_or(0)).await;
-            check_object(objects, &object).await
-        };
-        match objects.replay_limits.run_inspection(check).await {
-            Err(error) if error.is_damage() => Ok(vec![(object, error)]),
-            result => result.map(|()| Vec::new()),
-        }
-    };
-    stream::iter(uses).map(check).buffered(REQUEST_CONCURRENCY).boxed().try_concat().await
-}
-
-pub(crate) async fn check_object(objects: &Objects, object: &ObjectUse) -> Result<()> {
-    let path = &*object.path;
-    let extension = path.rsplit('.').next().unwrap_or_default();
-    let Some(expected) = object.size_bytes else {
-        let reference = object.reference.clone();
-        return match extension {
-            State::EXTENSION => objects.read::<State>(path, reference).await.map(drop),
-            Change::EXTENSION => objects.read::<Change>(path, reference).await.map(drop),
-            KeyChunk::EXTENSION => objects.read::<KeyChunk>(path, reference).await.map(drop),
-            PathTable::EXTENSION => objects.read::<PathTable>(path, reference).await.map(drop),
-            <Vec<DataFile>>::EXTENSION => {
-                objects.read::<Vec<DataFile>>(path, reference).await.map(drop)
-            }
-            <Vec<TombstoneBatch>>::EXTENSION => {
-                objects.read::<Vec<TombstoneBatch>>(path, reference).await.map(drop)
-            }
-            _ => objects.read::<DeletionVectors>(path, reference).await.map(drop),
-        };
-    };
-    match objects.store.head(path).await?.map(|metadata| metadata.size_bytes) {
-        Some(actual) if actual == expected => Ok(()),
-        Some(actual) => Err(Error::corrupt(format!("{path} has {actual} bytes, not {expected}"))),
-        None => Err(Error::new(ErrorKind::ObjectNotFound, format!("{path} does not exist"))),
     }
 }

@@ -14,9 +14,8 @@
 mod format_v1;
 mod format_v3;
 pub(crate) mod references;
+mod snapshot;
 mod tombstone_checks;
-pub(crate) mod upgrade;
-mod write_order;
 
 use std::collections::BTreeMap;
 

@@ -10,6 +10,7 @@ pub(crate) mod files;
 pub(crate) mod head;
 pub(crate) mod import;
 pub(crate) mod keys;
+pub(crate) mod names;
 pub(crate) mod objects;
 pub(crate) mod path_table;
 pub(crate) mod replay_queue;

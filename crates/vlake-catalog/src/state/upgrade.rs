@@ -1,4 +1,4 @@
-//! The change that upgrades a table of an earlier format version. `legacy::upgrade` writes its objects.
+//! The change that upgrades a table of an earlier format version. `activation::rewrite` writes its objects.
 
 use std::sync::Arc;
 
@@ -24,7 +24,7 @@ pub(crate) struct StateChanges {
     pub file_chunks: Vec<FileChunk>,
     pub deletion_vectors: Vec<ObjectRef>,
     pub inferred_attribute_ids: Vec<AttributeId>,
-    /// See `legacy::upgrade::may_have_unrecorded_detachment`.
+    /// See `activation::rewrite::may_have_unrecorded_detachment`.
     #[serde(default)]
     pub may_be_detached: bool,
 }

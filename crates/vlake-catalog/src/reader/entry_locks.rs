@@ -15,9 +15,10 @@ use vlake_cluster::{Cluster, Service};
 use vlake_core::envelope::Format;
 use vlake_core::{Result, SnapshotId};
 
-use crate::{Catalog, Table};
+use crate::TableReader;
 
-const EXPECT_PUT: Service<(String, SnapshotId), ()> = Service::new("catalog.expect_put.v1");
+pub(crate) const EXPECT_PUT: Service<(String, SnapshotId), ()> =
+    Service::new("catalog.expect_put.v1");
 
 /// Holds the id of the entry, and a random number that differs with each renewal.
 const SIGNAL_FORMAT: Format = Format { name: "put signal", magic: *b"VLPW", version: 1 };
@@ -92,16 +93,12 @@ impl LockState {
     }
 }
 
-pub(crate) fn register_service(cluster: &Cluster, catalog: &Catalog) {
-    let get_catalog = catalog.create_weak_accessor();
-    cluster.register(&EXPECT_PUT, move |(name, id)| {
-        let table = get_catalog().map(|catalog| catalog.find_open_table(&name));
-        let expect_put = |table: &Table| table.inner.entry_locks.0.lock().expect_put(id);
-        std::future::ready(table.map(|table| table.iter().for_each(expect_put)))
-    });
-}
+impl TableReader {
+    /// Handles [`EXPECT_PUT`].
+    pub(crate) fn expect_put(&self, id: SnapshotId) {
+        self.inner.entry_locks.0.lock().expect_put(id);
+    }
 
-impl Table {
     pub(crate) fn has_entry_locks(&self) -> bool {
         self.inner.log.objects.store.has_blocking_reads()
     }

@@ -14,10 +14,9 @@ use vlake_cluster::Role;
 use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 use vlake_storage::{ObjectMetadata, StoreClass};
 
-use crate::gc::lease::Leases;
 use crate::log::clock::{create_marker_content, parse_marker};
 use crate::state::paths;
-use crate::{Snapshot, Table};
+use crate::{Snapshot, TableReader};
 
 /// S3 truncates timestamps to seconds, so an age can appear longer than it is by up to this much.
 const TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(1);
@@ -34,10 +33,12 @@ const HEARTBEAT_DIRECTORY: &str = "_cluster";
 const MAX_HEARTBEAT_AGE: Duration = Duration::from_secs(20);
 
 pub(crate) struct Ages {
-    now: Duration,
+    /// The store's time.
+    pub now: Duration,
     head: SnapshotId,
     markers: Vec<(SnapshotId, ObjectMetadata)>,
-    pub leases: Leases,
+    /// The listing of the marker directory, which also has the leases.
+    pub listing: Vec<ObjectMetadata>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -84,7 +85,7 @@ impl ExpiryCache {
     }
 }
 
-impl Table {
+impl TableReader {
     /// The oldest snapshot within the retention, as far as a read of `id` needs it, for a cluster in which no
     /// index node expires snapshots.
     pub(crate) async fn find_oldest_unexpired_snapshot(
@@ -200,11 +201,9 @@ impl Table {
         let clock = self.inner.log.objects.read_clock().await?;
 
         let directory = paths::format_marker_directory(self.get_name());
-        let objects = store.list_all(&directory).await?;
-        let leases =
-            Leases::from_listing(&objects, clock.modified_at, self.get_options().staging_grace);
+        let listing = store.list_all(&directory).await?;
         let markers =
-            objects.into_iter().filter_map(|it| Some((parse_marker(self.get_name(), &it)?, it)));
+            listing.iter().filter_map(|it| Some((parse_marker(self.get_name(), it)?, it.clone())));
         let markers: Vec<(SnapshotId, _)> = markers.filter(|(id, _)| *id <= head).collect();
         if markers.iter().all(|(id, _)| *id < head) {
             // On MinIO each attempt takes several requests, so throttling can outlast the store's repeats.
@@ -215,7 +214,7 @@ impl Table {
                 result => result?,
             }
         }
-        Ok(Ages { now: clock.modified_at, head, markers, leases })
+        Ok(Ages { now: clock.modified_at, head, markers, listing })
     }
 
     /// The newest snapshot that was certainly committed at least `age` ago, or `floor` if that is

@@ -17,7 +17,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 use vlake_core::{Error, Result};
 
-use crate::Table;
+use crate::TableReader;
 
 const MAX_CONCURRENT_PROBES: usize = 16;
 
@@ -91,7 +91,7 @@ impl Prober {
     }
 }
 
-impl Table {
+impl TableReader {
     /// Returns `None` unless probes succeed without blocking. A caller then gains nothing from an early probe. If it
     /// first waits for something else, the probe of another caller usually serves it too.
     pub fn defer_probe(&self) -> Option<ProbeMark> {

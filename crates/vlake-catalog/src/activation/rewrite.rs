@@ -8,10 +8,10 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use vlake_core::{Deadline, Error, ErrorKind, FileId, Result};
+use vlake_core::{Deadline, Error, ErrorKind, Result};
 use vlake_filter::AttributeId;
 
-use crate::gc::restore::restore_file_list;
+use crate::inspection::restore::restore_file_list;
 use crate::log::checkpoint::ReuseLimits;
 use crate::log::keys::KeyChunk;
 use crate::log::objects::Objects;
@@ -22,7 +22,7 @@ use crate::state::checkpoint::FileChunk;
 use crate::state::command::{Change, Payload, StoredCommand};
 use crate::state::references::Reference;
 use crate::state::upgrade::{StateChanges, Upgrade};
-use crate::{DeletionVectors, ObjectRef, Operation, Snapshot, Table};
+use crate::{DeletionVectors, ObjectRef, Operation, Snapshot, TableWriter};
 
 /// File chunks are large, so few are rewritten at a time.
 const REWRITE_CONCURRENCY: usize = 8;
@@ -189,38 +189,7 @@ async fn may_have_unrecorded_detachment(log: &Log, state: &State) -> Result<bool
     Ok(true)
 }
 
-impl Snapshot {
-    /// Whether an earlier format version has created the table, and its upgrade has not run.
-    pub fn needs_upgrade(&self) -> bool {
-        !self.get_state().is_upgraded
-    }
-
-    /// The files below this id may have columns and extension types that [`Self::get_columns`] lacks.
-    pub fn get_unverified_file_end(&self) -> FileId {
-        let columns = self.get_columns();
-        match self.needs_upgrade() {
-            true => self.get_next_file_id(),
-            false => {
-                columns.get_unrecorded_file_ids().end.max(columns.get_unverified_file_ids().end)
-            }
-        }
-    }
-
-    /// Whether only the footers of the files tell which extension types the column `name` has.
-    pub fn may_have_undescribed_extensions(&self, name: &str) -> bool {
-        let column = self.get_columns().get_column(name);
-        self.get_unverified_file_end() > 0
-            || column.is_some_and(|it| it.extensions == crate::Extensions::Undescribed)
-    }
-
-    /// Whether [`Self::get_deleted_skipped_positions`] may lack some, because only an earlier release
-    /// has synced the file.
-    pub fn has_unrecorded_skipped_deletes(&self, file_id: FileId) -> bool {
-        file_id < self.get_state().get_unrecorded_file_id_end()
-    }
-}
-
-impl Table {
+impl TableWriter {
     /// The attributes whose types the upgrade of `head` will mark as inferred.
     pub async fn find_attributes_to_mark(&self, head: &Snapshot) -> Result<Vec<AttributeId>> {
         find_inferred_attributes(&self.inner.log, head.get_state()).await
@@ -228,7 +197,7 @@ impl Table {
 
     /// Upgrades the table, unless that is done. Earlier releases cannot read it afterwards.
     /// With `force`, a damaged object that the log cannot restore does not prevent it.
-    pub(crate) async fn upgrade(&self, force: bool) -> Result<()> {
+    pub(super) async fn commit_upgrade(&self, force: bool) -> Result<()> {
         let (log, mut may_restore, mut policy) = (&self.inner.log, true, DamagePolicy::Fail);
         loop {
             let head = self.get_fresh_head().await?;

@@ -6,10 +6,10 @@ use futures::{StreamExt, TryStreamExt};
 use vlake_core::Result;
 use vlake_storage::ObjectMetadata;
 
-use crate::Table;
+use crate::TableWriter;
 use crate::log::objects::REQUEST_CONCURRENCY;
 
-impl Table {
+impl TableWriter {
     /// Whether the store's timestamps show objects and log entries in turn. A writer stages an object after
     /// the entry that its name has. A backup writes all objects before their entries, and a copying tool
     /// writes the log before or after them. Equal timestamps prove nothing.

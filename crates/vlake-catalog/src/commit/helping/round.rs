@@ -6,7 +6,7 @@ use std::time::Duration;
 use vlake_core::SnapshotId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::helping::inbox::{PostKind, PostName};
+use crate::commit::helping::inbox::{PostKind, PostName};
 
 /// A waiting writer needs about this many puts to read a new entry and to post again.
 const GATHER_PUT_COUNT: u32 = 3;

@@ -1,9 +1,13 @@
-//! The handle of one table name, and its reads.
+//! The head and the snapshots of one table name: probes, announcements, replays and ages. Nothing here commits.
 
+pub(crate) mod activation;
+pub(crate) mod age;
 pub(crate) mod delete_history;
 pub(crate) mod entry_locks;
+pub(crate) mod peers;
 pub(crate) mod polling;
 pub(crate) mod probe;
+pub(crate) mod role;
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -18,20 +22,17 @@ use tokio::time::Instant;
 use vlake_cluster::Cluster;
 use vlake_core::{Environment, Error, ErrorKind, FileId, Result, SnapshotId};
 
-use crate::activation::Activation;
-use crate::commit::committer::Committer;
-use crate::commit::dropped_keys::DroppedKeys;
-use crate::forwarding::peers::Peers;
-use crate::gc::Collector;
-use crate::gc::age::ExpiryCache;
 use crate::log::head::HeadCache;
 use crate::log::objects::{Objects, REQUEST_CONCURRENCY};
 use crate::log::replay_queue::ReplayQueue;
 use crate::log::snapshot_caches::{SnapshotCache, exceeds_size};
 use crate::log::{Body, Log, files};
-use crate::table::entry_locks::EntryLocks;
-use crate::table::polling::PollSchedule;
-use crate::table::probe::Prober;
+use crate::reader::activation::Activation;
+use crate::reader::age::ExpiryCache;
+use crate::reader::entry_locks::EntryLocks;
+use crate::reader::peers::Peers;
+use crate::reader::polling::PollSchedule;
+use crate::reader::probe::Prober;
 use crate::{CatalogOptions, DeletionVectors, Snapshot};
 
 /// The most replayed snapshots that stay in memory for pinned queries.
@@ -42,26 +43,20 @@ const HISTORY_RELEASE_DELAY: Duration = Duration::from_secs(5);
 /// The same for replayed snapshots while they have spare memory. A client pauses between its pinned searches.
 const SPARE_MEMORY_RELEASE_DELAY: Duration = Duration::from_secs(60);
 
-/// The log of one table name, across drops. Cheap to clone. Calls fail with `TableNotFound` while
-/// the table is dropped; a table created again has another uuid.
+/// The calls of a table that never commit. Cheap to clone.
 #[derive(Clone)]
-pub struct Table {
-    pub(crate) inner: Arc<TableInner>,
+pub struct TableReader {
+    pub(crate) inner: Arc<ReaderInner>,
 }
 
-pub(crate) struct TableInner {
+pub(crate) struct ReaderInner {
     pub log: Log,
     pub activation: Activation,
     pub peers: Option<Peers>,
     pub head: HeadCache,
     pub prober: Prober,
     pub entry_locks: EntryLocks,
-    pub committer: Committer,
-    pub collector: tokio::sync::Mutex<Collector>,
-    pub dropped_keys: tokio::sync::Mutex<DroppedKeys>,
     pub expiry_cache: ExpiryCache,
-    /// A verification replays the retained log, so only one runs at a time.
-    pub verify_lock: tokio::sync::Mutex<()>,
     old_snapshots: Arc<SnapshotCache>,
     replay_queue: ReplayQueue,
     old_snapshot_read_at: Mutex<Instant>,
@@ -77,7 +72,7 @@ pub struct SnapshotSummary {
     pub operations: Vec<&'static str>,
 }
 
-impl Table {
+impl TableReader {
     pub(crate) fn new(name: &str, objects: Arc<Objects>, cluster: Option<Cluster>) -> Self {
         objects.table_count.fetch_add(1, Ordering::Relaxed);
         let log = Log {
@@ -88,18 +83,14 @@ impl Table {
             slow_check_count: Arc::default(),
         };
         let replay_queue = ReplayQueue::new(log.objects.replay_limits.clone());
-        let inner = TableInner {
+        let inner = ReaderInner {
             peers: cluster.map(|cluster| Peers::new(cluster, name)),
             head: HeadCache::new(log.clone()),
             log,
             activation: Activation::default(),
             prober: Prober::new(),
             entry_locks: EntryLocks::default(),
-            committer: Committer::new(),
-            collector: Collector::default().into(),
-            dropped_keys: DroppedKeys::default().into(),
             expiry_cache: ExpiryCache::default(),
-            verify_lock: Default::default(),
             old_snapshots: Arc::default(),
             replay_queue,
             old_snapshot_read_at: Instant::now().into(),
@@ -227,7 +218,7 @@ impl Table {
     }
 
     async fn replay_snapshot(&self, id: SnapshotId) -> Result<Snapshot> {
-        let TableInner { log, old_snapshots, .. } = &*self.inner;
+        let ReaderInner { log, old_snapshots, .. } = &*self.inner;
         // A replay from a cached snapshot also shares its tombstones' memory.
         let nearest = (old_snapshots.lock().iter())
             .filter(|snapshot| snapshot.get_id() < id)

@@ -6,7 +6,7 @@
 use vlake_cluster::Address;
 use vlake_core::SnapshotId;
 
-use crate::forwarding::role::Selection;
+use crate::reader::role::Selection;
 
 pub(crate) enum Event {
     /// The current committer. It may be the same as before.

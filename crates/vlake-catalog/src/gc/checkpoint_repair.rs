@@ -10,9 +10,9 @@ use crate::log::objects::StoredObject;
 use crate::state::State;
 use crate::state::checkpoint::Checkpoint;
 use crate::state::command::Change;
-use crate::{Operation, Snapshot, Table};
+use crate::{Operation, Snapshot, TableWriter};
 
-impl Table {
+impl TableWriter {
     /// Commits checkpoints until the head needs no root or tombstone chunk in `damaged_paths`. That takes
     /// two, because a checkpoint keeps its parent.
     pub async fn replace_damaged_roots(&self, damaged_paths: &BTreeSet<Arc<str>>) -> Result<()> {

@@ -1,5 +1,9 @@
 //! The tables of one store.
 
+mod aliases;
+mod services;
+mod upgrade;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -13,18 +17,14 @@ use vlake_cluster::Cluster;
 use vlake_core::{Environment, Error, ErrorKind, Resource, Result};
 use vlake_storage::{Store, StoreClass};
 
-use crate::forwarding::peers;
 use crate::log::decode_entry;
 use crate::log::head::create_table_not_found_error;
+use crate::log::names::{NAME_DIRECTORY, has_log, list_root_names};
 use crate::log::objects::{Objects, REQUEST_CONCURRENCY};
+use crate::reader::polling::PollSchedule;
 use crate::state::attributes::validate_definitions;
 use crate::state::paths;
-use crate::table::polling::PollSchedule;
 use crate::{AttributeDefinition, CatalogOptions, IdempotencyKey, Snapshot, Table, TableSettings};
-
-/// MinIO leaves a directory out of a listing if an object has the same path. So there, each table also
-/// has an empty object of its name in this directory.
-const NAME_DIRECTORY: &str = "_tables";
 
 /// The tables of one store. Cheap to clone.
 #[derive(Clone)]
@@ -79,13 +79,13 @@ impl Catalog {
         let inner = CatalogInner { objects, cluster, tables, poll_schedule };
         let catalog = Self { inner: Arc::new(inner) };
         if let Some(cluster) = &catalog.inner.cluster {
-            peers::register_services(cluster, &catalog);
+            services::register_services(cluster, &catalog);
         }
         catalog
     }
 
     /// For the cluster's handlers, which would otherwise form a reference cycle with the catalog.
-    pub(crate) fn create_weak_accessor(&self) -> impl Fn() -> Result<Self> + use<> {
+    fn create_weak_accessor(&self) -> impl Fn() -> Result<Self> + Clone + use<> {
         let weak = Arc::downgrade(&self.inner);
         move || {
             let inner =
@@ -368,30 +368,4 @@ impl Catalog {
             sleep(objects.options.min_gc_interval).await;
         }
     }
-}
-
-pub(crate) async fn has_log(store: &dyn Store, name: &str) -> Result<bool> {
-    if paths::validate_table_name(name).is_err() && name != paths::ALIAS_LOG_NAME {
-        return Ok(false);
-    }
-    // The first entry may be lost.
-    Ok(store.confirm_presence(&paths::format_entry_path(name, 1)).await?
-        || store.head(&paths::format_entry_path(name, 2)).await?.is_some())
-}
-
-/// The names that may have a log, and those of them that are in [`NAME_DIRECTORY`].
-pub(crate) async fn list_root_names(store: &dyn Store) -> Result<(Vec<String>, BTreeSet<String>)> {
-    let list_records = async {
-        if store.has_blocking_reads() {
-            store.list_all(NAME_DIRECTORY).await
-        } else {
-            Ok(Vec::new())
-        }
-    };
-    let (mut names, records) = future::try_join(store.list_directories(""), list_records).await?;
-    let recorded_names: BTreeSet<String> =
-        records.iter().filter_map(|it| Some(it.path.split_once('/')?.1.to_owned())).collect();
-    names.retain(|name| !recorded_names.contains(name));
-    names.extend(recorded_names.iter().cloned());
-    Ok((names, recorded_names))
 }

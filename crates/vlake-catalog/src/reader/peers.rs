@@ -13,18 +13,15 @@ use vlake_cluster::{Address, Cluster, MemberState, Role, Service};
 use vlake_core::{Deadline, Result, SnapshotId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::commit::write_permit;
-use crate::commit::{open_writes, waiters};
-use crate::forwarding::forward;
-use crate::forwarding::role::{CLAIM_DURATION, ClaimMessage, LatestClaim, Selection};
+use crate::TableReader;
 use crate::log::Entry;
-use crate::table::entry_locks;
-use crate::{Catalog, Table};
+use crate::reader::entry_locks;
+use crate::reader::role::{CLAIM_DURATION, ClaimMessage, LatestClaim, Selection};
 
 /// Also takes the sender's [`Entry::writer`].
-const ANNOUNCE: Service<(String, Update, u32), ()> = Service::new("catalog.announce.v5");
+pub(crate) const ANNOUNCE: Service<(String, Update, u32), ()> = Service::new("catalog.announce.v5");
 /// Takes the caller's cached head, and answers after a probe that started later.
-const PROBE: Service<(String, SnapshotId), Update> = Service::new("catalog.probe.v4");
+pub(crate) const PROBE: Service<(String, SnapshotId), Update> = Service::new("catalog.probe.v4");
 
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -36,6 +33,14 @@ const PEER_PROBE_TIMEOUT_FACTOR: u32 = 4;
 const MAX_FAST_PROBE_DURATION: Duration = Duration::from_millis(2);
 /// A node sends one of this many probes to the store in any case, to notice that it is fast.
 const DIRECT_PROBE_PERIOD: u64 = 256;
+
+/// The share of a call's remaining time that one wait for the committer may take.
+const WAIT_DIVISOR: u32 = 3;
+
+/// How long a call waits for its committer. Background work waits as long as a new call.
+pub(crate) fn compute_committer_timeout(deadline: Deadline) -> Duration {
+    deadline.get_remaining_time().min(Deadline::CALL_TIMEOUT) / WAIT_DIVISOR
+}
 
 /// A peer's head, and the durable entries that lead to it, as far as it has them in memory.
 #[derive(Serialize, Deserialize)]
@@ -98,36 +103,16 @@ impl Peers {
     }
 }
 
-pub(crate) fn register_services(cluster: &Cluster, catalog: &Catalog) {
-    entry_locks::register_service(cluster, catalog);
-    forward::register_service(cluster, catalog);
-    waiters::register_service(cluster, catalog);
-    open_writes::register_service(cluster, catalog);
-    write_permit::register_services(cluster, catalog);
-    let get_catalog = catalog.create_weak_accessor();
-    cluster.register(&ANNOUNCE, move |(name, update, writer)| {
-        let table = get_catalog().map(|catalog| catalog.insert_table(&name));
-        async move {
-            let table = table?;
-            // A peer also announces the entries to which it has lost, which may come from a copy.
-            if update.entries.iter().any(|entry| entry.writer == writer) {
-                table.inner.activation.set_active();
-            }
-            table.apply_update(update).await
+impl TableReader {
+    /// Handles [`ANNOUNCE`] from the node whose [`Entry::writer`] is `writer`.
+    pub(crate) async fn apply_announcement(&self, update: Update, writer: u32) -> Result<()> {
+        // A peer also announces the entries to which it has lost, which may come from a copy.
+        if update.entries.iter().any(|entry| entry.writer == writer) {
+            self.inner.activation.set_active();
         }
-    });
-    let get_catalog = catalog.create_weak_accessor();
-    cluster.register(&PROBE, move |(name, known)| {
-        let catalog = get_catalog();
-        async move {
-            let table = catalog?.open_log(&name).await?;
-            table.refresh_head().await?;
-            Ok(table.create_update(known))
-        }
-    });
-}
+        self.apply_update(update).await
+    }
 
-impl Table {
     pub(crate) fn create_update(&self, after: SnapshotId) -> Update {
         let (head, entries) = self.inner.head.list_entries(after);
         let peers = self.inner.peers.as_ref();
@@ -212,7 +197,7 @@ impl Table {
     async fn probe_peer(&self, peers: &Peers, address: &str) -> Result<()> {
         let request = (self.get_name().to_owned(), self.inner.head.get_id());
         let mut call_timeout = (self.inner.prober.get_usual_duration() * PEER_PROBE_TIMEOUT_FACTOR)
-            .min(forward::compute_committer_timeout(Deadline::NONE))
+            .min(compute_committer_timeout(Deadline::NONE))
             .max(self.get_options().peer_probe_timeout);
         // The peer may be waiting for a put. All nodes would then read its entry at once.
         if self.has_entry_locks() {

@@ -9,19 +9,17 @@ use tokio::time::{Instant, sleep_until};
 use vlake_cluster::{Address, Cluster, Delivery, Service};
 use vlake_core::{Deadline, Error, Result, SnapshotId};
 
+use crate::TableWriter;
 use crate::commit::committer::{Outcome, Submission};
-use crate::forwarding::peers::{Peers, Update};
-use crate::forwarding::router::{Action, Event, Router};
+use crate::commit::forwarding::router::{Action, Event, Router};
+use crate::reader::peers::{Peers, Update, compute_committer_timeout};
 use crate::state::command::StoredCommand;
-use crate::{Catalog, Table};
 
 /// Also takes the entry of the latest claim that the sender knows. There is no outcome if another node has
 /// a later claim, which the update then holds.
-const COMMIT: Service<CommitRequest, (Option<Outcome>, Update)> = Service::new("catalog.commit.v5");
+pub(crate) const COMMIT: Service<CommitRequest, (Option<Outcome>, Update)> =
+    Service::new("catalog.commit.v5");
 type CommitRequest = (String, Submission<StoredCommand>, Deadline, SnapshotId);
-
-/// The share of a call's remaining time that one wait for the committer may take.
-const WAIT_DIVISOR: u32 = 3;
 
 /// A committer on the same store needs at most two puts. A hedge before this many would only race with it.
 const ANSWER_PUT_COUNT: u32 = 3;
@@ -31,11 +29,6 @@ const MIN_CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A submission is sent to one committer this often while it gets no final outcome.
 const MAX_SEND_COUNT: usize = 2;
-
-/// How long a call waits for its committer. Background work waits as long as a new call.
-pub(crate) fn compute_committer_timeout(deadline: Deadline) -> Duration {
-    deadline.get_remaining_time().min(Deadline::CALL_TIMEOUT) / WAIT_DIVISOR
-}
 
 /// The times that all attempts of one commit share.
 #[derive(Clone, Copy)]
@@ -67,25 +60,6 @@ impl Schedule {
     }
 }
 
-pub(crate) fn register_service(cluster: &Cluster, catalog: &Catalog) {
-    let get_catalog = catalog.create_weak_accessor();
-    cluster.register(&COMMIT, move |(name, submission, deadline, claim_entry)| {
-        let catalog = get_catalog();
-        deadline.run_operation("forwarded commit", async move {
-            let table = catalog?.open_log(&name).await?;
-            let peers = table.inner.peers.as_ref().expect("the catalog has a cluster");
-            let command = table.inner.log.load_command(submission.command.clone()).await?;
-            let commit = table.commit_locally(submission.replace_command(command), deadline, false);
-            let outcome = tokio::select! {
-                biased;
-                () = peers.wait_for_claim_of_peer(claim_entry) => None,
-                outcome = commit => Some(outcome?),
-            };
-            Ok((outcome, table.create_update(submission.checked_snapshot)))
-        })
-    });
-}
-
 /// Polls `futures` in their order. `FuturesUnordered` polls in the order of the wake-ups, which a `watch`
 /// channel draws at random, so a seed would not reproduce a simulation.
 async fn remove_first_completed<F: Future + Unpin>(futures: &mut Vec<F>) -> F::Output {
@@ -94,7 +68,25 @@ async fn remove_first_completed<F: Future + Unpin>(futures: &mut Vec<F>) -> F::O
     output
 }
 
-impl Table {
+impl TableWriter {
+    /// Handles [`COMMIT`].
+    pub(crate) async fn commit_for_peer(
+        &self,
+        submission: Submission<StoredCommand>,
+        deadline: Deadline,
+        claim_entry: SnapshotId,
+    ) -> Result<(Option<Outcome>, Update)> {
+        let peers = self.inner.peers.as_ref().expect("the catalog has a cluster");
+        let command = self.inner.log.load_command(submission.command.clone()).await?;
+        let commit = self.commit_locally(submission.replace_command(command), deadline, false);
+        let outcome = tokio::select! {
+            biased;
+            () = peers.wait_for_claim_of_peer(claim_entry) => None,
+            outcome = commit => Some(outcome?),
+        };
+        Ok((outcome, self.create_update(submission.checked_snapshot)))
+    }
+
     /// Returns the first outcome from any committer. The others may still commit `submission` too,
     /// in the entries that its waiter confirms.
     pub(crate) async fn commit_through_any_node(

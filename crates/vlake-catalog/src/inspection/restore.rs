@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use vlake_core::{Error, FileId, Result, SnapshotId};
 
-use crate::gc::verify::check_objects;
+use crate::inspection::objects::check_objects;
 use crate::log::files::load_paths;
 use crate::log::objects::REQUEST_CONCURRENCY;
 use crate::log::path_table::{BLOCK_PATH_COUNT, PathTable};

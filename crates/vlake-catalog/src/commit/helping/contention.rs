@@ -10,9 +10,9 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 use vlake_core::SnapshotId;
 
-use crate::Table;
-use crate::helping::inbox::{PostKind, PostName, PostedBatch};
-use crate::helping::round::{Decision, Round, compute_gather_timeout};
+use crate::TableWriter;
+use crate::commit::helping::inbox::{PostKind, PostName, PostedBatch};
+use crate::commit::helping::round::{Decision, Round, compute_gather_timeout};
 use crate::log::Log;
 use crate::state::State;
 
@@ -134,12 +134,12 @@ pub(crate) enum Intent<'a> {
     Exclusive,
 }
 
-impl Table {
+impl TableWriter {
     /// Whether other writers may compete for the next entry, so that this one must wait for its turn.
     pub(crate) fn is_contended(&self, contender: &Contender, is_exclusive: bool) -> bool {
         let is_connected = self.inner.peers.as_ref().is_some_and(|it| it.cluster.is_connected());
         let is_head_foreign = self.inner.head.find_writer() != Some(self.inner.log.objects.writer);
-        let state = self.inner.committer.observations.0.lock();
+        let state = self.committer.observations.0.lock();
         // A process without a cluster is usually the only writer, whoever wrote the last entry.
         let expects_competitors = self.inner.peers.is_some()
             || state.competitor_listed_at.is_some_and(|it| it.elapsed() < COMPETITOR_EXPIRY);
@@ -159,7 +159,7 @@ impl Table {
         intent: Intent<'_>,
         get_remaining_time: impl Fn() -> Duration,
     ) -> Option<Vec<PostName>> {
-        let (observations, started_at) = (&self.inner.committer.observations, Instant::now());
+        let (observations, started_at) = (&self.committer.observations, Instant::now());
         let start_polls =
             || (started_at, self.get_environment().spawn_scoped(self.clone().run_polls()));
         let polls_started_at = contender.polls.get_or_insert_with(start_polls).0;
@@ -219,7 +219,7 @@ impl Table {
             let (log, started_at) = (&table.inner.log, Instant::now());
             let put = log.run_request(&name.path, log.objects.store.put(&name.path, content));
             if put.await.is_ok() {
-                table.inner.committer.observations.record_put(started_at.elapsed());
+                table.committer.observations.record_put(started_at.elapsed());
             }
             drop(previous_post);
             release.await.ok();
@@ -234,7 +234,7 @@ impl Table {
     }
 
     async fn run_polls(self) {
-        let committer = &self.inner.committer;
+        let committer = &self.committer;
         let probe_log = async {
             loop {
                 let arrival_count = committer.get_arrival_count();
@@ -260,13 +260,13 @@ impl Table {
             Err(_) => Ok(Vec::new()),
         };
         if let Ok(posts) = posts {
-            self.inner.committer.observations.record_listing(posts, log.objects.writer, started_at);
+            self.committer.observations.record_listing(posts, log.objects.writer, started_at);
         }
     }
 
     /// Looks for waiting writers in the background, unless a listing has started recently.
     pub(crate) fn start_listing_if_due(&self) {
-        let mut state = self.inner.committer.observations.0.lock();
+        let mut state = self.committer.observations.0.lock();
         let last_start = state.listed_at.max(state.busy_listing_started_at);
         if last_start.is_none_or(|start| start.elapsed() >= BUSY_LISTING_INTERVAL) {
             state.busy_listing_started_at = Some(Instant::now());

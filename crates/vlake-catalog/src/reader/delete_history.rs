@@ -11,7 +11,7 @@ use crate::log::keys::find_records;
 use crate::log::{Body, Log};
 use crate::state::command::{Change, Command};
 use crate::state::keys::{Key, KeyRecord};
-use crate::{DataFile, FileSet, Operation, Snapshot, Table};
+use crate::{DataFile, FileSet, Operation, Snapshot, TableReader};
 
 /// Each holds its side objects in memory.
 const CONCURRENT_ENTRY_COUNT: usize = 8;
@@ -69,7 +69,7 @@ impl Snapshot {
     }
 }
 
-impl Table {
+impl TableReader {
     /// Yields the deletes and upserts that have their tombstones in `head`. With `start_snapshot`, it goes on with
     /// those of [`Self::stream_retired_deletes`].
     pub fn stream_deletes<'a>(

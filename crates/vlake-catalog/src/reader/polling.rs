@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use vlake_cluster::Cluster;
 use vlake_core::Result;
 
-use crate::{CatalogOptions, Snapshot, Table};
+use crate::{CatalogOptions, Snapshot, TableReader};
 
 /// Spaces the polls of one log, or of the list of tables.
 #[derive(Default)]
@@ -53,7 +53,7 @@ impl PollSchedule {
     }
 }
 
-impl Table {
+impl TableReader {
     /// Follows the cached head, which is `None` while the table is dropped. Announcements move it
     /// at once, and a poll covers lost ones while a receiver exists.
     pub fn watch_head(&self) -> watch::Receiver<Option<Snapshot>> {

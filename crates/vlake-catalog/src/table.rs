@@ -1,0 +1,68 @@
+//! The handle of one table name, which joins the layers below it.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use tokio::sync::Mutex;
+use vlake_cluster::Cluster;
+use vlake_core::Result;
+
+use crate::gc::Collector;
+use crate::log::objects::Objects;
+use crate::{GcReport, TableReader, TableWriter, VerifyReport, VerifyScope};
+
+/// The log of one table name, across drops. Cheap to clone. Calls fail with `TableNotFound` while
+/// the table is dropped; a table created again has another uuid.
+///
+/// It dereferences to [`TableWriter`], and that to [`TableReader`], which have most of its methods.
+#[derive(Clone)]
+pub struct Table(Arc<TableParts>);
+
+struct TableParts {
+    writer: TableWriter,
+    collector: Mutex<Collector>,
+    /// A verification replays the retained log, so only one runs at a time.
+    verify_lock: Mutex<()>,
+}
+
+impl Deref for Table {
+    type Target = TableWriter;
+
+    fn deref(&self) -> &TableWriter {
+        &self.0.writer
+    }
+}
+
+impl Table {
+    pub(crate) fn new(name: &str, objects: Arc<Objects>, cluster: Option<Cluster>) -> Self {
+        let reader = TableReader::new(name, objects, cluster);
+        let writer = TableWriter::new(reader, |writer| writer.wait_for_upgrade().boxed());
+        let (collector, verify_lock) = Default::default();
+        Self(Arc::new(TableParts { writer, collector, verify_lock }))
+    }
+
+    /// Runs one round of expiry, fence and deletion.
+    pub async fn collect_garbage(&self) -> Result<GcReport> {
+        let deleted_object_count = self.run_gc_round(&self.0.collector).await?.deleted_count;
+        let oldest_snapshot = self.get_cached_head()?.get_oldest_snapshot();
+        Ok(GcReport { oldest_snapshot, deleted_object_count })
+    }
+
+    pub(crate) async fn run_gc_rounds(self) {
+        self.schedule_gc_rounds(&self.0.collector).await;
+    }
+
+    /// Checks that every object of every retained snapshot exists with its recorded size, and that
+    /// the catalog's own objects decode and the log has no gap. Restores damaged chunks of the file
+    /// list from the log.
+    pub async fn verify(&self) -> Result<VerifyReport> {
+        self.verify_objects(VerifyScope::All).await
+    }
+
+    /// As [`Self::verify`], for the objects of `scope`.
+    pub async fn verify_objects(&self, scope: VerifyScope) -> Result<VerifyReport> {
+        let _guard = self.0.verify_lock.lock().await;
+        self.run_verification(scope).await
+    }
+}
