@@ -31,7 +31,9 @@ pub struct ClientOptions {
     pub request_timeout: Option<Duration>,
     /// Detects a node that has stopped. An attempt without a response for this long is abandoned. If a
     /// node then answers a probe, the request is sent again with twice the timeout, so a call may take
-    /// any time. Otherwise the attempt fails. Off by default.
+    /// any time. Otherwise the attempt fails. Off by default, because a longer call whose work ends with its
+    /// connection then takes up to three times as long. Set it in an unattended program, as the command line does.
+    /// See journal/bugs/lake-tables/follower-hangs-on-paused-node.md.
     pub stall_timeout: Option<Duration>,
     /// How long after its first attempt a request that failed with a retryable error is sent
     /// again. Zero by default: one attempt. With retries, concurrent appends and upserts share an

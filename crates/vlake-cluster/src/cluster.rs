@@ -27,8 +27,9 @@ pub(crate) const ANY_INCARNATION: u64 = 0;
 
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
-    /// See [`Member::zone`](crate::Member::zone). Off by default, because only the operator knows
-    /// which nodes fail together. journal/zones.md has the gain.
+    /// See [`Member::zone`](crate::Member::zone). Zones give the nodes equal shares of the index, and save 11 to
+    /// 19% of the peer calls. Off by default, because only the operator knows which nodes fail together. Set it
+    /// if the index exceeds the memory of one node. See journal/zones.md.
     pub zone: Option<Zone>,
     /// See [`Member::tombstone_limit_bytes`](crate::Member::tombstone_limit_bytes).
     pub tombstone_limit_bytes: usize,

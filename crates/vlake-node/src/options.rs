@@ -28,7 +28,9 @@ pub struct NodeOptions {
     pub address: String,
     /// The work that other nodes send to this one. Any node answers every call of a client.
     pub roles: Vec<Role>,
-    /// The node does not join the cluster of its store, and no other node calls it.
+    /// The node does not join the cluster of its store, and no other node calls it. Off by default, because
+    /// such a node shares no shards, caches or commit batches. Turn it on for a short-lived process, such as a
+    /// notebook, which would otherwise take shards away from the cluster when it stops. See journal/backup.md.
     pub is_standalone: bool,
     /// Off by default, because it needs a directory on a local SSD. Where the index exceeds the
     /// memory, it makes searches 10 to 100 times as fast. See journal/disk-cache-reads.md.
@@ -89,7 +91,8 @@ impl NodeOptions {
         }
     }
 
-    /// Lowers sizes and intervals, so that some 10,000 rows reach every code path in seconds.
+    /// Lowers sizes and intervals, so that some 10,000 rows reach every code path in seconds. Only for
+    /// fault tests, because it multiplies the index work and the store requests. See journal/history-check.md.
     pub fn with_small_thresholds(self) -> Self {
         Self {
             cache_lease_duration: Duration::from_secs(40),

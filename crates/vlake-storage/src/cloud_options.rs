@@ -7,7 +7,9 @@ pub struct CloudOptions {
     /// Pairs such as `("AWS_ENDPOINT_URL", "http://127.0.0.1:9000")`, named like the environment
     /// variables of the AWS and Azure SDKs. Unknown names are ignored.
     pub settings: Vec<(String, String)>,
-    /// Allows requests to the instance metadata service if `settings` names no credentials.
+    /// Allows requests to the instance metadata service if `settings` names no credentials, so that a node
+    /// needs no stored keys. Off by default, so that missing credentials give an error in place of requests to that
+    /// address. Turn it on for a machine with an instance role or a managed identity. See journal/azure.md.
     pub use_instance_credentials: bool,
 }
 

@@ -57,7 +57,9 @@ macro_rules! dispatch {
 }
 
 impl InstructionSet {
-    /// The fastest supported set, or the supported set that `VLAKE_INSTRUCTION_SET` names.
+    /// The fastest supported set, or the supported set that `VLAKE_INSTRUCTION_SET` names. That variable is unset
+    /// by default, because the other sets are slower. Set it to test or time their kernels on the same machine.
+    /// See journal/measurements/scan.md.
     #[inline]
     pub fn get_active() -> Self {
         static ACTIVE: LazyLock<InstructionSet> = LazyLock::new(|| {

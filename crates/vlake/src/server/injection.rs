@@ -43,6 +43,8 @@ pub struct Injector {
     pub cluster: Cluster,
     pub host: Arc<SkewableHost>,
     pub disk_cache: Option<DiskCache>,
+    /// Lets tests and benchmarks inject latency and faults into this node. Off by default, because a client could
+    /// then disable the node. Turn it on only in a test cluster. See journal/history-check.md.
     pub allows_faults: bool,
 }
 
