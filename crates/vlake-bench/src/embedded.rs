@@ -24,7 +24,10 @@ const ADDRESS: &str = "embedded:0";
 const MEMORY_LIMIT_BYTES: usize = 32 << 30;
 
 pub fn create_runtime(thread_count: usize) -> Result<Runtime> {
-    Ok(Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?)
+    let mut builder = Builder::new_multi_thread();
+    // As in a server with `MEMORY_LIMIT_BYTES`.
+    builder.on_thread_unpark(vlake_allocator::enable_thread_cache);
+    Ok(builder.worker_threads(thread_count).enable_all().build()?)
 }
 
 pub fn create_node_options(roles: &[Role]) -> NodeOptions {

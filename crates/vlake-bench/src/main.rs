@@ -22,7 +22,7 @@ use anyhow::Result;
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: vlake_allocator::Allocator = vlake_allocator::Allocator;
 
 #[derive(Parser)]
 #[command(about = "vlake's benchmarks")]

@@ -19,7 +19,7 @@ use serde::de::{self, DeserializeOwned, IntoDeserializer};
 use crate::commands::ClientCommand;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: vlake_allocator::Allocator = vlake_allocator::Allocator;
 
 /// Similarity search over Parquet files in object storage.
 #[derive(Parser)]

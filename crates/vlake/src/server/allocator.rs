@@ -17,6 +17,8 @@ use mimalloc::sys::mi_option_purge_delay;
 
 /// Below this limit, partly used huge pages would be a large part of it.
 const MIN_HUGE_PAGE_LIMIT_BYTES: u64 = 2 * GIB;
+/// Below this limit, the pages that the cached blocks of a thread keep in use would be a large part of the headroom.
+const MIN_THREAD_CACHE_LIMIT_BYTES: u64 = 2 * GIB;
 /// Free pages are returned at once while the resident set is closer than this to the limit.
 const MIN_HEADROOM_BYTES: u64 = 96 << 20;
 /// A bound on how fast the resident set grows, which sets the interval between measurements.
@@ -40,6 +42,13 @@ pub fn configure_allocator(limit_bytes: u64) {
     let threshold_bytes = limit_bytes.saturating_sub(MIN_HEADROOM_BYTES.max(limit_bytes / 8));
     let control = move || control_purging(threshold_bytes);
     std::thread::Builder::new().name("allocator".to_owned()).spawn(control).ok();
+}
+
+/// Call it on each thread that runs searches.
+pub fn configure_worker_thread(limit_bytes: u64) {
+    if limit_bytes >= MIN_THREAD_CACHE_LIMIT_BYTES {
+        vlake_allocator::enable_thread_cache();
+    }
 }
 
 /// Returns only if a measurement fails.

@@ -58,8 +58,15 @@ pub fn run_server(arguments: ServeArguments) -> Result<()> {
     limits.configure_process();
     telemetry::install_logger(arguments.node.log_level, arguments.node.log_format);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let memory_bytes = limits.memory_bytes as u64;
+    // Unlike `on_thread_start`, this leaves out the many threads for file I/O.
+    builder.on_thread_unpark(move || {
+        allocator::configure_worker_thread(memory_bytes);
+        #[cfg(target_os = "linux")]
+        core_claims::claim_core();
+    });
     #[cfg(target_os = "linux")]
-    builder.on_thread_unpark(core_claims::claim_core).on_thread_park(core_claims::release_core);
+    builder.on_thread_park(core_claims::release_core);
     let runtime = builder
         .worker_threads(limits.thread_count)
         .max_blocking_threads(limits.file_thread_count)
