@@ -3,10 +3,7 @@
 use std::hint::black_box;
 
 use crate::kernels::{BATCH_BLOCK_COUNT, create_array};
-use crate::{
-    BLOCK_ROW_COUNT, InstructionSet, find_selection_threshold, select_greater, vectorize,
-    visit_bits,
-};
+use crate::{BLOCK_ROW_COUNT, InstructionSet, find_selection_threshold, vectorize};
 
 type Bounds = [f32; BLOCK_ROW_COUNT];
 
@@ -21,6 +18,9 @@ pub struct Hits {
     block_count: usize,
     /// The highest bound in each of the first blocks.
     maxima: Vec<f32>,
+    /// Buffers for the blocks from which rows are being taken, and for the positions of those rows in `bounds`.
+    blocks: Vec<u32>,
+    positions: Vec<u32>,
 }
 
 /// The room in [`Hits`] for the blocks of one batch.
@@ -73,10 +73,12 @@ impl Hits {
     /// best row of the `block_count`-th best block. No later call returns them again. They are in the order of the scan.
     pub fn take_best(&mut self, block_count: usize, threshold: f32, rows: &mut Vec<Hit>) {
         let instruction_set = InstructionSet::get_active();
-        let Self { bounds, first_indexes, maxima, .. } = self;
+        let Self { bounds, first_indexes, maxima, blocks, positions, .. } = self;
         let (bounds, measured_count) = (&mut bounds[..self.block_count], maxima.len());
         maxima.resize(bounds.len(), 0.0);
         rows.clear();
+        blocks.clear();
+        positions.clear();
         vectorize(
             #[inline(always)]
             || {
@@ -84,22 +86,27 @@ impl Hits {
                     *max = find_max_lane(bounds);
                 }
                 let limit = find_selection_threshold(maxima, threshold.next_down(), block_count);
-                for (start, maxima) in (0..).step_by(64).zip(maxima.chunks_mut(64)) {
-                    visit_bits(
-                        [instruction_set.mask_greater(maxima, limit)].into_iter(),
-                        |index| {
-                            let (bounds, first_index) =
-                                (&mut bounds[start + index], first_indexes[start + index]);
-                            visit_bits(select_greater(bounds, limit), |row| {
-                                rows.push((bounds[row], first_index + row as u32));
-                            });
-                            let drop_taken =
-                                |bound| if bound > limit { f32::NEG_INFINITY } else { bound };
-                            // `black_box` prevents a masked store, which is slow on some processors.
-                            *bounds = black_box(create_array(|row| drop_taken(bounds[row])));
-                            maxima[index] = find_max_lane(bounds);
-                        },
+                instruction_set.list_greater(maxima, limit, 0, blocks);
+                for &block in &*blocks {
+                    let first_position = block * BLOCK_ROW_COUNT as u32;
+                    instruction_set.list_greater(
+                        &bounds[block as usize],
+                        limit,
+                        first_position,
+                        positions,
                     );
+                }
+                rows.extend(positions.iter().map(|&position| {
+                    let (block, row) =
+                        (position as usize / BLOCK_ROW_COUNT, position as usize % BLOCK_ROW_COUNT);
+                    (bounds[block][row], first_indexes[block] + row as u32)
+                }));
+                for &block in &*blocks {
+                    let bounds = &mut bounds[block as usize];
+                    let drop_taken = |bound| if bound > limit { f32::NEG_INFINITY } else { bound };
+                    // `black_box` prevents a masked store, which is slow on some processors.
+                    *bounds = black_box(create_array(|row| drop_taken(bounds[row])));
+                    maxima[block as usize] = find_max_lane(bounds);
                 }
             },
         );

@@ -4,11 +4,11 @@
 //!    the page walk, and walks overlap only if they are a few instructions apart.
 //! 2. The other lines are prefetched at an even pace, while the previous batch is scanned.
 //! 3. A tight loop reads a byte of each line. A processor drops prefetches while its miss buffers are full, and the
-//!    scan would wait for those lines one block at a time.
+//!    scan would wait for those lines one block at a time. The AVX-512 kernel omits this stage for short codes.
 //! 4. The batch is scanned. No branch depends on its scores.
 //!
 //! A batch of adjacent blocks skips the first and the third stage, which would only disturb the processor's own prefetcher.
-//! journal/memory-stalls.md and journal/flat-scan.md have the measurements.
+//! journal/memory-stalls.md, journal/flat-scan.md and journal/search-on-avx512.md have the measurements.
 
 use crate::kernels::{BATCH_BLOCK_COUNT, BlockQueue, MAX_JOB_BLOCK_COUNT};
 use crate::{BLOCK_ROW_COUNT, Hits, InstructionSet, LookupTables, ScanJob};

@@ -18,21 +18,19 @@ pub fn count_greater(values: &[f32], threshold: f32) -> usize {
 /// The number of pairs of one of `values` and one of `thresholds` in which the value is greater.
 pub fn count_greater_pairs(values: &[f32], thresholds: &[f32]) -> usize {
     let count_chunk = |values: &[f32]| {
-        let counts = count_less(thresholds, pad_chunk(values, f32::NEG_INFINITY));
-        counts.iter().map(|&count| count as usize).sum::<usize>()
+        let values = pad_chunk(values, f32::NEG_INFINITY);
+        count_less::<_, CHUNK_LENGTH>(thresholds, &values).iter().sum::<u32>() as usize
     };
     values.chunks(CHUNK_LENGTH).map(count_chunk).sum()
 }
 
 /// For each of `values`, the number of `others` that are less.
-fn count_less<T: Copy + PartialOrd>(
-    others: &[T],
-    values: [T; CHUNK_LENGTH],
-) -> [u32; CHUNK_LENGTH] {
+#[inline(always)]
+fn count_less<T: Copy + PartialOrd, const N: usize>(others: &[T], values: &[T; N]) -> [u32; N] {
     vectorize(
         #[inline(always)]
         move || {
-            let mut counts = [0; CHUNK_LENGTH];
+            let (mut counts, values) = ([0; N], *values);
             for other in others {
                 // `black_box` keeps the optimizer from vectorizing across `others`.
                 let other = *black_box(other);
@@ -112,33 +110,9 @@ pub fn select_greater(values: &[f32], threshold: f32) -> impl Iterator<Item = u6
 }
 
 /// Appends `first_index` plus the index of each of `values` that exceeds `threshold`.
+#[inline]
 pub fn list_greater(values: &[f32], threshold: f32, first_index: u32, indexes: &mut Vec<u32>) {
-    vectorize(
-        #[inline(always)]
-        || {
-            for (start, mask) in (first_index..).step_by(64).zip(select_greater(values, threshold))
-            {
-                append_bit_indexes(mask, start, indexes);
-            }
-        },
-    );
-}
-
-/// Appends `start` plus the index of each set bit. It writes them in groups, so that the length of its loop is easier
-/// to predict.
-#[inline(always)]
-fn append_bit_indexes(mut mask: u64, start: u32, indexes: &mut Vec<u32>) {
-    let length = indexes.len() + mask.count_ones() as usize;
-    loop {
-        let mut group = [0; 8];
-        for index in &mut group {
-            (*index, mask) = (start + mask.trailing_zeros(), mask & mask.wrapping_sub(1));
-        }
-        indexes.extend_from_slice(&group);
-        if mask == 0 {
-            return indexes.truncate(length);
-        }
-    }
+    InstructionSet::get_active().list_greater(values, threshold, first_index, indexes)
 }
 
 /// Calls `visit` with the index of each set bit, in increasing order.
@@ -155,18 +129,36 @@ pub fn visit_bits(masks: impl Iterator<Item = u64>, mut visit: impl FnMut(usize)
 /// A stable sort by a small key. It sorts integers without branches, and so is several times faster than a sort of
 /// structs.
 pub fn sort_by_integer<T: Copy>(items: &mut [T], get_key: impl Fn(&T) -> i32) {
-    let unsorted = items.to_vec();
-    if items.len() <= MAX_RANK_SORT_LENGTH {
-        let (mut keys, mut tie_counts) = ([0; MAX_RANK_SORT_LENGTH], [0u16; MAX_RANK_SORT_LENGTH]);
-        keys.iter_mut().zip(&*items).for_each(|(key, item)| *key = get_key(item));
-        for (chunk, chunk_items) in keys.as_chunks().0.iter().zip(unsorted.chunks(CHUNK_LENGTH)) {
-            for (&rank, &item) in count_less(&keys[..items.len()], *chunk).iter().zip(chunk_items) {
-                items[rank as usize + usize::from(tie_counts[rank as usize])] = item;
-                tie_counts[rank as usize] += 1;
-            }
+    match items.len() {
+        // A short list takes fewer vector registers.
+        ..=16 => sort_by_rank::<_, 16, 16>(items, get_key),
+        17..=32 => sort_by_rank::<_, 32, 32>(items, get_key),
+        33..=64 => sort_by_rank::<_, 64, 64>(items, get_key),
+        65..=MAX_RANK_SORT_LENGTH => {
+            sort_by_rank::<_, MAX_RANK_SORT_LENGTH, CHUNK_LENGTH>(items, get_key)
         }
-        return;
+        _ => sort_packed_keys(items, get_key),
     }
+}
+
+/// Sorts at most `MAX_LENGTH` items by counting the lower keys, for `N` keys at a time.
+fn sort_by_rank<T: Copy, const MAX_LENGTH: usize, const N: usize>(
+    items: &mut [T],
+    get_key: impl Fn(&T) -> i32,
+) {
+    let (unsorted, mut keys, mut tie_counts) =
+        (items.to_vec(), [0; MAX_LENGTH], [0u16; MAX_LENGTH]);
+    keys.iter_mut().zip(&*items).for_each(|(key, item)| *key = get_key(item));
+    for (chunk, chunk_items) in keys.as_chunks::<N>().0.iter().zip(unsorted.chunks(N)) {
+        for (&rank, &item) in count_less(&keys[..items.len()], chunk).iter().zip(chunk_items) {
+            items[rank as usize + usize::from(tie_counts[rank as usize])] = item;
+            tie_counts[rank as usize] += 1;
+        }
+    }
+}
+
+fn sort_packed_keys<T: Copy>(items: &mut [T], get_key: impl Fn(&T) -> i32) {
+    let unsorted = items.to_vec();
     let pack = |(item, index): (&T, u32)| i64::from(get_key(item)) << 32 | i64::from(index);
     let mut keys: Vec<i64> = items.iter().zip(0..).map(pack).collect();
     // This sort merges runs, such as those of the clusters of consecutive branches.

@@ -76,6 +76,7 @@ impl Model {
                 rotation,
                 scan_space,
                 tails: Default::default(),
+                rotated_center: Default::default(),
             },
             options: IndexOptions { cluster_row_count, cell_row_count, ..Default::default() },
             root: Level::from_centroids(root),

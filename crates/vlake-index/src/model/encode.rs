@@ -155,10 +155,11 @@ impl Model {
         if self.transform.metric != Metric::Dot {
             return OutlyingClusters::default();
         }
-        let (typical_radius, center) = (self.get_typical_radius(), self.transform.rotate_center());
+        let (typical_radius, center) =
+            (self.get_typical_radius(), self.transform.get_rotated_center());
         let mut centroid = Vec::new();
         let measure_excess = |Entry { cluster, residual, .. }| {
-            centroid.clone_from(&center);
+            center.clone_into(&mut centroid);
             self.get_centroid(cluster).add_to(&mut centroid);
             let (squared_distance, radius) =
                 (residual.compute_squared_norm(), self.get_radius(cluster));

@@ -5,7 +5,9 @@
 //! without any sign of it, so the model has to tell. See journal/self-checks.md.
 
 use serde::{Deserialize, Serialize};
-use vlake_vector::compute_dot;
+use vlake_vector::{
+    compute_dot, compute_scaled_squared_distance_f64, select_greater, vectorize, visit_bits,
+};
 
 /// Rarity rises from 0 to 1 over this range of a query's kurtosis, relative to that of most rows.
 const MIN_KURTOSIS_RATIO: f32 = 1.3;
@@ -62,12 +64,13 @@ impl Tails {
     /// a dimension's share in a part of the rows that their shares lack, and the query's do not.
     pub fn compute_rarity(&self, query: &[f32], get_offset_share: impl Fn(usize) -> f32) -> f32 {
         let excess = self.compute_kurtosis(query) - MIN_KURTOSIS_RATIO;
-        let is_unseen = |&(axis, (&share, mean_share)): &(usize, (&f32, &f32))| {
-            share > MIN_UNSEEN_SHARE
-                && share > UNSEEN_SHARE_RATIO * (mean_share + get_offset_share(axis))
-        };
-        let unseen = query.iter().zip(&self.mean_shares).enumerate().filter(is_unseen);
-        let unseen_share: f32 = unseen.map(|(_, (share, _))| share).sum();
+        let mut unseen_share = 0.0;
+        visit_bits(select_greater(&query[..self.mean_shares.len()], MIN_UNSEEN_SHARE), |axis| {
+            if query[axis] > UNSEEN_SHARE_RATIO * (self.mean_shares[axis] + get_offset_share(axis))
+            {
+                unseen_share += query[axis];
+            }
+        });
         (excess / (MAX_KURTOSIS_RATIO - MIN_KURTOSIS_RATIO))
             .max((unseen_share - MIN_UNSEEN_SHARE) / (MAX_UNSEEN_SHARE - MIN_UNSEEN_SHARE))
             .clamp(0.0, 1.0)
@@ -83,11 +86,21 @@ impl Tails {
 
 /// The shares of `vector * factor - center`. An empty `center` is the origin.
 pub(super) fn compute_shares(vector: &[f32], factor: f64, center: &[f32]) -> Vec<f32> {
-    let mut values: Vec<f64> = vector.iter().map(|&value| f64::from(value) * factor).collect();
-    values.iter_mut().zip(center).for_each(|(value, &center)| *value -= f64::from(center));
-    let squared_norm: f64 = values.iter().map(|value| value * value).sum();
-    let weight = squared_norm.max(f64::MIN_POSITIVE).recip();
-    values.iter().map(|value| (value * value * weight) as f32).collect()
+    let (center, center_factor) = if center.is_empty() { (vector, 0.0) } else { (center, 1.0) };
+    let squared_norm = compute_scaled_squared_distance_f64(vector, center, [factor, center_factor]);
+    let (weight, mut shares) =
+        (squared_norm.max(f64::MIN_POSITIVE).recip(), vec![0.0; vector.len()]);
+    let terms = shares.iter_mut().zip(vector.iter().zip(center));
+    vectorize(
+        #[inline(always)]
+        move || {
+            for (share, (&value, &center)) in terms {
+                let value = f64::from(value) * factor - f64::from(center) * center_factor;
+                *share = (value * value * weight) as f32;
+            }
+        },
+    );
+    shares
 }
 
 #[cfg(test)]

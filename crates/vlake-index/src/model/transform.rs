@@ -3,6 +3,8 @@
 //! A *point* is a table vector that was normalized (under cosine), centered, scaled to a typical norm
 //! of 1, padded and randomly rotated. Centroids and refine codes live in that space.
 
+use std::sync::OnceLock;
+
 use serde::{Deserialize, Serialize};
 use vlake_core::{MAX_DIMENSION, Metric};
 use vlake_vector::{
@@ -31,6 +33,9 @@ pub struct Transform {
     pub(crate) rotation: Rotation,
     pub(crate) scan_space: ScanSpace,
     pub(crate) tails: Tails,
+    /// See [`Self::get_rotated_center`].
+    #[serde(skip)]
+    pub(crate) rotated_center: OnceLock<Vec<f32>>,
 }
 
 /// Converts a query's scores to distances.
@@ -96,8 +101,17 @@ impl Transform {
                 .map(|row| compute_query_shares(metric, &center, row)),
             dimension,
         );
-        let mut transform =
-            Self { metric, center, scale, typical_norm, rotation, scan_space, tails };
+        let rotated_center = OnceLock::new();
+        let mut transform = Self {
+            metric,
+            center,
+            scale,
+            typical_norm,
+            rotation,
+            scan_space,
+            tails,
+            rotated_center,
+        };
         if precision == 0 {
             let rows = take_evenly(sample, dimension, MAX_SAMPLE_ROW_COUNT);
             let points = transform.apply_to_rows(rows);
@@ -219,18 +233,20 @@ impl Transform {
     }
 
     /// What the centering has subtracted from each point.
-    pub(crate) fn rotate_center(&self) -> Vec<f32> {
-        let mut center: Vec<f32> =
-            self.center.iter().map(|&value| (f64::from(value) * self.scale) as f32).collect();
-        center.resize(self.get_point_dimension(), 0.0);
-        self.rotation.apply(&mut center);
-        center
+    pub(crate) fn get_rotated_center(&self) -> &[f32] {
+        self.rotated_center.get_or_init(|| {
+            let mut center: Vec<f32> =
+                self.center.iter().map(|&value| (f64::from(value) * self.scale) as f32).collect();
+            center.resize(self.get_point_dimension(), 0.0);
+            self.rotation.apply(&mut center);
+            center
+        })
     }
 
     /// Under cosine, turns the `point` of a query into that of a query of length `query_scale`. All rows
     /// have length 1, so their order stays the same.
     pub(crate) fn scale_query(&self, point: &mut [f32], query_scale: f32) -> DistanceScale {
-        for (value, center) in point.iter_mut().zip(self.rotate_center()) {
+        for (value, center) in point.iter_mut().zip(self.get_rotated_center()) {
             *value = query_scale * (*value + center) - center;
         }
         let max_score = -(f64::from(query_scale - 1.0) * self.scale).powi(2) / 2.0;

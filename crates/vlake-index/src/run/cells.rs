@@ -56,7 +56,7 @@ impl<'a> CellEncoder<'a> {
         if is_dot {
             // A score then has the product of the residual with a unit query, and no term of the centroid. For
             // `compute_outside_gain`, that is as for a centroid opposite to a query like the cluster's rows.
-            let center = model.transform.rotate_center();
+            let center = model.transform.get_rotated_center();
             centroid.iter_mut().zip(center).for_each(|(value, center)| *value += center);
             let norm = compute_dot(&centroid, &centroid).sqrt().max(f32::MIN_POSITIVE);
             centroid.iter_mut().for_each(|value| *value /= -norm);

@@ -135,6 +135,14 @@ pub fn mask_greater(values: &[f32], threshold: f32) -> u64 {
         | mask_chunk(last_chunk) << (values.len() - 8)
 }
 
+#[inline]
+#[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
+pub fn list_greater(values: &[f32], threshold: f32, first_index: u32, indexes: &mut Vec<u32>) {
+    for (start, values) in (first_index..).step_by(64).zip(values.chunks(64)) {
+        scalar::append_bit_indexes(mask_greater(values, threshold), start, indexes);
+    }
+}
+
 #[target_feature(enable = "avx2")]
 pub fn scan_batch<const N: usize>(
     queue: &mut BlockQueue<'_>,
@@ -142,7 +150,7 @@ pub fn scan_batch<const N: usize>(
     output: BatchOutput<'_>,
 ) -> usize {
     let (tables, mut writer) = (queue.get_tables(), output.into_writer());
-    for (job, block, first_index) in queue.pop_batch::<N>() {
+    for (job, block, first_index) in queue.pop_batch::<N>(true) {
         let bounds = compute_bounds(tables, job, block);
         let compare = |half| _mm256_cmp_ps::<_CMP_GE_OQ>(half, _mm256_set1_ps(threshold));
         let mask = _mm256_movemask_ps(_mm256_or_ps(compare(bounds[0]), compare(bounds[1])));

@@ -6,11 +6,14 @@ use bytemuck::cast;
 
 pub use super::avx2::interleave_rows;
 use super::scalar::list_pairs;
-use super::{Block, BlockQueue, create_array, split_blocks};
+use super::{Block, BlockQueue, create_array, prefetch_line, split_blocks};
 use crate::ValueRange;
 use crate::hits::BatchOutput;
 use crate::panel::{Line, NearestLanes, ScoredTile};
 use crate::scan_code::{LookupTables, ScanJob};
+
+/// With a shorter code, the third stage of [`crate::Scanner`] takes more time than it saves.
+const MIN_READ_WORD_COUNT: usize = 12;
 
 pub fn is_supported() -> bool {
     is_x86_feature_detected!("avx512bw")
@@ -32,8 +35,11 @@ pub fn multiply_rows(query: &[i16], codes: &[i8], products: &mut [i32]) {
     let (query, codes) = (query.as_chunks::<32>().0, codes.as_chunks::<32>().0);
     let (groups, remainder) = products.as_chunks_mut::<8>();
     let (group_codes, remainder_codes) = codes.split_at(groups.len() * 8 * query.len());
-    for (group, codes) in groups.iter_mut().zip(group_codes.chunks_exact(8 * query.len())) {
-        *group = cast(reduce_rows(accumulate_rows(query, codes)));
+    let mut chunks = group_codes.chunks_exact(8 * query.len());
+    for group in groups {
+        let codes = chunks.next().expect("each group has its codes");
+        let next_codes = chunks.clone().next().unwrap_or(codes);
+        *group = cast(reduce_rows(accumulate_rows(query, codes, next_codes)));
     }
     for (product, code) in remainder.iter_mut().zip(remainder_codes.chunks_exact(query.len())) {
         // Two sums halve the latency of a single row.
@@ -48,14 +54,20 @@ pub fn multiply_rows(query: &[i16], codes: &[i8], products: &mut [i32]) {
     }
 }
 
+/// Meanwhile it prefetches `next_codes`. The processor does not recognize eight short streams as one long one.
 #[inline]
 #[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vnni")]
-fn accumulate_rows<const N: usize>(query: &[[i16; 32]], codes: &[[i8; 32]]) -> [__m512i; N] {
-    assert_eq!(codes.len(), N * query.len());
-    let mut sums = [_mm512_setzero_si512(); N];
-    for (index, values) in query.iter().enumerate() {
+fn accumulate_rows(
+    query: &[[i16; 32]],
+    codes: &[[i8; 32]],
+    next_codes: &[[i8; 32]],
+) -> [__m512i; 8] {
+    assert_eq!(codes.len(), 8 * query.len());
+    let mut sums = [_mm512_setzero_si512(); 8];
+    for (index, (values, upcoming)) in query.iter().zip(next_codes.as_chunks::<8>().0).enumerate() {
+        upcoming.as_chunks::<2>().0.iter().for_each(prefetch_line);
         for (row, sum) in sums.iter_mut().enumerate() {
-            // SAFETY: row < N and index < query.len(), and the assertion above holds.
+            // SAFETY: row < 8 and index < query.len(), and the assertion above holds.
             let code = unsafe { codes.get_unchecked(row * query.len() + index) };
             *sum = _mm512_dpwssd_epi32(*sum, cast(*values), _mm512_cvtepi8_epi16(cast(*code)));
         }
@@ -137,6 +149,27 @@ pub fn mask_greater(values: &[f32], threshold: f32) -> u64 {
     compare(0) | compare(16) | compare(32) | compare(48)
 }
 
+/// No branch depends on the values.
+#[inline]
+#[target_feature(enable = "avx512bw,avx512dq,avx512vl,popcnt")]
+pub fn list_greater(values: &[f32], threshold: f32, first_index: u32, indexes: &mut Vec<u32>) {
+    let mut lanes: __m512i = cast(create_array::<u32, 16>(|lane| first_index + lane as u32));
+    for values in values.chunks(64) {
+        indexes.reserve(64);
+        let (mask, mut length) = (mask_greater(values, threshold), indexes.len());
+        for start in (0..values.len()).step_by(16) {
+            let mask = (mask >> start) as u16;
+            let selected = _mm512_maskz_compress_epi32(mask, lanes);
+            // SAFETY: at most `start` indexes precede these 16 in the room that was reserved.
+            unsafe { _mm512_storeu_si512(indexes.as_mut_ptr().add(length).cast(), selected) };
+            length += mask.count_ones() as usize;
+            lanes = _mm512_add_epi32(lanes, _mm512_set1_epi32(16));
+        }
+        // SAFETY: the stores have initialized the indexes up to `length`.
+        unsafe { indexes.set_len(length) };
+    }
+}
+
 #[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vnni,popcnt")]
 pub fn scan_batch<const N: usize>(
     queue: &mut BlockQueue<'_>,
@@ -144,7 +177,8 @@ pub fn scan_batch<const N: usize>(
     output: BatchOutput<'_>,
 ) -> usize {
     let (tables, mut writer) = (queue.get_tables(), output.into_writer());
-    for (job, block, first_index) in queue.pop_batch::<N>() {
+    let reads_lines = Block::get_word_tables::<N>(tables).len() >= MIN_READ_WORD_COUNT;
+    for (job, block, first_index) in queue.pop_batch::<N>(reads_lines) {
         let bounds = compute_bounds(tables, job, block);
         let mask = _mm512_cmp_ps_mask::<_CMP_GE_OQ>(bounds, _mm512_set1_ps(threshold));
         writer.push_block(cast(bounds), first_index, mask != 0);

@@ -108,9 +108,11 @@ impl<'a> BlockQueue<'a> {
 
     /// Removes the oldest batch, and lists each of its blocks with its job and the index of its first row. Meanwhile it
     /// prefetches the next two batches. `N` is the number of words of a code, or 0 if that is not a constant.
+    /// `reads_lines` enables the third stage of [`crate::Scanner`].
     #[inline(always)]
     pub(super) fn pop_batch<const N: usize>(
         &mut self,
+        reads_lines: bool,
     ) -> impl Iterator<Item = (&ScanJob<'a>, Block<'a>, u32)> {
         let start = self.popped_count;
         assert!(start.is_multiple_of(BATCH_BLOCK_COUNT));
@@ -125,7 +127,7 @@ impl<'a> BlockQueue<'a> {
         };
         let addresses = &self.get_batch(start)[..count];
         // See `Scanner` for these two stages.
-        if !self.is_sequential(start) {
+        if reads_lines && !self.is_sequential(start) {
             let mut checksum = 0;
             for &address in addresses {
                 get_lines(address).iter().for_each(|line| checksum |= line[0]);

@@ -56,6 +56,21 @@ macro_rules! dispatch {
     };
 }
 
+/// As [`dispatch`], for a kernel with the number of words of a code as its parameter. The usual codes get their own
+/// copies of it, unrolled, with the tables in registers.
+macro_rules! dispatch_by_word_count {
+    ($instruction_set:expr, $tables:expr, $function:ident($($argument:expr),*)) => {
+        match $tables.words.len() {
+            4 => dispatch!($instruction_set, $function::<4>($($argument),*)),
+            6 => dispatch!($instruction_set, $function::<6>($($argument),*)),
+            8 => dispatch!($instruction_set, $function::<8>($($argument),*)),
+            10 => dispatch!($instruction_set, $function::<10>($($argument),*)),
+            12 => dispatch!($instruction_set, $function::<12>($($argument),*)),
+            _ => dispatch!($instruction_set, $function::<0>($($argument),*)),
+        }
+    };
+}
+
 impl InstructionSet {
     /// The fastest supported set, or the supported set that `VLAKE_INSTRUCTION_SET` names. That variable is unset
     /// by default, because the other sets are slower. Set it to test or time their kernels on the same machine.
@@ -166,6 +181,18 @@ impl InstructionSet {
         dispatch!(self, mask_greater(values, threshold))
     }
 
+    /// See [`crate::list_greater`].
+    #[inline(always)]
+    pub(crate) fn list_greater(
+        self,
+        values: &[f32],
+        threshold: f32,
+        first_index: u32,
+        indexes: &mut Vec<u32>,
+    ) {
+        dispatch!(self, list_greater(values, threshold, first_index, indexes))
+    }
+
     /// Removes the oldest batch of `queue`, and appends to `hits` each of its blocks that has a bound of at least
     /// `threshold`, or without one every block.
     #[inline]
@@ -176,11 +203,8 @@ impl InstructionSet {
         hits: &mut Hits,
     ) {
         let (keeps_all, threshold) = (threshold.is_none(), threshold.unwrap_or_default());
-        // The usual codes of 64 and 768 dimensions get their own copies of the loop, unrolled, with the tables in registers.
-        hits.append_batch(keeps_all, |output| match queue.get_tables().words.len() {
-            4 => dispatch!(self, scan_batch::<4>(queue, threshold, output)),
-            6 => dispatch!(self, scan_batch::<6>(queue, threshold, output)),
-            _ => dispatch!(self, scan_batch::<0>(queue, threshold, output)),
+        hits.append_batch(keeps_all, |output| {
+            dispatch_by_word_count!(self, queue.get_tables(), scan_batch(queue, threshold, output))
         });
     }
 
@@ -192,11 +216,7 @@ impl InstructionSet {
         job: &ScanJob<'_>,
         bounds: &mut [[f32; BLOCK_ROW_COUNT]],
     ) {
-        match tables.words.len() {
-            4 => dispatch!(self, score_blocks::<4>(tables, job, bounds)),
-            6 => dispatch!(self, score_blocks::<6>(tables, job, bounds)),
-            _ => dispatch!(self, score_blocks::<0>(tables, job, bounds)),
-        }
+        dispatch_by_word_count!(self, tables, score_blocks(tables, job, bounds))
     }
 }
 

@@ -5,8 +5,8 @@ use std::arch::aarch64::*;
 use bytemuck::cast;
 
 pub use super::scalar::{
-    apply_hadamard, count_greater, interleave_rows, mask_greater, measure_values, multiply_pairs,
-    multiply_rows, run_job, update_nearest,
+    apply_hadamard, count_greater, interleave_rows, list_greater, mask_greater, measure_values,
+    multiply_pairs, multiply_rows, run_job, update_nearest,
 };
 use super::{Block, BlockQueue, scalar, split_blocks};
 use crate::hits::BatchOutput;
@@ -20,7 +20,7 @@ pub fn scan_batch<const N: usize>(
     output: BatchOutput<'_>,
 ) -> usize {
     let (tables, mut writer) = (queue.get_tables(), output.into_writer());
-    for (job, block, first_index) in queue.pop_batch::<N>() {
+    for (job, block, first_index) in queue.pop_batch::<N>(true) {
         let bounds = compute_bounds(tables, job, block);
         writer.push_block(bounds, first_index, scalar::has_hit(bounds, threshold));
     }

@@ -111,13 +111,36 @@ pub fn mask_greater(values: &[f32], threshold: f32) -> u64 {
     values.iter().enumerate().map(|(index, &value)| u64::from(value > threshold) << index).sum()
 }
 
+pub fn list_greater(values: &[f32], threshold: f32, first_index: u32, indexes: &mut Vec<u32>) {
+    for (start, values) in (first_index..).step_by(64).zip(values.chunks(64)) {
+        append_bit_indexes(mask_greater(values, threshold), start, indexes);
+    }
+}
+
+/// Appends `start` plus the index of each set bit. It writes them in groups, so that the length of its loop is easier
+/// to predict.
+#[inline(always)]
+pub fn append_bit_indexes(mut mask: u64, start: u32, indexes: &mut Vec<u32>) {
+    let length = indexes.len() + mask.count_ones() as usize;
+    loop {
+        let mut group = [0; 8];
+        for index in &mut group {
+            (*index, mask) = (start + mask.trailing_zeros(), mask & mask.wrapping_sub(1));
+        }
+        indexes.extend_from_slice(&group);
+        if mask == 0 {
+            return indexes.truncate(length);
+        }
+    }
+}
+
 pub fn scan_batch<const N: usize>(
     queue: &mut BlockQueue<'_>,
     threshold: f32,
     output: BatchOutput<'_>,
 ) -> usize {
     let (tables, mut writer) = (queue.get_tables(), output.into_writer());
-    for (job, block, first_index) in queue.pop_batch::<N>() {
+    for (job, block, first_index) in queue.pop_batch::<N>(true) {
         let bounds = compute_bounds(tables, job, block);
         writer.push_block(bounds, first_index, has_hit(bounds, threshold));
     }

@@ -57,9 +57,32 @@ fn comparisons_match_the_reference() {
 }
 
 #[test]
+fn listed_indexes_are_those_of_the_greater_values() {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(13);
+    for length in 0..200 {
+        let choices = [f32::NEG_INFINITY, f32::NAN, -1.0, 0.0, 1.0];
+        let values = Vec::from_iter((0..length).map(|_| choices[rng.random_range(0..5)]));
+        let all_greater = vec![2.0; length];
+        for (values, threshold) in
+            [(&values, f32::NEG_INFINITY), (&values, 0.0), (&all_greater, 0.0)]
+        {
+            let greater = (100..).zip(values).filter(|(_, value)| **value > threshold);
+            let expected = Vec::from_iter([7].into_iter().chain(greater.map(|(index, _)| index)));
+            for set in InstructionSet::detect_supported() {
+                let mut indexes = vec![7];
+                set.list_greater(values, threshold, 100, &mut indexes);
+                assert_eq!(indexes, expected, "{set:?}, {values:?}");
+            }
+        }
+    }
+}
+
+#[test]
 fn scans_match_the_reference() {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(2);
-    for (dimension, bit_count) in [(64, 1), (64, 2), (320, 1), (128, 2), (4096, 1)] {
+    // These include each length of a code that has its own copy of the kernels.
+    let one_bit_codes = (64..=512).step_by(64).chain([4096]).map(|dimension| (dimension, 1));
+    for (dimension, bit_count) in one_bit_codes.chain([(64, 2), (128, 2)]) {
         let codec = ScanCodec::new(dimension, bit_count);
         // The first row and the query agree in every dimension, which maximizes every sum.
         let query: Vec<f32> = (0..dimension).map(|_| rng.random_range(0.99..1.0)).collect();

@@ -19,7 +19,7 @@ use crate::search::rescore::CODE_DEVIATION_COUNT;
 use crate::search::round::{Candidate, Round, RoundResult, Sample, select_candidates};
 
 /// How many bytes of codes are being fetched from RAM while as many are scored.
-const PREFETCH_SIZE_BYTES: usize = 1536;
+const PREFETCH_SIZE_BYTES: usize = 3072;
 /// The pages of this many records are looked up together.
 const BURST_HIT_COUNT: usize = 32;
 /// The first batch has this many hits beyond the number of candidates.

@@ -34,7 +34,7 @@ impl QueryResidual {
         let metric = model.transform.metric;
         let center = match metric {
             Metric::L2 => vec![0.0; direction.len()],
-            Metric::Cosine | Metric::Dot => model.transform.rotate_center(),
+            Metric::Cosine | Metric::Dot => model.transform.get_rotated_center().to_vec(),
         };
         if metric == Metric::Cosine {
             direction.iter_mut().zip(&center).for_each(|(value, center)| *value += center);

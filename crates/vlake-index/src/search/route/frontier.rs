@@ -1,7 +1,8 @@
 //! The scored nodes of one level of the centroid tree, and which of them to visit next.
 
 use vlake_vector::{
-    get_sort_key, select_greater, select_largest, sort_by_integer, vectorize, visit_bits,
+    get_sort_key, list_greater, select_greater, select_largest, sort_by_integer, vectorize,
+    visit_bits,
 };
 
 use crate::search::ranking::{Node, Ranking, count_mean_greater};
@@ -95,10 +96,10 @@ impl Frontier {
     ) -> f32 {
         let row_priorities = self.apply_ranking(ranking).list_priorities(best_rows);
         let Some(lowest) = row_priorities.iter().copied().reduce(f32::min) else { return 0.0 };
-        let mut higher_priorities = Vec::with_capacity(64);
-        visit_bits(select_greater(&self.priorities, lowest), |node| {
-            higher_priorities.push(self.priorities[node]);
-        });
+        let mut nodes = Vec::with_capacity(256);
+        list_greater(&self.priorities, lowest, 0, &mut nodes);
+        let higher_priorities =
+            Vec::from_iter(nodes.into_iter().map(|node| self.get_priority(node)));
         1.0 + count_mean_greater(&higher_priorities, &row_priorities)
     }
 
