@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from conftest import fetch_json, run_node
-from test_commands import list_ids, run_command, run_proxy, send_request
+from test_commands import list_ids, run_command
 from write_key_fixture import ROW_COUNT, TABLE, append_deferred_rows, ingest_file
 
 import vlake
@@ -56,38 +56,24 @@ def stopped_loads(directory, monkeypatch):
         yield url, directory / "rows.jsonl", record
 
 
-def test_stopped_append_resumes_without_its_key(stopped_loads):
-    url, path, _ = stopped_loads
-    table, arguments = vlake.connect(url).open_table("append"), [path, "--batch-size=1"]
-    with run_proxy(url, None, forward=fail_parts) as (proxy_url, _):
-        run_command(proxy_url, "ingest", "append", *arguments)
-    assert (list_ids(table), len(table.list_loads())) == ([0, 2, 3], 1)
-    run_command(url, "ingest", "append", *arguments).check_returncode()
-    assert (list_ids(table), table.list_loads()) == ([0, 1, 2, 3], [])
-    run_command(url, "ingest", "append", *arguments).check_returncode()
-    assert list_ids(table) == [0, 0, 1, 1, 2, 2, 3, 3]
-
-
-def fail_parts(url, request):
-    return (502, b"") if "vlake-load-epoch" in request[3] else send_request(url, request)
-
-
 @pytest.mark.parametrize("name", ["append", "upsert"])
-def test_stopped_load_resumes_with_its_key_on_another_machine(stopped_loads, name):
+def test_stopped_load_is_refused_with_its_key_on_another_machine(stopped_loads, name):
     url, path, record = stopped_loads
     table, key = vlake.connect(url).open_table(name), json.loads(record.read_text())["key"]
     record.unlink()
     flags = (
         ["--upsert", "--idempotency-key=job"] if name == "upsert" else ["--idempotency-key", key]
     )
-    for batch_size, exit_code in [("1MiB", 1), ("1", 0), ("1", 0)]:
+    for batch_size in ["1MiB", "1"]:
         result = run_command(url, "ingest", name, path, "--batch-size", batch_size, *flags)
-        assert result.returncode == exit_code, result.stderr
+        assert (result.returncode, "which cannot resume" in result.stderr) == (1, True)
+        assert list_ids(table) == ([0] if name == "upsert" else [0, 2, 3])
+    run_command(url, "ingest", name, path, "--upsert").check_returncode()
     assert list_ids(table) == [0, 1, 2, 3]
 
 
-@pytest.mark.parametrize("change", ["batch size", "expiry", "delete", "revocation"])
-def test_stopped_append_that_cannot_resume_is_refused(stopped_loads, change):
+@pytest.mark.parametrize("change", ["none", "batch size", "expiry", "delete", "revocation"])
+def test_stopped_append_is_refused_without_its_key(stopped_loads, change):
     url, path, record = stopped_loads
     table = vlake.connect(url).open_table("append")
     if change == "expiry":

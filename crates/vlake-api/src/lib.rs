@@ -59,8 +59,6 @@ pub const ALL_COLUMNS: &str = "*";
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 /// Selects the [`IdFormat`] of a response.
 pub const ID_FORMAT_HEADER: &str = "vlake-id-format";
-/// Binds the idempotency key of a write to the whole load that it belongs to, in addition to its body.
-pub const LOAD_HASH_HEADER: &str = "vlake-load-hash";
 /// A snapshot of the table that a write is meant for.
 pub const SEEN_SNAPSHOT_HEADER: &str = "vlake-seen-snapshot";
 pub const MAX_IDEMPOTENCY_KEY_SIZE_BYTES: usize = 256;

@@ -49,20 +49,6 @@ impl Client {
         }
     }
 
-    /// An append or an upsert whose key is also bound to `load_hash`.
-    pub async fn write_with_load_hash(
-        &self,
-        table: &str,
-        is_upsert: bool,
-        (format, body): (RowFormat, Bytes),
-        idempotency_key: &str,
-        load_hash: &str,
-    ) -> Result<WriteResponse> {
-        let request = self.create_write(table, if is_upsert { "upsert" } else { "append" });
-        let request = attach_rows(request.header(LOAD_HASH_HEADER, load_hash), format, body);
-        self.connection.upload(request, Some(idempotency_key)).await
-    }
-
     /// Commits the rows of `load` that begin at the offset `first_row` of its input. Fails with
     /// `PartOutOfOrder` if the earlier rows do not commit soon.
     pub async fn write_load_part(

@@ -175,14 +175,16 @@ async fn plan_step(
     plan_new_load(head, key, request, request_id)
 }
 
-/// The rows of a load of an earlier release are no prefix of its input, so only its client can tell
-/// which are missing.
+/// The rows of a load of an earlier release are no prefix of its input, so a new load with
+/// its key would repeat some of them.
 async fn check_legacy_keys(table: &Table, head: &Snapshot, key: &str) -> Result<()> {
     let check_key = async |index| {
         let batch_key = IdempotencyKey { key: format!("{key}/{index}"), content_hash: 0 };
         table.find_receipt(head, &batch_key).await.map_err(|error| match error.kind() {
             ErrorKind::IdempotencyKeyReused => {
-                let message = format!("key {key:?} belongs to a load of an earlier release");
+                let message = format!(
+                    "key {key:?} belongs to a load of an earlier release, which cannot resume"
+                );
                 Error::new(ErrorKind::IdempotencyKeyReused, message)
             }
             _ => error,

@@ -95,8 +95,6 @@ pub struct WriteOptions {
     pub is_dry_run: bool,
     /// The hash that `idempotency_key` is bound to, if the write was derived from another request.
     pub request_hash: Option<u128>,
-    /// Identifies all requests of a load, or is 0. `idempotency_key` is bound to it too.
-    pub load_hash: u128,
     /// The write fails with `TableNotFound` if the table was created after this snapshot.
     pub seen_snapshot: Option<u64>,
     /// Makes an append or an upsert a part of a load.
@@ -196,14 +194,12 @@ impl Writer {
         gate: &dyn WriteGate,
     ) -> Result<Receipt> {
         let small_call_deadline = Deadline::expire_after(self.options.call_timeout);
-        let WriteOptions { idempotency_key, skips_null_vectors, request_hash, load_hash, .. } =
-            options;
+        let WriteOptions { idempotency_key, skips_null_vectors, request_hash, .. } = options;
         let (write, key) = match idempotency_key {
             None => (write, None),
             Some(key) => {
                 let add_hash = move || {
-                    let content_hash =
-                        request_hash.unwrap_or_else(|| write.compute_hash()) ^ load_hash;
+                    let content_hash = request_hash.unwrap_or_else(|| write.compute_hash());
                     (write, Some(IdempotencyKey { key, content_hash }))
                 };
                 self.environment.get_compute().run(Priority::Foreground, add_hash).await

@@ -23,7 +23,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Command;
 use super::bulk::{BulkArguments, BulkSummary, flush_writes, get_error_code, retry_refusals};
-use super::legacy::{LegacyLoad, is_key_reused};
 use super::load_parts::{Part, commit_parts};
 use super::load_records::{LoadRecords, RecordedInput, read_directory_id};
 use super::output::{Output, create_progress_bar};
@@ -119,7 +118,7 @@ impl Command for Ingest {
         }
         // The validation may have taken long.
         let table = client.get_table_status(&self.table).await?;
-        let mut batches = input_summary.batches;
+        let batches = &input_summary.batches;
         let commit_count = batches.iter().filter(|batch| batch.row_count > 0).count() as u64;
         let hashes = Vec::from_iter(batches.iter().map(|batch| batch.hash));
         let paths = Vec::from_iter(input.files.iter().filter_map(InputFile::find_canonical_path));
@@ -141,17 +140,14 @@ impl Command for Ingest {
         let recorded_input = RecordedInput { paths, batch_hashes: hashes, first_row_hashes };
         let mut records = LoadRecords::read_overlapping(&table, recorded_input);
         if needs_record {
-            self.idempotency_key = records.find_key(client).await?;
+            self.idempotency_key = records.find_key()?;
         }
-        let load = self.open_load(client, &table, &input, &request, &mut batches).await?;
-        let batches = &batches;
-        // The key of a legacy load differs from that of the load that continues it.
-        let key = self.idempotency_key.as_ref().filter(|_| load.row_count < request.row_count);
-        let is_resumed = load.next_row > 0 || key.is_some();
+        let load = self.open_load(client, &table, &input.files, &request).await?;
+        let is_resumed = load.next_row > 0;
         // The default of --first-id applies only while the table is empty.
         let has_default_ids = self.find_file_without_ids(&input.files).is_some();
         let id_flag = if has_default_ids { " --first-id 0" } else { "" };
-        let resume_flags = format!("--idempotency-key {}{id_flag}", key.unwrap_or(&load.key));
+        let resume_flags = format!("--idempotency-key {}{id_flag}", load.key);
         if load.next_row > 0 && load.state == LoadState::Open {
             eprintln!("resuming an earlier run at row {} of {}", load.next_row, load.row_count);
         } else if batches.len() > 1 {
@@ -257,38 +253,24 @@ impl Ingest {
         bail!("{name} holds no ids, and {cause}: pass --first-id or --ids-file")
     }
 
-    /// Sets the `row_count` of the `batches` that a legacy load has committed to 0.
     async fn open_load(
         &self,
         client: &Client,
         table: &TableStatus,
-        input: &Input,
+        files: &[InputFile],
         request: &OpenLoadRequest,
-        batches: &mut [BatchSummary],
     ) -> Result<LoadStatus> {
         // The rows that the table has may be those of this load.
-        let id_check = self.check_default_ids(table, &input.files);
+        let id_check = self.check_default_ids(table, files);
         let request = OpenLoadRequest { resume_only: id_check.is_err(), ..request.clone() };
         let generate_key = || format!("{:032x}", rand::random::<u128>());
         let key = self.idempotency_key.clone().unwrap_or_else(generate_key);
-        let mut load = retry_refusals(|| client.open_load(&self.table, &key, &request)).await;
-        if load.as_ref().is_err_and(is_key_reused)
-            && let Some((file_index, batch)) = input.stream_batches().next().await.transpose()?
-        {
-            let legacy_load = LegacyLoad { client, table: &self.table, key: &key };
-            let batch = input.files[file_index].add_constants(batch, &input.rules)?;
-            if let Some(indexes) = legacy_load.list_batches(&request, &batch, batches.len()).await?
-            {
-                indexes.into_iter().for_each(|index| batches[index].row_count = 0);
-                let row_count = batches.iter().map(|batch| batch.row_count).sum();
-                load = legacy_load.open_continuation(&request, row_count).await;
-            }
-        }
+        let load = retry_refusals(|| client.open_load(&self.table, &key, &request)).await;
         load.map_err(|error| match (get_error_code(&error), id_check) {
             (Some(ErrorCode::LoadNotFound), Err(id_error)) => id_error,
             (Some(ErrorCode::IdempotencyKeyReused), _) => error.context(
-                "the key belongs to other rows or another --batch-size: finish that load with its \
-                 own input, or pass --upsert without the key to load each id once",
+                "the key belongs to other rows, another --batch-size or an earlier release: finish \
+                 that load with its own input, or pass --upsert without the key to load each id once",
             ),
             _ => error.context(format!("stopped after 0 of {} rows", request.row_count)),
         })

@@ -12,9 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
-use vlake_client::{Client, TableStatus};
-
-use super::legacy::LegacyLoad;
+use vlake_client::TableStatus;
 
 /// How long the nodes keep an idempotency key.
 const KEY_LIFETIME: Duration = Duration::from_secs(24 * 3600);
@@ -32,7 +30,7 @@ struct StoredRecord {
 pub struct RecordedInput {
     pub paths: Vec<String>,
     pub batch_hashes: Vec<u128>,
-    /// Of each file. Empty in a record from before format version 4, whose load may have no rows.
+    /// Of each file. Empty in a record from before format version 4, whose key the node refuses.
     #[serde(default)]
     pub first_row_hashes: Vec<u64>,
 }
@@ -85,14 +83,12 @@ impl<'a> LoadRecords<'a> {
 
     /// Returns the key of the run with the same input. Fails if an append without a key could omit
     /// rows or repeat them.
-    pub async fn find_key(&self, client: &Client) -> Result<Option<String>> {
+    pub fn find_key(&self) -> Result<Option<String>> {
         let same_key = self.find_same_input().map(|record| &record.key);
-        for LoadRecord {
-            path, stored: StoredRecord { key, snapshot, input }, is_expired, ..
-        } in &self.records
+        for LoadRecord { path, stored: StoredRecord { key, snapshot, .. }, is_expired, .. } in
+            &self.records
         {
             let has_same_input = same_key == Some(key);
-            let load = LegacyLoad { client, table: &self.table.name, key };
             let cause = if *is_expired {
                 "it is over 24 hours old:".to_owned()
             } else if has_same_input && self.table.last_delete_snapshot > *snapshot {
@@ -100,9 +96,7 @@ impl<'a> LoadRecords<'a> {
                     "rows were deleted since it began: add --idempotency-key {key} to commit only \
                      what it has not, or"
                 )
-            } else if !has_same_input
-                && (!input.first_row_hashes.is_empty() || load.has_first_batch().await?)
-            {
+            } else if !has_same_input {
                 "the input or --batch-size has changed since: finish it with its own input, or"
                     .into()
             } else {

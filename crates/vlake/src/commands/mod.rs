@@ -8,7 +8,6 @@ mod calibrate;
 mod delete;
 mod get;
 mod ingest;
-mod legacy;
 mod load_parts;
 mod load_records;
 mod loads;

@@ -11,9 +11,8 @@ use http_body_util::BodyExt;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use vlake_api::{
-    ID_FORMAT_HEADER, IDEMPOTENCY_KEY_HEADER, IdFormat, LOAD_EPOCH_HEADER, LOAD_HASH_HEADER,
-    LOAD_OFFSET_HEADER, MAX_IDEMPOTENCY_KEY_SIZE_BYTES, RowFormat, SEEN_SNAPSHOT_HEADER,
-    WriteParameters,
+    ID_FORMAT_HEADER, IDEMPOTENCY_KEY_HEADER, IdFormat, LOAD_EPOCH_HEADER, LOAD_OFFSET_HEADER,
+    MAX_IDEMPOTENCY_KEY_SIZE_BYTES, RowFormat, SEEN_SNAPSHOT_HEADER, WriteParameters,
 };
 use vlake_catalog::LoadPart;
 use vlake_core::{Error, Priority, Result};
@@ -122,20 +121,10 @@ impl<S: Send + Sync> FromRequestParts<S> for RowWrite {
             is_deferred: defer,
             is_dry_run: dry_run,
             request_hash: None,
-            load_hash: parse_load_hash(parts)?,
             seen_snapshot: parse_integer(parts, SEEN_SNAPSHOT_HEADER)?,
             load_part: parse_load_part(parts)?,
         }))
     }
-}
-
-fn parse_load_hash(parts: &Parts) -> Result<u128> {
-    let Some(value) = parts.headers.get(LOAD_HASH_HEADER) else { return Ok(0) };
-    value.to_str().ok().and_then(|text| u128::from_str_radix(text, 16).ok()).ok_or_else(|| {
-        Error::invalid_argument(format!(
-            "Vlake-Load-Hash is not 1 to 32 hexadecimal digits: {value:?}"
-        ))
-    })
 }
 
 fn parse_load_part(parts: &Parts) -> Result<Option<LoadPart>> {
