@@ -1,6 +1,6 @@
-"""Every release must open the tables and the backup of format versions 2 and 3.
+"""Every release must open the tables and the backups of format versions 2 to 4.
 
-`write_format_fixture.py` wrote them, with the commits 081f52b, f488cb4 and c75ed3f. The fixture of
+`write_format_fixture.py` wrote them, with the commits that docs/format.md names. The fixture of
 version 1 is in the crate vlake-node.
 """
 
@@ -11,25 +11,45 @@ import zlib
 from contextlib import contextmanager
 from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from conftest import BINARY, fetch_json, run_node, wait_until
 from deltalake import DeltaTable, write_deltalake
-from write_format_fixture import COLUMNS, DIMENSION
+from write_format_fixture import (
+    COLUMNS,
+    DIMENSION,
+    FIXTURES,
+    KEYED_UPDATE,
+    continue_load,
+    create_clustered_rows,
+    create_vectors,
+    send_json,
+)
 
 import vlake
 
-FIXTURES = Path(__file__).parent / "fixtures"
 ALL_IDS = range(400)
 ONLY_FORMAT_2 = pytest.mark.parametrize("directory", ["format-2"], indirect=True)
+ONLY_FORMAT_4 = pytest.mark.parametrize("directory", ["format-4"], indirect=True)
+FORMAT_4_TABLES = ["changed", "clustered", "follower", "loaded", "media", "purged"]
 
 
-@pytest.fixture(params=["format-2", "format-3", "format-3-c75ed3f"])
-def directory(request, tmp_path):
+def copy_fixture(name, tmp_path):
     # The copies get the current time, so no snapshot has expired.
-    source = FIXTURES / request.param
-    return shutil.copytree(source, tmp_path / "copy", copy_function=shutil.copyfile)
+    return shutil.copytree(FIXTURES / name, tmp_path / "copy", copy_function=shutil.copyfile)
+
+
+@pytest.fixture(params=["format-2", "format-3", "format-3-c75ed3f", "format-4"])
+def directory(request, tmp_path):
+    directory = copy_fixture(request.param, tmp_path)
+    # A copy of version 4 is read-only, whereas the upgrade activates an earlier one.
+    if request.param == "format-4":
+        with run_node(directory / "store", "--roles", "query") as (_, url):
+            for name in [*FORMAT_4_TABLES, "_aliases"]:
+                subprocess.run([BINARY, "activate", name, "--url", url], check=True)
+    return directory
 
 
 @pytest.fixture
@@ -54,7 +74,8 @@ def check_rows(table, expected, snapshot=None):
     def select_values(rows, names):
         return sorted(([row[name] for name in names] for row in rows), key=lambda row: row[0])
 
-    ids = [f"row-{id}" for id in ALL_IDS] if table.get_status().id_type == "string" else ALL_IDS
+    status = table.get_status()
+    ids = [f"row-{id}" for id in ALL_IDS] if status.id_type == "string" else ALL_IDS
     rows, names = table.get(ids, columns=COLUMNS, snapshot=snapshot), ["id", "vector", *COLUMNS]
     assert select_values(rows.to_pylist(), names) == select_values(expected, names)
     matches = [row for row in expected if row["tenant"] == "a" and row["year"] == 2021]
@@ -62,7 +83,8 @@ def check_rows(table, expected, snapshot=None):
     for exact in (False, True):
         for text, selected in [(None, expected), ("tenant = 'a' AND year > 2020", matches)]:
             options = {"filter": text, "exact": exact, "snapshot": snapshot}
-            rows = table.search([1] * DIMENSION, k=1000, columns=["year"], **options).to_pylist()
+            query = [1] * status.dimension
+            rows = table.search(query, k=1000, columns=["year"], **options).to_pylist()
             assert select_values(rows, ["id", "year"]) == select_values(selected, ["id", "year"])
 
 
@@ -153,6 +175,105 @@ def test_standalone_connection_upgrades_a_store_and_activates_no_backup(director
             table.set_retention(1000)
         assert table.activate() >= expected["loaded"]["backup_snapshot"]
         table.set_retention(1000)
+
+
+def test_format_4_has_each_kind_of_object():
+    paths = (FIXTURES / "format-4/store").glob("*/objects/**/*.*")
+    assert {path.suffix[1:] for path in paths} == {
+        *("change", "checkpoint", "files", "paths", "keys", "tombstones", "deletions"),
+        *("file-index", "model", "cell-map", "base", "delta", "ground-truth", "ids"),
+        *("classes", "class-samples"),
+    }
+
+
+def test_copy_of_format_4_is_complete_and_read_only(tmp_path):
+    directory = copy_fixture("format-4", tmp_path)
+    expected = json.loads((directory / "expected.json").read_text())
+    for store, names in [("store", FORMAT_4_TABLES), ("backup", ["changed", "loaded"])]:
+        with run_node(directory / store) as (_, url), vlake.connect(url) as connection:
+            assert connection.list_tables() == names
+            for name in names:
+                subprocess.run([BINARY, "verify", name, "--url", url], check=True)
+                with pytest.raises(vlake.TableInactiveError):
+                    connection.open_table(name).set_retention(1000)
+            check_changed_table(connection.open_table("changed"), expected)
+
+
+def check_changed_table(table, expected):
+    check_snapshots(table, expected)
+    ids = table.search([1] * table.get_status().dimension, filter="array_contains(labels, 7)")["id"]
+    assert sorted(ids.to_pylist()) == [*range(10, 14), *range(100, 104)]
+    assert table.count_rows("len(labels) = 2 AND array_contains(labels, 102)") == 1
+    assert table.get_purge_status().completed_snapshot == expected["changed"]["purge_snapshot"]
+    loads = sorted((load.key, load.state, load.next_row) for load in table.list_loads())
+    assert loads == [("aborted", "aborted", 5), ("open", "open", 5)]
+
+
+def check_query_class(table, url):
+    name, dimension = table.get_status().name, table.get_status().dimension
+    responses = [
+        send_json(f"{url}/v1/tables/{name}/search", {"vector": vector})
+        for vector in create_vectors(20, dimension, seed=1)
+    ]
+    assert [it["stats"]["search_path"] for it in responses].count("calibrated") >= 10
+
+
+@ONLY_FORMAT_4
+def test_row_changes_and_query_classes_outlast_a_rebuild(directory, expected):
+    with (
+        run_node(directory / "store", "--small-thresholds") as (_, url),
+        vlake.connect(url) as connection,
+    ):
+        table = connection.open_table("changed")
+        check_query_class(table, url)
+        assert vars(table.update(**KEYED_UPDATE)) == expected["changed"]["update_result"]
+        table.request_rebuild(wait=True, timeout=120)
+        check_changed_table(table, expected)
+        check_rows(table, get_newest_rows(expected["changed"]))
+        check_query_class(table, url)
+
+
+@ONLY_FORMAT_4
+def test_open_load_resumes_and_a_finished_one_keeps_its_key(directory, expected):
+    rows = expected["changed"]["open_load_rows"]
+    with run_node(directory / "store") as (_, url), vlake.connect(url) as connection:
+        request = {"digest": "finished", "row_count": 10}
+        assert send_json(f"{url}/v1/tables/changed/loads/finished", request)["state"] == "finished"
+        continue_load(url, "open", rows, len(rows))
+        table = connection.open_table("changed")
+        check_rows(table, get_newest_rows(expected["changed"]) + rows[5:])
+        assert [load.key for load in table.list_loads()] == ["aborted"]
+
+
+@ONLY_FORMAT_4
+def test_alias_reaches_its_last_table_and_can_change(directory, expected):
+    with run_node(directory / "store") as (_, url), vlake.connect(url) as connection:
+        assert connection.list_aliases() == {"current": "changed"}
+        check_rows(connection.open_table("current"), get_newest_rows(expected["changed"]))
+        connection.set_alias("current", "follower")
+        check_rows(connection.open_table("current"), get_newest_rows(expected["follower"]))
+
+
+@ONLY_FORMAT_4
+def test_upgraded_table_keeps_its_snapshots_of_version_3(directory):
+    with open_table(directory / "store", "media") as table:
+        assert table.search([0, 1], snapshot=2)["id"].to_pylist() == [1]
+        assert table.search([0, 1])["id"].to_pylist() == [2, 1]
+        assert table.search([0, 1], filter="deleted_at IS NULL")["id"].to_pylist() == [1]
+        with pytest.raises(vlake.InvalidArgumentError, match="no file of the table has"):
+            table.search([0, 1], filter="region IS NULL")
+
+
+@ONLY_FORMAT_4
+def test_index_with_a_cell_map_finds_its_rows_and_appended_ones(directory):
+    vectors = create_clustered_rows()["vector"]
+    new_vectors = create_vectors(100, 4, seed=1)
+    with open_table(directory / "store", "clustered") as table:
+        generation = table.get_status().generation
+        table.append({"id": range(9000, 9100), "vector": np.float32(new_vectors)})
+        assert table.wait_until_indexed(timeout=120).generation == generation
+        is_found = table.search(vectors + new_vectors, k=1)["id"].to_numpy() == np.arange(9100)
+        assert min(is_found[:9000].mean(), is_found[9000:].mean()) >= 0.99
 
 
 def verify_with_foreign_objects(store, extension, source_directory=None):
