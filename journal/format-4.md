@@ -101,3 +101,13 @@ For a table with skipped rows, it searches the entries before format version 3 f
 ## What the fixtures hold
 
 `format-1` has three tables, with two generations, deltas, an uncovered file, tombstones, deletion vectors, checkpoints and a projecting model. Those of versions 2 and 3 have three tables, with a pending write, an unfinished purge and a Delta source, and a backup. The tests verify, search, rebuild and append to copies of them. `python/tests/fixtures/keyed-writes` holds a keyed write of each release.
+
+`format-4` has those three tables, an alias, and three more. A test requires each extension of the catalog's and the index's objects in it.
+
+| Table | Holds |
+| --- | --- |
+| `changed`, also in the backup | Updates by id and by filter and deletes by filter, in base runs, in deltas and uncovered; a list of integers; a finished, an open and an aborted load; a completed purge; a query class |
+| `clustered` | Five shards and a cell map, which needs 16 clusters, and so 8,000 rows with `--small-thresholds` |
+| `media` | A table of c75ed3f after its `Upgrade` entry |
+
+`changed` has 24 dimensions, because 1,000 uniform queries of 8 dimensions gave no class. The fixture has no Iceberg source, whose paths are absolute, no pending update, and no post or lock of a running writer.

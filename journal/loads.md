@@ -31,7 +31,7 @@ An upsert does not guess whether another load has stopped: it is refused, and th
 | An epoch is at least 1,000 times its snapshot | The snapshot itself; a counter from 0 | Several loads can begin in one entry, and a recreated table must not repeat an epoch |
 | The node stores up to 100,000 hashes of a load's paths, and as many of its batches | The smallest 512, as at first | That sample missed one shared batch of 5,000 nine times in ten (calculated). All loads of a table now take at most 9 MB. |
 | A path's hash includes the host name | The path alone | Workers that load other rows from `/tmp/out.parquet` would refuse each other |
-| The node refuses a key whose `KEY/0` to `KEY/3` an earlier release has used. `ingest` then commits the missing batches as a load. | Only refuse, as at first; send the missing batches with their old keys | Such rows are no prefix of the input. Batches with the old keys would be plain appends, which an upsert cannot exclude. |
+| The node refuses a key whose `KEY/0` to `KEY/3` an earlier release has used. | Commit the missing batches as a load, which was built and [deleted](#stopped-loads-of-c75ed3f); send the missing batches with their old keys | Such rows are no prefix of the input. Batches with the old keys would be plain appends, which an upsert cannot exclude. |
 
 A prototype fixed only Python's key, by sending `Vlake-Load-Hash` (24 lines). The study that proposed this design estimated four days, and had not measured ordered commits.
 
@@ -73,11 +73,19 @@ Parts that a load balancer spreads over several nodes were not measured: each wa
 
 | Find | Wrong guess | Fix |
 | --- | --- | --- |
-| A rerun of a load that c75ed3f had left gave 6,052 rows for 5,000 | An upgrade step is enough | `ingest` reads the old record, and continues the load |
+| A rerun of a load that c75ed3f had left gave 6,052 rows for 5,000 | An upgrade step is enough | `ingest` reads the old record, and the node refuses its key |
 | A command that was killed during `finish` repeated all rows in its rerun | The log can replace all local state. But no commit is atomic with the exit of a process. | A local record during that call |
 | `--abort-load` of an unrelated upsert made the aborted job's rerun repeat its rows | Whoever aborts a load also owns it | The aborted load stays, like an expired one, until a finished load includes its input |
 | A key whose first batch had failed refused a smaller `--batch-size` | The first commit may bind the input, although it has no rows | `Restart` replaces the input of a load without rows |
 | Four of five parallel upserts of disjoint files failed | A refusal is rare | The clients wait while the blocking loads make progress |
+
+## Stopped loads of c75ed3f
+
+`ingest` used to continue such a load. It asked for each batch's key with an empty Parquet file, told a revoked key by an empty delete, repeated the first batch with the header `Vlake-Load-Hash`,
+and committed the rest as a new load. That was the protocol that loads replaced, kept for the 24 hours after one upgrade. It is deleted with the header, about 170 lines.
+
+No stored data needs it: the committed rows stay, the node refuses the old key, and `--upsert` completes the load. The cost is an upgrade step, and `--upsert` keeps one row for an id
+that the input has twice. Two tests of the continuation now require the refusal, unchanged rows, and all rows once after `--upsert`.
 
 ## What stays
 
