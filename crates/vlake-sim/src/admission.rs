@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::{Machine, TABLE, trace};
+use crate::{Machine, trace};
 
 /// The reserved rate is one part in this many of the scan budget, for each write and each second.
 const RESERVED_BUDGET_DIVISOR: u64 = 8;
@@ -76,13 +76,9 @@ impl Machine {
         ));
     }
 
-    /// Whether the node's cached head has a build, or rows that await a delta. It sends no request, so
-    /// it does not change the run.
+    /// Whether the node's cached head has a build, or rows that await a delta.
     fn has_index_work(&self) -> bool {
-        let Some(node) = self.get_node() else { return false };
-        let table = node.get_catalog().find_open_table(TABLE);
-        let head = table.and_then(|table| table.get_cached_head().ok());
-        head.is_some_and(|head| {
+        self.find_cached_head().is_some_and(|head| {
             let queued_row_count = head.get_pending_writes().get_queued_row_count();
             head.get_build().is_some()
                 || head.get_generation().is_some()

@@ -1,5 +1,6 @@
 //! Client calls. Each is recorded for the final check, and checked for availability at once.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 use vlake_api::{
     BatchSearchRequest, ErrorCode, GcResponse, RowFormat, SearchRequest, SearchResponse,
 };
+use vlake_catalog::Snapshot;
 use vlake_core::{Deadline, Error, ErrorKind, Resource, Result, SnapshotId};
 use vlake_node::Node;
 use vlake_storage::Store;
@@ -20,6 +22,7 @@ use crate::{Machine, Simulation, TABLE, Write, trace};
 
 /// A healthy node succeeds within this time, whatever has happened to the others.
 pub(crate) const MAX_RESPONSE_TIME: Duration = Duration::from_secs(3);
+const HEAD_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// For a search that is a long chain of reads. It may fail once it has outlasted the retention or
 /// its deadline.
 const MAX_COLD_SEARCH_TIME: Duration = Duration::from_secs(15);
@@ -223,7 +226,11 @@ impl Machine {
         let (is_sent, sent_at) = (self.get_node().is_some(), Instant::now());
         let (name, attempt_index) =
             (format!("write {index}"), self.begin_write_attempt(value_count));
-        let result = self.call(&name, None, time_limit, send).await;
+        let call = self.call(&name, None, time_limit, send);
+        let result = match awaits_updates && time_limit.is_some() {
+            true => self.check_replacement_time(&name, call).await,
+            false => call.await,
+        };
         let error = result.as_ref().err();
         let is_unknown = is_sent && error.is_some_and(|it| it.kind() == ErrorKind::Unavailable);
         if !is_unknown {
@@ -251,6 +258,32 @@ impl Machine {
             Err(_) => history.writes[index].has_failed_attempt = true,
         }
         result
+    }
+
+    /// Holds `call` to `MAX_RESPONSE_TIME`, unless the node's head has a pending update meanwhile.
+    async fn check_replacement_time<T>(&self, name: &str, call: impl Future<Output = T>) -> T {
+        let (sent_at, mut has_seen_update, mut call) = (Instant::now(), false, pin!(call));
+        let result = loop {
+            has_seen_update |= self.find_cached_head().is_some_and(|head| {
+                head.get_pending_writes().iter().any(|write| write.is_update())
+            });
+            if let Ok(result) = timeout(HEAD_POLL_INTERVAL, &mut call).await {
+                break result;
+            }
+        };
+        let elapsed = sent_at.elapsed();
+        if elapsed >= MAX_RESPONSE_TIME && !has_seen_update && self.is_healthy_since(sent_at) {
+            trace::report_violation(format_args!(
+                "blocked: {name} on healthy machine {} took {elapsed:?} without a pending update",
+                self.index
+            ));
+        }
+        result
+    }
+
+    /// Sends no request, so it does not change the run.
+    pub(crate) fn find_cached_head(&self) -> Option<Snapshot> {
+        self.get_node()?.get_catalog().find_open_table(TABLE)?.get_cached_head().ok()
     }
 
     /// A call that waits for the index has no time limit, but a healthy node does not fail it.

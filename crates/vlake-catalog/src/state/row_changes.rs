@@ -98,9 +98,13 @@ impl PendingWrite {
         self.replacement.as_ref().is_some_and(|replacement| replacement.changes_any_row(rows))
     }
 
+    pub fn is_update(&self) -> bool {
+        self.replacement.as_ref().is_some_and(|replacement| replacement.row_change.is_some())
+    }
+
     /// Whether it is an update of a row in one of the files that `replacement` removes.
     pub fn updates_removed_file(&self, replacement: &Replacement) -> bool {
-        let update = self.replacement.as_ref().filter(|it| it.row_change.is_some());
+        let update = self.replacement.as_ref().filter(|_| self.is_update());
         update.is_some_and(|update| replacement.changes_any_row(&update.deleted_rows))
     }
 }

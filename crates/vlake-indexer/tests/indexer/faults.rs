@@ -325,14 +325,17 @@ async fn build_with_a_damaged_scratch_object_starts_again() {
 #[tokio::test(start_paused = true)]
 async fn node_that_takes_over_a_damaged_build_publishes_a_correct_index() {
     let extensions = [".done", ".sample", ".points", ".spill", "progress"];
-    for seed in 0..30 {
-        let (extension, mut rng) =
-            (extensions[seed % 5], Xoshiro256PlusPlus::seed_from_u64(seed as u64));
+    for seed in 0..42 {
+        // From seed 30 on, the first node has deleted the inputs of its finished steps.
+        let keeps_inputs = seed < 30;
+        let extension = if keeps_inputs { extensions[seed % 5] } else { extensions[3 + seed % 2] };
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed as u64);
         let mut harness = Harness::new(seed as u64).await;
         harness.append(1000).await;
         let first = harness.start_node(create_throttled_options()).await;
-        // The objects of all steps remain to be chosen.
-        first.store.set_fault_hook(|it| (it.kind == RequestKind::Delete).then_some(Fault::Fail));
+        first.store.set_fault_hook(move |request| {
+            (keeps_inputs && request.kind == RequestKind::Delete).then_some(Fault::Fail)
+        });
         let head = harness.wait_until(|head| head.get_build().is_some()).await;
         let directory = head.get_scratch_directory(head.get_build().unwrap().id);
         let path = loop {

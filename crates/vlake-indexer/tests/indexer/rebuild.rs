@@ -170,12 +170,21 @@ async fn drift_and_imbalance_each_start_one_rebuild() {
 
 #[tokio::test(start_paused = true)]
 async fn drift_starts_a_rebuild_of_a_table_of_constant_size() {
+    // One file is too few rows for their distance to count, so each rebuild needs the full growth.
+    assert!((2..=4).contains(&replace_files_with_distant_rows(Some(1000)).await));
+    // Otherwise each of the 8 files can start one rebuild.
+    let generation_number = replace_files_with_distant_rows(None).await;
+    assert!((2..=9).contains(&generation_number), "{generation_number}");
+}
+
+/// Returns the number of the last generation.
+async fn replace_files_with_distant_rows(first_generation_row_count: Option<u64>) -> u64 {
     let settings = TableSettings { metric: Metric::L2, ..TableSettings::new(DIMENSION) };
     let mut harness = Harness::with_settings(6, settings).await;
     harness.append_files(8, 500).await;
     let mut options = IndexerOptions::default().with_small_thresholds(4000, DIMENSION);
-    // One file is too few rows for their distance to count, so each rebuild needs the full growth.
-    options.first_generation_row_count = 1000;
+    options.first_generation_row_count =
+        first_generation_row_count.unwrap_or(options.first_generation_row_count);
     let _node = harness.start_node(options).await;
     harness.wait_for_generation(1).await;
     for file_id in 0..8 {
@@ -187,7 +196,8 @@ async fn drift_starts_a_rebuild_of_a_table_of_constant_size() {
     }
     // The last model must have been trained mostly on the new rows.
     let generation = harness.get_generation();
-    assert!((2..=4).contains(&generation.number) && generation.added_row_count <= 2000);
+    assert!(generation.added_row_count <= 2000);
+    generation.number
 }
 
 #[tokio::test(start_paused = true)]
@@ -218,11 +228,16 @@ async fn request_during_a_rebuild_starts_another_and_progress_rises() {
 
 #[tokio::test(start_paused = true)]
 async fn rebuild_keeps_few_reads_in_flight_while_the_store_is_congested() {
+    // After 90 s, or about 390 reads, the limiter takes the delay for the idle latency.
+    check_reads_under_congestion(200, 0).await;
+    check_reads_under_congestion(100, 1).await;
+}
+
+async fn check_reads_under_congestion(file_count: usize, cell_pass_count: usize) {
     let mut harness = Harness::new(8).await;
-    harness.append_files(200, 5).await;
-    // With a third pass over the files, the delay would last until the limiter takes it for the idle latency.
+    harness.append_files(file_count, 1000 / file_count).await;
     let mut options = create_manual_options();
-    options.build.cell_pass_count = 0;
+    options.build.cell_pass_count = cell_pass_count;
     let node = harness.start_node(options).await;
     harness.wait_for_generation(1).await;
     let mut max_counts = Vec::new();
@@ -251,6 +266,7 @@ async fn rebuild_keeps_few_reads_in_flight_while_the_store_is_congested() {
         harness.wait_for_generation(generation).await;
         max_counts.push(max_count.load(Ordering::Relaxed));
     }
+    assert_eq!(harness.get_generation().cell_map.is_some(), cell_pass_count > 0);
     assert!(max_counts[0] > 4 && max_counts[1] == 4, "{max_counts:?}");
     harness.check_index().await;
 }
