@@ -107,7 +107,7 @@ In one, a pending write took 3.4 s in place of 3 s. The only ingest node was dow
 
 ## Changes with the new cells, dispatch and maintenance
 
-An independent tester (a model) read the changed tests, and judged these to be weaker than before. None is restored yet.
+An independent tester (a model) read the changed tests, and judged these to be weaker than before. The last section has the two that are restored.
 
 | Test | What it no longer covers |
 | --- | --- |
@@ -134,3 +134,18 @@ Another independent tester (a model) read the diffs of the later changes, and th
 | `takeover_of_a_dead_nodes_shards_evicts_no_shard_that_is_served` | It no longer requires that the successor's resident bytes grow. | As strict: cut off from all peers, the successor must answer without a store read. |
 | `replacement_commits_while_folds_keep_retiring_deletes_of_its_rows` | With one seed its race no longer occurred. It now pauses the replacement only at a read of its new file, and waits for a fold. | As strict: the assertions are the same, and the race is forced. |
 | `each_snapshot_is_read_without_any_one_checkpoint_root` | It activates its copy of the store first. | As strict: the copy must have each snapshot of the original. |
+
+## The last review
+
+An independent tester (a model) read the changes of the index node's tests in the 200 commits before 1f584e95, those of the tests of routing, and three from the table above. It also made these repairs.
+
+| Test | Verdict | Repair |
+| --- | --- | --- |
+| Simulations with row changes | Weaker: every replacement of such a run had 6 s | It has 3 s, unless its node's head has a pending update during the call. The fixed seeds and 250 new ones pass. |
+| `rebuild_keeps_few_reads_in_flight_while_the_store_is_congested` | Weaker: no pass for the cells | It also runs with that pass, on 100 files. With 133 files, the reads in flight rose from 4 to 16 after 90 s, when the limiter had taken the delay for the idle latency, as designed. |
+| `drift_starts_a_rebuild_of_a_table_of_constant_size` | Weaker: no weighting of distant rows | It also runs with the weighting. That gives 6 rebuilds, and allows one for each of the 8 files. |
+| `node_that_takes_over_a_damaged_build_publishes_a_correct_index` | As strict, but a real node now deletes the inputs of finished steps | 12 more seeds run with those deletes. |
+| `strided_sample_skips_rows_and_keeps_the_cluster_count` | As strict: it allows exactly the one new pass | |
+| `rows_are_assigned_to_their_nearest_cluster_in_any_batch` | As strict: it has no cell map, as before, and one more case | |
+| `replacement_commits_while_folds_keep_retiring_deletes_of_its_rows` | As strict: it forces the race, and keeps its assertions | |
+| `each_snapshot_is_read_without_any_one_checkpoint_root` | As strict: the node that activates stops before the root is deleted, and the reader is cold | |

@@ -1,0 +1,34 @@
+# The scripts of earlier testers, and the stores of earlier releases
+
+An independent tester (a model) that had not written the code ran these checks on the real programs. It had four cores of a machine whose other programs kept the load average between 35 and 120 on 32 cores.
+
+## The reproduction scripts
+
+Earlier testers (models) wrote 155 scripts, each of which shows one bug or one input that a release got wrong. They are not in this repository. Several ran at once.
+
+On a release build of 1f584e95, 149 passed unchanged at their first run. None showed a loss or a wrong answer.
+
+| Script that did not pass | Class | Result |
+| --- | --- | --- |
+| A Delta table on S3 that is created again within a second | Intended: the sync gets 409 `source_mismatch` | Passes when it requires that 409, and then replaces the source |
+| A backup that is refused because a node has written to the copy | Intended: a backup is read-only | Passes when it activates the copy before that write |
+| Recall after the rebuild of an emptied table; the rebuild after all files are replaced | Intended: `stats` has fields that are not numbers | Both pass when they average only the numbers |
+| An upgrade with an absent file | The environment: the program of 0.1.0 was not built yet | Passes unchanged with it |
+| A node of 256 MiB that ingests 2 million rows beside searches | The environment, and a bug | An append waited for a rebuild for over the script's 30 s. So it did with c75ed3f on those cores. With a longer timeout, the node [exceeded its limit](bugs/memory/appends-with-searches-exceed-lowest-memory-limit.md) by 24 and 28 MiB, which stays open |
+
+One more script prints six wrong answers of c75ed3f. All are gone: two cases have the right result, one has it after `--replace-source`, and three are refused as the changelog says.
+
+`vlake demo` of that build answered all 39,794 searches, with a recall of 0.997 and no violation, beside 6 rebuilds.
+
+## Stores of earlier releases
+
+The programs of 9d0efc9, 081f52b and c75ed3f were built from their commits. Each passed both checks against 1f584e95.
+
+| Check | What it did |
+| --- | --- |
+| `benchmarks/check_upgrade.py --rows 100000` | A rolling upgrade under searches and writes, with one node killed. No search failed, and recall was at least 0.989 in each phase |
+| A script with repeated kills | The old program wrote four tables of 6,000 rows, with registrations, upserts, deletes and a rebuild, and a backup of each. For 9d0efc9 that was a copy of the store. Then 11 to 14 new nodes were killed in turn, each within 10 ms of its first object of the migration |
+
+After the kills, the store and the backup passed `verify`, four snapshots of each table had exactly their ids, vectors and values, and the last key had its receipt. All that held after an upsert and a rebuild too.
+
+The only code that was left for old programs [continued their stopped loads](loads.md#stopped-loads-of-c75ed3f), and is deleted. The other `legacy` modules read stored data. A node still reads the heartbeats of earlier nodes, because the upgrade must wait for them.
