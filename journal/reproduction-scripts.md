@@ -27,7 +27,7 @@ The programs of 9d0efc9, 081f52b and c75ed3f were built from their commits. Each
 | Check | What it did |
 | --- | --- |
 | `benchmarks/check_upgrade.py --rows 100000` | A rolling upgrade under searches and writes, with one node killed. No search failed, and recall was at least 0.989 in each phase |
-| A script with repeated kills | The old program wrote four tables of 6,000 rows, with registrations, upserts, deletes and a rebuild, and a backup of each. For 9d0efc9 that was a copy of the store. Then 11 to 14 new nodes were killed in turn, each within 10 ms of its first object of the migration |
+| A script with repeated kills | The old program wrote four tables of 6,000 rows, with registrations, upserts, deletes and a rebuild, and a backup of each. For 9d0efc9 that was a copy of the store. Then 11 to 14 new nodes were killed in turn, each soon after its first object of the migration |
 
 After the kills, the store and the backup passed `verify`, four snapshots of each table had exactly their ids, vectors and values, and the last key had its receipt. All that held after an upsert and a rebuild too.
 

@@ -12,6 +12,6 @@ At 256 MiB, the largest sample of anonymous memory was 202 MiB with both program
 The release build of 1f584e95 has 96 MB of code. How much of it is mapped also depends on the file: a new node had 48 MiB of it resident, and 37 MiB from a stripped copy.
 
 **Why it is open.** The kernel can reclaim those pages, so a cgroup at the limit need not kill the node. That was not tested. Unmapping them with `madvise` would lower `VmHWM` and free nothing, so it was not built.
-A larger allowance would shrink each budget of a small node by a fifth or more. The fix is a smaller program.
+An allowance of 32 MiB more would shrink the budgets of a node of 256 MiB by about a fifth. The fix is a smaller program.
 
 **Test.** `test_appends_beside_searches_stay_within_the_lowest_memory_limit` in `python/tests/test_memory_limit.py` is an expected failure. Four runs of a development build peaked at 165 to 175 MiB.
