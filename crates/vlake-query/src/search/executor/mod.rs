@@ -138,11 +138,14 @@ impl Executor {
         Query::for_round(&self.model, &self.vector, round)
     }
 
-    /// Estimates the work by the vector components in the round's clusters.
+    /// Has two bounds on the work: the vector components in the round's clusters, and its predicted CPU time. The
+    /// first overstates a round that scans few cells of each cluster, and grows with the dimension as the time does not.
     fn is_inline(&self, context: &Context<'_>, round: &Round) -> bool {
         let row_count = self.index.snapshot.get_row_count() / self.model.get_cluster_count() as u64;
         let row_count = round.count_matches().unwrap_or(round.probes.len() as u64 * row_count);
-        context.is_inline(self.vector.len() as u64 * row_count)
+        let predicted_nanos = round.predict_cpu_time(&self.model).as_nanos() as u64;
+        let value_count = self.vector.len() as u64 * row_count;
+        context.is_inline(value_count.min(predicted_nanos.saturating_mul(INDEX_VALUES_PER_NANO)))
     }
 
     fn is_hidden(&self, id: RowIdRef<'_>, file_id: FileId, row: u32) -> bool {
