@@ -39,6 +39,8 @@ pub(super) struct LogSettings {
 pub(crate) struct EntryLog {
     settings: Arc<LogSettings>,
     pages: Arc<Vec<Page>>,
+    /// The `extent.end` of each page. A binary search of `pages` would miss the processor's cache at each step.
+    page_ends: Arc<Vec<u32>>,
     /// The size of `pages`, in memory or not.
     page_bytes: u64,
     is_in_memory: bool,
@@ -80,8 +82,9 @@ impl Extent {
 
 impl EntryLog {
     pub(super) fn new(settings: LogSettings) -> Self {
-        let (settings, (pages, open_page, restored)) = (Arc::new(settings), Default::default());
-        Self { settings, pages, page_bytes: 0, is_in_memory: true, open_page, restored }
+        let (settings, (pages, page_ends, open_page, restored)) =
+            (Arc::new(settings), Default::default());
+        Self { settings, pages, page_ends, page_bytes: 0, is_in_memory: true, open_page, restored }
     }
 
     pub(super) fn create_empty(&self) -> Self {
@@ -149,7 +152,8 @@ impl EntryLog {
 
     /// The memory that remains after that.
     pub(super) fn get_fixed_bytes(&self) -> u64 {
-        (size_of_val(self.pages.as_slice()) + self.open_page.bytes.len()) as u64
+        (self.pages.len() * (size_of::<Page>() + size_of::<u32>()) + self.open_page.bytes.len())
+            as u64
     }
 
     /// An entry's number is its offset in the log in this unit, which suffices for 100 million entries.
@@ -166,6 +170,7 @@ impl EntryLog {
         self.page_bytes += bytes.len() as u64;
         let page = Page { extent, key, bytes: self.is_in_memory.then(|| bytes.clone()) };
         Arc::make_mut(&mut self.pages).push(page);
+        Arc::make_mut(&mut self.page_ends).push(extent.end);
         let extent = Extent { start: extent.end, end: extent.end, max_length: 0 };
         self.open_page = Arc::new(OpenPage { extent, bytes: Vec::new() });
         (key, bytes)
@@ -178,7 +183,7 @@ impl EntryLog {
         if number >= extent.start {
             return Ok(&bytes[extent.locate_entry(number, self.get_unit_bytes())]);
         }
-        let page = &self.pages[self.pages.partition_point(|page| page.extent.end <= number)];
+        let page = &self.pages[self.page_ends.partition_point(|&end| end <= number)];
         let range = page.extent.locate_entry(number, self.get_unit_bytes());
         match &page.bytes {
             Some(bytes) => Ok(&bytes[range]),
