@@ -16,7 +16,10 @@ const MAX_UTILIZATION: f32 = 0.4;
 /// The rates of a busy node. It keeps the lower one in any case, so that a takeover or a swap ends.
 const MIN_BYTES_PER_THREAD_SECOND: f32 = 4e6;
 const MAX_BYTES_PER_THREAD_SECOND: f32 = 12e6;
-/// The lower rate applies when the calls to peers are slower by this share than before the transfers. All nodes
+/// The rate of a busy node that has called no peer. A delay there holds up only the searches on one core, and not all
+/// that need one of its shards. See journal/main-job.md.
+const UNSHARDED_BYTES_PER_THREAD_SECOND: f32 = 48e6;
+/// The lowest rate applies when the calls to peers are slower by this share than before the transfers. All nodes
 /// load a generation at once, so that also shows the delay that this node causes.
 const MAX_SLOWDOWN: f32 = 0.2;
 /// A transfer after a pause of this length takes a new baseline.
@@ -45,8 +48,12 @@ impl TransferPacer {
         let weight = (utilization - MIN_UTILIZATION) / (MAX_UTILIZATION - MIN_UTILIZATION);
         if weight > 0.0 {
             let slowdown = recent_call_seconds / baseline_seconds.max(f32::MIN_POSITIVE) - 1.0;
+            let max_rate = match usual_call_seconds > 0.0 {
+                true => MAX_BYTES_PER_THREAD_SECOND,
+                false => UNSHARDED_BYTES_PER_THREAD_SECOND,
+            };
             let byte_seconds = (slowdown / MAX_SLOWDOWN / MIN_BYTES_PER_THREAD_SECOND)
-                .clamp(MAX_BYTES_PER_THREAD_SECOND.recip(), MIN_BYTES_PER_THREAD_SECOND.recip());
+                .clamp(max_rate.recip(), MIN_BYTES_PER_THREAD_SECOND.recip());
             let thread_bytes = size_bytes as f32 / self.thread_count as f32;
             sleep(Duration::from_secs_f32(weight.min(1.0) * byte_seconds * thread_bytes)).await;
         }
@@ -73,7 +80,8 @@ mod tests {
         let pacer = TransferPacer::new(2);
         for (utilization, latencies, expected_seconds) in [
             (0.1, [0.0, 0.0], 0.0),
-            (1.0, [0.0, 0.0], 10.0),
+            (0.36, [0.0, 0.0], 2.0),
+            (1.0, [5.0, 5.0], 10.0),
             (0.3, [5.0, 5.0], 5.0),
             (0.5, [5.5, 5.0], 15.0),
             (0.1, [9.0, 5.0], 0.0),
