@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 use vlake_core::{CallTimer, Deadline, Error, Priority, Reservation, Resource, Result};
 
@@ -30,6 +31,18 @@ const TYPICAL_COST_DIVISOR: u32 = 4;
 /// A costly search that has no turn after this long is refused, while it has cost little.
 const MAX_FIRST_TURN_DELAY: Duration = Duration::from_secs(1);
 
+/// How a measurement of recall shares the CPU with searches. See journal/main-job.md.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum MeasurementPriority {
+    Background,
+    /// Takes most of a saturated node.
+    Foreground,
+    /// Runs in slices, in turn with the costly searches.
+    Sliced,
+    /// Runs in slices, before the costly searches.
+    SlicedFirst,
+}
+
 /// One query's, or one background task's, access to the node's resources.
 pub(crate) struct Context<'a> {
     pub resources: &'a Arc<Resources>,
@@ -42,6 +55,8 @@ pub(crate) struct Context<'a> {
     is_client_search: bool,
     /// The predicted CPU time of a costly search, and zero for any other.
     costly_nanos: AtomicU64,
+    /// When the slices of a measurement are due. `None` unless it has slices.
+    measurement_due_at: Option<Instant>,
     read_turn: ReadTurn,
     read_count: AtomicU64,
     cpu_nanos: AtomicU64,
@@ -61,9 +76,31 @@ impl<'a> Context<'a> {
             may_shed: false,
             is_client_search: false,
             costly_nanos,
+            measurement_due_at: None,
             read_turn: ReadTurn::default(),
             read_count,
             cpu_nanos,
+        }
+    }
+
+    pub fn for_measurement(resources: &'a Arc<Resources>, priority: MeasurementPriority) -> Self {
+        let context = Self::new(resources, Priority::Foreground);
+        let measurement_due_at = match priority {
+            MeasurementPriority::Background => return Self::new(resources, Priority::Background),
+            MeasurementPriority::Foreground => None,
+            MeasurementPriority::Sliced => Some(context.started_at),
+            MeasurementPriority::SlicedFirst => Some(resources.admission.started_at),
+        };
+        Self { measurement_due_at, ..context }
+    }
+
+    /// The inverse of [`Self::for_measurement`].
+    pub fn get_measurement_priority(&self) -> MeasurementPriority {
+        match (self.priority, self.measurement_due_at) {
+            (Priority::Background, _) => MeasurementPriority::Background,
+            (_, None) => MeasurementPriority::Foreground,
+            (_, Some(due_at)) if due_at == self.started_at => MeasurementPriority::Sliced,
+            (_, Some(_)) => MeasurementPriority::SlicedFirst,
         }
     }
 
@@ -147,6 +184,11 @@ impl<'a> Context<'a> {
         self.get_costly_cpu_time().is_some()
     }
 
+    /// Whether this node runs the work in slices: that of a costly search, or of a measurement.
+    pub fn is_sliced(&self) -> bool {
+        self.is_costly() || self.measurement_due_at.is_some()
+    }
+
     /// The predicted CPU time of a costly search.
     pub fn get_costly_cpu_time(&self) -> Option<Duration> {
         let nanos = self.costly_nanos.load(Ordering::Relaxed);
@@ -204,9 +246,11 @@ impl<'a> Context<'a> {
         }
     }
 
-    /// Call it before work of `cpu_time` in the calling task, and drop the result after it. Only a costly search waits.
+    /// Call it before work of `cpu_time` in the calling task, and drop the result after it. Only sliced work waits.
     pub async fn wait_for_turn(&self, cpu_time: Duration) -> Option<Turn<'a>> {
-        let due_at = self.started_at + DUE_TIME_FACTOR * self.get_costly_cpu_time()?;
+        let compute_due_at =
+            || Some(self.started_at + DUE_TIME_FACTOR * self.get_costly_cpu_time()?);
+        let due_at = self.measurement_due_at.or_else(compute_due_at)?;
         Some(Box::pin(self.resources.admission.cpu_queue.wait_for_slice(due_at, cpu_time)).await)
     }
 
@@ -278,6 +322,8 @@ impl<'a> Context<'a> {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::RefCell;
+
     use vlake_core::Environment;
 
     use super::*;
@@ -295,6 +341,32 @@ mod tests {
                 context.count_reads(1);
             }
             assert_eq!(context.get_deadline().get_remaining_time().as_secs(), expected_seconds);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_an_urgent_measurement_overtakes_a_costly_search_that_is_due() {
+        let (resources, _guard) =
+            Resources::start(Environment::for_test(0), QueryOptions::default());
+        for (priority, expected_order) in [
+            (MeasurementPriority::Sliced, ["search", "measurement"]),
+            (MeasurementPriority::SlicedFirst, ["measurement", "search"]),
+        ] {
+            let search = Context::for_search(&resources, Deadline::start_call(), true);
+            search.mark_costly(Duration::from_millis(1));
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let measurement = Context::for_measurement(&resources, priority);
+            // Its owners must not refuse its rounds.
+            assert!(measurement.is_sliced() && !measurement.is_costly());
+            let (first_turn, order) =
+                (search.wait_for_turn(Duration::ZERO).await, RefCell::new(Vec::new()));
+            let run_slice = async |context: &Context<'_>, name| {
+                let _turn = context.wait_for_turn(Duration::ZERO).await.unwrap();
+                order.borrow_mut().push(name);
+            };
+            let slices = (run_slice(&search, "search"), run_slice(&measurement, "measurement"));
+            tokio::join!(biased; slices.0, slices.1, async { drop(first_turn) });
+            assert_eq!(*order.borrow(), expected_order);
         }
     }
 }

@@ -23,7 +23,7 @@ pub(crate) struct Admission {
     peer_queue: StartQueue,
     running_count: AtomicUsize,
     max_running_count: usize,
-    started_at: Instant,
+    pub(super) started_at: Instant,
     /// The sum of the running searches' arrival times since `started_at`. It wraps around.
     arrival_micros: AtomicU64,
     /// Of the search that has ended last.

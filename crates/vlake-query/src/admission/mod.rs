@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use vlake_core::{Deadline, Environment, Error, Resource};
 
-pub(crate) use self::context::Context;
+pub(crate) use self::context::{Context, MeasurementPriority};
 use self::gate::Admission;
 pub(crate) use self::peer_limit::RoundPermit;
 use self::read_budget::ReadBudget;

@@ -9,10 +9,10 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use vlake_cluster::{Address, Role, Service};
-use vlake_core::{Error, Priority, Result, SnapshotId};
+use vlake_core::{Error, Result, SnapshotId};
 
 use super::evaluator::Evaluator;
-use crate::admission::Context;
+use crate::admission::{Context, MeasurementPriority};
 use crate::fan_out::CALL_TIMEOUT;
 use crate::search::Searcher;
 
@@ -37,7 +37,7 @@ struct TaskRequest<T> {
     snapshot: SnapshotId,
     /// Selects an unpublished generation in place of the snapshot's own.
     pending_model: Option<Arc<str>>,
-    is_foreground: bool,
+    priority: MeasurementPriority,
     task: T,
 }
 
@@ -58,10 +58,10 @@ pub(super) fn register_task<T: Task>(searcher: &Arc<Searcher>) {
 
 async fn serve_task<T: Task>(
     searcher: Arc<Searcher>,
-    TaskRequest { table, snapshot, pending_model, is_foreground, task }: TaskRequest<T>,
+    TaskRequest { table, snapshot, pending_model, priority, task }: TaskRequest<T>,
 ) -> Result<TaskReply<T::Output>> {
-    let priority = if is_foreground { Priority::Foreground } else { Priority::Background };
-    let (context, cache) = (&Context::new(&searcher.resources, priority), &searcher.cache);
+    let (context, cache) =
+        (&Context::for_measurement(&searcher.resources, priority), &searcher.cache);
     let table = &cache.open_table(&table).await?;
     let view = &table.load_view(cache, snapshot).await?;
     let index = match pending_model {
@@ -95,7 +95,7 @@ impl Evaluator<'_> {
             table: view.snapshot.get_table_name().into(),
             snapshot: view.snapshot.get_id(),
             pending_model: index.is_pending.then(|| index.generation.model.path.clone()),
-            is_foreground: context.priority == Priority::Foreground,
+            priority: context.get_measurement_priority(),
             task,
         };
         let service = create_service::<T>();

@@ -361,7 +361,8 @@ impl Learner {
 
     /// Returns the classes with the curves that their samples have on the index of `measurer`.
     async fn measure_classes_again(&self, measurer: &Measurer) -> Result<MeasuredClasses> {
-        let _measurement = measurer.learning.start_full_measurement();
+        let schedule = measurer.learning.start_full_measurement();
+        schedule.set_sample_count(self.measured.samples.values().map(Vec::len).sum());
         let mut current = MeasuredClasses {
             classes: self.measured.classes.clone(),
             row_count: measurer.index.generation.count_encoded_rows(),

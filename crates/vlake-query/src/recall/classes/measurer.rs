@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use vlake_core::{Priority, Result};
+use vlake_core::Result;
 use vlake_index::Observation;
 
 use super::TableLearning;
 use super::sample::{MeasureCurve, Observe, QueryRecalls, Sample, Validate};
-use crate::admission::Context;
+use crate::admission::{Context, MeasurementPriority};
 use crate::cache::{IndexView, TableState, View};
 use crate::recall::evaluator::Evaluator;
 use crate::recall::tasks::{Task, compute_task_concurrency};
@@ -36,15 +36,22 @@ pub(super) struct Measurer {
 }
 
 impl Measurer {
-    /// Urgent learning competes with the searches, because it is what ends their overload.
     pub fn create_context(&self) -> Context<'_> {
         self.create_context_for(self.learning.is_overdue())
     }
 
+    /// Urgent learning goes before the conservative searches, because it is what ends their overload. It yields to
+    /// ordinary searches once the table has classes, and those are therefore cheap.
     fn create_context_for(&self, is_overdue: bool) -> Context<'_> {
-        let is_foreground = is_overdue || self.learning.is_urgent();
-        let priority = if is_foreground { Priority::Foreground } else { Priority::Background };
-        Context::new(&self.searcher.resources, priority)
+        let generation = self.view.snapshot.get_generation();
+        let has_classes = generation.is_some_and(|it| it.calibration.classes.is_some());
+        let priority = match self.learning.is_urgent() {
+            true if has_classes => MeasurementPriority::SlicedFirst,
+            true => MeasurementPriority::Foreground,
+            false if is_overdue => MeasurementPriority::Sliced,
+            false => MeasurementPriority::Background,
+        };
+        Context::for_measurement(&self.searcher.resources, priority)
     }
 
     pub async fn allows_calibrated_path(&self) -> Result<bool> {
@@ -58,7 +65,8 @@ impl Measurer {
         samples: Vec<Sample>,
     ) -> Result<Vec<(Sample, Observation)>> {
         let samples = self.retain_searchable_samples(samples);
-        let features = self.run_tasks(samples.iter().cloned().map(Observe).collect(), true).await?;
+        let tasks = samples.iter().cloned().map(Observe).collect();
+        let features = self.run_tasks(tasks, true).await?;
         let create_observation = |(sample, features): (Sample, _)| {
             let (kind, vector) = (sample.get_kind(), sample.truth.vector.clone());
             (sample, Observation { kind, vector, features })
@@ -109,6 +117,9 @@ impl Measurer {
                 let context =
                     measurer.create_context_for(can_be_overdue && measurer.learning.is_overdue());
                 let output = measurer.get_evaluator(&context).run_task(index, task).await?;
+                if can_be_overdue {
+                    measurer.learning.record_measured_sample();
+                }
                 Result::<_>::Ok((index, output))
             })
         };

@@ -9,6 +9,7 @@ mod learner;
 mod measurer;
 mod pool;
 mod sample;
+mod schedule;
 mod stored;
 
 use std::collections::BTreeMap;
@@ -26,6 +27,7 @@ use vlake_index::Membership;
 use self::learner::Learner;
 use self::measurer::Measurer;
 use self::sample::{MeasureCurve, Observe, Validate};
+use self::schedule::Schedule;
 use super::RecallMonitor;
 use super::calibration::{call_calibrating_node, select_calibrating_nodes};
 use super::tasks::register_task;
@@ -56,9 +58,6 @@ const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// For this long after an urgent report, measurements have the priority of searches.
 const URGENCY_DURATION: Duration = Duration::from_secs(3);
 
-/// A measurement of all classes waits this long for idle cores, and then competes with the searches.
-const MAX_BACKGROUND_DURATION: Duration = Duration::from_secs(20);
-
 /// What a calibrating node holds for one table.
 #[derive(Default)]
 struct TableLearning {
@@ -78,24 +77,27 @@ struct Inbox {
     is_auditing: bool,
     urgent_until: Option<Instant>,
     /// See [`TableLearning::start_full_measurement`].
-    overdue_at: Weak<Instant>,
+    schedule: Weak<Schedule>,
     used_at: Option<Instant>,
     /// Of the learner, after its last step.
     size_bytes: usize,
 }
 
 impl TableLearning {
-    /// After [`MAX_BACKGROUND_DURATION`], all of the learner's work is overdue until the result is dropped.
-    fn start_full_measurement(&self) -> Arc<Instant> {
+    /// Until the result is dropped, all of the learner's work is overdue while the measurement is behind it.
+    fn start_full_measurement(&self) -> Arc<Schedule> {
         let mut inbox = self.inbox.lock();
-        let create_time = || Arc::new(Instant::now() + MAX_BACKGROUND_DURATION);
-        let overdue_at = inbox.overdue_at.upgrade().unwrap_or_else(create_time);
-        inbox.overdue_at = Arc::downgrade(&overdue_at);
-        overdue_at
+        let schedule = inbox.schedule.upgrade().unwrap_or_else(|| Arc::new(Schedule::start()));
+        inbox.schedule = Arc::downgrade(&schedule);
+        schedule
+    }
+
+    fn record_measured_sample(&self) {
+        self.inbox.lock().schedule.upgrade().inspect(|schedule| schedule.record_sample());
     }
 
     fn is_overdue(&self) -> bool {
-        self.inbox.lock().overdue_at.upgrade().is_some_and(|time| *time <= Instant::now())
+        self.inbox.lock().schedule.upgrade().is_some_and(|schedule| schedule.is_overdue())
     }
 
     fn is_urgent(&self) -> bool {

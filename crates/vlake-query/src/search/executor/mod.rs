@@ -72,7 +72,7 @@ impl Executor {
         round: &Round,
     ) -> Option<RoundResult> {
         let result = match round.filter {
-            _ if context.is_costly() => None,
+            _ if context.is_sliced() => None,
             Some(_) => self.execute_filtered_in_memory(context, query, round),
             None => {
                 self.is_inline(context, round).then(|| self.execute_resident(query, round, None))?
@@ -82,7 +82,7 @@ impl Executor {
     }
 
     pub async fn execute_round(&self, context: &Context<'_>, round: Round) -> Result<RoundResult> {
-        if !context.is_costly() {
+        if !context.is_sliced() {
             context.record_ordinary_round(self.predict_cpu_time(&round));
         } else if self.is_resident(&round) {
             return Box::pin(self.execute_in_slices(context, round)).await;
