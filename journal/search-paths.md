@@ -316,7 +316,7 @@ are deleted, a search without a filter stays in its stratum, and unusual results
 
 | Event | Effect |
 | --- | --- |
-| A rebuild | All sample queries are measured on the new generation before it is published: on idle cores, and after 20 s beside the searches. If that fails or takes 90 s, it is published with twice the previous efforts, and measured afterwards |
+| A rebuild | All sample queries are measured on the new generation before it is published: on background threads, and in slices while that is [behind a schedule](main-job.md#each-change) of 60 s. If that fails or takes 90 s, it is published with twice the previous efforts, and measured afterwards |
 | New rows | When the index has grown by 2%, all sample queries are measured again. Until that is done, each further 5% add the measured effort once more, up to six times |
 | An audit | Within the [monitor's budget](../docs/recall.md#the-monitor), live queries of each stratum are measured in turn, against both reference searches. A stratum is disabled if its last 16 have a mean below 0.865, its last 64 below 0.915, its last 256 below 0.94, or its last 1,024 below 0.952 |
 | A burst | A stratum is disabled at once if its last 48 searches on a node, without their repetitions, are too large a share of their class: over 45% for the second stratum, and 7% for later ones. Each stratum of the class then gets 32 audits at once. So it does if the first stratum leaves the others under a quarter of their usual share, for 192 searches |
