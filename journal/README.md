@@ -79,6 +79,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Flat scans, and what bounds a calibrated search](flat-scan.md)
 - [The bound of outliers on the calibrated path](outlier-bound.md)
 - [How the cost of cross-modal queries grows](cross-modal-growth.md)
+- [A search on AVX-512](search-on-avx512.md)
 
 ## Building the index
 
