@@ -89,4 +89,73 @@ The check after each append of the run is unchanged, and allows no miss: an `exa
 ## A peak of 3 s overstates the rate
 
 5bd85c03 passed a trial at 14,000 searches a second, and then answered 10,570 over 60 s. The answered rate varied by 4% between three runs, and the peak by 27%. By it, that commit has 1.16 times the
-rate of 081f52b. The earlier 8f8c78c4 had peaks of 11,500, 9,500 and 9,500, at 0.68 to 0.87 ms a search, and published one or two rebuilds in the 60 s. Why 5bd85c03 published none was not examined.
+rate of 081f52b. The earlier 8f8c78c4 had peaks of 11,500, 9,500 and 9,500, at 0.68 to 0.87 ms a search, and published one or two rebuilds in the 60 s. [The load's pacer](#each-change) was why 5bd85c03 published none.
+
+## Where a search's time goes
+
+At 768 dimensions, 5bd85c03 had 0.7 times the peak of 081f52b, and nobody had profiled that job. A throwaway patch of 1f584e95 wrote one line for each index search: who ran it, its
+stratum, its effort and its work. `perf` sampled the query node by its clock, since the virtual machine has no cycle counter. The node had 4 or 6 cores of a busy machine and was not saturated,
+so the counts are exact, and the shares overstate the cost of waking threads. Both tables are of full size, in their first generation.
+
+The limit is the cache lines that the work must read, at the [4.5 ns](search-instructions.md#roofline) in which one core reads a scattered line.
+
+| Part | 3M x 768: share of the CPU, % | Work of the mean search | Limit, µs | 30M x 64: share, % | Work | Limit, µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| Scanning rows | 25 | 93,000 rows | 340 | 15 | 1,120 cells | 55 |
+| Opening clusters, and the other vector kernels | 19 | 207 clusters | 55 | 21 | 214 clusters | 40 |
+| Locating the refined rows, and tombstones | 9 | 780 rows | 45 | 3 | 160 rows | 2 |
+| Centroids, the class's whitening, uncovered files | 5 | About 15,000 lines | 70 | 4 | About 2,000 lines | 10 |
+| Planning and sorting | 8 | | | 11 | | |
+| Allocation and copies | 7 | | | 10 | | |
+| HTTP and JSON | 2 | | | 4 | | |
+| Linux: sockets, the probe's read, waking threads | 17 | | | 19 | | |
+| The runtime, the coordinator and the rest | 8 | | | 13 | | |
+| The limit | | | **510** | | | **110** |
+| CPU time for each answer of a saturated node on an idle machine, measurements included | | 88,000 rows | **1,590** | | 29,000 rows | **580** |
+
+The last line is from the runs of 29032095 at 768 dimensions and of [the changes below](#each-change) at 64. It is three and five times the limit. A node at its peak is computing 99% of the time, and reads no disk.
+
+| Searches, 3M x 768, after 115 to 125 s of deletes | Share, % | Rounds | Clusters | Scanned rows | Refined rows | Share of the modeled time, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| Stored-like, first stratum | 46 | 2.2 | 68 | 22,000 | 104 | 12 |
+| Stored-like, outer strata | 12 | 2.9 | 210 | 82,000 | 180 | 10 |
+| Stored-like, with 10 or more deleted neighbors (71 on average) | 23 | 3.1 | 415 | 165,000 | 530 | 38 |
+| Cross-modal | 19 | 2.3 | 290 | 180,000 | 2,400 | 37 |
+| Conservative | 0.04 | 2 to 5 | All 1,501 | All 3 million | 70,000 to 370,000 | 3 |
+
+The slowest searches are those with more work: the conservative ones, and the cross-modal ones, whose slowest 3% scan over three times the median's rows. Near the peak, the p99 is the wait in the start queue.
+In the second generation, which has [query axes](query-axes.md), a cross-modal search of the first stratum scanned 101,000 rows and refined 570, against 156,000 and 2,400.
+
+**Wrong guesses.** That popular queries become conservative once a rebuild has dropped their deleted neighbors: 0.09% of the searches were conservative after a publication. And that the rows of overlays cause the
+2,400 refinements: their number did not grow while the overlays doubled.
+
+## Each change
+
+| Problem | Evidence | Change | Gain by itself |
+| --- | --- | --- | --- |
+| A measurement of the classes that had taken 20 s got the priority of searches. Its tasks filled the compute pool's backlog, which closes the start queue, and each pass through the runtime's queue, of which a new search needs two | At 1,200 searches a second on 4 cores, the answers fell to between 120 and 640 a second for about 5 s, five times in 200 s. With 1,000 new rows a second, 3M rows are measured every minute, and for each rebuild | It runs in [slices](search-scheduling.md), and only while it is behind a schedule that ends after 60 s. Urgent learning has slices too, once the table has a class | Unanswered in the first minute at 768 dimensions: 19% to 14%, with the faster loads. The later measurements of the run below took under 20 s, so it does not show the rest |
+| The [pacer](failover.md) held a busy node to 12 MB/s a thread, which protects searches that fan out | Loading and calibrating 2.8 GB took 68 s on 4 threads, and 30 s on 8 | 48 MB/s a thread on a node that has called no peer | 30 s to 10 and 12 s on a saturated node. A rebuild takes 46 s, not 65 s |
+| A round went to the compute pool by the vector components of all rows in its clusters: from 175 clusters on at 768 dimensions, and from 2,100 at 64 | The pool had 31 to 43% of the node's CPU time | A round with a predicted time under 3 ms runs in the search's task | Not measured by itself. The p99 at 4,000 searches a second fell from 24 to 10 ms |
+| Finding an overlay's entry searched a list of large records | 1.8% of the profile with 2.5% of the rows in overlays, and 4.4% with 6% | It searches a list of integers | Not measured by itself, and at most that |
+
+All four together, in one run of each on an idle machine, with [the documented command](../docs/search-paths.md#measured-speed) for 3M x 768 and seed 6211:
+
+| | Peak, searches/s | Answered a second in 60 s | Refused, % | Worst second, refused | p99, ms | Scanned rows | Recall; cross-modal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before (29032095) | 6,000 | 4,960 | 17 | 3,340 | 110 | 88,000 | 0.977; 0.969 |
+| After | 6,000 | 5,510 | 8 | 1,914 | 94 | 71,000 | 0.971; 0.963 |
+
+The fewer rows are probably due to the earlier publications, which empty the overlays and drop deleted rows. **Most of the 0.7 was the earlier run's method or code:** it had a warm-up of 15 s, where learning
+both classes takes 30 to 40 s, and [deleted neighbors](search-paths.md#step-10-deleted-neighbors) still cost more. The two were not separated.
+
+## What stands in the way
+
+1. **The rows that a search scans.** The scan kernel reads at the limit of the memory. A quarter of the searches lie among the rows that the benchmark deletes, and [need that work](search-paths.md#step-10-deleted-neighbors) for their recall.
+   [Two-stage codes](search-instructions.md#two-stage-codes-estimated-and-not-built) would gain an estimated 1.2 times at 768 dimensions, and need a new format.
+2. **A peak of 3 s is the capacity in one phase of a rebuild.** At 14,000 searches a second on 30M x 64, all refusals fell into the seconds in which the index node built, on other cores of the same processor: none in the 21 s in which the query node loaded and
+   measured the next generation, with a p99 under 30 ms. At 768 dimensions the node also refused a tenth while it measured the classes on background threads. That the builds take memory bandwidth and cache is an inference from the timing.
+   So no peak holds, and `--hold-peak` gives the lower rate that does.
+3. **Measurements** were 23% of the modeled time at 1,200 searches a second on 3M x 768, which is 0.3 cores at any rate. Half of it is the wide reference, which scans three quarters of so small a table for a cross-modal query.
+   A scan of only the new rows could replace it after a growth of 2%. Not built.
+4. **The first minute.** A conservative cross-modal search scans all 3 million rows, and its class needs 1,824 distinct queries, which 200 searches a second of Zipf traffic supply in about 25 s.
+   Until then the node lacks the cores for 1,000 searches a second. Only a smaller covariance would shorten that, and it [admits rare concepts](search-paths.md#step-3-the-policys-share-of-the-cost).
