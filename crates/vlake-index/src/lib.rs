@@ -18,7 +18,8 @@ mod run;
 mod search;
 
 pub use attribute::{
-    AttributeGroup, IndexedColumn, ListCache, MAX_GROUP_ROW_COUNT, OverlayAttributes, ValueRows,
+    AttributeGroup, IndexedColumn, ListCache, MAX_GROUP_ROW_COUNT, OverlayAttributes, ValueIndex,
+    ValueIndexUpdate, ValueRows,
 };
 pub use classes::{
     CLASS_SAMPLES_FORMAT, CURVE_EFFORTS, FULL_CURVE_QUERY_COUNT, MIN_CURVE_QUERY_COUNT,

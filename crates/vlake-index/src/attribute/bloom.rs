@@ -16,22 +16,19 @@ pub(super) struct BloomKey {
 }
 
 impl BloomKey {
-    /// Every filter contains it.
-    pub const WILDCARD: Self = Self { bits: 0, word_hash: 0 };
-
     #[inline]
     pub fn new(value: Value<'_>) -> Self {
         let hash = match value {
             Value::Number(number) => xxh3_64(&number.to_le_bytes()),
             Value::String(string) => xxh3_64(string.as_bytes()),
-            Value::Null | Value::List(_) => return Self::WILDCARD,
+            Value::Null | Value::List(_) => return Self { bits: 0, word_hash: 0 },
         };
         let add_bit = |bits: u64, index: u32| bits | 1 << (hash >> (6 * index) & 63);
         Self { bits: (0..SET_BIT_COUNT).fold(0, add_bit), word_hash: (hash >> u32::BITS) as u32 }
     }
 
-    pub fn is_wildcard(self) -> bool {
-        self.bits == 0
+    pub fn get_hash(self) -> u32 {
+        self.word_hash
     }
 }
 

@@ -16,7 +16,7 @@ use vlake_core::envelope::Format;
 use vlake_core::{Error, Result};
 use vlake_filter::Value;
 
-use super::bloom::BloomFilter;
+use super::bloom::{BloomFilter, BloomKey};
 use super::dictionary::{Dictionary, decode_offset, split_bytes};
 
 pub(super) const FORMAT: Format = Format { name: "attribute column", magic: *b"VLAC", version: 1 };
@@ -108,6 +108,20 @@ impl IndexedColumn {
         let codes = 0..self.dictionary.count_values();
         let values = codes.map(|code| self.dictionary.get_value(code));
         self.bloom_filter.get_or_init(|| BloomFilter::new(values))
+    }
+
+    /// The hash of each distinct value, in the order of the codes.
+    pub(super) fn iterate_hashes(&self) -> impl Iterator<Item = u32> {
+        let codes = 0..self.dictionary.count_values();
+        codes.map(|code| BloomKey::new(self.dictionary.get_value(code)).get_hash())
+    }
+
+    /// Starts to load the value of `code`, and the first cache line that leads to its postings.
+    #[inline]
+    pub(super) fn prefetch_value(&self, code: usize) {
+        self.dictionary.prefetch_value(code);
+        let start = self.starts.get(code * size_of::<u32>());
+        start.or_else(|| self.rows.get(code * size_of::<u16>())).map(vlake_vector::prefetch_line);
     }
 
     /// The postings of consecutive codes.

@@ -121,7 +121,7 @@ impl<'a> Condition<'a> {
             Test::IsNotNull => select_nulls().negate(row_count),
             Test::Numbers(_) | Test::Strings(_) => {
                 select_codes(match lists.iter().find(|list| list.is_for_test(test)) {
-                    Some(list) => list.find_codes(column, |it| search_dictionary(Some(it))),
+                    Some(list) => list.find_codes(test, column, |it| search_dictionary(Some(it))),
                     None => search_dictionary(None),
                 })
             }

@@ -113,6 +113,16 @@ impl Dictionary {
         }
     }
 
+    #[inline]
+    pub fn prefetch_value(&self, code: usize) {
+        let first_byte = match code.checked_sub(self.get_number_codes().start) {
+            Some(_) if code >= self.get_string_codes().start => self.get_string(code).first(),
+            Some(index) => self.numbers.get(index * usize::from(self.header.number_size_bytes)),
+            None => None,
+        };
+        first_byte.map(vlake_vector::prefetch_line);
+    }
+
     /// The codes of the numbers in `ranges`, which ascend. A range excludes its end.
     pub fn find_numbers<'a>(
         &self,

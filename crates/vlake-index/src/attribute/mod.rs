@@ -10,9 +10,11 @@ mod column;
 mod condition;
 mod dictionary;
 mod group;
+mod hash_table;
 mod list;
 mod overlay;
 mod postings;
+mod value_index;
 
 pub(crate) use self::bloom::BloomFilter;
 pub use self::column::IndexedColumn;
@@ -20,3 +22,4 @@ pub(crate) use self::condition::{Condition, WORD_ROW_COUNT, add_span};
 pub use self::group::{AttributeGroup, MAX_GROUP_ROW_COUNT, ValueRows};
 pub use self::list::ListCache;
 pub use self::overlay::OverlayAttributes;
+pub use self::value_index::{ValueIndex, ValueIndexUpdate};

@@ -37,6 +37,8 @@ pub(crate) enum Item {
     Vector(FileId, u32),
     /// The values of an attribute in the piece of a data file that starts at this row.
     Attribute(FileId, u32, AttributeId, Option<AttributeType>),
+    /// The index of this attribute's values in the generation of a model.
+    ValueIndex(AttributeId),
 }
 
 pub(crate) type Key = (ObjectKey, Item);

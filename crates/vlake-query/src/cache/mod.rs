@@ -22,6 +22,7 @@ mod shard;
 mod shared_loads;
 mod table;
 pub(crate) mod uncovered_files;
+mod value_index;
 mod weak_map;
 
 use std::cmp::Reverse;

@@ -336,3 +336,29 @@ async fn owners_omit_the_excluded_ids_of_base_runs_and_deltas() {
     }
     assert!(found_count * 100 >= expected_count * 95, "{found_count} of {expected_count}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn long_lists_build_a_value_index_that_changes_no_answer() {
+    let recorder = PrometheusBuilder::new().build_recorder();
+    let _guard = metrics::set_default_local_recorder(&recorder);
+    let (mut cluster, _indexer) = create_table().await;
+    append_rows(&mut cluster, 500).await;
+    cluster.wait_until_covered().await;
+    let node = cluster.start_node("query", Role::Query, |_| {}).await;
+    let ids = Vec::from_iter((0..4500).step_by(20));
+    let id_list = Vec::from_iter(ids.iter().map(i64::to_string)).join(",");
+    let title_list = Vec::from_iter(ids.iter().map(|id| format!("'row {id}'"))).join(",");
+    let filters = [format!("id IN ({id_list})"), format!("title IN ({title_list})")];
+    for (update_count, filter) in (1..).zip(filters) {
+        let request = SearchRequest { k: 1000, ..create_request(&cluster.queries[0], &filter) };
+        for _ in 0..60 {
+            let response = node.node.search(TABLE, request.clone()).await.unwrap();
+            let mut result_ids = list_ids(&response.results);
+            result_ids.sort_unstable();
+            assert_eq!(result_ids, ids);
+            sleep(Duration::from_millis(1)).await;
+        }
+        let expected_line = format!("vlake_query_value_index_updates_total {update_count}\n");
+        assert!(recorder.handle().render().contains(&expected_line), "{expected_line}");
+    }
+}

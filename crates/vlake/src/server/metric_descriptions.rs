@@ -42,6 +42,7 @@ pub const DESCRIPTIONS: &[(&str, &str)] = &[
     ("vlake_node_degraded", "1 while the process stalls or its disk is slow."),
     ("vlake_query_audited_recall", "Recall of the recent audits of a class of queries."),
     ("vlake_query_disabled_strata_total", "Strata that left the calibrated path."),
+    ("vlake_query_value_index_updates_total", "Updates of an attribute's index for long lists."),
     ("vlake_query_exact_fallbacks_total", "Searches that the index could not decide."),
     ("vlake_query_failovers_total", "Scans that went to another replica after a failure."),
     ("vlake_query_hedges_total", "Late scans that also went to a second replica."),

@@ -35,6 +35,7 @@ impl Executor {
         {
             return None;
         }
+        self.initialize_lists(context, round);
         let (matches, missing_shards) =
             self.match_resident_shards(round, &self.list_matched_shards(round));
         let mut round = missing_shards.is_empty().then(|| round.clone())?;
@@ -53,6 +54,7 @@ impl Executor {
         context: &Context<'_>,
         round: Round,
     ) -> Result<RoundResult> {
+        self.initialize_lists(context, &round);
         let round = Arc::new(round);
         let (mut matches, mut missing_shards) =
             (Matches::default(), self.list_matched_shards(&round));
@@ -75,6 +77,12 @@ impl Executor {
             result.merge(self.scan_round(context, round).await?);
         }
         Ok(result)
+    }
+
+    fn initialize_lists(&self, context: &Context<'_>, round: &Round) {
+        let Some(filter) = &round.filter else { return };
+        let get_index = |attribute_id| self.index.get_value_index(context.resources, attribute_id);
+        self.lists.initialize(&filter.predicate, get_index);
     }
 
     fn create_matches(&self) -> Matches {
