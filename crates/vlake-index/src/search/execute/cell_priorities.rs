@@ -98,7 +98,8 @@ impl Query<'_> {
     ) {
         let OpenedSegment { probe_index, probe, scan } = *segment;
         if let Some(filter) = &round.filter {
-            if round.measures_cells && scan.ordinal == 0 {
+            // Only the first round of a search needs the share, and that precedes any listing.
+            if round.measures_cells && scan.ordinal == 0 && !probe.has_listed_rows {
                 let share = filter.measure_best_cells(probe_index, scan, priorities);
                 result.matches.best_cell_shares.push((probe.cluster, share));
             }

@@ -43,7 +43,9 @@ impl RoundFilter {
         match_count as f32 / row_count.max(1) as f32
     }
 
-    /// Gives each cell without a match a priority of minus infinity.
+    /// Gives each cell without a match a priority of minus infinity. No loop has a branch, because matches are
+    /// unpredictable.
+    #[inline(always)]
     pub(crate) fn exclude_cells(
         &self,
         probe_index: usize,
@@ -51,28 +53,26 @@ impl RoundFilter {
         priorities: &mut [f32],
     ) {
         let words = self.get_words(probe_index, scan.ordinal);
-        // The first match from each word on. The loops have no branch, because matches are unpredictable.
-        let mut next_rows = [u16::MAX; MAX_SEGMENT_ROW_COUNT / WORD_ROW_COUNT + 1];
-        let find_next_row = |row: usize, bits: u64, later_row: u16| {
-            select_unpredictable(bits == 0, later_row, (row as u32 + bits.trailing_zeros()) as u16)
+        let words = &words[..words.len().min(MAX_SEGMENT_ROW_COUNT / WORD_ROW_COUNT)];
+        let Some(last_index) = words.len().checked_sub(1) else {
+            return priorities.fill(f32::NEG_INFINITY);
         };
-        let words = &words[..words.len().min(next_rows.len() - 1)];
-        for (index, &word) in words.iter().enumerate().rev() {
-            next_rows[index] = find_next_row(index * WORD_ROW_COUNT, word, next_rows[index + 1]);
+        // The matches up to the end of each word.
+        let (mut word_ends, mut match_count) = ([0u16; MAX_SEGMENT_ROW_COUNT / WORD_ROW_COUNT], 0);
+        for (end, word) in word_ends.iter_mut().zip(words) {
+            match_count += word.count_ones() as u16;
+            *end = match_count;
         }
-        let get_row = |&[low, high, ..]: &[u8; 4]| u16::from_le_bytes([low, high]);
-        for (priority, [start, end]) in priorities.iter_mut().zip(scan.get_starts().array_windows())
-        {
-            let (start, index) =
-                (usize::from(get_row(start)), usize::from(get_row(start)) / WORD_ROW_COUNT);
-            let bits = words.get(index).map_or(0, |word| word >> (start % WORD_ROW_COUNT));
-            let later_row = next_rows[(index + 1).min(next_rows.len() - 1)];
-            let is_empty = find_next_row(start, bits, later_row) >= get_row(end);
-            *priority = f32::from_bits(select_unpredictable(
-                is_empty,
-                f32::NEG_INFINITY.to_bits(),
-                priority.to_bits(),
-            ));
+        let (word_ends, mut earlier_count) = (&word_ends[..words.len()], 0);
+        for (priority, &[low, high, ..]) in priorities.iter_mut().zip(&scan.get_starts()[1..]) {
+            let end = usize::from(u16::from_le_bytes([low, high]));
+            let index = (end / WORD_ROW_COUNT).min(last_index);
+            let later_bits = words[index].unbounded_shr((end - index * WORD_ROW_COUNT) as u32);
+            let count = word_ends[index] - later_bits.count_ones() as u16;
+            let is_empty = count == std::mem::replace(&mut earlier_count, count);
+            let bits =
+                select_unpredictable(is_empty, f32::NEG_INFINITY.to_bits(), priority.to_bits());
+            *priority = f32::from_bits(bits);
         }
     }
 

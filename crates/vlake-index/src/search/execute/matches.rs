@@ -28,6 +28,8 @@ pub struct Matches {
     probe_starts: Vec<u32>,
     pub(crate) match_count: u64,
     lists: Arc<ListCache>,
+    /// A buffer for the bitmap of one group.
+    group_words: Vec<u64>,
 }
 
 /// Consecutive rows of a segment or overlay.
@@ -69,8 +71,8 @@ impl RoundFilter {
 impl Matches {
     /// All rounds of a search, and all their parts, should get the same `lists`.
     pub fn new(lists: Arc<ListCache>) -> Self {
-        let (words, parts, probe_starts) = Default::default();
-        Self { words, parts, probe_starts, match_count: 0, lists }
+        let (words, parts, probe_starts, group_words) = Default::default();
+        Self { words, parts, probe_starts, group_words, match_count: 0, lists }
     }
 
     /// `group` has the rows of `segments`.
@@ -142,29 +144,32 @@ impl Matches {
             add_span(&mut word_spans, start / WORD_ROW_COUNT..end.div_ceil(WORD_ROW_COUNT));
             listed_spans.push((start, span));
         }
-        let mut group_words = vec![0; group.get_row_count().div_ceil(WORD_ROW_COUNT)];
-        condition.mark_rows(&word_spans, &mut group_words);
-        for (start, span) in listed_spans {
-            let mut rows = start..start + span.row_count as usize;
-            let mut match_count = count_bits(&group_words, &rows);
-            if match_count > 0 && count_covered_rows(span) < span.row_count {
-                rows.end = start + count_covered_rows(span) as usize;
-                match_count = count_bits(&group_words, &rows);
-            }
-            if match_count == 0 {
-                continue;
-            }
-            let first_word = self.words.len() as u32;
-            if !filter.is_listing || match_count <= MAX_LISTED_ROW_COUNT {
-                let starts = rows.clone().step_by(WORD_ROW_COUNT);
-                self.words.extend(starts.map(|row| read_bits(&group_words, row..rows.end)));
-            }
-            self.parts.push(MatchedPart {
-                span,
-                match_count,
-                words: first_word..self.words.len() as u32,
-            });
-        }
+        // `append_bits` reads one word beyond the last row.
+        let word_count = group.get_row_count().div_ceil(WORD_ROW_COUNT);
+        self.group_words.resize(self.group_words.len().max(word_count + 1), 0);
+        let Self { words, parts, group_words, .. } = self;
+        condition.mark_rows(&word_spans, &mut group_words[..word_count]);
+        vectorize(
+            #[inline(always)]
+            || {
+                for (start, span) in listed_spans {
+                    let first_word = words.len();
+                    let mut match_count = append_bits(group_words, start, span.row_count, words);
+                    if match_count > 0 && count_covered_rows(span) < span.row_count {
+                        words.truncate(first_word);
+                        match_count =
+                            append_bits(group_words, start, count_covered_rows(span), words);
+                    }
+                    if match_count == 0 || filter.is_listing && match_count > MAX_LISTED_ROW_COUNT {
+                        words.truncate(first_word);
+                    }
+                    if match_count > 0 {
+                        let words = first_word as u32..words.len() as u32;
+                        parts.push(MatchedPart { span, match_count, words });
+                    }
+                }
+            },
+        );
     }
 
     fn get_part_words(&self, part: &MatchedPart) -> &[u64] {
@@ -236,22 +241,23 @@ pub(crate) fn read_bits(words: &[u64], rows: Range<usize>) -> u64 {
     bits & !u64::MAX.unbounded_shl((rows.end - rows.start) as u32)
 }
 
-/// The number of set bits among `rows`.
-fn count_bits(words: &[u64], rows: &Range<usize>) -> u32 {
-    if rows.is_empty() {
-        return 0;
+/// Appends the bitmap of `row_count` rows of `words`, from the row `start` on. Returns the number of its set bits.
+#[inline(always)]
+fn append_bits(words: &[u64], start: usize, row_count: u32, output: &mut Vec<u64>) -> u32 {
+    let (first_word, row_count) = (output.len(), row_count as usize);
+    let words = &words[start / WORD_ROW_COUNT..][..=row_count.div_ceil(WORD_ROW_COUNT)];
+    output.resize(first_word + words.len() - 1, 0);
+    let (output, shift, mut bit_count) = (&mut output[first_word..], start % WORD_ROW_COUNT, 0);
+    for ((word, low), high) in output.iter_mut().zip(words).zip(&words[1..]) {
+        *word = low >> shift | high << 1 << (WORD_ROW_COUNT - 1 - shift);
+        bit_count += word.count_ones();
     }
-    let words = &words[rows.start / WORD_ROW_COUNT..rows.end.div_ceil(WORD_ROW_COUNT)];
-    let bits_before = words[0] & !(u64::MAX << (rows.start % WORD_ROW_COUNT));
-    let bits_after = words[words.len() - 1] & u64::MAX << 1 << ((rows.end - 1) % WORD_ROW_COUNT);
-    vectorize(
-        #[inline(always)]
-        || {
-            words.iter().map(|word| word.count_ones()).sum::<u32>()
-                - bits_before.count_ones()
-                - bits_after.count_ones()
-        },
-    )
+    if let Some(partial_word) = output.get_mut(row_count / WORD_ROW_COUNT) {
+        let later_bits = *partial_word & u64::MAX << (row_count % WORD_ROW_COUNT);
+        *partial_word ^= later_bits;
+        bit_count -= later_bits.count_ones();
+    }
+    bit_count
 }
 
 impl Round {
