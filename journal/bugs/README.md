@@ -370,6 +370,7 @@
 - [A loop that deletes its results had a recall of 0.93 on one table](recall/delete-loop-loses-recall-beside-large-component.md)
 - [Under dot, long rows beyond the list of outlying clusters were missed](recall/deleted-outliers-hide-appended-rows-under-dot.md)
 - [Under `dot`, a search for a stored vector missed that row and all its near-duplicates](recall/dot-search-misses-group-of-near-duplicates.md)
+- [An anti-correlated filter got the effort of a selective one](recall/filters-share-a-stratum.md)
 - [Searches with a large `k` read the data files and got 429](recall/large-k-rescores-unrelated-rows.md)
 - [Above 4,096 clusters, a query in a rare direction missed its rows](recall/large-tables-miss-rare-rows.md)
 - [Under dot, a few long rows displaced true results](recall/long-rows-displace-results-under-dot.md)

@@ -12,7 +12,7 @@ use super::{
 };
 
 const MAX_CLASS_COUNT: usize = 16;
-const MAX_STRATUM_COUNT: usize = 10;
+const MAX_STRATUM_COUNT: usize = 16;
 
 /// The first stratum has this share of a class, and each further one this share of what the earlier ones reject.
 const FIRST_STRATUM_SHARE: f32 = 0.8;
@@ -109,6 +109,15 @@ fn find_quantile(values: impl Iterator<Item = f32>, share: f32) -> f32 {
     *values.select_nth_unstable_by(index, f32::total_cmp).1
 }
 
+/// Returns those of `observations` that have the most frequent [`super::FilterRegime`].
+fn select_largest_regime<'a>(observations: &[&'a Observation]) -> Vec<&'a Observation> {
+    let (mut sorted, get_regime) =
+        (observations.to_vec(), |it: &Observation| it.features.get_regime());
+    sorted.sort_by_key(|it| get_regime(it));
+    let regimes = sorted.chunk_by(|left, right| get_regime(left) == get_regime(right));
+    regimes.max_by_key(|members| members.len()).unwrap_or_default().to_vec()
+}
+
 impl Scale {
     fn fit(values: impl Iterator<Item = f32> + Clone, min_unit: f32) -> Self {
         let median = find_quantile(values.clone(), 0.5);
@@ -119,6 +128,7 @@ impl Scale {
 impl TrafficClass {
     /// The covariance is that of `fitted`. Their own distances are too low, so the quantiles come from `held_out`.
     fn fit(group: &Group, fitted: &[&Observation], held_out: &[&Observation]) -> Self {
+        let held_out = select_largest_regime(held_out);
         let vectors = Vec::from_iter(fitted.iter().map(|it| &it.vector[..]));
         let whitening = Whitening::fit(&vectors, &group.mean, group.variance);
         let distances = Vec::from_iter(
@@ -160,7 +170,7 @@ impl TrafficClass {
         let last_score = self.get_max_attached_score();
         // The end of a stratum that begins at `start`.
         let find_end = |start: f32, scores: &[f32]| {
-            let max_score = MAX_LIMIT_GROWTH * start + 1.0;
+            let max_score = (MAX_LIMIT_GROWTH * start + 1.0).min(self.find_regime_end(start));
             let scores = &scores[..scores.partition_point(|&score| score <= max_score)];
             (FURTHER_STRATUM_SHARE * scores.len() as f32 >= MIN_CURVE_QUERY_COUNT as f32)
                 .then(|| find_quantile(scores.iter().copied(), FURTHER_STRATUM_SHARE))

@@ -6,6 +6,7 @@
 
 mod curve;
 mod fit;
+mod regime;
 mod whitening;
 
 use std::sync::Arc;
@@ -18,6 +19,8 @@ use vlake_vector::{compute_dot_f64, compute_squared_distance};
 
 pub use self::curve::{CURVE_EFFORTS, FULL_CURVE_QUERY_COUNT, MIN_CURVE_QUERY_COUNT, RecallCurve};
 pub use self::fit::Observation;
+use self::regime::REGIME_INDEX;
+pub(crate) use self::regime::{FilterRegime, MIN_SPARSITY};
 use self::whitening::Whitening;
 use crate::Model;
 
@@ -34,7 +37,7 @@ const NEAR_IDENTICAL_SHARE: f64 = 0.06;
 
 pub(crate) const FEATURE_COUNT: usize = 8;
 
-/// What a complete search has measured. Each value is higher for a query that needs more work.
+/// What a complete search has measured. Each value but the [`FilterRegime`] is higher for a query that needs more work.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct SearchFeatures(pub(crate) [f32; FEATURE_COUNT]);
 
@@ -124,11 +127,12 @@ impl TrafficClass {
 
     /// The other part. The outlier score is the larger one.
     pub(crate) fn score_features(&self, features: &SearchFeatures) -> f32 {
-        self.excess_scale.compute_excess(self.measure_excess_norm(features))
+        let score = self.excess_scale.compute_excess(self.measure_excess_norm(features));
+        self.shift_score(score, features.get_regime())
     }
 
     fn measure_excess_norm(&self, features: &SearchFeatures) -> f32 {
-        let pairs = self.feature_scales.iter().zip(features.0);
+        let pairs = self.feature_scales[..REGIME_INDEX].iter().zip(features.0);
         pairs.map(|(scale, value)| scale.compute_excess(value).powi(2)).sum::<f32>().sqrt()
     }
 

@@ -249,3 +249,47 @@ async fn change_of_the_filters_is_measured_without_a_return_to_the_conservative_
     // The raised effort ends with the new measurement.
     assert!(10 * scanned_row_counts[5] < 8 * scanned_row_counts[0], "{scanned_row_counts:?}");
 }
+
+/// On 5 million rows, the effort of a sparse filter gave an anti-correlated one a recall of 0.8.
+#[tokio::test(start_paused = true)]
+async fn anti_correlated_filter_is_admitted_only_by_its_own_measurements() {
+    let generator = Generator::new(67, DIMENSION);
+    let rows = generator.generate_rows(Stream::Base, 0..ROW_COUNT);
+    let direction = &rows.row(0) - &rows.row(1);
+    let sort_by_direction = |vectors: &Vectors| {
+        let (scores, mut indexes) = (vectors.dot(&direction), Vec::from_iter(0..vectors.nrows()));
+        indexes.sort_by(|&left, &right| scores[left].total_cmp(&scores[right]));
+        indexes
+    };
+    // The ids below 2,000 are random rows, and the others ascend along the direction.
+    let sorted_indexes = sort_by_direction(&rows).into_iter().filter(|&index| index >= 2000);
+    let rows = rows.select(Axis(0), &Vec::from_iter((0..2000).chain(sorted_indexes)));
+    let table = TestTable::build_with_default_monitor(Metric::Cosine, rows.clone()).await;
+    let samples = generator.generate_rows(Stream::Query, 0..SAMPLE_QUERY_COUNT);
+    calibrate_table(&table, &samples, Some("id < 2000")).await;
+
+    let queries = generator.generate_rows(Stream::Query, SAMPLE_QUERY_COUNT..22_000);
+    let mut high_indexes = sort_by_direction(&queries).split_off(19_000);
+    high_indexes.sort_unstable();
+    let [queries, samples] =
+        [&high_indexes[..200], &high_indexes[200..]].map(|it| queries.select(Axis(0), it));
+    let truth = GroundTruth::compute(&rows, &queries, Metric::Cosine, 10, |_, id| {
+        (2000..17_000).contains(&id)
+    });
+    let filter = "id >= 2000 AND id < 17000".to_owned();
+    for expected_shares in [0.0..0.2, 0.8..1.01] {
+        let mut responses = Vec::new();
+        for query in queries.outer_iter() {
+            let filter = Some(filter.clone());
+            let request = SearchRequest { filter, ..SearchRequest::new(query.to_vec(), 10) };
+            responses.push(table.node.search("t", request).await.unwrap());
+        }
+        let (recall, share) =
+            (compute_recall(&truth, &responses), compute_calibrated_share(&responses));
+        assert!(
+            recall >= 0.95 && expected_shares.contains(&share),
+            "recall {recall}, share {share}, expected {expected_shares:?}"
+        );
+        calibrate_table(&table, &samples, Some(&filter)).await;
+    }
+}

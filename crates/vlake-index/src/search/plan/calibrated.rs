@@ -8,7 +8,10 @@ use std::sync::Arc;
 use super::classify::{Admission, classify_query};
 use super::parameters::{ByDistribution, StopParameters};
 use super::{Search, SearchPath};
-use crate::classes::{Membership, SearchFeatures, SearchKind, TrafficClasses, normalize_query};
+use crate::classes::{
+    CURVE_EFFORTS, FilterRegime, Membership, SearchFeatures, SearchKind, TrafficClasses,
+    normalize_query,
+};
 use crate::search::query::Query;
 use crate::search::round::Round;
 
@@ -18,6 +21,11 @@ const HIDDEN_WORK_EXPONENT: f32 = 0.5;
 /// The base effort of a search among deleted rows whose features no stratum admits: that for which the rank rule was
 /// fitted. See journal/bugs/commits/deleted-neighbors-bypass-classification.md.
 const UNMEASURED_EFFORT: f32 = 1.0;
+/// Filters with remote matches share their strata, but need any of a curve's efforts. So each gets the highest.
+const REMOTE_EFFORT: f32 = CURVE_EFFORTS[CURVE_EFFORTS.len() - 1];
+/// The least effort at a skew of 1. A stratum of skewed searches may have been measured on those that a random filter
+/// gives by chance.
+const SKEWED_EFFORT: f32 = 0.5;
 
 /// What a search needs to take the calibrated path.
 #[derive(Clone)]
@@ -81,7 +89,7 @@ impl Search<'_> {
 
     /// What a complete search has measured.
     pub fn get_features(&self) -> SearchFeatures {
-        self.attempt.features
+        self.attempt.features.with_regime(self.get_filter_regime())
     }
 
     /// Gives the rank rule the base effort, raised for the hidden rows that the search has met so far.
@@ -101,7 +109,7 @@ impl Search<'_> {
             (self.pending_admission.take()?, self.get_membership()?);
         let PendingAdmission { path, vector, vector_score, .. } = &pending;
         let score =
-            path.classes.classes[class].score_features(&self.attempt.features).max(*vector_score);
+            path.classes.classes[class].score_features(&self.get_features()).max(*vector_score);
         let admission = classify_query(path, class, [*vector_score, score], vector);
         // Deleted neighbors make many usual queries look unusual, so the features then decide only the effort, and
         // neither the path nor the stratum. A filter's features count fully.
@@ -113,14 +121,19 @@ impl Search<'_> {
             query.set_scale(1.0);
             let (effort, parameters) =
                 (pending.conservative_effort, pending.conservative_parameters);
-            let search = Self::with_parameters(query, self.k, effort, parameters)
+            let mut search = Self::with_parameters(query, self.k, effort, parameters)
                 .with_outlying_clusters(self.outlying_clusters.clone())
                 .with_row_options(self.options.clone());
+            search.take_listing(self);
             *self = Self { discarded_work: self.get_work(), ..search };
             return self.plan_round(query);
         };
         self.path = SearchPath::Calibrated(membership);
-        self.raise_effort(query, effort)
+        let min_effort = match self.get_filter_regime() {
+            FilterRegime::REMOTE => REMOTE_EFFORT,
+            _ => SKEWED_EFFORT * self.attempt.rule.matches.skew,
+        };
+        self.raise_effort(query, effort.max(min_effort))
     }
 
     /// Returns the next round of a complete search, if `effort` exceeds its base effort and needs one.

@@ -67,7 +67,8 @@ impl SearchFeatures {
             query.rarity,
             compute_log(mean_cell_rank),
             rule.matches.sparsity,
-            rule.matches.skew,
+            // See `Search::get_features`.
+            0.0,
         ];
         Self(
             values

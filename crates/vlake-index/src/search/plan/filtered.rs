@@ -5,18 +5,21 @@
 
 use std::cmp::Reverse;
 
+use vlake_core::OutlyingClusters;
 use vlake_filter::{Predicate, RangeSet, Test};
 use vlake_vector::get_sort_key;
 
+use super::remote_matches::RemoteMatchTest;
 use super::signals::{MatchSignals, measure_in_distribution_score};
 use super::{Phase, SEED_HIDDEN_SHARE, Search};
+use crate::classes::{FilterRegime, MIN_SPARSITY};
 use crate::search::execute::BEST_CELL_COUNT;
 use crate::search::query::Query;
 use crate::search::ranking::Node;
 use crate::search::round::{Probe, Round};
 use crate::search::round_filter::{MatchReport, OVERLAY_ORDINAL, RoundFilter};
-use crate::search::route::{MatchRouter, Routes};
-use crate::{ClusterId, ShardId};
+use crate::search::route::{Listing, MatchRouter, Routes};
+use crate::{ClusterId, Model, ShardId};
 
 /// What a search has learned about its filter. It outlives a restart.
 #[derive(Default)]
@@ -37,12 +40,18 @@ pub(super) struct FilterState {
     pub excluded_row_count: usize,
     /// See [`count_excluded_values`].
     excluded_value_count: usize,
+    remote_test: RemoteMatchTest,
 }
 
 impl FilterState {
     pub fn new(filter: Option<&Predicate>) -> Self {
         let excluded_value_count = filter.map_or(0, count_excluded_values);
         Self { excluded_row_count: excluded_value_count, excluded_value_count, ..Self::default() }
+    }
+
+    /// See [`RemoteMatchTest::choose_sample`].
+    pub fn choose_sample(&mut self, model: &Model) -> Option<OutlyingClusters> {
+        self.remote_test.choose_sample(model.get_cluster_count(), *self.probed_clusters.first()?)
     }
 
     /// Estimates the excluded values whose rows lie around the query. The share `opened_share` of all clusters has
@@ -102,6 +111,36 @@ fn measure_near_share(clusters: &[ClusterId], report: &MatchReport) -> f32 {
 }
 
 impl Search<'_> {
+    pub(super) fn get_filter_regime(&self) -> FilterRegime {
+        if self.filter_state.remote_test.is_remote {
+            return FilterRegime::REMOTE;
+        }
+        let (rule, routes) = (&self.attempt.rule, &self.attempt.routes);
+        let MatchSignals { sparsity, skew, .. } = rule.matches;
+        let Routes::Matches(MatchRouter { listing, .. }) = routes else {
+            return FilterRegime::for_tree(sparsity, skew);
+        };
+        let match_ratio = listing.count_matches() / rule.parameters.filter.exhaustive_row_count;
+        FilterRegime::for_listing(match_ratio, skew)
+    }
+
+    /// Makes the current attempt, which has scanned nothing, route among the clusters of `listing`.
+    pub(super) fn set_listing(&mut self, listing: Listing) {
+        self.attempt.rule.cluster_count = listing.clusters.len() as f32;
+        self.attempt.routes = Routes::Matches(MatchRouter::new(listing));
+        self.attempt.phase = Phase::Start;
+        // The listing has all counts, so it needs no sample.
+        self.filter_state.remote_test = RemoteMatchTest::default();
+    }
+
+    /// Continues with the listing of the same search on another path, if it has one.
+    pub(super) fn take_listing(&mut self, other: &mut Self) {
+        if let Routes::Matches(router) = &mut other.attempt.routes {
+            self.set_listing(std::mem::take(&mut router.listing));
+            self.filter_state = std::mem::take(&mut other.filter_state);
+        }
+    }
+
     /// Measures the filter's signals on the `report` of a round that was no listing.
     pub(super) fn add_matches(&mut self, mut report: MatchReport) {
         let (state, rule) = (&mut self.filter_state, &mut self.attempt.rule);
@@ -127,6 +166,12 @@ impl Search<'_> {
             ..MatchSignals::measure(parameters, options, share, near_share, NEAR_CELL_COUNT)
         };
         let count = clusters.len() as f32;
+        if !is_first_round {
+            state.remote_test.add_round(share, &report.clusters);
+        } else if rule.matches.sparsity >= MIN_SPARSITY {
+            let row_count = count * options.cluster_row_count as f32;
+            state.remote_test = RemoteMatchTest::for_sparse_seed(share, row_count);
+        }
         let near_value_count = state.estimate_near_value_count(
             (1.0 - share) * count * options.cluster_row_count as f32,
             count / rule.cluster_count,
@@ -238,7 +283,7 @@ impl Search<'_> {
         let count_matches = |node: &u32| listing.clusters[*node as usize].match_count as f32;
         let mut nodes = Vec::from_iter(0..listing.clusters.len() as u32);
         let mut cell_count = f32::MAX;
-        if nodes.iter().map(count_matches).sum::<f32>() > parameters.exhaustive_row_count {
+        if listing.count_matches() > parameters.exhaustive_row_count {
             let get_key = |&node: &u32| (Reverse(get_sort_key(clusters.get_priority(node))), node);
             let max_count = parameters.seed_row_count as usize;
             if nodes.len() > max_count {
@@ -253,6 +298,10 @@ impl Search<'_> {
             };
             let min_count = rule.interpolate(rule.parameters.seed_cluster_count) as usize;
             nodes.truncate(nodes.iter().take_while(is_needed).count().max(min_count));
+            self.filter_state.remote_test.add_listing(
+                nodes.iter().map(count_matches).sum::<f32>() / nodes.len() as f32,
+                listing.count_matches() / listing.clusters.len() as f32,
+            );
             cell_count = rule.interpolate(rule.parameters.seed_cell_count);
         }
         let ranking = rule.measure_ranking(&[], f32::MIN);

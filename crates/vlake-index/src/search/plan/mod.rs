@@ -20,6 +20,7 @@ mod forecast;
 mod parameters;
 mod query_scale;
 mod rank_rule;
+mod remote_matches;
 mod residual;
 mod results;
 mod route_targets;
@@ -262,11 +263,7 @@ impl<'a> Search<'a> {
     pub fn add_result(&mut self, mut result: RoundResult) {
         let report = std::mem::take(&mut result.matches);
         if self.attempt.phase == Phase::Listing {
-            let listing = Listing::new(report);
-            self.attempt.rule.cluster_count = listing.clusters.len() as f32;
-            self.attempt.routes = Routes::Matches(MatchRouter::new(listing));
-            self.attempt.phase = Phase::Start;
-            return;
+            return self.set_listing(Listing::new(report));
         }
         if self.options.filter.is_some() {
             self.add_matches(report);

@@ -111,8 +111,16 @@ impl Search<'_> {
             self.nearest_clusters.iter().map(|&cluster| (cluster, f32::INFINITY)).collect();
         let outlying_clusters =
             if query.is_dot() { &self.outlying_clusters } else { &nearest_clusters };
-        let outlying_nodes =
+        let mut outlying_nodes =
             routes.find_outlying_nodes(query, &targets, outlying_clusters, threshold);
+        // A conservative search opens as many clusters as its checks ask for, wherever the matches are.
+        if checks.is_none()
+            && let Some(sample) = self.filter_state.choose_sample(query.model)
+        {
+            let mut nodes = routes.find_outlying_nodes(query, &targets, &sample, threshold);
+            nodes.retain(|node| !outlying_nodes.contains(node));
+            outlying_nodes.extend(nodes);
+        }
         let mut new_nodes = routes.find_pending_clusters(query, &targets, samples);
         new_nodes.retain(|node| !outlying_nodes.contains(node));
         new_nodes.extend(&outlying_nodes);

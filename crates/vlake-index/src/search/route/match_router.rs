@@ -52,6 +52,10 @@ impl Listing {
         Self { clusters: clusters.collect(), rows }
     }
 
+    pub fn count_matches(&self) -> f32 {
+        self.clusters.iter().map(|it| u64::from(it.match_count)).sum::<u64>() as f32
+    }
+
     /// All matches of a cluster, or none if they are too many.
     pub fn get_rows(&self, node: u32) -> &[ListedRow] {
         let Range { start, end } = self.clusters[node as usize].rows;
