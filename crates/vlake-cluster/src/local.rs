@@ -67,6 +67,9 @@ impl Transport for LocalTransport {
     }
 
     async fn call(&self, address: &str, request: Bytes, delivery: Delivery) -> Result<Bytes> {
+        if let Delivery::Batched(send_at) = delivery {
+            tokio::time::sleep_until(send_at).await;
+        }
         let create_error = || Error::unavailable(format!("no node listens at {address}"));
         let listener = self.network.state.lock().listeners.get(address).cloned();
         let (environment, handler) = listener.ok_or_else(create_error)?;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use tokio::time::Instant;
 use vlake_core::Result;
 
 /// Turns a request into its response.
@@ -18,12 +19,15 @@ pub enum Delivery {
     Control,
     /// The peer drops the handler if the caller gives up.
     Cancellable,
+    /// As `Cancellable`, but the request leaves at the given time. The requests for one peer and time share a write,
+    /// and so do the responses that their handlers have at once. See journal/call-batches.md.
+    Batched(Instant),
 }
 
 /// Carries requests and responses between nodes, in any order.
 #[async_trait]
 pub trait Transport: Send + Sync + 'static {
-    /// Starts to pass incoming requests to `handler`, each in a task of its own. Called once.
+    /// Starts to pass incoming requests to `handler`. A handler that waits delays no other. Called once.
     fn listen(&self, handler: Handler);
 
     /// Delivers `request` at most once. After an error, or when the future is dropped, the peer

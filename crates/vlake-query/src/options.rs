@@ -31,6 +31,9 @@ pub struct QueryOptions {
     pub max_load_bytes_per_thread: usize,
     /// How long a superseded snapshot keeps its cached objects after its last query.
     pub release_delay: Duration,
+    /// The longest wait of a round for those of concurrent searches, whose requests to an owner then share a write.
+    /// Zero sends each round at once. See journal/call-batches.md.
+    pub max_batch_delay: Duration,
     /// The shortest wait for an owner before its replica gets the same request.
     pub min_hedge_delay: Duration,
     /// How long an owner may be silent before its work also goes to a cold replica or the store.
@@ -91,6 +94,7 @@ impl Default for QueryOptions {
             read_size_bytes: 8 << 20,
             max_load_bytes_per_thread: 16 << 20,
             release_delay: Duration::from_secs(3),
+            max_batch_delay: Duration::from_millis(8),
             min_hedge_delay: Duration::from_millis(10),
             fallback_delay: Duration::from_secs(1),
             peer_penalty: Duration::from_millis(500),

@@ -6,7 +6,7 @@
 //!
 //! A sender writes its frame to the socket itself, because waking another thread costs as much as the
 //! system call. Frames that arrive meanwhile share the next write. The connection's task takes over
-//! while the socket is full. No frame waits for a timer. See journal/peer-transport.md.
+//! while the socket is full. See journal/peer-transport.md.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -27,6 +27,7 @@ const MAX_QUEUE_SIZE_BYTES: usize = 1 << 20;
 /// Of one system call: a header and a payload for each frame.
 const MAX_SLICE_COUNT: usize = 128;
 
+#[derive(Default)]
 pub(super) struct Frame {
     pub call_id: u64,
     pub payload: Bytes,
@@ -65,30 +66,34 @@ impl Outbox {
         Self { queue: Mutex::new(queue), writer, handover, room }
     }
 
-    /// Drops the frame if the connection has closed.
-    pub async fn send(&self, mut frame: Frame) {
-        loop {
-            // Created first, so that it sees any signal after the attempt.
+    /// Returns when the queue has room, or has closed.
+    pub async fn wait_for_room(&self) {
+        while self.is_full() {
+            // Created first, so that it sees any signal after the second check.
             let room = self.room.notified();
-            let Err(rejected) = self.try_send(frame) else { return };
-            frame = rejected;
-            room.await;
+            if self.is_full() {
+                room.await;
+            }
         }
     }
 
-    /// Returns the frame if the queue is full.
-    pub fn try_send(&self, frame: Frame) -> Result<(), Frame> {
+    pub fn is_full(&self) -> bool {
+        let queue = self.queue.lock();
+        queue.size_bytes >= MAX_QUEUE_SIZE_BYTES && !queue.is_closed
+    }
+
+    /// Writes `frames` consecutively, or drops them if the connection has closed. Call [`Self::wait_for_room`] first.
+    pub fn send(&self, frames: impl IntoIterator<Item = Frame>) {
         let mut queue = self.queue.lock();
         if queue.is_closed {
-            return Ok(());
+            return;
         }
-        if queue.size_bytes >= MAX_QUEUE_SIZE_BYTES {
-            return Err(frame);
+        for frame in frames {
+            queue.size_bytes += HEADER_SIZE_BYTES + frame.payload.len();
+            queue.frames.push(frame);
         }
-        queue.size_bytes += HEADER_SIZE_BYTES + frame.payload.len();
-        queue.frames.push(frame);
         if std::mem::replace(&mut queue.is_writing, true) {
-            return Ok(());
+            return;
         }
         // Encrypting a large frame would delay the sender's other calls.
         let is_direct = queue.size_bytes <= READ_SIZE_BYTES;
@@ -96,7 +101,6 @@ impl Outbox {
         if !is_direct || self.poll_write(&mut Context::from_waker(Waker::noop())).is_pending() {
             self.handover.notify_one();
         }
-        Ok(())
     }
 
     pub fn close(&self) {

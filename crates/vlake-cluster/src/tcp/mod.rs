@@ -3,7 +3,9 @@
 //! The side that connects sends requests, and the other answers each under its call id. A frame whose
 //! call id has [`CANCELLATION_FLAG`] drops the handler of that call. See journal/peer-transport.md.
 
+mod batches;
 mod frames;
+mod server;
 
 use std::io;
 use std::sync::Arc;
@@ -11,7 +13,6 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::{AbortHandle, abortable};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use socket2::{SockRef, TcpKeepalive};
@@ -24,7 +25,9 @@ use tokio_util::sync::CancellationToken;
 use vlake_core::{Environment, Error, ErrorKind, Result};
 use vlake_storage::Store;
 
+use self::batches::Batches;
 use self::frames::{Frame, Outbox, exchange_frames};
+use self::server::serve_connection;
 use crate::address::get_peer_address;
 use crate::secret::{SERVER_NAME, Secret};
 use crate::{Address, Delivery, Handler, Transport};
@@ -39,6 +42,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const CANCELLATION_FLAG: u64 = 1 << 63;
+/// In the call id of a request: the next frame is a request of the same batch.
+const CONTINUATION_FLAG: u64 = 1 << 62;
 
 /// Dropping the transport closes its listener and connections.
 pub struct TcpTransport {
@@ -48,6 +53,7 @@ pub struct TcpTransport {
     listener: Mutex<Option<TcpListener>>,
     /// For each [`Channel`].
     connections: [Mutex<FxHashMap<Address, Arc<Connection>>>; 3],
+    batches: Arc<Batches>,
 }
 
 /// A node has up to one connection of each kind to a peer, because a connection delivers in order.
@@ -95,10 +101,11 @@ struct CallGuard<'a> {
 impl Drop for CallGuard<'_> {
     fn drop(&mut self) {
         let is_unanswered = self.connection.calls.lock().waiters.remove(&self.call_id).is_some();
-        if is_unanswered && self.delivery != Delivery::Control {
-            let frame = Frame { call_id: self.call_id | CANCELLATION_FLAG, payload: Bytes::new() };
-            // If the queue is full, the handler runs to its end.
-            self.connection.outbox.try_send(frame).ok();
+        let outbox = &self.connection.outbox;
+        // If the queue is full, the handler runs to its end.
+        if is_unanswered && self.delivery != Delivery::Control && !outbox.is_full() {
+            outbox
+                .send([Frame { call_id: self.call_id | CANCELLATION_FLAG, payload: Bytes::new() }]);
         }
     }
 }
@@ -118,6 +125,7 @@ impl TcpTransport {
             acceptor,
             listener: Mutex::new(Some(listener)),
             connections: Default::default(),
+            batches: Arc::default(),
         })
     }
 
@@ -180,38 +188,47 @@ impl Transport for TcpTransport {
         let channel = match delivery {
             _ if request.len() > BULK_THRESHOLD_BYTES => Channel::Bulk,
             Delivery::Control => Channel::Control,
-            Delivery::Cancellable => Channel::Scan,
+            Delivery::Cancellable | Delivery::Batched(_) => Channel::Scan,
         };
-        self.get_connection(address, channel).call(request, delivery).await
+        let connection = &self.get_connection(address, channel);
+        let (call_id, receiver) = connection.register_call()?;
+        let _guard = CallGuard { connection, call_id, delivery };
+        connection.outbox.wait_for_room().await;
+        // If the connection has closed, it has also dropped the sender of `receiver`.
+        let frame = Frame { call_id, payload: request };
+        match delivery {
+            Delivery::Batched(send_at) => {
+                self.batches.add_request(&self.tasks, send_at, connection.clone(), frame)
+            }
+            _ => connection.outbox.send([frame]),
+        }
+        receiver.await.map_err(|_| {
+            let error = connection.calls.lock().error.clone();
+            error.expect("waiters are dropped after the error is set")
+        })
     }
 }
 
 impl Connection {
-    async fn call(&self, payload: Bytes, delivery: Delivery) -> Result<Bytes> {
-        let (sender, receiver) = oneshot::channel();
-        let call_id = {
-            let mut calls = self.calls.lock();
-            if let Some(error) = &calls.error {
-                return Err(error.clone());
-            }
-            let call_id = calls.next_id;
-            calls.next_id += 1;
-            calls.waiters.insert(call_id, sender);
-            call_id
-        };
-        let _guard = CallGuard { connection: self, call_id, delivery };
-        // If the connection has closed, it has also dropped `sender`.
-        self.outbox.send(Frame { call_id, payload }).await;
-        receiver.await.map_err(|_| {
-            self.calls.lock().error.clone().expect("waiters are dropped after the error is set")
-        })
+    /// Returns the id of a new call, and the receiver of its response.
+    fn register_call(&self) -> Result<(u64, oneshot::Receiver<Bytes>)> {
+        let ((sender, receiver), mut calls) = (oneshot::channel(), self.calls.lock());
+        if let Some(error) = &calls.error {
+            return Err(error.clone());
+        }
+        let call_id = calls.next_id;
+        calls.next_id += 1;
+        calls.waiters.insert(call_id, sender);
+        Ok((call_id, receiver))
     }
 
     async fn run(self: Arc<Self>, connector: TlsConnector, address: Address) {
         let exchange = async {
             let stream = timeout(CONNECT_TIMEOUT, connect(connector, &address)).await??;
             exchange_frames(stream, &self.outbox, |frame| {
-                let waiter = self.calls.lock().waiters.remove(&frame.call_id);
+                // A peer of an earlier release echoes the flag.
+                let call_id = frame.call_id & !CONTINUATION_FLAG;
+                let waiter = self.calls.lock().waiters.remove(&call_id);
                 waiter.map(|waiter| waiter.send(frame.payload));
             })
             .await
@@ -233,44 +250,6 @@ async fn connect(
         get_peer_address(address).ok_or_else(|| io::Error::other("address has no valid port"))?;
     let socket = configure_socket(TcpStream::connect(peer_address).await?)?;
     connector.connect(SERVER_NAME.try_into().expect("the name is valid"), socket).await
-}
-
-/// The side of a connection that answers calls.
-struct Server {
-    outbox: Outbox,
-    /// Of all calls that are being handled, by call id.
-    handlers: Mutex<FxHashMap<u64, AbortHandle>>,
-}
-
-async fn serve_connection(
-    environment: Environment,
-    acceptor: TlsAcceptor,
-    socket: TcpStream,
-    handler: Handler,
-) -> io::Result<()> {
-    let stream = timeout(CONNECT_TIMEOUT, acceptor.accept(configure_socket(socket)?)).await??;
-    let server = Arc::new(Server { outbox: Outbox::new(), handlers: Mutex::default() });
-    exchange_frames(stream, &server.outbox, |Frame { call_id, payload }| {
-        if call_id & CANCELLATION_FLAG != 0 {
-            let handle = server.handlers.lock().remove(&(call_id ^ CANCELLATION_FLAG));
-            return handle.iter().for_each(AbortHandle::abort);
-        }
-        let server = server.clone();
-        let (response, handle) = abortable(handler(payload));
-        server.handlers.lock().insert(call_id, handle);
-        environment.spawn(async move {
-            let response = response.await;
-            server.handlers.lock().remove(&call_id);
-            // The size of a frame has 32 bits. The caller cannot decode an empty response.
-            if let Ok(mut payload) = response {
-                if u32::try_from(payload.len()).is_err() {
-                    payload.clear();
-                }
-                server.outbox.send(Frame { call_id, payload }).await;
-            }
-        });
-    })
-    .await
 }
 
 /// The buffer saves system calls: the TLS library reads 4 KiB at a time.

@@ -232,6 +232,13 @@ impl<'a> Context<'a> {
         self.is_costly().then(|| budget.admit_peer_round(cpu_time)).transpose()
     }
 
+    /// The time at which the requests of a round with many calls should leave, together with those of other searches.
+    /// The calls of a costly search wait for their turns, and so would not share a response's write.
+    pub fn select_send_time(&self) -> Option<Instant> {
+        let is_batched = self.is_client_search && !self.is_costly();
+        is_batched.then(|| self.resources.admission.select_send_time(self.started_at))?
+    }
+
     /// Records the predicted CPU time of an index search that has ended.
     pub fn record_search_cost(&self, cpu_time: Duration) {
         if self.is_client_search {

@@ -8,6 +8,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 use vlake_core::{Environment, Error, Resource, Result, SearchActivity, StartQueue};
 
+use super::batch_schedule::BatchSchedule;
 use super::cost_budget::CostBudget;
 use super::cpu_queue::CpuQueue;
 use super::peer_limit::PeerLimit;
@@ -21,6 +22,7 @@ pub(crate) struct Admission {
     pub cpu_queue: CpuQueue,
     pub peer_limit: PeerLimit,
     peer_queue: StartQueue,
+    batch_schedule: BatchSchedule,
     running_count: AtomicUsize,
     max_running_count: usize,
     pub(super) started_at: Instant,
@@ -46,6 +48,7 @@ impl Drop for Permit<'_> {
         admission.arrival_micros.fetch_sub(arrival_micros, Ordering::Relaxed);
         let latency_micros = admission.read_clock_micros().saturating_sub(arrival_micros);
         admission.last_latency_micros.store(latency_micros, Ordering::Relaxed);
+        admission.batch_schedule.record_search(Duration::from_micros(latency_micros));
     }
 }
 
@@ -60,6 +63,7 @@ impl Admission {
             cpu_queue: CpuQueue::new(compute, options),
             // A search waits in the peers' queues twice: in its seed round and in the next.
             peer_limit: PeerLimit::new(options.max_queue_delay / 2, thread_count),
+            batch_schedule: BatchSchedule::new(options.max_batch_delay),
             running_count: AtomicUsize::new(0),
             max_running_count: options.max_concurrent_query_count,
             started_at: Instant::now(),
@@ -146,6 +150,11 @@ impl Admission {
             self.peer_queue.wait_for_turn(may_shed, has_capacity).await?;
         }
         self.cpu_queue.wait_for_admission(may_shed).await
+    }
+
+    /// See [`BatchSchedule::select_send_time`].
+    pub(super) fn select_send_time(&self, started_at: Instant) -> Option<Instant> {
+        self.batch_schedule.select_send_time(started_at, self.get_running_count())
     }
 
     pub fn get_running_count(&self) -> usize {

@@ -1,5 +1,6 @@
 //! The lowest layer: decides which work a node accepts, and shares its CPU and read buffers.
 
+mod batch_schedule;
 mod context;
 mod cost_budget;
 mod cpu_queue;

@@ -63,6 +63,11 @@ pub(crate) trait Work: Sync {
         self.run_on_peer(peer, items).map_ok(|output| (output, Vec::new()))
     }
 
+    /// If so, a call to a peer that starts earlier leaves only at this time, from which its latency counts.
+    fn get_send_time(&self) -> Option<Instant> {
+        None
+    }
+
     /// The key under which a decline of `item` is remembered. `None` if no peer declines it.
     fn get_placement_key(&self, _item: Self::Item) -> Option<u64> {
         None
@@ -178,7 +183,8 @@ impl<'a, W: Work> Dispatch<'a, W> {
     async fn run_loop(mut self) -> Result<Vec<W::Output>> {
         self.start_attempts((0..self.items.len()).collect(), Purpose::First);
         // The calls of a round share one timer.
-        let mut timer = pin!(sleep_until(Instant::now() + self.create_policy().get_first_delay()));
+        let mut timer =
+            pin!(sleep_until(self.get_send_time() + self.create_policy().get_first_delay()));
         while !self.items.iter().all(|item| item.is_answered) {
             let next_check = async {
                 timer.as_mut().await;
@@ -199,6 +205,12 @@ impl<'a, W: Work> Dispatch<'a, W> {
             }
         }
         Ok(self.outputs)
+    }
+
+    /// Of a call to a peer that starts now.
+    fn get_send_time(&self) -> Instant {
+        let now = Instant::now();
+        self.work.get_send_time().map_or(now, |send_at| send_at.max(now))
     }
 
     fn create_policy(&self) -> HedgePolicy {
@@ -232,8 +244,13 @@ impl<'a, W: Work> Dispatch<'a, W> {
         groups.sort_by_key(|(owner, _)| owner.is_none_or(|it| it == cluster.get_address()));
         let call_count = groups.iter().filter(|(owner, _)| owner.is_some()).count();
         let weight = if purpose == Purpose::First { 1.0 / call_count as f64 } else { 0.0 };
+        let send_at = self.get_send_time();
         for (owner, item_indexes) in groups {
-            let call = owner.map(|it| self.peers.loads.start_call(it, it == cluster.get_address()));
+            let mut call =
+                owner.map(|it| self.peers.loads.start_call(it, it == cluster.get_address()));
+            if let Some(call) = call.as_mut().filter(|call| !call.is_local) {
+                call.started_at = call.started_at.max(send_at);
+            }
             let states = item_indexes.iter().map(|&index| &self.items[index]);
             let (work, items) = (self.work, states.clone().map(|it| it.item).collect());
             let reply = match &call {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use vlake_catalog::Snapshot;
 use vlake_cluster::{Address, Delivery, Service};
 use vlake_core::{Deadline, Error, Priority, Result, SnapshotId};
@@ -18,6 +19,9 @@ use crate::cache::{IndexView, TableState};
 use crate::fan_out::{Peers, Placement, Work, distribute_work};
 
 const SCAN_ROUND: Service<RoundRequest, RoundReply> = Service::new("query.execute_round.v8");
+
+/// A round with fewer shards on other nodes, such as a seed round, does not wait for a batch: it would save few writes.
+const MIN_BATCHED_SHARD_COUNT: usize = 4;
 
 /// What every request to an owner names. The owner answers for exactly this snapshot.
 #[derive(Clone, Serialize, Deserialize)]
@@ -105,10 +109,13 @@ pub(super) async fn distribute_round(
             (shard, remote_owners)
         }
     };
-    let shards = round.list_shards(&executor.model).map(locate_shard).collect();
+    let shards: Vec<_> = round.list_shards(&executor.model).map(locate_shard).collect();
+    let remote_count = shards.iter().filter(|(_, owners)| !owners.is_empty()).count();
+    let send_at =
+        (remote_count >= MIN_BATCHED_SHARD_COUNT).then(|| context.select_send_time()).flatten();
     let placements = &map.placements;
     let header = QueryHeader::new(context, &index.snapshot, &executor.vector);
-    let work = RoundWork { peers, placements, context, executor, header, round };
+    let work = RoundWork { peers, placements, context, executor, header, round, send_at };
     let mut results = distribute_work(peers, context, &work, shards).await?.into_iter();
     let mut merged = results.next().unwrap_or_default();
     results.for_each(|result| merged.merge(result));
@@ -122,6 +129,7 @@ struct RoundWork<'a> {
     placements: &'a [Placement],
     header: QueryHeader,
     round: Round,
+    send_at: Option<Instant>,
 }
 
 impl RoundWork<'_> {
@@ -157,15 +165,18 @@ impl Work for RoundWork<'_> {
             round: self.create_round(&shards),
             exclusions: self.executor.exclusions.clone(),
         };
-        let (reply, cpu_time, utilization) = self
-            .peers
-            .cluster
-            .call_with_delivery(peer, &SCAN_ROUND, &request, Delivery::Cancellable)
-            .await?;
+        let send_at = self.send_at.filter(|send_at| *send_at > Instant::now());
+        let delivery = send_at.map_or(Delivery::Cancellable, Delivery::Batched);
+        let (reply, cpu_time, utilization) =
+            self.peers.cluster.call_with_delivery(peer, &SCAN_ROUND, &request, delivery).await?;
         self.context.count_reads(reply.read_count);
         self.context.add_cpu_time(cpu_time);
         self.peers.record_utilization(peer, utilization);
         Ok(reply.output)
+    }
+
+    fn get_send_time(&self) -> Option<Instant> {
+        self.send_at
     }
 
     fn get_placement_key(&self, shard: ShardId) -> Option<u64> {
