@@ -1,13 +1,15 @@
 //! The TCP transport on loopback.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, mpsc};
+use tokio::time::Instant;
 use vlake_cluster::{Delivery, Handler, PEER_PORT_OFFSET, TcpTransport, Transport};
 use vlake_core::{Environment, ErrorKind};
 use vlake_storage::MemoryStore;
@@ -184,4 +186,49 @@ async fn clients_without_the_secret_never_reach_the_handler() {
     plaintext.write_all(&[[1, 0, 0, 0].as_slice(), &[0; 8], b"x"].concat()).await.unwrap();
     plaintext.read_to_end(&mut Vec::new()).await.ok();
     assert!(requests.try_recv().is_err());
+}
+
+#[tokio::test]
+async fn batch_leaves_at_its_time_without_cancelled_calls_and_a_slow_handler_delays_no_other() {
+    let (store, gate) = (MemoryStore::new(), Arc::new(Semaphore::new(0)));
+    let (handler, mut requests) = create_gated_handler(&gate);
+    let (client, server) =
+        (create_echo_endpoint(&store).await, create_endpoint(&store, 0, handler).await);
+    let send_at = Instant::now() + Duration::from_millis(50);
+    let call = |request: String| {
+        client.transport.call(&server.address, request.into(), Delivery::Batched(send_at))
+    };
+    let mut slow = call("gated".into());
+    assert!((&mut slow).now_or_never().is_none());
+    assert!(call("cancelled".into()).now_or_never().is_none());
+    let expected: Vec<_> = (0..20).map(|index| index.to_string()).collect();
+    assert_eq!(try_join_all(expected.iter().cloned().map(call)).await.unwrap(), expected);
+    assert!(Instant::now() >= send_at);
+    gate.add_permits(1);
+    assert_eq!(slow.await.unwrap(), "gated");
+    while let Ok(request) = requests.try_recv() {
+        assert_ne!(request, "cancelled");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn batched_calls_to_several_peers_get_their_own_responses_beside_other_calls() {
+    let store = MemoryStore::new();
+    let client = create_echo_endpoint(&store).await;
+    let start_server = |index: u8| {
+        let append_index =
+            move |request: Bytes| async move { [&request[..], &[index]].concat().into() };
+        create_endpoint(&store, 0, Arc::new(move |request| append_index(request).boxed()))
+    };
+    let (servers, started_at) = (join_all((0..3).map(start_server)).await, Instant::now());
+    join_all((0..3000).chain([131_072, 131_073, 3_000_000]).map(async |size: usize| {
+        let request: Vec<u8> = (0..size).map(|index| (index * 31 + size) as u8).collect();
+        let send_at = started_at + Duration::from_millis(size as u64 % 5 * 20);
+        let delivery =
+            if size.is_multiple_of(7) { Delivery::Cancellable } else { Delivery::Batched(send_at) };
+        let call =
+            client.transport.call(&servers[size % 3].address, request.clone().into(), delivery);
+        assert!(call.await.unwrap() == [request, vec![(size % 3) as u8]].concat());
+    }))
+    .await;
 }

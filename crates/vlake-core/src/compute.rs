@@ -15,6 +15,8 @@ use crate::measure_cpu_work;
 
 /// The niceness of background threads: they get about a tenth of a contended core.
 const BACKGROUND_NICENESS: i32 = 10;
+/// That of the threads for costly searches, which get a quarter.
+const COSTLY_NICENESS: i32 = 5;
 /// The idle threads are starved if a job waits this long and they complete too few meanwhile.
 const STARVATION_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_COMPLETED_COUNT: u64 = 4;
@@ -55,6 +57,7 @@ type JobDelay = dyn Fn(Priority, u64) -> BoxFuture<'static, ()> + Send + Sync;
 
 struct Pools {
     foreground: ThreadPool,
+    costly: ThreadPool,
     background: ThreadPool,
     idle: ThreadPool,
     /// The jobs that the idle threads have completed.
@@ -99,8 +102,12 @@ impl Compute {
             ThreadPoolBuilder::new().num_threads(thread_count).thread_name(move |_| name.to_owned())
         };
         let foreground = create_builder("foreground").build().expect("threads can be created");
+        let costly = create_builder("costly")
+            .start_handler(|_| lower_thread_priority(COSTLY_NICENESS))
+            .build()
+            .expect("threads can be created");
         let background = create_builder("background")
-            .start_handler(|_| lower_thread_priority())
+            .start_handler(|_| lower_thread_priority(BACKGROUND_NICENESS))
             .build()
             .expect("threads can be created");
         let idle = create_builder("idle")
@@ -108,8 +115,15 @@ impl Compute {
             .build()
             .expect("threads can be created");
         let (idle_completed_count, fallback_end, pause_end) = Default::default();
-        let pools =
-            Pools { foreground, background, idle, idle_completed_count, fallback_end, pause_end };
+        let pools = Pools {
+            foreground,
+            costly,
+            background,
+            idle,
+            idle_completed_count,
+            fallback_end,
+            pause_end,
+        };
         Self { pools: Some(Arc::new(pools)), ..Self::inline() }
     }
 
@@ -159,6 +173,18 @@ impl Compute {
                 });
             }
         }
+        unwrap_outcome(receiver.await)
+    }
+
+    /// Runs a job of a costly search on threads of their own, which the operating system preempts for those of other
+    /// searches. So its length need not be known. See journal/search-scheduling.md.
+    pub async fn run_costly<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let Some(pools) = &self.pools else { return self.run(Priority::Foreground, job).await };
+        let (job, receiver) = attach_channel(job);
+        pools.costly.spawn_fifo(job);
         unwrap_outcome(receiver.await)
     }
 
@@ -255,7 +281,7 @@ fn read_thread_cpu_time() -> Duration {
 /// Linux wakes other threads on the core of a `SCHED_IDLE` thread as if it were free, which it does
 /// for no niceness. A failure leaves the background priority.
 fn select_idle_policy() {
-    lower_thread_priority();
+    lower_thread_priority(BACKGROUND_NICENESS);
     if std::thread::available_parallelism().is_ok_and(|it| it.get() < MIN_IDLE_POLICY_CORE_COUNT) {
         return;
     }
@@ -268,9 +294,9 @@ fn select_idle_policy() {
 }
 
 /// Only Linux has a niceness for each thread. A failure leaves the default priority.
-fn lower_thread_priority() {
+fn lower_thread_priority(niceness: i32) {
     if cfg!(target_os = "linux") {
-        rustix::process::setpriority_process(None, BACKGROUND_NICENESS).ok();
+        rustix::process::setpriority_process(None, niceness).ok();
     }
 }
 
@@ -301,6 +327,14 @@ mod tests {
         assert_eq!(compute.run(Priority::Background, get_thread_name).await, "foreground");
         drop(boost);
         assert_eq!(compute.run(Priority::Background, get_thread_name).await, "background");
+    }
+
+    #[tokio::test]
+    async fn costly_job_occupies_no_foreground_thread() {
+        let (compute, (sender, receiver)) = (Compute::with_threads(1), std::sync::mpsc::channel());
+        let costly_job = compute.run_costly(move || receiver.recv().map(|()| get_thread_name()));
+        let release = compute.run(Priority::Foreground, move || sender.send(()));
+        assert_eq!(tokio::join!(biased; costly_job, release).0.unwrap(), "costly");
     }
 
     #[tokio::test]

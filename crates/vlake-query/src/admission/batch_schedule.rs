@@ -30,8 +30,6 @@ pub(super) struct BatchSchedule {
 
 impl BatchSchedule {
     pub fn new(max_delay: Duration) -> Self {
-        let max_delay = std::env::var("TUNE_DELAY")
-            .map_or(max_delay, |it| Duration::from_millis(it.parse().unwrap())); // TUNE
         Self { max_delay, mean_latency_nanos: AtomicU64::new(0), send_at: Mutex::new(None) }
     }
 

@@ -39,7 +39,7 @@ pub(crate) enum MeasurementPriority {
     Foreground,
     /// Runs in slices, in turn with the costly searches.
     Sliced,
-    /// Runs in slices, before the costly searches.
+    /// Runs in slices, and gets most of the turns before the costly searches.
     SlicedFirst,
 }
 
@@ -55,8 +55,8 @@ pub(crate) struct Context<'a> {
     is_client_search: bool,
     /// The predicted CPU time of a costly search, and zero for any other.
     costly_nanos: AtomicU64,
-    /// When the slices of a measurement are due. `None` unless it has slices.
-    measurement_due_at: Option<Instant>,
+    /// `None` unless the work is a measurement.
+    pub measurement_priority: Option<MeasurementPriority>,
     read_turn: ReadTurn,
     read_count: AtomicU64,
     cpu_nanos: AtomicU64,
@@ -76,7 +76,7 @@ impl<'a> Context<'a> {
             may_shed: false,
             is_client_search: false,
             costly_nanos,
-            measurement_due_at: None,
+            measurement_priority: None,
             read_turn: ReadTurn::default(),
             read_count,
             cpu_nanos,
@@ -84,24 +84,19 @@ impl<'a> Context<'a> {
     }
 
     pub fn for_measurement(resources: &'a Arc<Resources>, priority: MeasurementPriority) -> Self {
-        let context = Self::new(resources, Priority::Foreground);
-        let measurement_due_at = match priority {
-            MeasurementPriority::Background => return Self::new(resources, Priority::Background),
-            MeasurementPriority::Foreground => None,
-            MeasurementPriority::Sliced => Some(context.started_at),
-            MeasurementPriority::SlicedFirst => Some(resources.admission.started_at),
+        let thread_priority = match priority {
+            MeasurementPriority::Background => Priority::Background,
+            _ => Priority::Foreground,
         };
-        Self { measurement_due_at, ..context }
+        Self { measurement_priority: Some(priority), ..Self::new(resources, thread_priority) }
     }
 
     /// The inverse of [`Self::for_measurement`].
     pub fn get_measurement_priority(&self) -> MeasurementPriority {
-        match (self.priority, self.measurement_due_at) {
-            (Priority::Background, _) => MeasurementPriority::Background,
-            (_, None) => MeasurementPriority::Foreground,
-            (_, Some(due_at)) if due_at == self.started_at => MeasurementPriority::Sliced,
-            (_, Some(_)) => MeasurementPriority::SlicedFirst,
-        }
+        self.measurement_priority.unwrap_or(match self.priority {
+            Priority::Background => MeasurementPriority::Background,
+            Priority::Foreground => MeasurementPriority::Foreground,
+        })
     }
 
     /// For a client's search, or a part of one.
@@ -184,9 +179,10 @@ impl<'a> Context<'a> {
         self.get_costly_cpu_time().is_some()
     }
 
-    /// Whether this node runs the work in slices: that of a costly search, or of a measurement.
+    /// Whether the work runs in slices: that of a costly search, or of a measurement.
     pub fn is_sliced(&self) -> bool {
-        self.is_costly() || self.measurement_due_at.is_some()
+        use MeasurementPriority::{Sliced, SlicedFirst};
+        self.is_costly() || matches!(self.measurement_priority, Some(Sliced | SlicedFirst))
     }
 
     /// The predicted CPU time of a costly search.
@@ -255,9 +251,11 @@ impl<'a> Context<'a> {
 
     /// Call it before work of `cpu_time` in the calling task, and drop the result after it. Only sliced work waits.
     pub async fn wait_for_turn(&self, cpu_time: Duration) -> Option<Turn<'a>> {
-        let compute_due_at =
-            || Some(self.started_at + DUE_TIME_FACTOR * self.get_costly_cpu_time()?);
-        let due_at = self.measurement_due_at.or_else(compute_due_at)?;
+        let due_at = match self.measurement_priority {
+            Some(MeasurementPriority::SlicedFirst) => None,
+            Some(MeasurementPriority::Sliced) => Some(self.started_at),
+            _ => Some(self.started_at + DUE_TIME_FACTOR * self.get_costly_cpu_time()?),
+        };
         Some(Box::pin(self.resources.admission.cpu_queue.wait_for_slice(due_at, cpu_time)).await)
     }
 
@@ -305,10 +303,19 @@ impl<'a> Context<'a> {
     }
 
     pub async fn compute<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        self.compute_slice(self.resources.options.get_slice_time(), job).await
+    }
+
+    /// As [`Self::compute`], for a job that is predicted to take `cpu_time`.
+    pub async fn compute_slice<T: Send + 'static>(
+        &self,
+        cpu_time: Duration,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
         let compute = self.resources.environment.get_compute();
         if self.priority == Priority::Foreground {
-            return match self.wait_for_turn(self.resources.options.get_slice_time()).await {
-                Some(_turn) => compute.run(Priority::Foreground, job).await,
+            return match self.wait_for_turn(cpu_time).await {
+                Some(_turn) => compute.run_costly(job).await,
                 None => self.resources.admission.cpu_queue.run_job(job).await,
             };
         }

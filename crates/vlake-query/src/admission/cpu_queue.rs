@@ -98,7 +98,7 @@ impl CpuQueue {
     }
 
     /// Waits until a costly search may run a slice of `cpu_time`.
-    pub async fn wait_for_slice(&self, due_at: Instant, cpu_time: Duration) -> Turn<'_> {
+    pub async fn wait_for_slice(&self, due_at: Option<Instant>, cpu_time: Duration) -> Turn<'_> {
         let turn = self.slices.acquire_turn(due_at).await;
         // A queued search starts its first round only after its own passes.
         let idle_pass_count = if self.queue.is_empty() { 1 } else { PASS_COUNT + 1 };

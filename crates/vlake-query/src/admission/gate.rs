@@ -25,7 +25,7 @@ pub(crate) struct Admission {
     batch_schedule: BatchSchedule,
     running_count: AtomicUsize,
     max_running_count: usize,
-    pub(super) started_at: Instant,
+    started_at: Instant,
     /// The sum of the running searches' arrival times since `started_at`. It wraps around.
     arrival_micros: AtomicU64,
     /// Of the search that has ended last.

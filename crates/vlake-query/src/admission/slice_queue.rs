@@ -17,8 +17,14 @@ use tokio::time::Instant;
 /// The ratio of ordinary to costly CPU time on a saturated node.
 const ORDINARY_WORK_RATIO: u64 = 3;
 
-/// The time at which a slice is due, and its arrival number.
-type Key = (Instant, u64);
+/// A queue that advances ends a slice at least this often.
+const MAX_SLICE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A client's slice gets the turn after this many consecutive ones of measurements.
+const MAX_MEASUREMENT_TURN_COUNT: usize = 3;
+
+/// The time at which a slice is due, which is `None` for an urgent measurement, and its arrival number.
+type Key = (Option<Instant>, u64);
 
 pub(crate) struct SliceQueue {
     turn_count: usize,
@@ -30,8 +36,19 @@ pub(crate) struct SliceQueue {
 #[derive(Default)]
 struct State {
     running_count: usize,
+    slice_ended_at: Option<Instant>,
     arrival_count: u64,
+    /// Since the last turn of a client's slice.
+    measurement_turn_count: usize,
     waiters: BTreeMap<Key, Waker>,
+}
+
+impl State {
+    fn find_next_waiter(&self) -> Option<(&Key, &Waker)> {
+        let mut client_waiters = self.waiters.range((None, u64::MAX)..);
+        let is_client_due = self.measurement_turn_count >= MAX_MEASUREMENT_TURN_COUNT;
+        client_waiters.next().filter(|_| is_client_due).or(self.waiters.first_key_value())
+    }
 }
 
 /// A position in the queue, and then the permission to run one slice.
@@ -46,9 +63,12 @@ impl Drop for Turn<'_> {
         let mut state = self.queue.state.lock();
         match self.key {
             Some(key) => drop(state.waiters.remove(&key)),
-            None => state.running_count -= 1,
+            None => {
+                (state.running_count, state.slice_ended_at) =
+                    (state.running_count - 1, Some(Instant::now()))
+            }
         }
-        self.queue.wake_first_waiter(&state);
+        self.queue.wake_next_waiter(&state);
     }
 }
 
@@ -61,28 +81,35 @@ impl SliceQueue {
         self.state.lock().waiters.is_empty()
     }
 
+    /// Whether the queue advances. It does not if all slices hang on the disk.
+    pub fn has_running_slices(&self) -> bool {
+        self.state.lock().slice_ended_at.is_some_and(|time| time.elapsed() < MAX_SLICE_INTERVAL)
+    }
+
     pub fn record_ordinary_work(&self, cpu_time: Duration) {
         self.ordinary_nanos.fetch_add(cpu_time.as_nanos() as u64, Ordering::Relaxed);
     }
 
-    /// The slice with the earliest `due_at` gets the next turn.
-    pub async fn acquire_turn(&self, due_at: Instant) -> Turn<'_> {
+    /// The slice with the earliest `due_at` gets the next turn. Urgent measurements have none, and get three turns in four.
+    pub async fn acquire_turn(&self, due_at: impl Into<Option<Instant>>) -> Turn<'_> {
         let key = {
             let mut state = self.state.lock();
             state.arrival_count += 1;
-            (due_at, state.arrival_count)
+            (due_at.into(), state.arrival_count)
         };
         let mut turn = Turn { queue: self, key: Some(key) };
         poll_fn(|context| {
             let mut state = self.state.lock();
-            let is_first = state.waiters.first_key_value().is_none_or(|(first, _)| *first >= key);
-            if !is_first || state.running_count == self.turn_count {
-                state.waiters.insert(key, context.waker().clone());
+            state.waiters.insert(key, context.waker().clone());
+            let is_next = state.find_next_waiter().is_some_and(|(next, _)| *next == key);
+            if !is_next || state.running_count == self.turn_count {
                 return Poll::Pending;
             }
             state.waiters.remove(&key);
+            state.measurement_turn_count =
+                if key.0.is_none() { state.measurement_turn_count + 1 } else { 0 };
             (state.running_count, turn.key) = (state.running_count + 1, None);
-            self.wake_first_waiter(&state);
+            self.wake_next_waiter(&state);
             Poll::Ready(())
         })
         .await;
@@ -103,9 +130,9 @@ impl SliceQueue {
         }
     }
 
-    fn wake_first_waiter(&self, state: &State) {
+    fn wake_next_waiter(&self, state: &State) {
         if state.running_count < self.turn_count {
-            state.waiters.first_key_value().inspect(|(_, waker)| waker.wake_by_ref());
+            state.find_next_waiter().inspect(|(_, waker)| waker.wake_by_ref());
         }
     }
 }
@@ -134,6 +161,18 @@ mod tests {
         };
         join_all([3, 2, 1].map(run_search)).await;
         assert_eq!(*order.borrow(), [3, 1, 1, 2, 2, 3]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn measurements_get_three_turns_in_four() {
+        let (queue, order) = (SliceQueue::new(1), RefCell::new(String::new()));
+        let run_slice = async |name: char| {
+            let _turn = queue.acquire_turn((name == 'c').then(Instant::now)).await;
+            yield_now().await;
+            order.borrow_mut().push(name);
+        };
+        join_all("cccmmmmmmmm".chars().map(run_slice)).await;
+        assert_eq!(*order.borrow(), "cmmmcmmmcmm");
     }
 
     #[tokio::test(start_paused = true)]

@@ -10,7 +10,8 @@
 //! | answers later calls for `fallback_delay` | a replica, or else this node and the store | yes |
 //! | fails, is unreachable, or answers nothing for that long | the same | no |
 //!
-//! So busy owners get little additional load, and failed ones cost no refusal.
+//! So busy owners get little additional load, and failed ones cost no refusal. A costly call is never late, and it is not
+//! lost while its owner runs slices.
 //!
 //! An item that this node scans from its disk lists the node among its owners. It is the first
 //! choice, and a slow disk is routed around like a slow peer.
@@ -248,8 +249,11 @@ impl<'a, W: Work> Dispatch<'a, W> {
         for (owner, item_indexes) in groups {
             let mut call =
                 owner.map(|it| self.peers.loads.start_call(it, it == cluster.get_address()));
-            if let Some(call) = call.as_mut().filter(|call| !call.is_local) {
-                call.started_at = call.started_at.max(send_at);
+            if let Some(call) = &mut call {
+                call.is_costly = self.context.is_sliced();
+                if !call.is_local {
+                    call.started_at = call.started_at.max(send_at);
+                }
             }
             let states = item_indexes.iter().map(|&index| &self.items[index]);
             let (work, items) = (self.work, states.clone().map(|it| it.item).collect());
@@ -332,11 +336,15 @@ impl<'a, W: Work> Dispatch<'a, W> {
                 item_indexes.iter().for_each(|&index| self.items[index].reset_owner(call.peer));
             }
             (Err(error), Some(call))
-                if error.kind() != ErrorKind::Overloaded || self.may_retry(&item_indexes) =>
+                if error.kind() != ErrorKind::Overloaded
+                    || self.has_replicas(&item_indexes) && call.try_retry() =>
             {
                 tracing::debug!(peer = %call.peer, %error, "owner failed");
                 metrics::counter!("vlake_query_failovers_total").increment(1);
-                call.penalize_peer(self.context.resources.options.peer_penalty);
+                // An owner that refuses a costly call still has capacity for the others.
+                if !call.is_costly || error.kind() != ErrorKind::Overloaded {
+                    call.penalize_peer(self.context.resources.options.peer_penalty);
+                }
                 self.permit = None;
             }
             // After a refusal, reading the store would add load to a cluster that has too much.
@@ -352,7 +360,7 @@ impl<'a, W: Work> Dispatch<'a, W> {
     fn record_reply(&self, attempt: &Attempt<'a, W>, reply: &Reply<W>) {
         let (Some(call), context) = (&attempt.call, self.context) else { return };
         // A costly call yields to the others on its owner, so its latency says nothing about theirs.
-        let priority = if context.is_costly() { Priority::Background } else { context.priority };
+        let priority = if context.is_sliced() { Priority::Background } else { context.priority };
         let queue_delay = match reply {
             Ok((_, declined_items)) => {
                 if !declined_items.is_empty() {
@@ -377,11 +385,6 @@ impl<'a, W: Work> Dispatch<'a, W> {
                 has_read_store,
             );
         }
-    }
-
-    /// Whether each of `item_indexes` has another owner, and the retry budget allows a call to it.
-    fn may_retry(&self, item_indexes: &[usize]) -> bool {
-        self.has_replicas(item_indexes) && self.peers.loads.try_retry()
     }
 
     fn has_replicas(&self, item_indexes: &[usize]) -> bool {
@@ -432,6 +435,9 @@ impl<'a, W: Work> Dispatch<'a, W> {
             if *progress == Progress::Abandoned {
                 continue;
             }
+            if call.is_local && context.resources.admission.cpu_queue.slices.has_running_slices() {
+                self.peers.loads.lock_state().record_running_slices(call.peer);
+            }
             let elapsed_time = call.started_at.elapsed();
             let status = CallStatus {
                 elapsed_time,
@@ -446,7 +452,7 @@ impl<'a, W: Work> Dispatch<'a, W> {
             };
             let (verdict, delay) = policy.judge_call(status);
             // A costly call is late by itself, so only the silence of its owner counts.
-            let (is_costly, is_silent) = (context.is_costly(), policy.is_silent(status));
+            let (is_costly, is_silent) = (context.is_sliced(), policy.is_silent(status));
             if verdict == Verdict::Stalled || is_silent || is_costly && verdict != Verdict::OnTime {
                 self.permit = None;
             }
@@ -460,12 +466,12 @@ impl<'a, W: Work> Dispatch<'a, W> {
                     call.penalize_peer(peer_penalty);
                     Progress::Abandoned
                 }
-                Verdict::Lost if self.peers.loads.try_retry() => Progress::Abandoned,
+                Verdict::Lost if call.try_retry() => Progress::Abandoned,
                 Verdict::Late | Verdict::Lost if may_hedge => {
                     if *progress == Progress::OnTime {
                         call.penalize_late_peer(peer_penalty);
                     }
-                    if self.peers.loads.try_retry() { Progress::Hedged } else { Progress::Late }
+                    if call.try_retry() { Progress::Hedged } else { Progress::Late }
                 }
                 Verdict::Late | Verdict::Lost => *progress,
             };

@@ -11,8 +11,8 @@ mod utilization;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use vlake_cluster::{Address, Cluster, Role, Service};
 use vlake_core::Result;
@@ -24,9 +24,17 @@ use self::peer_loads::PeerLoads;
 pub(crate) use self::peer_loads::SearchLoad;
 pub(crate) use self::placement::{Placement, PlacementCache, is_holder, select_remote_owners};
 use crate::QueryOptions;
+use crate::admission::Resources;
 
 /// Ends calls that hang. Their callers have given up long before.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(1800);
+
+/// What an owner reports with each reply to a round.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct OwnerLoad {
+    utilization: f32,
+    has_running_slices: bool,
+}
 
 /// This node's view of the query nodes.
 pub(crate) struct Peers {
@@ -51,16 +59,24 @@ impl Peers {
     }
 
     /// Of this node, for its replies to scans.
-    pub fn measure_utilization(&self) -> f32 {
-        self.loads.lock_state().measure_local_utilization(Instant::now())
+    pub fn measure_load(&self, resources: &Resources) -> OwnerLoad {
+        let utilization = self.loads.lock_state().measure_local_utilization(Instant::now());
+        OwnerLoad {
+            utilization,
+            has_running_slices: resources.admission.cpu_queue.slices.has_running_slices(),
+        }
     }
 
     pub fn measure_search_load(&self) -> SearchLoad {
         self.loads.lock_state().measure_search_load()
     }
 
-    pub fn record_utilization(&self, peer: &Address, utilization: f32) {
-        self.loads.lock_state().record_utilization(peer, utilization);
+    pub fn record_load(&self, peer: &Address, load: OwnerLoad) {
+        let mut state = self.loads.lock_state();
+        state.record_utilization(peer, load.utilization);
+        if load.has_running_slices {
+            state.record_running_slices(peer);
+        }
     }
 
     /// Serves `service` on a query node. `handler` gets a clone of `state` with each request.

@@ -56,8 +56,9 @@ pub(crate) struct LoadState {
     pub median_latency: Duration,
     /// Of the last foreground call to any peer.
     pub last_latency: Duration,
-    /// The answers that must arrive before the retry budget is full again.
-    retry_debt: u32,
+    /// The answers that must arrive before the retry budget is full again, for ordinary and for costly calls. With one
+    /// budget, the ordinary answers would pay for a repeat of every costly call, and leave none for a hedge.
+    retry_debts: [u32; 2],
     /// Its utilization comes from `meter`.
     search_load: SearchLoad,
     averaged_call_count: u32,
@@ -79,6 +80,8 @@ struct PeerLoad {
     cost_factor: f64,
     /// As the peer last reported it, with the time of that report.
     utilization: (f32, Instant),
+    /// When the peer last reported that it runs slices of costly searches.
+    sliced_at: Option<Instant>,
     /// When the peer last declined the item with each placement key.
     declines: FxHashMap<u64, Instant>,
 }
@@ -94,6 +97,7 @@ impl PeerLoad {
             min_latency: Duration::MAX,
             cost_factor: 1.0,
             utilization: (0.0, now),
+            sliced_at: None,
             declines: FxHashMap::default(),
         }
     }
@@ -153,6 +157,13 @@ impl LoadState {
         }
     }
 
+    /// For a peer that has a call of this node.
+    pub(super) fn record_running_slices(&mut self, peer: &Address) {
+        if let Some(load) = self.peers.get_mut(peer) {
+            load.sliced_at = Some(Instant::now());
+        }
+    }
+
     /// Returns the next number of a sequence that fills the interval from 0 to 1 evenly.
     pub(super) fn draw_fraction(&self) -> f32 {
         const GOLDEN_RATIO_FRACTION: f32 = 0.618_034;
@@ -195,6 +206,7 @@ pub(crate) struct Call<'a> {
     pub peer: &'a Address,
     /// Whether `peer` is this node.
     pub is_local: bool,
+    pub is_costly: bool,
     pub started_at: Instant,
 }
 
@@ -212,19 +224,19 @@ impl PeerLoads {
             (load.cost_factor, load.silent_since) = (load.get_cost_factor(now), now);
         }
         load.call_count += 1;
-        Call { loads: self, peer, is_local, started_at: now }
-    }
-
-    /// Takes one repeated call from the retry budget. Returns false if that is empty.
-    pub fn try_retry(&self) -> bool {
-        let retry_debt = &mut self.0.lock().retry_debt;
-        let has_budget = *retry_debt < MAX_RETRY_COUNT * ANSWERS_PER_RETRY;
-        *retry_debt += u32::from(has_budget) * ANSWERS_PER_RETRY;
-        has_budget
+        Call { loads: self, peer, is_local, is_costly: false, started_at: now }
     }
 }
 
 impl Call<'_> {
+    /// Takes a repeat of this call from the retry budget. Returns false if that is empty.
+    pub fn try_retry(&self) -> bool {
+        let retry_debt = &mut self.loads.0.lock().retry_debts[usize::from(self.is_costly)];
+        let has_budget = *retry_debt < MAX_RETRY_COUNT * ANSWERS_PER_RETRY;
+        *retry_debt += u32::from(has_budget) * ANSWERS_PER_RETRY;
+        has_budget
+    }
+
     fn update_load<T>(&self, update: impl FnOnce(&mut PeerLoad) -> T) -> T {
         update(self.loads.0.lock().peers.get_mut(self.peer).expect("no peer is removed"))
     }
@@ -244,7 +256,8 @@ impl Call<'_> {
             load.cost_factor *= if is_slow { COST_FACTOR_STEP } else { COST_FACTOR_STEP.recip() };
             load.cost_factor = load.cost_factor.clamp(MAX_COST_FACTOR.recip(), MAX_COST_FACTOR);
         }
-        state.retry_debt = state.retry_debt.saturating_sub(1);
+        let retry_debt = &mut state.retry_debts[usize::from(self.is_costly)];
+        *retry_debt = retry_debt.saturating_sub(1);
         load.min_latency = load.min_latency.min(latency);
         let queue_delay = latency - load.min_latency;
         if priority == Priority::Foreground && !self.is_local {
@@ -272,9 +285,14 @@ impl Call<'_> {
         self.update_load(|load| load.silent_since.elapsed())
     }
 
-    /// Whether the peer has answered a later call. If not, this one may only be in a queue.
+    /// Whether the peer has answered a later call. If not, this one may only be in a queue. Ordinary calls pass the
+    /// queue of costly ones, so they say nothing about a costly call while the peer works on that queue.
     pub fn is_overtaken(&self) -> bool {
-        self.update_load(|load| load.answered_start > Some(self.started_at))
+        self.update_load(|load| {
+            let is_queued = self.is_costly
+                && load.sliced_at.is_some_and(|time| time.elapsed() < OBSERVATION_LIFETIME);
+            !is_queued && load.answered_start > Some(self.started_at)
+        })
     }
 
     /// A short stall must not shift the peer's share to the other nodes for all of `max_penalty`.

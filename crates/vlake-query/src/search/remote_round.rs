@@ -14,11 +14,11 @@ use vlake_index::{Round, RoundResult, ShardId};
 
 use super::Searcher;
 use super::executor::Executor;
-use crate::admission::{Context, Resources};
+use crate::admission::{Context, MeasurementPriority, Resources};
 use crate::cache::{IndexView, TableState};
-use crate::fan_out::{Peers, Placement, Work, distribute_work};
+use crate::fan_out::{OwnerLoad, Peers, Placement, Work, distribute_work};
 
-const SCAN_ROUND: Service<RoundRequest, RoundReply> = Service::new("query.execute_round.v8");
+const SCAN_ROUND: Service<RoundRequest, RoundReply> = Service::new("query.execute_round.v9");
 
 /// A round with fewer shards on other nodes, such as a seed round, does not wait for a batch: it would save few writes.
 const MIN_BATCHED_SHARD_COUNT: usize = 4;
@@ -32,6 +32,7 @@ pub(crate) struct QueryHeader {
     vector: Bytes,
     /// `None` for background work.
     deadline: Option<Deadline>,
+    measurement_priority: Option<MeasurementPriority>,
     /// See [`Context::get_costly_cpu_time`].
     costly_cpu_time: Option<Duration>,
 }
@@ -44,6 +45,7 @@ impl QueryHeader {
             snapshot: snapshot.get_id(),
             vector: bytes.into_flattened().into(),
             deadline: (context.priority == Priority::Foreground).then(|| context.get_deadline()),
+            measurement_priority: context.measurement_priority,
             costly_cpu_time: context.get_costly_cpu_time(),
         }
     }
@@ -54,7 +56,10 @@ impl QueryHeader {
             return Context::new(resources, Priority::Background);
         };
         resources.admission.activity.record_arrival();
-        Context::for_peer(resources, deadline, self.costly_cpu_time)
+        match self.measurement_priority {
+            Some(priority) => Context::for_measurement(resources, priority),
+            None => Context::for_peer(resources, deadline, self.costly_cpu_time),
+        }
     }
 
     pub fn decode_vector(&self) -> Vec<f32> {
@@ -83,8 +88,8 @@ struct RoundRequest {
 /// With the shards that the owner has declined.
 type RoundOutput = (RoundResult, Vec<ShardId>);
 
-/// With the CPU time of a background round, and the utilization of the owner.
-type RoundReply = (Reply<RoundOutput>, Duration, f32);
+/// With the CPU time of a background round, and the load of the owner.
+type RoundReply = (Reply<RoundOutput>, Duration, OwnerLoad);
 
 pub(super) async fn distribute_round(
     peers: &Peers,
@@ -167,11 +172,11 @@ impl Work for RoundWork<'_> {
         };
         let send_at = self.send_at.filter(|send_at| *send_at > Instant::now());
         let delivery = send_at.map_or(Delivery::Cancellable, Delivery::Batched);
-        let (reply, cpu_time, utilization) =
+        let (reply, cpu_time, load) =
             self.peers.cluster.call_with_delivery(peer, &SCAN_ROUND, &request, delivery).await?;
         self.context.count_reads(reply.read_count);
         self.context.add_cpu_time(cpu_time);
-        self.peers.record_utilization(peer, utilization);
+        self.peers.record_load(peer, load);
         Ok(reply.output)
     }
 
@@ -219,5 +224,5 @@ async fn serve_round(searcher: Arc<Searcher>, request: RoundRequest) -> Result<R
         .inspect_err(|error| table.report_index_error(&searcher.resources, &index, error))?;
     metrics::counter!("vlake_query_peer_scans_total").increment(1);
     let reply = Reply { output: (result, declined_shards), read_count: context.get_read_count() };
-    Ok((reply, context.get_cpu_time(), searcher.peers.measure_utilization()))
+    Ok((reply, context.get_cpu_time(), searcher.peers.measure_load(&searcher.resources)))
 }

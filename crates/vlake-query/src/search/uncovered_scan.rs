@@ -22,7 +22,7 @@ use crate::cache::uncovered_files::{
 use crate::cache::{View, split_by_size};
 use crate::fan_out::{Work, distribute_work, select_remote_owners};
 
-const SCAN_FILES: Service<FilesRequest, Reply<Vec<Neighbor>>> = Service::new("query.scan_files.v4");
+const SCAN_FILES: Service<FilesRequest, Reply<Vec<Neighbor>>> = Service::new("query.scan_files.v5");
 
 /// An 8-bit code costs this many times as much to scan as the index's 1-bit code, and the index
 /// skips most cells of a cluster.

@@ -16,7 +16,7 @@ use super::NodeArguments;
 use super::allocator::configure_allocator;
 
 pub const MIN_MEMORY_LIMIT: ByteSize = ByteSize(128 * MIB);
-/// Each thread of the three pools keeps a stack, allocator pages and scratch buffers.
+/// Each thread of the pools keeps a stack, allocator pages and scratch buffers.
 const MEMORY_PER_THREAD_BYTES: usize = 32 << 20;
 /// A connection holds 16 to 26 KiB outside every budget, which comes out of the headroom.
 const MEMORY_PER_CONNECTION_BYTES: usize = 128 << 10;

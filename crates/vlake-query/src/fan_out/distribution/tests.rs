@@ -516,3 +516,104 @@ async fn costly_calls_are_not_hedged_and_hold_no_permit_that_searches_need() {
     let expected_count = COSTLY_COUNT + answer_count * ROUND_COUNT;
     assert_eq!(owners.call_count.load(Ordering::Relaxed), expected_count);
 }
+
+/// Two owners of one item, of which the first refuses every call if `is_refusing`.
+struct BusyOwners {
+    addresses: [Address; 2],
+    is_refusing: bool,
+    send_at: Option<Instant>,
+    called_owners: Mutex<Vec<Address>>,
+}
+
+impl BusyOwners {
+    fn new(is_refusing: bool, send_at: Option<Instant>) -> Self {
+        let addresses = ["first".into(), "second".into()];
+        Self { addresses, is_refusing, send_at, called_owners: Mutex::default() }
+    }
+
+    async fn run_round(&self, node: &Coordinator, is_costly: bool) -> Result<()> {
+        let context = Context::new(&node.resources, Priority::Foreground);
+        if is_costly {
+            context.mark_costly(Duration::from_secs(1));
+        }
+        distribute_work(&node.peers, &context, self, vec![((), &self.addresses[..])])
+            .await
+            .map(drop)
+    }
+}
+
+impl Work for BusyOwners {
+    type Item = ();
+    type Output = ();
+
+    async fn run_locally(&self, _: Vec<()>) -> Result<()> {
+        unreachable!("an owner answers or refuses")
+    }
+
+    async fn run_on_peer(&self, peer: &Address, _: Vec<()>) -> Result<()> {
+        self.called_owners.lock().push(peer.clone());
+        sleep_until(self.send_at.unwrap_or_else(Instant::now) + PROPAGATION_TIME).await;
+        match self.is_refusing && *peer == self.addresses[0] {
+            true => Err(Error::overloaded(vlake_core::Resource::Cpu, "injected refusal")),
+            false => Ok(()),
+        }
+    }
+
+    fn get_send_time(&self) -> Option<Instant> {
+        self.send_at
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_costly_calls_leave_the_owner_and_the_retry_budget_to_ordinary_ones() {
+    let (node, owners) = (&start_coordinator(), BusyOwners::new(true, None));
+    let results = future::join_all((0..1000).map(|_| owners.run_round(node, true))).await;
+    assert!(results.iter().any(Result::is_err), "the retry budget of costly calls is not empty");
+    assert!(
+        !node
+            .peers
+            .loads
+            .lock_state()
+            .get_status(&owners.addresses[0], Instant::now())
+            .is_penalized
+    );
+    // The owners' cost factors expire.
+    sleep(Duration::from_secs(1)).await;
+    owners.called_owners.lock().clear();
+    future::try_join_all((0..20).map(|_| owners.run_round(node, false))).await.unwrap();
+    assert!(owners.called_owners.lock().contains(&owners.addresses[0]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn wait_for_a_batch_does_not_count_as_the_latency_of_a_call() {
+    let node = &start_coordinator();
+    let owners = BusyOwners::new(false, Some(Instant::now() + Duration::from_millis(50)));
+    owners.run_round(node, false).await.unwrap();
+    assert_eq!(owners.called_owners.lock().len(), 1);
+    assert_eq!(node.peers.loads.lock_state().last_latency, PROPAGATION_TIME);
+}
+
+#[tokio::test(start_paused = true)]
+async fn costly_call_waits_for_an_owner_that_runs_slices_and_else_reads_the_store() {
+    for (has_running_slices, expected_read_count) in [(true, 0), (false, 1)] {
+        let (node, owners) = (&start_coordinator(), Owners::new(Duration::ZERO));
+        let owner = &owners.addresses[0];
+        let answer_ordinary_calls = async {
+            loop {
+                sleep(Duration::from_millis(10)).await;
+                node.peers.loads.start_call(owner, false).record_answer(Priority::Foreground);
+                let load = crate::fan_out::OwnerLoad { utilization: 0.5, has_running_slices };
+                node.peers.record_load(owner, load);
+            }
+        };
+        let context = Context::for_search(&node.resources, Deadline::start_call(), true);
+        context.mark_costly(Duration::from_millis(50));
+        let items = vec![(Duration::from_secs(2), &owners.addresses[..1])];
+        tokio::select! {
+            biased;
+            outputs = distribute_work(&node.peers, &context, &owners, items) => drop(outputs.unwrap()),
+            () = answer_ordinary_calls => {}
+        }
+        assert_eq!(owners.get_store_read_count(), expected_read_count);
+    }
+}
