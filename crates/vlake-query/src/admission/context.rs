@@ -303,18 +303,9 @@ impl<'a> Context<'a> {
     }
 
     pub async fn compute<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        self.compute_slice(self.resources.options.get_slice_time(), job).await
-    }
-
-    /// As [`Self::compute`], for a job that is predicted to take `cpu_time`.
-    pub async fn compute_slice<T: Send + 'static>(
-        &self,
-        cpu_time: Duration,
-        job: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
         let compute = self.resources.environment.get_compute();
         if self.priority == Priority::Foreground {
-            return match self.wait_for_turn(cpu_time).await {
+            return match self.wait_for_turn(self.resources.options.get_slice_time()).await {
                 Some(_turn) => compute.run_costly(job).await,
                 None => self.resources.admission.cpu_queue.run_job(job).await,
             };

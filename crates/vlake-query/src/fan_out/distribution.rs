@@ -439,9 +439,15 @@ impl<'a, W: Work> Dispatch<'a, W> {
                 self.peers.loads.lock_state().record_running_slices(call.peer);
             }
             let elapsed_time = call.started_at.elapsed();
+            // Costly searches age in their queues, and a short stall of an owner must not send them all to the store.
+            let max_age = if call.is_costly {
+                context.resources.options.fallback_delay / 2
+            } else {
+                Duration::MAX
+            };
             let status = CallStatus {
                 elapsed_time,
-                search_age: call.started_at - context.started_at,
+                search_age: max_age.min(call.started_at - context.started_at),
                 time_to_deadline: context
                     .get_deadline()
                     .get_remaining_time()

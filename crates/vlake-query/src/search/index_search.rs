@@ -91,11 +91,10 @@ pub(crate) async fn search_index(
     let (mut used_cpu_time, mut max_cpu_time) = (Duration::ZERO, Duration::ZERO);
     for stage in iter::once(Stage::SeedRound).chain(iter::repeat(Stage::LaterRounds)) {
         let next_round;
-        if context.priority == Priority::Foreground && !context.is_sliced() && wide_permit.is_none()
-        {
+        if context.priority == Priority::Foreground && wide_permit.is_none() {
             next_round = search.plan_round(&mut query);
         } else {
-            // A costly or reference search plans for many times as long as the searches that it would delay.
+            // A wide or reference search plans for many times as long as the searches that it would delay.
             let Executor { model, vector, .. } = executor.clone();
             let plan = move || (search.plan_round(&mut Query::new(&model, &vector)), search);
             (next_round, search) = context.compute(plan).await;

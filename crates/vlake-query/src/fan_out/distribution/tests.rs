@@ -617,3 +617,16 @@ async fn costly_call_waits_for_an_owner_that_runs_slices_and_else_reads_the_stor
         assert_eq!(owners.get_store_read_count(), expected_read_count);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn old_costly_search_outlasts_a_short_stall_of_its_owner() {
+    let (node, owners) = (&start_coordinator(), Owners::new(Duration::ZERO));
+    let context = Context::for_search(&node.resources, Deadline::start_call(), true);
+    context.mark_costly(Duration::from_millis(50));
+    sleep(Duration::from_secs(1)).await;
+    for (stall_millis, expected_read_count) in [(300, 0), (700, 1)] {
+        let items = vec![(Duration::from_millis(stall_millis), &owners.addresses[..1])];
+        distribute_work(&node.peers, &context, &owners, items).await.unwrap();
+        assert_eq!(owners.get_store_read_count(), expected_read_count);
+    }
+}

@@ -123,12 +123,15 @@ impl Batch {
         context: &Context<'_>,
         job: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> (T, Self) {
-        let is_inline = !context.is_sliced()
-            && self.executor.is_inline(context, &self.round)
+        let is_inline = self.executor.is_inline(context, &self.round)
             && !self.segments.iter().any(|segment| segment.is_refine_on_disk)
             && !self.overlays.iter().any(|(_, overlays)| overlays.entries.is_on_disk());
         let job = move || (job(&self), self);
-        if is_inline { job() } else { context.compute(job).await }
+        if !is_inline {
+            return context.compute(job).await;
+        }
+        let _turn = context.wait_for_turn(context.resources.options.get_slice_time()).await;
+        job()
     }
 
     async fn load_and_open(mut self, context: &Context<'_>) -> Result<Selection> {

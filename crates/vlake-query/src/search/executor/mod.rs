@@ -98,28 +98,30 @@ impl Executor {
     }
 
     async fn scan_round(&self, context: &Context<'_>, round: Round) -> Result<RoundResult> {
-        match self.scan_resident(context, &round, self.predict_cpu_time(&round)).await {
+        match self.scan_resident(context, &mut None, &round, self.predict_cpu_time(&round)).await {
             Some(result) => Ok(result),
             None => Box::pin(self.execute_cold(context, round)).await,
         }
     }
 
-    /// Returns `None` if the round needs something that is neither in memory nor in the disk cache.
-    async fn scan_resident(
-        &self,
+    /// Returns `None` if the round needs something that is neither in memory nor in the disk cache. It creates `query`
+    /// if the calling task needs one.
+    async fn scan_resident<'a>(
+        &'a self,
         context: &Context<'_>,
+        query: &mut Option<Query<'a>>,
         round: &Round,
         cpu_time: Duration,
     ) -> Option<RoundResult> {
         if !self.is_resident(round) {
             return None;
         }
-        if !context.is_sliced()
-            && self.is_inline(context, round)
+        if self.is_inline(context, round)
             && (self.index.loader.disk_misses.allows_inline_scans()
                 || !self.refines_from_disk(round))
         {
-            let query = &mut self.create_query(round);
+            let _turn = context.wait_for_turn(cpu_time).await;
+            let query = query.get_or_insert_with(|| self.create_query(round));
             if let Some(result) = self.execute_resident(query, round, Some(ReadMode::NonBlocking)) {
                 return Some(result);
             }
@@ -129,7 +131,7 @@ impl Executor {
             let query = &mut executor.create_query(&round);
             executor.execute_resident(query, &round, Some(ReadMode::Blocking))
         };
-        context.compute_slice(cpu_time, job).await
+        context.compute(job).await
     }
 
     fn create_query(&self, round: &Round) -> Query<'_> {

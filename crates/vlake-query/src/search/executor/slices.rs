@@ -12,9 +12,6 @@ use super::Executor;
 use crate::admission::Context;
 use crate::cache::split_by_size;
 
-/// The operating system preempts a slice on the compute pool, so it is this many times as long, which saves handoffs.
-const POOL_SLICE_FACTOR: u32 = 4;
-
 impl Executor {
     pub(super) async fn execute_in_slices(
         &self,
@@ -33,7 +30,7 @@ impl Executor {
                     let query = query.get_or_insert_with(|| self.create_query(&round));
                     self.execute_filtered_in_memory(context, query, &part)
                 }
-                None => self.scan_resident(context, &part, cpu_time).await,
+                None => self.scan_resident(context, &mut query, &part, cpu_time).await,
             };
             match result {
                 Some(result) => {
@@ -62,8 +59,7 @@ impl Executor {
         let shards = Vec::from_iter(
             round.probes.chunk_by(|left, right| get_shard(left) == get_shard(right)),
         );
-        let factor = if round.filter.is_some() { 1 } else { POOL_SLICE_FACTOR };
-        let slice_nanos = (factor * context.resources.options.get_slice_time()).as_nanos() as u64;
+        let slice_nanos = context.resources.options.get_slice_time().as_nanos() as u64;
         let get_nanos = |probes: &&[Probe]| probe_time.as_nanos() as u64 * probes.len() as u64;
         let slices = split_by_size(&shards, slice_nanos, get_nanos).into_iter();
         slices.map(|slice| slice.iter().map(|probes| get_shard(&probes[0])).collect()).collect()
