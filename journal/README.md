@@ -115,6 +115,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 ## The cluster
 
 - [Peer transport and membership](peer-transport.md)
+- [The calls of concurrent searches in one write](call-batches.md)
 - [Zones, and what bounds a search on many machines](zones.md)
 - [Nodes that are slow, but alive](slow-nodes.md)
 - [Choosing between replicas, and the tail of a search that fans out](replica-choice.md)

@@ -478,6 +478,7 @@
 - [Under dot, one row with a norm of 1e13 made searches take seconds](searches/one-large-row-makes-searches-take-seconds.md)
 - [Pages and groups ended early near `max_distance`](searches/pages-end-early-near-max-distance.md)
 - [Pinned searches of several tables got 503 on a node with free memory (partly open)](searches/pinned-searches-of-several-tables-fail.md)
+- [Costly calls that waited on their owner made the coordinator read the store](searches/queued-costly-calls-read-the-store.md)
 - [One snapshot had different results on a node that could not hold an uncovered file](searches/results-depend-on-file-cache.md)
 - [A search with large finite values never ended](searches/search-with-large-vector-freezes-node.md)
 - [Cold searches timed out on a node that had just lost its peers (likely cause fixed)](searches/searches-time-out-beside-killed-and-resumed-nodes.md)

@@ -1,0 +1,15 @@
+# Costly calls that waited on their owner made the coordinator read the store
+
+**Found by** `vlake-bench live --costly large-k` on a sharded table, while measurements of classes competed with the costly searches for their turns.
+
+**Symptom.** About a second after 2% of searches with `k` = 1,000 began, the nodes refused a quarter of all other searches with the reason `peers`, and their p99 rose from 39 ms to between 230 and 880.
+
+**Cause.** A call counted as lost when its owner had answered later calls for 1 s. Ordinary calls overtake costly ones by design, so that held for every costly call that queued. Its coordinator then scanned the shards
+itself, and loaded their sections from the store on its I/O threads. The retry budget did not bound that, because ordinary answers earned it. An owner's silence of 125 ms had the same effect on all costly searches
+that were older than 1 s. And an owner that refused a costly call became the last choice for all calls.
+
+**Fix.** Each reply tells whether its owner's queue of slices advances, and a costly call is not lost meanwhile. It also tolerates a silence of at least 0.5 s. Costly calls have a retry budget of their own, and their refusal
+does not penalize the owner.
+
+**Tests.** `costly_call_waits_for_an_owner_that_runs_slices_and_else_reads_the_store`, `old_costly_search_outlasts_a_short_stall_of_its_owner` and
+`refused_costly_calls_leave_the_owner_and_the_retry_budget_to_ordinary_ones`.
