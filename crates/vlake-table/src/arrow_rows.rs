@@ -86,7 +86,6 @@ impl ArrowRowEncoder {
         let descriptions = page.column_types.as_ref().and_then(|it| it.parse().ok());
         for EncodedColumn { index, name, common_type, writer } in &self.columns {
             let attribute = attributes.zip(writer.as_ref());
-            let attribute = attribute.map(|(rows, it)| (it, rows.list_values(it.attribute.id)));
             let values = Vec::from_iter(members.iter().map(|row| row.get(*index)?.1));
             let page_field = match descriptions.as_ref().and_then(|it| it.get(name)) {
                 Some(description) => parse_field("", description),
@@ -98,17 +97,15 @@ impl ArrowRowEncoder {
                     let is_compatible = values.iter().all(Option::is_none)
                         && attribute
                             .iter()
-                            .flat_map(|it| &it.1)
-                            .all(|it| *it == vlake_filter::Value::Null)
+                            .flat_map(|(rows, writer)| rows.iterate_values(writer.attribute.id))
+                            .all(|it| it == vlake_filter::Value::Null)
                         || has_compatible_extension(field, page_field.as_ref());
                     Vec::from_iter(is_compatible.then(|| field.clone()))
                 }
                 None => list_candidate_fields(page_field),
             };
             let (field, array) = match attribute {
-                Some((writer, values)) => {
-                    build_attribute_column(name, candidates, writer, &values)?
-                }
+                Some((rows, writer)) => build_attribute_column(name, candidates, writer, rows)?,
                 None => build_column(name, candidates, &values)?,
             };
             let mut name = name.clone();
@@ -202,16 +199,16 @@ fn build_attribute_column(
     name: &str,
     mut candidates: Vec<Field>,
     writer: &AttributeWriter,
-    values: &[vlake_filter::Value<'_>],
+    rows: &ScatteredRows,
 ) -> Result<(Field, ArrayRef)> {
     let plain_field = candidates.first().filter(|field| field.extension_type_name().is_none());
-    if let Some(array) = plain_field.and_then(|it| writer.build_array(it.data_type(), values)) {
+    if let Some(array) = plain_field.and_then(|it| writer.build_array(it.data_type(), rows)) {
         return Ok((candidates.swap_remove(0), array));
     }
-    let (mut text, mut ranges) = (Vec::new(), Vec::with_capacity(values.len()));
-    for value in values {
+    let (mut text, mut ranges) = (Vec::new(), Vec::with_capacity(rows.get_row_count()));
+    for value in rows.iterate_values(writer.attribute.id) {
         let start = text.len();
-        writer.write_value(*value, &mut text)?;
+        writer.write_value(value, &mut text)?;
         ranges.push(start..text.len());
     }
     let text = String::from_utf8_lossy(&text);

@@ -119,6 +119,13 @@ impl Column {
         }
     }
 
+    /// The UTF-8 of the string in `row`. Unlike [`Self::get_value`], it does not read and validate the bytes.
+    #[inline]
+    pub fn get_text_bytes(&self, row: usize) -> Option<&[u8]> {
+        let Values::Strings(dictionary) = self.header.values else { return None };
+        Some(self.get_string_bytes(dictionary, self.get_rank(row)? as usize))
+    }
+
     /// An element of the concatenated lists.
     pub(super) fn get_element(&self, index: usize) -> Option<&str> {
         let Values::Lists { dictionary, elements, .. } = self.header.values else { return None };

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use arrow_array::builder::{BinaryBuilder, Int64Builder};
 use arrow_array::timezone::Tz;
-use arrow_array::{ArrayRef, Int64Array, StringArray};
+use arrow_array::{ArrayRef, StringArray};
 use arrow_schema::DataType;
 use vlake_catalog::{ArrowType, Column};
 use vlake_core::Result;
-use vlake_filter::{Attribute, AttributeType, TypeSet, Value, decode_float};
+use vlake_filter::{Attribute, AttributeType, ScatteredRows, TypeSet, Value, decode_float};
 
 use super::arrow_type::describe_attribute;
 use crate::json_arrays::cast_array;
@@ -44,21 +45,28 @@ impl AttributeWriter {
         })
     }
 
-    /// The array of `values`, if `data_type` is an integer or string type that holds them.
-    pub fn build_array(&self, data_type: &DataType, values: &[Value<'_>]) -> Option<ArrayRef> {
+    /// The array of the values of `rows`, if `data_type` is an integer or string type that holds them.
+    pub fn build_array(&self, data_type: &DataType, rows: &ScatteredRows) -> Option<ArrayRef> {
         let array: ArrayRef = match self.attribute.value_type? {
             AttributeType::Integer if data_type.is_integer() => {
-                let convert = |value: &Value<'_>| match *value {
+                let convert = |value: Value<'_>| match value {
                     Value::Number(number) => i64::try_from(number).ok().map(Some),
                     _ => Some(None),
                 };
-                Arc::new(values.iter().map(convert).collect::<Option<Int64Array>>()?)
+                let mut builder = Int64Builder::with_capacity(rows.get_row_count());
+                for value in rows.iterate_values(self.attribute.id) {
+                    builder.append_option(convert(value)?);
+                }
+                Arc::new(builder.finish())
             }
             AttributeType::String if *data_type == DataType::Utf8 => {
-                Arc::new(StringArray::from_iter(values.iter().map(|value| match *value {
-                    Value::String(text) => Some(text),
-                    _ => None,
-                })))
+                // The strings lie at random in a dictionary. Copies overlap their cache misses, and a
+                // validation of each string would not.
+                let texts = rows.list_text_bytes(self.attribute.id);
+                let size_bytes = texts.iter().flatten().map(|text| text.len()).sum();
+                let mut builder = BinaryBuilder::with_capacity(texts.len(), size_bytes);
+                builder.extend(texts);
+                Arc::new(StringArray::try_from_binary(builder.finish()).ok()?)
             }
             _ => return None,
         };

@@ -76,23 +76,34 @@ async fn read_points<T: Send + 'static>(
     sorted_rows: &[u32],
     decode: DecodeRow<T>,
 ) -> Result<Vec<T>> {
-    let column = &file.layout.vectors;
-    // Rows in the same pages, or in about the same block, are read together.
+    let (column, block_bytes) = (&file.layout.vectors, file.layout.blocks.max_size_bytes as usize);
+    // Rows in the same pages, or in about the same block, are read together. So is a run of rows without
+    // a gap of a block, because two adjacent groups both read and verify the block at their boundary.
+    let max_run_bytes = limit_bytes / MAX_CONCURRENT_READ_COUNT;
     let mut groups: Vec<Vec<u32>> = Vec::new();
-    let (mut group_limit_bytes, mut max_group_bytes) = (0, 1);
+    let (mut group_limit_bytes, mut max_group_bytes, mut has_long_run) = (0, 1, false);
     for &row in sorted_rows {
         let estimate_from = |first_row| column.estimate_memory_bytes(&(first_row..row + 1));
         match groups.last_mut() {
             Some(group) if estimate_from(group[0]) <= group_limit_bytes => group.push(row),
+            Some(group)
+                if estimate_from(group[group.len() - 1]) <= block_bytes
+                    && estimate_from(group[0]) <= max_run_bytes =>
+            {
+                // A read covers whole blocks.
+                max_group_bytes = max_group_bytes.max(max_run_bytes + 2 * block_bytes);
+                has_long_run = true;
+                group.push(row);
+            }
             _ => {
-                group_limit_bytes = estimate_from(row) + file.layout.blocks.max_size_bytes as usize;
+                group_limit_bytes = estimate_from(row) + block_bytes;
                 max_group_bytes = max_group_bytes.max(group_limit_bytes);
                 groups.push(vec![row]);
             }
         }
     }
     let concurrency = (limit_bytes / max_group_bytes).clamp(1, MAX_CONCURRENT_READ_COUNT);
-    let is_short = groups.len() <= MAX_INLINE_GROUP_COUNT;
+    let is_short = groups.len() <= MAX_INLINE_GROUP_COUNT && !has_long_run;
     let read =
         |group| read_group((compute.clone(), priority, is_short), file.clone(), group, decode);
     stream::iter(groups).map(read).buffered(concurrency).try_concat().await

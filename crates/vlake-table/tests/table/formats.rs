@@ -386,3 +386,20 @@ async fn point_read_of_a_large_snappy_page_takes_a_small_part_of_it() {
         assert!(get_read_bytes() - initial_bytes < file.size_bytes / 10);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn read_of_all_vectors_fetches_few_blocks_twice() {
+    const LARGE_DIMENSION: usize = 300;
+    const LARGE_ROW_COUNT: u32 = 20_000;
+    let values = generate_values(LARGE_ROW_COUNT as usize * LARGE_DIMENSION, 1);
+    let settings = TableSettings { dimension: LARGE_DIMENSION, ..create_settings(IdType::Int64) };
+    let fixture = Fixture::new(settings).await;
+    let content = encode_arrow(&create_float32_batch(&values, LARGE_DIMENSION), None);
+    let file = fixture.append(RowFormat::ArrowStream, content).await.unwrap();
+
+    let get_read_bytes = || fixture.store.get_totals(RequestKind::Get).size_bytes;
+    let (initial_bytes, rows) = (get_read_bytes(), Vec::from_iter(0..LARGE_ROW_COUNT));
+    assert!(fixture.reader.read_vectors(&file, &rows).await.unwrap().concat() == values);
+    let read_bytes = get_read_bytes() - initial_bytes;
+    assert!(read_bytes < file.size_bytes * 13 / 10, "read {read_bytes} of {}", file.size_bytes);
+}
