@@ -6,6 +6,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 ## Commits and the catalog
 
 - [The catalog: a log of changes, against Iceberg, Delta and Lance](catalog-log.md)
+- [The layers of the catalog](catalog-layers.md)
 - [Freshness probes that stay cheap](catalog-freshness.md)
 - [Garbage collection that does not grow with the table](catalog-gc.md)
 - [Commits on a saturated store](commit-forwarding.md)

@@ -19,7 +19,7 @@ A claim expires so that the role returns to an ingest node, and tables stay spre
 The ranking also skips a degraded node, unless over a third of the ingest nodes are impaired.
 
 The claim replaced three rules: a wait that each entry of the committer extended, forwarding to the writer of the newest entry, and the committer's pause in the
-hedge's delay. What remains is a state machine without I/O (`forwarding/router.rs`), with one timer. A hedge is never due before three small puts of the sender,
+hedge's delay. What remains is a state machine without I/O (`commit/forwarding/router.rs`), with one timer. A hedge is never due before three small puts of the sender,
 which keeps [a saturated store](commit-forwarding.md) from causing races. On MinIO that test put ends after two of its three requests, so it counts one and a half times.
 
 ## Results
@@ -62,3 +62,32 @@ The preferred committer is an ingest node, chosen by rendezvous hashing among th
 replaced committer forwards its own writes too. A new claim ends the hedges of the other nodes, and restarts their timers. The role affects only latency.
 
 A submitter forwards its command again whenever the committer changes. It hedges after a third of the time until its deadline, and takes the first outcome.
+
+## The repeated runs
+
+The tester's four scripts ran five times in a row on a release build, on four cores of a machine with a load average of 50 to 160. All 20 runs passed.
+
+| Script | Result of the five runs |
+| --- | --- |
+| A slow committer | No 503 in 1,200 appends. Medians of 0.28 to 0.30 s, and a maximum of 1.52 s |
+| All links of 24 nodes cut | No 503 in 5,725 appends, and a maximum of 1.48 s |
+| A node cut off from a busy committer, at 120 ms | No 503 in 2,069 appends, and a maximum of 2.31 s |
+| A late part on a store without MD5 ETags | The append succeeded |
+
+The history check on MinIO should have passed ten times in a row. It ran twice, beside compilers on all cores (a load average of 70 to 120), and **failed both times**, only in `NeverBlocked`.
+In one sample MinIO had 3.5 cores, and on an idle machine it uses eight. The other eight runs were not made.
+
+| Run | Late calls | Requests that MinIO stalled for over 0.45 s | Trace |
+| --- | --- | --- | --- |
+| 1 | 5 | 600 | Each call overlapped 6 to 96 stalled requests, for 38% to 99% of its time, and an injected fault of the store's network. The median write then took 0.8 to 1.8 s, against 0.3 s earlier. |
+| 2 | 29 | 1,479 | The five that the report lists began in seconds 137 to 141. The next ten seconds had 648 stalls, and a median write of 2.9 s. |
+
+No single stall was as long as the deadline. A write has five or more requests in sequence, so stalls of 0.5 to 0.9 s suffice.
+
+## The refusals that remain
+
+| Refusal | Why the hand-over and helping do not end it |
+| --- | --- |
+| A put takes a second, and the committer loses the store | An append needs one put for its file, the time of at least one to see that the committer is late, and one for its own entry. That is the whole deadline, with any timer. Only a delete could be saved. |
+| A node is cut off, 150 ms from MinIO | The deadline is 19 round trips. The node needs a probe, its file, its post, up to two puts until the committer yields, its reads and its own put, and a put of a post or an entry takes three. The script had 1, 5 and 41 late appends of about 411 in three runs. A post in one conditional request would save two round trips, and was not built. |
+| A fifth of the messages is lost | [Another cause](bugs/commits/writes-miss-deadline-on-lossy-network.md): the nodes' views differ, and a lost answer makes a pending write look abandoned, whose release takes an entry of its own. |

@@ -30,3 +30,13 @@ run first, on eight cores each, beside tests that use no disk. Their seeds, work
 The [check on a directory](starved-nodes.md) passes there.
 
 **Later.** MinIO by itself used all eight cores of its history check. The checks on MinIO and Ceph now run first with 16 cores each, and the one on a directory follows with eight.
+
+## MinIO's data directory
+
+The history check leaves 320,000 files and directories. On ext4 with `discard`, `rm -rf` took about 100 s of a run of 630 s, while all other jobs waited for the phase to end.
+
+| Option | Result |
+| --- | --- |
+| Drives in memory | Rejected above: it changes the test. |
+| 32 concurrent `rm` processes, one pass of `find` for each depth | 2.1 s in place of 10.9 s on 8,000 synthetic entries. But the real directory took 145 s on a machine with a load average of 100. Committed, and removed by the next change. |
+| One `rm -rf` in the background of the last phase | Chosen. It must not start earlier, because the history check on a directory needs the disk. |

@@ -111,3 +111,23 @@ A pending update is released like any other abandoned write.
 
 A replacement that finds `last_row_change_snapshot` after its `checked_snapshot` carries those deletes over itself: a purge by position, and another one by id,
 or by a new comparison if an id has several rows.
+
+## The CPU time of a scan
+
+A profile of a scan of all rows showed two avoidable costs.
+
+- Each string was validated as UTF-8 by itself, in the random order of its dictionary, which took 16% of the node's samples. The page now copies the bytes first and validates them once, and looks up each column once for each batch.
+- Vectors were read in groups of one block's size. A group is not aligned with the blocks, so a dense read fetched and verified most blocks twice. A run of close rows now forms groups of up to 1 MiB.
+
+These are the node's CPU milliseconds for one call on 400,000 rows, in three alternating runs of the `quick` profile on two cores of a loaded machine. The first row has only the first change, and the `get` gains almost only from the second.
+
+| Call | Before | After |
+| --- | --- | --- |
+| Scan all without vectors | 306, 242, 296 | 210, 199, 178 |
+| Scan all with vectors | 1,620, 1,837, 1,615 | 1,530, 1,070, 1,060 |
+| Get 10,000 with vectors | 550, 640, 386 | 487, 505, 321 |
+| Scan 1% with vectors | 257, 408, 262 | 257, 319, 214 |
+
+**What stands in the way of half of LanceDB's time.** A page's cursor is known only when the page is complete, so the node and the client take turns: the wall time of a scan (248 ms) is about the sum of their CPU times (178 and 52 ms).
+LanceDB took 37 ms for it in the client's process, which is less than the client needs to receive the pages. The next steps are cursors for disjoint ranges, so that pages can be read concurrently, and a dictionary for the `file` column. Both change the API.
+Sparse reads of vectors are bound by the checksum blocks of the stored format: copying and verifying them took 40% of the samples of the `get`.

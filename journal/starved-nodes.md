@@ -47,3 +47,13 @@ change of the grants as the overlays grew. It then waited up to 30 s more for th
 An index node does not commit a generation before the query nodes have loaded it, so a swap does not leave it cold. `new_node_is_ready_while_it_loads_the_next_generation` holds the pending reads forever.
 
 Five runs of the unchanged check then passed at a load average of 60 to 110: one on two cores, and two pairs that shared four cores with other tests. One earlier failure, in which searches missed their deadline, did not recur, and its cause is unknown.
+
+## Two cores beside compilers
+
+In a run of `cargo test --workspace` on two cores, this check failed with 111 late calls. Those that the report lists were searches. Compilers shared the cores, at a load average of about 100. They had `nice 19`, but that has no effect between
+sessions while the kernel's `sched_autogroup_enabled` is 1, so each session got an equal share.
+
+The late calls formed two periods. The second began when 32 processes started to remove 320,000 files from the same disk, and had waits in the store's queue. In the first, one node that had restarted with a corrupt cache spent up to 2.9 s in the
+seed round of its searches, while one of its two peers was down or cut off. That matches the known issue of nodes that are short of CPU, but no profile shows why only that node was affected.
+
+The same binary passed once its session had priority on its two cores. It used 319 s of CPU in 199 s, so it needs most of both.
