@@ -161,3 +161,6 @@ those phases and to the 100M rows at 7,000 searches a second. So three parameter
 
 The question for that run: does a search stay under 100 ms at 5,000 a second with 2 million clusters and 25 owners in each zone, whose shares no longer fit in their memory, and through a destroyed node? The disks again set the size: 50 query hosts of 8 cores,
 56 chunk hosts of 2, 5 record hosts of 4, the coordinator and one index host, with about 545 cores. With `--build-only` first, the steps above give an estimate of 40 minutes, or 360 core-hours.
+
+Before the run, the chunk hosts were raised to 76, because a full disk late in the build would waste all of it. Two questions were added: where each phase's time goes on each machine, and which rate and
+which kinds of traffic break the cluster first.
