@@ -384,4 +384,3 @@ fn resolve_limit(limit: Option<usize>, default: usize, max_limit: usize) -> Resu
         }
     }
 }
-pub use vlake_query::{VARIANT, get_variant};

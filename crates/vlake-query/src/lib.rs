@@ -23,9 +23,3 @@ pub use cache::{AttributeCache, MemoryUsage};
 pub use engine::QueryEngine;
 pub use options::QueryOptions;
 pub use search::{FoundRows, GetOutput, RowPage, bind_filter_text, list_filter_attributes};
-
-/// Experiment: batch, hold, hedge factor x10, min hedge ms, answers per retry, steal percent, penalty factor.
-pub static VARIANT: [std::sync::atomic::AtomicU32; 7] = [const { std::sync::atomic::AtomicU32::new(0) }; 7];
-pub fn get_variant(index: usize) -> u32 {
-    match VARIANT[index].load(std::sync::atomic::Ordering::Relaxed) { 0 => [0, 0, 40, 10, 20, 100, 4][index], value => value }
-}

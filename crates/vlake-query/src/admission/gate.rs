@@ -154,7 +154,7 @@ impl Admission {
 
     /// See [`BatchSchedule::select_send_time`].
     pub(super) fn select_send_time(&self, started_at: Instant) -> Option<Instant> {
-        self.batch_schedule.select_send_time(started_at, self.get_running_count()).filter(|_| crate::get_variant(0) == 1)
+        self.batch_schedule.select_send_time(started_at, self.get_running_count())
     }
 
     pub fn get_running_count(&self) -> usize {

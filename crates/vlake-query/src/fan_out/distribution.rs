@@ -19,7 +19,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::future::{pending, poll_fn};
+use std::future::poll_fn;
 use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
@@ -148,12 +148,7 @@ enum Progress {
 
 /// A running call to one owner, or the local execution of the items that have no owner left.
 struct Attempt<'a, W: Work> {
-    /// `None` for the local execution.
-    owner: Option<&'a Address>,
-    /// `None` also once there is a `held_output`.
     call: Option<Call<'a>>,
-    /// The answer of a hedge. It is held while the late call may still answer all its items sooner than the other hedges.
-    held_output: Option<W::Output>,
     /// Indexes into [`Dispatch::items`].
     item_indexes: Vec<usize>,
     purpose: Purpose,
@@ -272,9 +267,7 @@ impl<'a, W: Work> Dispatch<'a, W> {
                 _ => work.run_locally(items).map_ok(|output| (output, Vec::new())).boxed(),
             };
             self.attempts.push(Attempt {
-                owner,
                 call,
-                held_output: None,
                 item_indexes,
                 purpose,
                 progress: if purpose == Purpose::Hedge {
@@ -292,7 +285,6 @@ impl<'a, W: Work> Dispatch<'a, W> {
     /// Starts an attempt for each item without an answer whose attempts have all ended or been abandoned. Returns
     /// whether there was such an item.
     fn start_failover(&mut self) -> Result<bool> {
-        self.accept_held_outputs();
         let mut is_served: Vec<_> = self.items.iter().map(|item| item.is_answered).collect();
         for attempt in self.attempts.iter().filter(|it| it.progress != Progress::Abandoned) {
             attempt.item_indexes.iter().for_each(|&index| is_served[index] = true);
@@ -318,28 +310,6 @@ impl<'a, W: Work> Dispatch<'a, W> {
         Ok(true)
     }
 
-    /// Accepts each held output whose items no call can answer sooner, which cancels the late call.
-    fn accept_held_outputs(&mut self) {
-        while let Some(index) = self.attempts.iter().position(|it| self.is_acceptable(it)) {
-            let Attempt { held_output, item_indexes, .. } = self.attempts.remove(index);
-            item_indexes.iter().for_each(|&index| self.items[index].is_answered = true);
-            self.outputs.extend(held_output);
-            self.cancel_overlapping_attempts();
-        }
-    }
-
-    /// Whether `attempt` has an output, and held outputs cover each live call that shares an item with it.
-    fn is_acceptable(&self, attempt: &Attempt<'a, W>) -> bool {
-        let is_held = |index: &usize| {
-            self.attempts.iter().any(|it| it.held_output.is_some() && it.item_indexes.contains(index))
-        };
-        attempt.held_output.is_some()
-            && (self.attempts.iter())
-                .filter(|it| it.progress != Progress::Abandoned)
-                .filter(|it| it.item_indexes.iter().any(|it| attempt.item_indexes.contains(it)))
-                .all(|it| it.item_indexes.iter().all(is_held))
-    }
-
     /// Whether each of `item_indexes` is in a running attempt.
     fn has_attempts(&self, item_indexes: &[usize]) -> bool {
         item_indexes
@@ -352,13 +322,6 @@ impl<'a, W: Work> Dispatch<'a, W> {
         self.record_reply(&attempt, &reply);
         let Attempt { call, item_indexes, purpose, .. } = attempt;
         match (reply, call) {
-            (Ok((output, declined_items)), _)
-                if declined_items.is_empty() && purpose == Purpose::Hedge && crate::get_variant(1) == 1 =>
-            {
-                let (held_output, reply) = (Some(output), pending().boxed());
-                let progress = Progress::Hedged;
-                self.attempts.push(Attempt { call: None, held_output, item_indexes, progress, reply, ..attempt });
-            }
             (Ok((output, declined_items)), _)
                 if declined_items.is_empty() || purpose != Purpose::Hedge =>
             {
@@ -435,9 +398,9 @@ impl<'a, W: Work> Dispatch<'a, W> {
             let is_useful = attempt.item_indexes.iter().all(|&index| !items[index].is_answered);
             if !is_useful
                 && attempt.progress != Progress::Abandoned
-                && let Some(owner) = attempt.owner
+                && let Some(call) = &attempt.call
             {
-                attempt.item_indexes.iter().for_each(|&index| items[index].reset_owner(owner));
+                attempt.item_indexes.iter().for_each(|&index| items[index].reset_owner(call.peer));
             }
             is_useful
         });

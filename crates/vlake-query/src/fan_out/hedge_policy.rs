@@ -59,7 +59,7 @@ impl HedgePolicy {
     pub fn new(options: &QueryOptions, priority: Priority, loads: &LoadState) -> Self {
         let QueryOptions { fallback_delay, min_hedge_delay, .. } = *options;
         let hedge_delay =
-            (loads.median_latency * crate::get_variant(2) / 10).min(fallback_delay).max(min_hedge_delay * crate::get_variant(3) / 10);
+            (loads.median_latency * HEDGE_LATENCY_FACTOR).min(fallback_delay).max(min_hedge_delay);
         Self {
             hedge_delay,
             min_wait: loads.last_latency * HEDGE_LATENCY_FACTOR,

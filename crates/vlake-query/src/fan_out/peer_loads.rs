@@ -233,7 +233,7 @@ impl Call<'_> {
     pub fn try_retry(&self) -> bool {
         let retry_debt = &mut self.loads.0.lock().retry_debts[usize::from(self.is_costly)];
         let has_budget = *retry_debt < MAX_RETRY_COUNT * ANSWERS_PER_RETRY;
-        *retry_debt += u32::from(has_budget) * crate::get_variant(4);
+        *retry_debt += u32::from(has_budget) * ANSWERS_PER_RETRY;
         has_budget
     }
 
@@ -298,7 +298,7 @@ impl Call<'_> {
     /// A short stall must not shift the peer's share to the other nodes for all of `max_penalty`.
     pub fn penalize_late_peer(&self, max_penalty: Duration) {
         let delay = self.get_peer_silence().max(self.started_at.elapsed());
-        self.penalize_peer(max_penalty.min(delay * crate::get_variant(6)));
+        self.penalize_peer(max_penalty.min(delay * PENALTY_FACTOR));
     }
 
     pub fn penalize_peer(&self, penalty: Duration) {

@@ -30,27 +30,7 @@ pub fn start_health_monitor(cluster: Cluster, disk_cache: Option<DiskCache>, thr
     };
     let run_monitor = move || {
         let (mut detector, mut was_degraded) = (Detector::default(), false);
-        let (mut previous, mut busy, mut steal, mut is_stolen) = ((0.0, 0.0), 0.0f64, 0.0f64, false);
         loop {
-            if let Ok(text) = std::fs::read_to_string("/var/variants") {
-                let lines = Vec::from_iter(text.lines());
-                let seconds = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as usize;
-                if !lines.is_empty() {
-                    for (slot, value) in vlake_node::VARIANT.iter().zip(lines[seconds / 6 % lines.len()].split(' ')) {
-                        slot.store(value.parse().unwrap_or(0), std::sync::atomic::Ordering::Relaxed);
-                    }
-                }
-            }
-            let text = std::fs::read_to_string("/proc/stat").unwrap();
-            let ticks: Vec<f64> = text.split_whitespace().skip(1).take(8).map(|it| it.parse().unwrap()).collect();
-            let current = (ticks[0] + ticks[1] + ticks[2] + ticks[5] + ticks[6], ticks[7]);
-            if previous.0 > 0.0 {
-                busy = 0.975 * busy + current.0 - previous.0;
-                steal = 0.975 * steal + current.1 - previous.1;
-            }
-            previous = current;
-            let limit = vlake_node::get_variant(5) as f64 / 100.0;
-            is_stolen = limit < 1.0 && steal > limit * (steal + busy) * if is_stolen { 0.8 } else { 1.0 };
             let (started_at, initial_disk_time) = (Instant::now(), get_disk_time());
             let mut stall_time = Duration::ZERO;
             while started_at.elapsed() < WINDOW_DURATION {
@@ -63,7 +43,7 @@ pub fn start_health_monitor(cluster: Cluster, disk_cache: Option<DiskCache>, thr
             let (duration, disk_time) = (started_at.elapsed(), get_disk_time() - initial_disk_time);
             let is_disk_failing = disk_cache.as_ref().is_some_and(DiskCache::is_failing);
             let is_degraded =
-                detector.record_window(duration, stall_time.max(disk_time)) || is_disk_failing || is_stolen;
+                detector.record_window(duration, stall_time.max(disk_time)) || is_disk_failing;
             if is_degraded != std::mem::replace(&mut was_degraded, is_degraded) {
                 tracing::warn!(
                     is_degraded,
