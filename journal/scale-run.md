@@ -164,3 +164,58 @@ The question for that run: does a search stay under 100 ms at 5,000 a second wit
 
 Before the run, the chunk hosts were raised to 76, because a full disk late in the build would waste all of it. Two questions were added: where each phase's time goes on each machine, and which rate and
 which kinds of traffic break the cluster first.
+
+## 4 billion rows
+
+The code was `1f584e95`, and the seed 7404. The cluster had 588 cores and took 612 core-hours: 295 until the first generation was published, 110 for the measured run with its ground truth, 40 idle while the variants below
+were compiled, and the rest for them and for the limits. [The docs](../docs/performance/scale.md#four-billion-rows) have the figures, and [another entry](time-budget.md) where the time went. No step failed or was repeated.
+
+| At 5,000 searches/s | Predicted | Measured in the first, the second and the sixth phase |
+| --- | --- | --- |
+| Scanned rows | 205,000 | 183,000; 182,000; 137,000 |
+| Peer calls | 29 | 23.6; 23.9; 24.1 |
+| CPU ms a search | 11.9 | 13.6; 12.4; 11.8 |
+
+The CPU time agrees better than its terms do: the model leaves out a node's fixed work, so the same search took 16.2 ms at 2,000 a second and 9.5 ms at 10,000.
+
+| Guess before the run | Result |
+| --- | --- |
+| Refining from disk sets the tail, since a share no longer fits in memory | A node read about 100 blocks a second, mostly in 0.1 to 0.8 ms. Three of the 50 disks stalled for up to a second, and their nodes bypassed them |
+| The write check waits 40 minutes for the id index | It took 14 s |
+| The build is that of a billion rows, four times as large | **It built no cell map,** which did not fit a sixth of the indexer's 2.5 GiB, and it needed a merge pass. Nothing in the log says that the map was omitted |
+| A destroyed node costs 4 s, as with a billion rows | For about 15 s, the p99 of a second was 160 to 300 ms, while the 24 other nodes of its zone loaded its 20 GB |
+
+### Variants against the tail
+
+A patched build without LTO changed its variant every 6 s on all nodes at once, at 5,000 searches a second on 49 nodes. The commit "Try held hedges, other hedge delays and a degraded state by steal time" has the patch, and the next one removes it.
+Each figure is the median p99 of 13 or 24 single seconds, with its quartiles. The machines lost 16 to 26% of their time to steal, against 14 to 18% in the measured run.
+
+| Variant | First run, ms | Second run, all with batches |
+| --- | --- | --- |
+| As before: a hedge after 4 times the median, and at least 10 ms | 185 (160 to 214) | |
+| [Batches of calls](call-batches.md) | 172 (146 to 196) | 186 (176 to 204) |
+| Held hedges: the late call keeps running until all its hedges have answered | 193 (162 to 208) | 196 (178 to 207) |
+| Held, after twice the median and 5 ms, with 2.5 times the retry budget | 232 (179 to 302) | |
+| The same, and a late peer is avoided for a quarter of the time | 233 (185 to 269) | |
+| Held, after 8 times the median and 20 ms | | 211 (167 to 264) |
+| Held, and a late peer is avoided for a quarter of the time | | 208 (170 to 229) |
+| A node is degraded while steal exceeds its busy time | 211 (154 to 259) | |
+| That, with the early held hedges; and with batches too | 221 (194 to 267); 184 (157 to 212) | |
+
+**Wrong guess: idle cores make more hedges free.** The nodes were 15% busy, and used a fifth of their retry budget. But the zones place their shards independently, so the hedge of one call is up to one call for each of its shards,
+and those go to machines that are as often slow. **Wrong guess: the slow machines are few.** The steal moved between machines within a minute, and avoiding one adds calls to the others. Only the batches, which send less, were not worse than before.
+
+### The limits
+
+The second run went on with batches and held hedges. Each phase had 24 s, and a recall of at least 0.956 on 50 distinct queries of each class. No answer was wrong, and no write was lost.
+
+| Load | Answers/s | p50; p99, ms | Refused; failed |
+| --- | --- | --- | --- |
+| 5,000/s | 5,016 | 45; 178 | 0; 0 |
+| 15,000/s | 14,988 | 72; 238 | 0; 0 |
+| 20,000/s | 19,431 | 110; 430 | 13,529; 2 |
+| 25,000/s | 19,251 | 139; 1,319 | 138,208; 574 |
+| 5,000/s, beside 100/s with `k` = 1,000 | 4,816 | 128; **2,703** | 3,869; 480 |
+
+The peer limit sets the ceiling, at half of the cores. **The hard case is the last line.** The table had not measured that `k`, so those searches were conservative, and the answered ones scanned 24 million rows each. Of 2,200, 917 were answered, after
+a median of 24 s, 317 were refused, and 966 had no answer after 60 s. Meanwhile the nodes read 164 GB from the store in one phase, although they held every shard. That lasted for three more phases, two of which had a few other costly searches.
