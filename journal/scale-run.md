@@ -167,7 +167,7 @@ which kinds of traffic break the cluster first.
 
 ## 4 billion rows
 
-The code was `1f584e95`, and the seed 7404. The cluster had 588 cores and took 612 core-hours: 295 until the first generation was published, 110 for the measured run with its ground truth, 40 idle while the variants below
+The code was `1f584e95`, and the seed 7404. The cluster had 588 cores and took 612 core-hours: 297 until the first generation was published, 110 for the measured run with its ground truth, about 45 idle while the variants below
 were compiled, and the rest for them and for the limits. [The docs](../docs/performance/scale.md#four-billion-rows) have the figures, and [another entry](time-budget.md) where the time went. No step failed or was repeated.
 
 | At 5,000 searches/s | Predicted | Measured in the first, the second and the sixth phase |
