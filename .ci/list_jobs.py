@@ -18,9 +18,9 @@ from pathlib import Path
 CARGO_TEST = "cargo test --locked --workspace"
 PYTEST = ".tools/python/bin/pytest --quiet -p no:cacheprovider --durations 5"
 HISTORY_CHECK = "guarantees_hold_under_faults"
-IN_MEMORY_TARGETS = ["recall", "simulation", "catalog"]
+IN_MEMORY_TARGETS = ["recall", "simulation", "catalog", "index", "indexer"]
 # The test targets that take minutes, each with the number of jobs that share its tests.
-SHARD_COUNTS = {"indexer": 1, "index": 1, "end_to_end": 4}
+SHARD_COUNTS = {"end_to_end": 4}
 PYTHON_SHARD_COUNT = 3
 
 Job = tuple[str, str]

@@ -40,3 +40,10 @@ The history check leaves 320,000 files and directories. On ext4 with `discard`, 
 | Drives in memory | Rejected above: it changes the test. |
 | 32 concurrent `rm` processes, one pass of `find` for each depth | 2.1 s in place of 10.9 s on 8,000 synthetic entries. But the real directory took 145 s on a machine with a load average of 100. Committed, and removed by the next change. |
 | One `rm -rf` in the background of the last phase | Chosen. It must not start earlier, because the history check on a directory needs the disk. |
+
+## More work beside the check on a directory
+
+That check takes 150 to 200 s on any number of cores. On two cores, the four jobs beside it took about 495 s (recall, which runs twice), 267 s (simulation) and 60 s (catalog), so on three slots of eight cores they should end well before it.
+The tests of the index and the indexer (201 and 149 s) use no disk, and now run in that phase too. The gain is an estimate of 15 s, and was not measured by itself.
+
+The whole of `cargo test --workspace` took 39 minutes on two cores that compilers shared. 1,419 tests passed, and [the check on a directory failed](starved-nodes.md#two-cores-beside-compilers).

@@ -117,7 +117,7 @@ or by a new comparison if an id has several rows.
 A profile of a scan of all rows showed two avoidable costs.
 
 - Each string was validated as UTF-8 by itself, in the random order of its dictionary, which took 16% of the node's samples. The page now copies the bytes first and validates them once, and looks up each column once for each batch.
-- Vectors were read in groups of one block's size. A group is not aligned with the blocks, so a dense read fetched and verified most blocks twice. A run of close rows now forms groups of up to 1 MiB.
+- Vectors were read in groups of one block's size. A group is not aligned with the blocks, so a dense read fetched and verified most blocks twice (44 MB for a file of 24 MB). A run of close rows now forms groups of up to 1 MiB.
 
 These are the node's CPU milliseconds for one call on 400,000 rows, in three alternating runs of the `quick` profile on two cores of a loaded machine. The first row has only the first change, and the `get` gains almost only from the second.
 
