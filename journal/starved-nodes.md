@@ -56,4 +56,4 @@ sessions while the kernel's `sched_autogroup_enabled` is 1, so each session got 
 The late calls formed two periods. The second began when 32 processes started to remove 320,000 files from the same disk, and had waits in the store's queue. In the first, one node that had restarted with a corrupt cache spent up to 2.9 s in the
 seed round of its searches, while one of its two peers was down or cut off. That matches the known issue of nodes that are short of CPU, but no profile shows why only that node was affected.
 
-The same binary passed once its session had priority on its two cores. It used 319 s of CPU in 199 s, so it needs most of both.
+The same binary passed three of three runs once its session had priority on its two cores. They used 244 to 388 s of CPU in 133 to 204 s, so the check needs nearly all of both.
