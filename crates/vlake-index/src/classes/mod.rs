@@ -19,8 +19,8 @@ use vlake_vector::{compute_dot_f64, compute_squared_distance};
 
 pub use self::curve::{CURVE_EFFORTS, FULL_CURVE_QUERY_COUNT, MIN_CURVE_QUERY_COUNT, RecallCurve};
 pub use self::fit::Observation;
+pub(crate) use self::regime::FilterRegime;
 use self::regime::REGIME_INDEX;
-pub(crate) use self::regime::{FilterRegime, MIN_SPARSITY};
 use self::whitening::Whitening;
 use crate::Model;
 

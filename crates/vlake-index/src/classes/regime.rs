@@ -12,7 +12,7 @@ const REGIME_COUNT: u8 = 32;
 /// The width of one regime's range of scores.
 const SCORE_RANGE: f32 = 1024.0;
 /// From these signals on, a search counts as sparse or as skewed.
-pub(crate) const MIN_SPARSITY: f32 = 0.5;
+const MIN_SPARSITY: f32 = 0.5;
 const MIN_SKEW: f32 = 0.25;
 /// The numbers of matches in one regime of listed searches differ by at most this factor.
 const MATCH_COUNT_FACTOR: f32 = 16.0;

@@ -21,7 +21,8 @@ const HIDDEN_WORK_EXPONENT: f32 = 0.5;
 /// The base effort of a search among deleted rows whose features no stratum admits: that for which the rank rule was
 /// fitted. See journal/bugs/commits/deleted-neighbors-bypass-classification.md.
 const UNMEASURED_EFFORT: f32 = 1.0;
-/// Filters with remote matches share their strata, but need any of a curve's efforts. So each gets the highest.
+/// Filters with remote matches share their strata, but need any of a curve's efforts. So each gets the highest,
+/// with its factor for hidden rows included.
 const REMOTE_EFFORT: f32 = CURVE_EFFORTS[CURVE_EFFORTS.len() - 1];
 /// The least effort at a skew of 1. A stratum of skewed searches may have been measured on those that a random filter
 /// gives by chance.
@@ -92,14 +93,18 @@ impl Search<'_> {
         self.attempt.features.with_regime(self.get_filter_regime())
     }
 
+    /// The factor on the base effort for the hidden rows.
+    fn compute_work_factor(&self) -> f32 {
+        (1.0 + self.estimate_hidden_ratio()).powf(HIDDEN_WORK_EXPONENT)
+    }
+
     /// Gives the rank rule the base effort, raised for the hidden rows that the search has met so far.
     pub(super) fn update_effort(&mut self) {
         let rule = &self.attempt.rule;
-        let work_factor = (1.0 + self.estimate_hidden_ratio()).powf(HIDDEN_WORK_EXPONENT);
         // The rule applies this factor itself. It is that of the conservative path.
         let rule_factor =
             rule.compute_hidden_factor(self.count_hidden_rows() as f32 / rule.k as f32);
-        let effort = self.base_effort * work_factor / rule_factor;
+        let effort = self.base_effort * self.compute_work_factor() / rule_factor;
         self.attempt.rule.effort = ByDistribution(effort, effort);
     }
 
@@ -130,7 +135,7 @@ impl Search<'_> {
         };
         self.path = SearchPath::Calibrated(membership);
         let min_effort = match self.get_filter_regime() {
-            FilterRegime::REMOTE => REMOTE_EFFORT,
+            FilterRegime::REMOTE => REMOTE_EFFORT / self.compute_work_factor(),
             _ => SKEWED_EFFORT * self.attempt.rule.matches.skew,
         };
         self.raise_effort(query, effort.max(min_effort))

@@ -12,7 +12,7 @@ use vlake_vector::get_sort_key;
 use super::remote_matches::RemoteMatchTest;
 use super::signals::{MatchSignals, measure_in_distribution_score};
 use super::{Phase, SEED_HIDDEN_SHARE, Search};
-use crate::classes::{FilterRegime, MIN_SPARSITY};
+use crate::classes::FilterRegime;
 use crate::search::execute::BEST_CELL_COUNT;
 use crate::search::query::Query;
 use crate::search::ranking::Node;
@@ -166,12 +166,15 @@ impl Search<'_> {
             ..MatchSignals::measure(parameters, options, share, near_share, NEAR_CELL_COUNT)
         };
         let count = clusters.len() as f32;
-        if !is_first_round {
-            state.remote_test.add_round(share, &report.clusters);
-        } else if rule.matches.sparsity >= MIN_SPARSITY {
+        if is_first_round {
             let row_count = count * options.cluster_row_count as f32;
-            state.remote_test = RemoteMatchTest::for_sparse_seed(share, row_count);
+            state.remote_test = RemoteMatchTest::for_seed(share, row_count);
+        } else {
+            state.remote_test.add_round(share, &report.clusters);
         }
+        state.remote_test.needs_sample |=
+            FilterRegime::for_tree(rule.matches.sparsity, rule.matches.skew)
+                != FilterRegime::default();
         let near_value_count = state.estimate_near_value_count(
             (1.0 - share) * count * options.cluster_row_count as f32,
             count / rule.cluster_count,
