@@ -30,6 +30,9 @@ const DUE_TIME_FACTOR: u32 = 4;
 const TYPICAL_COST_DIVISOR: u32 = 4;
 /// A costly search that has no turn after this long is refused, while it has cost little.
 const MAX_FIRST_TURN_DELAY: Duration = Duration::from_secs(1);
+/// The same for a wide search without memory for its state. On a large table those run one at a time, however many the
+/// cost budget admits.
+const MAX_WIDE_STATE_DELAY: Duration = Duration::from_secs(5);
 
 /// How a measurement of recall shares the CPU with searches. See journal/main-job.md.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -166,12 +169,22 @@ impl<'a> Context<'a> {
     }
 
     /// See [`super::wide_searches`]. The wait does not count against the deadline, because each search before this one
-    /// may take longer than that.
-    pub async fn reserve_wide_state(&self, cluster_count: usize) -> Reservation {
+    /// may take longer than that. Only a search that may be shed fails, after [`MAX_WIDE_STATE_DELAY`].
+    pub async fn reserve_wide_state(&self, cluster_count: usize) -> Result<Reservation> {
         let searches = &self.resources.wide_searches;
         // An urgent measurement must not wait behind the conservative searches that it will end.
         let priority = if self.is_client_search { self.priority } else { Priority::Background };
-        self.run_as_work(searches.reserve_state(priority, cluster_count)).await
+        let reserve = self.run_as_work(searches.reserve_state(priority, cluster_count));
+        if !self.may_shed {
+            return Ok(reserve.await);
+        }
+        timeout(MAX_WIDE_STATE_DELAY, reserve).await.map_err(|_| {
+            let message = format!(
+                "search opens many clusters, and has waited {MAX_WIDE_STATE_DELAY:?} behind others that do; a \
+                 calibration of the table for such queries avoids that"
+            );
+            Error::overloaded(Resource::Cpu, message)
+        })
     }
 
     /// Whether the search's work runs in slices, behind that of ordinary searches. See [`super::slice_queue`].
@@ -373,5 +386,20 @@ mod tests {
             tokio::join!(biased; slices.0, slices.1, async { drop(first_turn) });
             assert_eq!(*order.borrow(), expected_order);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn new_wide_search_is_refused_after_a_bounded_wait_for_its_state() {
+        const CLUSTER_COUNT: usize = 2_000_000;
+        let (resources, _guard) =
+            Resources::start(Environment::for_test(0), QueryOptions::default());
+        let run_search = async |may_shed| {
+            let context = Context::for_search(&resources, Deadline::start_call(), may_shed);
+            let reservation = context.reserve_wide_state(CLUSTER_COUNT).await;
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            reservation.is_ok()
+        };
+        let outcomes = futures::future::join_all([true, true, true, false].map(run_search)).await;
+        assert_eq!(outcomes, [true, true, false, true]);
     }
 }

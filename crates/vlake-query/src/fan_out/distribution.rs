@@ -10,8 +10,8 @@
 //! | answers later calls for `fallback_delay` | a replica, or else this node and the store | yes |
 //! | fails, is unreachable, or answers nothing for that long | the same | no |
 //!
-//! So busy owners get little additional load, and failed ones cost no refusal. A costly call is never late, and it is not
-//! lost while its owner runs slices.
+//! So busy owners get little additional load, and failed ones cost no refusal. A sliced call is never late, and it is not
+//! lost while its owner runs slices. That of a large search fails over only if the owner fails or is unreachable.
 //!
 //! An item that this node scans from its disk lists the node among its owners. It is the first
 //! choice, and a slow disk is routed around like a slow peer.
@@ -36,6 +36,10 @@ use super::hedge_policy::{CallStatus, HedgePolicy, Verdict};
 use super::peer_loads::Call;
 use super::replica_selection::ReplicaSelector;
 use crate::admission::{Context, RoundPermit, Stage};
+
+/// A costly search of this predicted CPU time is *large*: it would read hundreds of megabytes from the store in place of its
+/// owners. A smaller one does read the store, and so is answered even if a reachable owner hangs.
+const MIN_HELD_CPU_TIME: Duration = Duration::from_millis(10);
 
 /// Work that any node can do for any subset of its items.
 pub(crate) trait Work: Sync {
@@ -439,7 +443,7 @@ impl<'a, W: Work> Dispatch<'a, W> {
                 self.peers.loads.lock_state().record_running_slices(call.peer);
             }
             let elapsed_time = call.started_at.elapsed();
-            // Costly searches age in their queues, and a short stall of an owner must not send them all to the store.
+            // Measurements age in their queues, and a short stall of an owner must not send them all to the store.
             let max_age = if call.is_costly {
                 context.resources.options.fallback_delay / 2
             } else {
@@ -456,7 +460,15 @@ impl<'a, W: Work> Dispatch<'a, W> {
                 is_overtaken: call.is_overtaken(),
                 is_peer_reachable: view.find_member(call.peer).is_none_or(|it| it.is_reachable),
             };
-            let (verdict, delay) = policy.judge_call(status);
+            let (mut verdict, mut delay) = policy.judge_call(status);
+            // The wait in an owner's queue looks like silence if this node has no other calls to it, and reading the
+            // store would cost many times the scan. So the call of a large search only gets a hedge.
+            let is_held = context.get_costly_cpu_time() >= Some(MIN_HELD_CPU_TIME)
+                && status.is_peer_reachable
+                && matches!(verdict, Verdict::Lost | Verdict::Stalled);
+            if is_held {
+                (verdict, delay) = (Verdict::Late, policy.get_check_interval());
+            }
             // A costly call is late by itself, so only the silence of its owner counts.
             let (is_costly, is_silent) = (context.is_sliced(), policy.is_silent(status));
             if verdict == Verdict::Stalled || is_silent || is_costly && verdict != Verdict::OnTime {
@@ -464,7 +476,7 @@ impl<'a, W: Work> Dispatch<'a, W> {
             }
             let may_hedge = *progress != Progress::Hedged
                 && context.priority == Priority::Foreground
-                && (!is_costly || is_silent)
+                && (!is_costly || is_silent || is_held)
                 && self.has_replicas(item_indexes);
             let new_progress = match verdict {
                 Verdict::OnTime => *progress,
@@ -474,7 +486,7 @@ impl<'a, W: Work> Dispatch<'a, W> {
                 }
                 Verdict::Lost if call.try_retry() => Progress::Abandoned,
                 Verdict::Late | Verdict::Lost if may_hedge => {
-                    if *progress == Progress::OnTime {
+                    if *progress == Progress::OnTime && !is_costly {
                         call.penalize_late_peer(peer_penalty);
                     }
                     if call.try_retry() { Progress::Hedged } else { Progress::Late }

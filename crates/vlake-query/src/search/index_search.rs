@@ -120,7 +120,7 @@ pub(crate) async fn search_index(
                 let max_count =
                     if is_trial { TRIAL_GROWTH * round.probes.len() } else { usize::MAX };
                 let reserve = context.reserve_wide_state(cluster_count.min(max_count));
-                wide_permit = Some(Box::pin(reserve).await);
+                wide_permit = Some(Box::pin(reserve).await?);
             }
         }
         let result = match executor.execute_in_memory(context, &mut query, &round) {

@@ -14,7 +14,7 @@ use vlake_storage::MemoryStore;
 
 use super::*;
 use crate::QueryOptions;
-use crate::admission::Resources;
+use crate::admission::{MeasurementPriority, Resources};
 
 const ROUND_COUNT: usize = 3;
 const PROPAGATION_TIME: Duration = Duration::from_millis(2);
@@ -594,7 +594,7 @@ async fn wait_for_a_batch_does_not_count_as_the_latency_of_a_call() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn costly_call_waits_for_an_owner_that_runs_slices_and_else_reads_the_store() {
+async fn sliced_measurement_waits_for_an_owner_that_runs_slices_and_else_reads_the_store() {
     for (has_running_slices, expected_read_count) in [(true, 0), (false, 1)] {
         let (node, owners) = (&start_coordinator(), Owners::new(Duration::ZERO));
         let owner = &owners.addresses[0];
@@ -606,8 +606,7 @@ async fn costly_call_waits_for_an_owner_that_runs_slices_and_else_reads_the_stor
                 node.peers.record_load(owner, load);
             }
         };
-        let context = Context::for_search(&node.resources, Deadline::start_call(), true);
-        context.mark_costly(Duration::from_millis(50));
+        let context = Context::for_measurement(&node.resources, MeasurementPriority::Sliced);
         let items = vec![(Duration::from_secs(2), &owners.addresses[..1])];
         tokio::select! {
             biased;
@@ -619,14 +618,41 @@ async fn costly_call_waits_for_an_owner_that_runs_slices_and_else_reads_the_stor
 }
 
 #[tokio::test(start_paused = true)]
-async fn old_costly_search_outlasts_a_short_stall_of_its_owner() {
+async fn old_measurement_outlasts_a_short_stall_of_its_owner() {
     let (node, owners) = (&start_coordinator(), Owners::new(Duration::ZERO));
-    let context = Context::for_search(&node.resources, Deadline::start_call(), true);
-    context.mark_costly(Duration::from_millis(50));
+    let context = Context::for_measurement(&node.resources, MeasurementPriority::Sliced);
     sleep(Duration::from_secs(1)).await;
     for (stall_millis, expected_read_count) in [(300, 0), (700, 1)] {
         let items = vec![(Duration::from_millis(stall_millis), &owners.addresses[..1])];
         distribute_work(&node.peers, &context, &owners, items).await.unwrap();
         assert_eq!(owners.get_store_read_count(), expected_read_count);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_search_never_reads_the_store_while_its_silent_owners_are_reachable() {
+    for owner_count in [1, 2] {
+        let (node, owners) = (&start_coordinator(), Owners::new(Duration::ZERO));
+        let context = Context::for_search(&node.resources, Deadline::NONE, true);
+        context.mark_costly(Duration::from_secs(1));
+        sleep(Duration::from_secs(2)).await;
+        let items = vec![(Duration::from_secs(20), &owners.addresses[..owner_count])];
+        distribute_work(&node.peers, &context, &owners, items).await.unwrap();
+        assert_eq!(owners.get_store_read_count(), 0);
+        assert_eq!(owners.call_count.load(Ordering::Relaxed), owner_count);
+        let loads = node.peers.loads.lock_state();
+        assert!(
+            owners.addresses.iter().all(|it| !loads.get_status(it, Instant::now()).is_penalized)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_costly_search_reads_the_store_if_its_reachable_owners_hang() {
+    let (node, owners) = (&start_coordinator(), Owners::new(Duration::ZERO));
+    let context = Context::for_search(&node.resources, Deadline::start_call(), true);
+    context.mark_costly(MIN_HELD_CPU_TIME / 2);
+    let round = owners.run_round(node, &context, Duration::from_secs(20));
+    context.run_until_deadline(round).await.unwrap();
+    assert_eq!(owners.get_store_read_count(), 1);
 }
