@@ -130,3 +130,54 @@ On a table of 10 million rows the listing begins below half of the clusters, and
 to open more clusters in the order of the centroid tree. Either way the stop rule counts only the clusters and cells that have matches.
 
 The column of ids takes no memory until a filter reads it. It then comes through the section cache, from the disk cache or the store.
+
+## Correlated filters on the calibrated path
+
+Their first run found [a loss of recall](bugs/recall/filters-share-a-stratum.md). [The docs](../docs/performance/filters.md) have the costs after its fix.
+
+**Faster bitmaps.** With a filter of 0.1% on 5M x 64, finding the cells without a match was 13% of the profile, and copying and counting each cluster's bitmap about 7%. The first now compares ranks, and the second is one vectorized pass.
+Rounds after a listing also skip the share of the best cells, which was 4% with 0.01%. I timed the three only together, in three alternating runs of conservative searches, in CPU ms. The machine had a load of 70 and no instruction counter, so the gain
+of about a sixth is hardly above the noise.
+
+| Filter | Before | After |
+| --- | --- | --- |
+| None | 0.9, 1.2, 1.0 | 0.9, 0.9, 1.1 |
+| 13% | 6.0, 8.2, 8.0 | 5.8, 4.6, 7.4 |
+| 0.1% | 4.2, 5.5, 5.4 | 4.2, 3.8, 4.9 |
+| 0.01% | 2.0, 2.1, 2.3 | 1.3, 1.9, 2.1 |
+
+**A second run** took the stored-like cases in turns, seven times, so that all met the same load. Its table had the same rows, and had learned all kinds of filters, which had raised some efforts.
+
+| Filter | Recall@10 | Median CPU ms | Over no filter | Opened clusters |
+| --- | --- | --- | --- | --- |
+| None | 0.965 | 0.34 | 1.0 | 42 |
+| Random 90% | 0.969 | 0.67 | 2.0 | 78 |
+| Random 13% | 0.991 | 1.11 | 3.3 | 158 |
+| Random 1% | 0.983 | 1.54 | 4.5 | 282 |
+| Random 0.1% | 0.960 | 1.51 | 4.4 | 683 |
+| Random 0.01% | 0.993 | 1.11 | 3.3 | 609 |
+| Random 0.001% | 1.000 | 0.47 | 1.4 | 49 |
+| Nearest 13% | 0.970 | 1.08 | 3.2 | 79 |
+| Nearest 0.01% | 0.984 | 1.03 | 3.0 | 208 |
+| `id IN` | 0.957 | 4.65 | 14 | 367 |
+| `id NOT IN` | 0.966 | 1.45 | 4.3 | 42 |
+| Integer attribute, `NOT IN` | 1.000 | 4.84 | 14 | 181 |
+| String attribute, `IN` | 0.952 | 7.15 | 21 | 389 |
+
+**Growth from 500,000 to 5M rows.** These factors are from the run in the docs. The load changed between the two tables, so only the counts are reliable: 90% took 0.25 ms on the smaller one, less than no filter. Every recall was 0.96 or more.
+
+| Search | Stored-like: CPU time | Clusters | Scanned rows | Cross-modal: CPU time | Clusters | Scanned rows |
+| --- | --- | --- | --- | --- | --- | --- |
+| No filter | 1.3 | 1.6 | 0.6 | 1.4 | 3.1 | 3.2 |
+| `k` = 100 | 0.9 | 1.8 | 1.3 | 1.6 | 3.0 | 3.2 |
+| 90% | 5.4 | 2.0 | 0.8 | 1.7 | 2.9 | 3.2 |
+| 13% | 2.2 | 1.7 | 1.5 | 3.0 | 3.2 | 6.2 |
+| 1% | 1.6 | 2.2 | 1.7 | 2.1 | 2.0 | 1.4 |
+| 0.1% | 2.6 | 3.5 | 3.2 | 4.8 | 3.3 | 3.4 |
+
+**What stands in the way.**
+
+- A selective filter needs the clusters of a far larger `k`: 680 to 830 for 0.1%, against 44 without a filter. Each takes 1.5 to 2 µs, which is what an opened cluster costs any search, and no other function has over 8% of the profile. The opened clusters
+  grow 1.7 times with a filter of 13%, and 1.8 times with `k` = 100, so the same limit keeps both above a growth of 1.6. Only a cache of the matches' codes would avoid opening them.
+- Remote matches scan 2.4 to 4.5 million of 5 million rows. At 3 ns a row, that alone is over 13 times an unfiltered search. An effort of 1 gave the farthest 50% a recall of 0.98 with 740,000 rows, and 0.2 gave the farthest 99% 0.99 with 83,000,
+  so the common effort of 8 wastes a factor of 4 to 7 on those. Strata by the number of remote matches could recover that. Ranking a listed cluster by its number of matches too is the next thing to try for the farthest 1%.

@@ -94,3 +94,31 @@ My first version added two deviations, and counted the whole list once a search 
 - `IN` grows with the table: every value is tested in every group, at about 3 ns. Only an index from an id to its cluster would end that, and the [id index](id-index.md) leads to files.
 - `NOT IN` on an attribute still counts every value as a deleted row next to the query if many other rows fail the filter, such as nulls. The scan would need a second bitmap, of the rows that only the list excludes.
 - An owner on another node decodes and translates the list again in each round.
+
+## An index of the values across groups
+
+The first item above is solved. On 5M x 64, testing the Bloom filters took 23% of `id IN`, and searching the dictionaries 38%. With 128 groups, the 1% of false positives are more searches than the 10,000 true ones.
+
+| Option | Why, or why not |
+| --- | --- |
+| An index for each shard | A shard has two groups at this size, so it saves nothing below hundreds of millions of rows |
+| A bit-sliced Bloom filter across groups | It keeps the false positives and the searches of the dictionaries |
+| A stored index | It changes the format, and every fold would have to update it |
+| **A hash table on the node, from a value to its column and code** | Built. It takes 5 bytes a value, and ends both costs |
+
+The table has buckets of about four entries, each with 24 bits of position and 8 of the hash, so one *part* holds 16 million values. Each hit is verified in the dictionary. It names columns by weak references, and a column that it lacks takes
+the old path. So it needs no invalidation, and cannot change an answer. It is rebuilt once the missing columns have cost as many tests as the rebuild does. A column with under a fifth of the list's values, as in an overlay, looks its values up in the list instead.
+I did not time that on a live table.
+
+These are three alternating runs of 50 conservative searches on 5M x 64, in CPU ms, on a machine with a load of 70. Recalls were equal, and 0.996 or more. The later binary also had the [faster bitmaps](filtered-search.md#correlated-filters-on-the-calibrated-path), which save under 1 ms here.
+
+| Filter | Before | After |
+| --- | --- | --- |
+| None | 0.9, 1.2, 1.0 | 0.9, 0.9, 1.1 |
+| `id IN` | 18.8, 21.5, 21.3 | 7.9, 10.7, 10.8 |
+| Integer attribute, `NOT IN` | 15.6, 12.5, 12.8 | 8.0, 9.8, 8.9 |
+| String attribute, `IN` | 29.3, 27.6, 29.7 | 12.5, 12.4, 14.1 |
+
+**What stands in the way.** `id NOT IN` parses and sorts such a list and then searches as without a filter, and that alone takes 3 to 4 times an unfiltered calibrated search. `IN` adds about three cache misses a value, which are a fifth of its profile,
+and the search of any filter with 0.2% of the rows, which takes 3 to 4 times by itself. So this design cannot go below about 7 times, and it has 11 to 14. Ids in a binary field of the request would save the parsing.
+A list of under 64 values does not use the index, so a small tenant still costs a lookup in each group.

@@ -302,7 +302,7 @@ From 8,192 clusters (about 16 million rows) on, all query nodes share the search
 | --- | --- |
 | Class | The distribution of one kind of traffic. Queries whose mean is far from the others' get their own class. So do searches with a filter, and those with a `k` above 11, 33, 101 and 333. A table has at most 16. Ids that `NOT IN` excludes count as deleted rows, and not as a filter |
 | Outlier score | How unusual a query is for its nearest class: by the Mahalanobis distance of its vector, and by what its search has found, such as the distance and the ranks of its results |
-| Stratum | A range of that score. The first has 80% of a class, and each further one 97% of the rest. Usual vectors whose searches are far outside these ranges, as with a much more selective filter, get a range of their own. A class has at most ten |
+| Stratum | A range of that score. The first has 80% of a class, and each further one 97% of the rest. Usual vectors whose searches are far outside these ranges, as with a much more selective filter, get a range of their own, and so does each [regime of filters](bugs/recall/filters-share-a-stratum.md). A class has at most 16 |
 
 A stratum takes the calibrated path once 80 distinct live queries in it were measured. Near-identical queries count once. It gets the effort at which their mean
 recall, less two standard errors, is 0.965. With 224 queries it is measured again, and allows for one standard error. A popular query outside all strata is measured by itself, and then admits its near-identical copies.

@@ -15,7 +15,7 @@ recall of 0.80. With the farthest 13% it was 0.84, until an audit disabled the s
 
 - A search with a filter has a *regime*: sparse or not, skewed or not, the order of magnitude of its listed matches, or remote. Each regime has its own range of scores, and so its own strata.
   The regime takes the place of the skew among the features, so the stored format is the same. A class may have 16 strata instead of ten.
-- A calibrated search whose first round is sparse also opens 32 evenly spaced clusters. Its matches are remote if those, or any later round, have twice the first round's share. After a listing, it compares the counts of the nearest clusters with those of all.
+- A calibrated search that is sparse or skewed also opens 32 evenly spaced clusters. Its matches are remote if those, or any later round, have 1.5 times the first round's share. After a listing, it compares the counts of the nearest clusters with those of all.
 - An admitted search with remote matches gets an effort of 8, and a skewed one at least 0.5.
 
 **Failed attempts.** The regimes alone left 0.93 for the farthest 13% and 0.91 for the farthest 1%: that was the second cause. I then tried to make the rank rule correct itself. These are the recalls of 100 queries at a forced effort, without any class:
@@ -31,9 +31,12 @@ recall of 0.80. With the farthest 13% it was 0.84, until an audit disabled the s
 The farthest 1% needed an effort of 7.6, so no rule on the ranks of the rows that were found suffices. I also guessed that an effort measured on an exhaustively scanned filter would be far too low for a wide one.
 On 500,000 rows it was not (0.998): those samples share their neighbors, which raises the least effort.
 
-**Result.** In the sequence of filters that gave 0.93 and 0.91, every anti-correlated filter has 0.99 or more, from its first search on.
+My first test for remote matches applied only to a sparse first round. A run on new data then gave cross-modal queries with the farthest 50% a recall of 0.91: their first round was not sparse, and the farthest 99% had taught their stratum.
+The test below does not cover that case.
 
-**Cost.** The sample raised the clusters of a random filter with 0.1% from 760 to 811, and left one with 13% as it was. A new regime is conservative until about 80 of its searches have been measured.
+**Result.** On that data, in a sequence of 16 correlated and anti-correlated cases, the anti-correlated ones have 0.995 or more, from their first search on.
+
+**Cost.** The sample raised the clusters of a random filter with 0.1% from 760 to 811, and left one with 13% as it was. The farthest 90% now count as remote, and scan 4.4 million rows instead of 2.4 million. A new regime is conservative until about 80 of its searches have been measured.
 A search that leaves the calibrated path now keeps its listing.
 
-**Test.** `anti_correlated_filter_is_admitted_only_by_its_own_measurements`, in the recall tests of `vlake-node`. A table of its size has too few clusters to lose recall, so it checks the admission.
+**Test.** `anti_correlated_filter_is_admitted_only_by_its_own_measurements`, in the recall tests of `vlake-node`. A table of its size has too few clusters to lose recall, so it checks the admission: 74% without the fix.
