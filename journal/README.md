@@ -78,6 +78,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [A row goes to its nearest cell](cell-assignment.md)
 - [The instructions of a calibrated search](search-instructions.md)
 - [Flat scans, and what bounds a calibrated search](flat-scan.md)
+- [A search on AVX-512](search-on-avx512.md)
 - [The bound of outliers on the calibrated path](outlier-bound.md)
 - [How the cost of cross-modal queries grows](cross-modal-growth.md)
 - [A search on AVX-512](search-on-avx512.md)

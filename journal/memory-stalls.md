@@ -38,7 +38,7 @@ round after the seed runs at 7 to 8 ns a line, four fifths of that bound. Only f
 
 In the saturated live job, that cache took allocation and copies from 8.8% to 5.2% of the node. mimalloc hands out every block of a page
 before it reuses one, so each of a search's 140 allocations was a cache miss.
-That cache was removed again: it added 30 MiB to the peak of a node with 256 MiB, which then [exceeded its limit](memory-limit.md#two-loads-that-exceeded-a-limit-of-256-mib).
+That cache was removed again: it added 30 MiB to the peak of a node with 256 MiB, which then [exceeded its limit](memory-limit.md#two-loads-that-exceeded-a-limit-of-256-mib). Larger nodes [have it again](search-on-avx512.md#each-change).
 
 **Wrong guess:** that the work between two cells was worth a third of a search. The first three rewrites each removed most of the
 instructions that they aimed at, and gained 7% together. The memory system had been catching up during those instructions.

@@ -70,3 +70,9 @@ them there. On the images, 4,500 calibration queries admitted only 91% of the st
 The generated sets were measured again on a busy Zen 3 machine, with new seeds. The earlier ratios to the best peer were 1.1 / 1.9 at 768 dimensions and 0.5 / 0.6 at 64, on Zen 5, so the difference is not that of the
 [changes](flat-scan.md) alone. At 64 dimensions the load changed during the first run, which gave 0.6 / 0.5. A second run gave 0.9 / 0.8, and the documentation has the medians of both. The calibration aims at 0.965, but the recalls of
 those two builds were 0.970 to 0.977. A cross-modal search scanned 45,000 to 56,000 rows, where the index alone had reached 0.965 with 28,000 on another seed.
+
+## On AVX-512
+
+The next comparison ran on Zen 5, [after small changes](search-on-avx512.md), twice on each set. It replaced these ratios to the best peer: 1.1 / 2.3 at 768 dimensions and 0.8 / 0.6 at 64, both on Zen 3, and 0.5 on text.
+Its two runs gave 2.0 / 3.0 and 2.1 / 4.7 at 768 dimensions, 0.8 / 1.0 and 1.0 / 1.2 at 64, and 1.2 and 1.4 on text. In the slower run on text, 2% of the searches were conservative, and in the other none.
+The real images were not embedded again.
