@@ -14,11 +14,23 @@ On a release build of 1f584e95, 149 passed unchanged at their first run. None sh
 | A backup that is refused because a node has written to the copy | Intended: a backup is read-only | Passes when it activates the copy before that write |
 | Recall after the rebuild of an emptied table; the rebuild after all files are replaced | Intended: `stats` has fields that are not numbers | Both pass when they average only the numbers |
 | An upgrade with an absent file | The environment: the program of 0.1.0 was not built yet | Passes unchanged with it |
-| A node of 256 MiB that ingests 2 million rows beside searches | The environment, and a bug | An append waited for a rebuild for over the script's 30 s. So it did with c75ed3f on those cores. With a longer timeout, the node [exceeded its limit](bugs/memory/appends-with-searches-exceed-lowest-memory-limit.md) by 24 and 28 MiB, which stays open |
+| A node of 256 MiB that ingests 2 million rows beside searches | A bug, and an unresolved timeout | An append waited for a rebuild for over the script's 30 s. So it did with a less optimized build of c75ed3f on those busy cores. With a longer timeout, the node [exceeded its limit](bugs/memory/appends-with-searches-exceed-lowest-memory-limit.md) by 24 and 28 MiB, which stays open |
 
 One more script prints six wrong answers of c75ed3f. All are gone: two cases have the right result, one has it after `--replace-source`, and three are refused as the changelog says.
 
 `vlake demo` of that build answered all 39,794 searches, with a recall of 0.997 and no violation, beside 6 rebuilds.
+
+### The second run
+
+On a build of b7718296 with `--profile quick`, 154 of 156 passed, with those adaptations and that further script. Later commits were not checked.
+
+| Script that did not pass | Class | Result |
+| --- | --- | --- |
+| Recall of paging with `NOT IN` | The environment | It printed a recall of 1.000, and then its connection was closed. By the script's times, that had been idle for over 120 s. Alone, it passed in 63 s in place of 160 s |
+| The node of 256 MiB | Open | The append timed out again, also when the script ran alone and got 2.9 cores. A quarter of the searches got 429, and none took 3 s |
+
+That append is a bulk write, which may wait for a rebuild. But the script passed with the release build of c75ed3f on another machine, so this may be a regression. Two candidates were not separated: a rebuild now takes more CPU time,
+and near its limit the node returns each freed page to the kernel. Over half of the CPU time was system time, with c75ed3f too.
 
 ## Stores of earlier releases
 
