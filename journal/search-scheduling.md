@@ -59,3 +59,52 @@ Three one-core nodes with disk caches and `--index-cache-limit 900MiB`, 600 sear
 beside `k` = 1,000. Nothing was refused. The old code did not run there.
 
 A costly call is late by design. It releases its permit when it is late, stays out of the median and the limit on rounds, and is hedged only if its owner has answered nothing for 125 ms.
+
+## A collapse beside costly searches
+
+**Problem.** On 100M x 64, 2% of searches with `k` = 1,000 [raised the others' p99](sharded-live.md#later-runs-on-100m-rows) from 48 to 371 ms, and 15% were refused.
+
+All runs here have 20M x 64 on three processes of two cores in one zone, with disk caches on tmpfs, S3 latency and no writes. The old code was built with LTO, and the new without.
+
+**Wrong guess: the slices are too long.** A slice is at least a shard, and most results of a large `k` lie in one. So I moved all slices to threads of niceness 5, which the kernel preempts. The commit "Keep costly searches and urgent
+measurements from delaying the others" has that, and the next one removes it. It also sliced the urgent measurements, and the cluster collapsed in every run. The profile had `ScanSection::open` on the I/O threads, for shards that the node did not own:
+[queued costly calls made their coordinators read the store](bugs/searches/queued-costly-calls-read-the-store.md). The old code does that only once its queue of slices exceeds 1 s.
+
+These runs had 2,000 searches a second and 2% with `k` = 1,000, on cores that compilers also used. That noise is too large to rank the niceness.
+
+| Code | The others' p99, ms | The others refused | Costly searches answered, % |
+| --- | --- | --- | --- |
+| Old, four runs | 37 to 91 | 4 to 9 | 82 to 96 |
+| All slices on threads of niceness 5; of 10; with a kernel time slice of 0.3 ms | 270; 868; 230 | 5,248; 4,855; 3,097 | 18 to 22 |
+| Niceness 5, and a costly call is not lost while its owner runs slices, three runs | 85; 264; 46 | 40; 1,425; 9 | 25; 2; 34 |
+
+The threads showed no gain, so slices run on the I/O threads again. These changes stayed. Only the first was measured by itself, in the table above.
+
+| Change | Reason |
+| --- | --- |
+| A sliced call is not lost while its owner reports that its queue advances | Ordinary calls overtake it by design |
+| A search of 10 ms or more never reads the store for a reachable owner | A replica without other calls reports nothing |
+| Costly calls have their own retry budget, and never penalize a busy owner | They drained the budget for hedges, and moved all calls off that owner |
+| Owners slice the rounds of a sliced measurement too. Urgent ones get three turns in four | With all turns, no conservative search would end while a table learns |
+| Costly jobs that need a pool, such as scans that miss the page cache, have threads of their own | They could occupy all foreground threads |
+| A wide search waits at most 5 s for its state | Among 2 million clusters one state exceeds the budget, so a node runs its admitted searches one at a time. On 4 billion rows their median was 24 s |
+
+**What failed: no costly search reads the store for a reachable owner.** Three seeds of the simulator then had a search that missed its deadline. So small searches keep the fallback, and a large one fails if its only owner hangs.
+A caller that asks the owner whether its queue advances would serve both. That was not built.
+
+### Result
+
+2,600 searches a second, and 6% more with `k` = 1,000, which is three times what the nodes can finish. Three alternating runs of 10 s, on a quiet machine.
+
+| | 1f584e95 | aaeb8656 |
+| --- | --- | --- |
+| The p99 without costly searches, ms | 27 | 28 |
+| The others' p99, ms | 385; 61; 40 | 32; 34; 31 |
+| The others refused, of 26,000 | 982; 16; 12 | 14; 18; 14 |
+| Costly searches answered, of 1,560 | 323; 484; 645 | 477; 439; 496 |
+
+**The cost.** At 2,000 a second and 2%, both kept the others' p99 at 29 to 33 ms. But the costly searches' median rose from between 46 and 71 ms to between 444 and 524 ms. The likely cause is that the urgent measurement
+of their class now takes its time from them, and no longer from the ordinary searches.
+
+**What is left.** The remaining refusals are about as many as the usual traffic's conservative searches, which share the budget of the costly ones. A filter on the id raised the others' p99 from 28 to 44 ms in one run, with no refusal, and was not profiled.
+The run on 100M rows was not repeated: in the one attempt, the limit on a rebuild's rate also slowed the first build, which did not end in time.

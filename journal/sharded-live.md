@@ -119,3 +119,20 @@ So the changes above gave no measurable gain on a warm ext4 cache. Each later ru
 On 40M rows, the refusals beside filters had the reason `store`: searches that rescore met the queue of the columns' reads. One run of seven beside `k` = 1,000 collapsed there too, with the reason `peers`.
 It ran under `perf`. The other six had a p99 of 62 to 100 ms, and refused 0.1%. The suspect is the urgent measurement of the new class, whose rounds are not sliced; that was not verified.
 The few failures are probably the usual traffic's conservative searches, which wait for seconds behind the costly ones until the client's timeout.
+
+## 768 dimensions
+
+The goal is 8,000 searches a second on 10M x 768. [The first run](../docs/performance/cluster.md#768-dimensions) found no rate with a p99 under 70 ms. The calibrated share fell from 99.2% to about 85% while the benchmark lowered the rate, and no node logged that
+a stratum had returned to the conservative path. The load deletes the results of popular queries every second, which may make those escalate. That was not checked.
+
+2M x 768 on six processes of one core failed in the same way, with 1f584e95 on a busy machine. At 300 searches a second, 96% were calibrated, and a search took 27 ms of CPU time on average. Each slow conservative search had scanned all rows.
+
+| Part of that profile | Share, % |
+| --- | --- |
+| Kernel. Its largest functions copy from and look up the page cache, for the reads of the disk cache | 53 |
+| Index | 18 |
+| Checksums | 5 |
+| TLS, serialization and the transport | 1.3 |
+
+So the peer calls do not bound it. What stands in the way is the number of conservative searches, and the single rows that they read from the disk cache. The profile does not separate those searches from the measurements of their class.
+One process with the whole index in memory also had only 86% calibrated, just after a calibration with 10,000 queries of each class. So the share does not depend on the sharding.
