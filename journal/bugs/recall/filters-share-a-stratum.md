@@ -32,11 +32,13 @@ The farthest 1% needed an effort of 7.6, so no rule on the ranks of the rows tha
 On 500,000 rows it was not (0.998): those samples share their neighbors, which raises the least effort.
 
 My first test for remote matches applied only to a sparse first round. A run on new data then gave cross-modal queries with the farthest 50% a recall of 0.91: their first round was not sparse, and the farthest 99% had taught their stratum.
-The test below does not cover that case.
 
 **Result.** On that data, in a sequence of 16 correlated and anti-correlated cases, the anti-correlated ones have 0.995 or more, from their first search on.
 
 **Cost.** The sample raised the clusters of a random filter with 0.1% from 760 to 811, and left one with 13% as it was. The farthest 90% now count as remote, and scan 4.4 million rows instead of 2.4 million. A new regime is conservative until about 80 of its searches have been measured.
 A search that leaves the calibrated path now keeps its listing.
 
-**Test.** `anti_correlated_filter_is_admitted_only_by_its_own_measurements`, in the recall tests of `vlake-node`. A table of its size has too few clusters to lose recall, so it checks the admission: 74% without the fix.
+**Tests.** `anti_correlated_filter_is_admitted_only_by_its_own_measurements`, in the recall tests of `vlake-node`. A table of its size has too few clusters to lose recall, so it checks the admission: 74% without the fix.
+
+`dense_filter_with_remote_matches_keeps_its_recall_in_a_low_effort_stratum`, in the tests of `vlake-index`, covers a first round that is not sparse. It searches the farthest 50% of 200 topics on 100,000 rows with cross-modal queries,
+in a stratum that it gives the lowest effort. The admitted searches have a recall of 0.999, and of 0.947 if only a sparse first round is tested for remote matches.

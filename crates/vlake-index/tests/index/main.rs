@@ -5,6 +5,7 @@ mod extreme_values;
 mod filters;
 mod fixture;
 mod formats;
+mod remote_matches;
 mod routing;
 mod search;
 mod unusual_rows;

@@ -148,14 +148,30 @@ pub fn measure_search(
     request: Request<'_>,
 ) -> (Vec<Neighbor>, WorkCounts) {
     let mut query = Query::new(&index.model, vector);
-    let mut search = Search::new(&query, request.k, request.effort)
+    let mut search = create_search(index, &query, request);
+    run_rounds(index, vector, request, &mut query, &mut search);
+    let work = search.get_work();
+    (search.finish(&mut query), work)
+}
+
+pub fn create_search(index: &Index, query: &Query<'_>, request: Request<'_>) -> Search<'static> {
+    Search::new(query, request.k, request.effort)
         .with_outlying_clusters(index.outlying_clusters.clone())
         .with_row_options(RowOptions {
             filter: request.filter.cloned(),
             returns_attributes: request.returns_attributes,
             ..RowOptions::default()
-        });
-    while let Some(round) = search.plan_round(&mut query) {
+        })
+}
+
+pub fn run_rounds(
+    index: &Index,
+    vector: &[f32],
+    request: Request<'_>,
+    query: &mut Query<'_>,
+    search: &mut Search<'_>,
+) {
+    while let Some(round) = search.plan_round(query) {
         let mut result = RoundResult::default();
         for owner in (0..request.owner_count).rev() {
             let shards = round.list_shards(&index.model);
@@ -169,8 +185,6 @@ pub fn measure_search(
         }
         search.add_result(result);
     }
-    let work = search.get_work();
-    (search.finish(&mut query), work)
 }
 
 fn build_index(metric: Metric, rows: &[f32], dimension: usize, base_end: FileId) -> Index {
