@@ -253,3 +253,8 @@ Random faults rarely reach these cases of the [promises](../docs/guarantees.md#p
 | Integrity | `damage_to_any_object_gives_a_cold_node_an_error_or_the_right_answer`, `lost_or_damaged_index_object_is_rebuilt_from_the_data_files` | `vlake-sim` |
 | | `checkpoint_whose_root_could_not_be_stored_is_not_published`, `torn_or_lost_checkpoint_roots_are_replaced_by_a_replay`, `damaged_path_tables_and_file_chunks_are_restored_by_verify` | `vlake-catalog` |
 | | `damaged_file_is_a_miss_and_can_be_put_again` | `vlake-storage` |
+
+## Two timeouts with row changes
+
+An independent tester (a model) ran 1,200 fresh seeds, and found no wrong answer. On commit `6a0dcda5`, two of the 300 with `--row-changes` timed out, and neither is fixed. In seed 940082 with `--mixed-sizes`, a replacement waits behind a pending update, which is a known issue.
+In seed 910135, the final scan of many small files exceeds the simulated client's timeout. One history check with seed 77 had one 503 under 48 load clients on 4 shared cores, which was not diagnosed.
