@@ -47,3 +47,8 @@ That check takes 150 to 200 s on any number of cores. On two cores, the four job
 The tests of the index and the indexer (201 and 149 s) use no disk, and now run in that phase too. The gain is an estimate of 15 s, and was not measured by itself.
 
 The whole of `cargo test --workspace` took 39 minutes on two cores that compilers shared. 1,419 tests passed, and [the check on a directory failed](starved-nodes.md#two-cores-beside-compilers).
+
+## The whole run
+
+With only the dependencies built, `.ci/run` took 788 s on 32 AMD Zen 5 cores, against a goal of 720 s. The build of the workspace and the wheel took 233 s. The longest jobs of the three phases were the history check on Ceph (171 s),
+the recall tests after learning (183 s), and a share of the Python tests (171 s). Each phase takes as long as that one job, so the next gain needs those jobs split, or phases that overlap.
