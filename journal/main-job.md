@@ -133,7 +133,7 @@ In the second generation, which has [query axes](query-axes.md), a cross-modal s
 
 | Problem | Evidence | Change | Gain by itself |
 | --- | --- | --- | --- |
-| A measurement of the classes that had taken 20 s got the priority of searches. Its tasks filled the compute pool's backlog, which closes the start queue, and each pass through the runtime's queue, of which a new search needs two | At 1,200 searches a second on 4 cores, the answers fell to between 120 and 640 a second for about 5 s, five times in 200 s. With 1,000 new rows a second, 3M rows are measured every minute, and for each rebuild | It runs in [slices](search-scheduling.md), and only while it is behind a schedule that ends after 60 s. Urgent learning has slices too, once the table has a class | Unanswered in the first minute at 768 dimensions: 19% to 14%, with the faster loads. The later measurements of the run below took under 20 s, so it does not show the rest |
+| A measurement of the classes that had taken 20 s got the priority of searches. Its tasks filled the compute pool's backlog, which closes the start queue, and each pass through the runtime's queue, of which a new search needs two | At 1,200 searches a second on 4 cores, the answers fell to between 120 and 640 a second for about 5 s, five times in 200 s. With 1,000 new rows a second, 3M rows are measured every minute, and for each rebuild | It runs in [slices](search-scheduling.md), and only while it is behind a schedule that ends after 60 s. Urgent learning has slices too, once the table has a class | Not shown by itself. The first minute at 768 dimensions had 14% unanswered in place of 19%, but later runs with another seed had 15 to 23%. The other measurements of the run below took under 20 s |
 | The [pacer](failover.md) held a busy node to 12 MB/s a thread, which protects searches that fan out | Loading and calibrating 2.8 GB took 68 s on 4 threads, and 30 s on 8 | 48 MB/s a thread on a node that has called no peer | 30 s to 10 and 12 s on a saturated node. A rebuild takes 46 s, not 65 s |
 | A round went to the compute pool by the vector components of all rows in its clusters: from 175 clusters on at 768 dimensions, and from 2,100 at 64 | The pool had 31 to 43% of the node's CPU time | A round with a predicted time under 3 ms runs in the search's task | Not measured by itself. The p99 at 4,000 searches a second fell from 24 to 10 ms |
 | Finding an overlay's entry searched a list of large records | 1.8% of the profile with 2.5% of the rows in overlays, and 4.4% with 6% | It searches a list of integers | Not measured by itself, and at most that |
@@ -145,16 +145,20 @@ All four together, in one run of each on an idle machine, with [the documented c
 | Before (29032095) | 6,000 | 4,960 | 17 | 3,340 | 110 | 88,000 | 0.977; 0.969 |
 | After | 6,000 | 5,510 | 8 | 1,914 | 94 | 71,000 | 0.971; 0.963 |
 
-The fewer rows are probably due to the earlier publications, which empty the overlays and drop deleted rows. **Most of the 0.7 was the earlier run's method or code:** it had a warm-up of 15 s, where learning
+The fewer rows are probably due to the earlier publications, which empty the overlays and drop deleted rows. **The commit before these changes was already level with 081f52b's other runs, so the 0.7 probably came from that run's method or code:** it had a warm-up of 15 s, where learning
 both classes takes 30 to 40 s, and [deleted neighbors](search-paths.md#step-10-deleted-neighbors) still cost more. The two were not separated.
+
+The [final comparison](../docs/search-paths.md#measured-speed), with seed 9173, has 1.15 and 1.07 times the answered rate of 081f52b, and 1.33 and 1.11 times its peak. The target was twice. The seed matters more than any of
+these changes: on 30M x 64 a search scanned 29,000 rows with seed 6211, where the node answered 13,620 a second in one run, and 49,000 to 60,000 with seed 9173. A few popular queries are probably the cause. 081f52b scanned 63,000 to 72,000.
+At 768 dimensions both commits scan the same: 76,000 to 92,000 rows, against 84,000 to 93,000.
 
 ## What stands in the way
 
 1. **The rows that a search scans.** The scan kernel reads at the limit of the memory. A quarter of the searches lie among the rows that the benchmark deletes, and [need that work](search-paths.md#step-10-deleted-neighbors) for their recall.
    [Two-stage codes](search-instructions.md#two-stage-codes-estimated-and-not-built) would gain an estimated 1.2 times at 768 dimensions, and need a new format.
-2. **A peak of 3 s is the capacity in one phase of a rebuild.** At 14,000 searches a second on 30M x 64, all refusals fell into the seconds in which the index node built, on other cores of the same processor: none in the 21 s in which the query node loaded and
+2. **A peak of 3 s is the capacity in one phase of a rebuild.** At 14,000 searches a second on 30M x 64 with seed 6211, all refusals fell into the seconds in which the index node built, on other cores of the same processor: none in the 21 s in which the query node loaded and
    measured the next generation, with a p99 under 30 ms. At 768 dimensions the node also refused a tenth while it measured the classes on background threads. That the builds take memory bandwidth and cache is an inference from the timing.
-   So no peak holds, and `--hold-peak` gives the lower rate that does.
+   With seed 9173 the node refused in the other phases too, and more toward the end of a run, as the deletes add up. So no peak held. The rate that `--hold-peak` finds was not measured: each of its steps takes a minute.
 3. **Measurements** were 23% of the modeled time at 1,200 searches a second on 3M x 768, which is 0.3 cores at any rate. Half of it is the wide reference, which scans three quarters of so small a table for a cross-modal query.
    A scan of only the new rows could replace it after a growth of 2%. Not built.
 4. **The first minute.** A conservative cross-modal search scans all 3 million rows, and its class needs 1,824 distinct queries, which 200 searches a second of Zipf traffic supply in about 25 s.
