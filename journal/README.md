@@ -150,6 +150,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Comparing with other indexes](peer-comparison.md)
 - [A benchmark for billions of rows on small machines](scale-run.md)
 - [Where the time goes, on 4 billion rows](time-budget.md)
+- [The final check of the promises](final-check.md)
 - [Long fault runs before release 0.3](long-fault-runs.md)
 - [Speed and targets before release 0.3](earlier-performance.md)
 
