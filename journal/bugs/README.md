@@ -427,6 +427,7 @@
 - [An export with a numeric name was refused as an Iceberg file](replacing-files/numeric-export-name-is-refused.md)
 - [Zero-padded partitions stopped `add-files` halfway](replacing-files/padded-month-partitions-stop-add-files.md)
 - [A compaction with pandas returned a replaced row](replacing-files/pandas-compaction-returns-replaced-row.md)
+- [Open: a replacement beside updates takes over 3 s](replacing-files/replacement-beside-updates-takes-over-3-s.md)
 - [A delete with an earlier snapshot hid a new row of a replacement](replacing-files/replacement-loses-new-row-after-earlier-delete.md)
 - [A replacement lost a new row of an id that had a deleted and a live row](replacing-files/replacement-loses-new-row-of-deleted-id.md)
 - [The replacement of a rewritten file never ended during continuous deletes](replacing-files/replacement-retries-without-bound.md)

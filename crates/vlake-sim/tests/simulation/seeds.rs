@@ -150,3 +150,11 @@ fn promises_hold_after_a_crash_during_a_store_write() {
         assert_eq!(report.counters["crash_points"], 1);
     });
 }
+
+/// An open bug: see journal/bugs/replacing-files/replacement-beside-updates-takes-over-3-s.md.
+#[test]
+#[should_panic(expected = "without a pending update")]
+fn replacement_beside_updates_commits_within_the_deadline() {
+    let report = run_row_change_scenario(Config::generate(911_000_051));
+    assert!(report.violations.is_empty(), "{:#?}", report.violations);
+}
