@@ -7,17 +7,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future;
-use vlake_core::envelope::Format;
+use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 use vlake_core::{Error, Result};
 use vlake_storage::{ObjectMetadata, Store};
 
-use crate::earlier_releases::is_earlier_heartbeat;
+use crate::earlier_releases::{find_expiry_time, is_earlier_heartbeat};
 use crate::{Address, proof};
 
 pub(crate) const CLUSTER_DIRECTORY: &str = "_cluster";
 pub(crate) const PREFIX: &str = "_cluster/nodes";
 const TIME_PATH: &str = "_cluster/listing-time";
 const FORMAT: Format = Format { name: "heartbeat", magic: *b"VLHB", version: 1 };
+/// Each format version from 4 on adds a byte, so that a listing tells the releases apart.
+const PAYLOAD: [u8; 2] = [0; 2];
+pub(crate) const SIZE_BYTES: u64 = (PAYLOAD.len() + TRAILER_SIZE_BYTES) as u64;
 
 /// A heartbeat or a challenge is deleted at this multiple of the timeout. A live node writes its
 /// heartbeat again.
@@ -48,17 +51,16 @@ pub async fn exchange_heartbeats(
 pub async fn list_object_ages(store: &dyn Store) -> Result<Vec<(ObjectMetadata, Duration)>> {
     // After a failure, the time is that of an earlier put, so no object seems older than it is.
     store.put(TIME_PATH, create_content()).await.ok();
-    list_ages(store, TIME_PATH).await
+    Ok(compute_ages(store.list_all(CLUSTER_DIRECTORY).await?, TIME_PATH))
 }
 
 /// The caller has put `time_path`, which tells the store's time. Another object's timestamp may be in the
 /// future, after a copy or a change of the clock.
-async fn list_ages(store: &dyn Store, time_path: &str) -> Result<Vec<(ObjectMetadata, Duration)>> {
-    let objects = store.list_all(CLUSTER_DIRECTORY).await?;
+fn compute_ages(objects: Vec<ObjectMetadata>, time_path: &str) -> Vec<(ObjectMetadata, Duration)> {
     let time_object = objects.iter().find(|object| object.path == time_path);
     let now = time_object.map_or(Duration::ZERO, |object| object.modified_at);
     let ages = Vec::from_iter(objects.iter().map(|it| now.saturating_sub(it.modified_at)));
-    Ok(objects.into_iter().zip(ages).collect())
+    objects.into_iter().zip(ages).collect()
 }
 
 /// Returns the addresses of the live nodes, and the paths of the expired heartbeats and challenges.
@@ -68,9 +70,11 @@ async fn classify_objects(
     timeout: Duration,
 ) -> Result<(Vec<Address>, Vec<String>)> {
     let (mut addresses, mut expired_paths) = (Vec::new(), Vec::new());
-    for (object, age) in list_ages(store, time_path).await? {
+    let objects = store.list_all(CLUSTER_DIRECTORY).await?;
+    let expiry_time = find_expiry_time(&objects);
+    for (object, age) in compute_ages(objects, time_path) {
         match object.path.rsplit_once('/') {
-            _ if is_earlier_heartbeat(&object) && age <= timeout => {}
+            _ if is_earlier_heartbeat(&object) && object.modified_at >= expiry_time => {}
             Some((PREFIX, address)) if age <= timeout => addresses.push(address.into()),
             Some((PREFIX | proof::PREFIX, _)) if age > timeout * DELETION_AGE_FACTOR => {
                 expired_paths.push(object.path);
@@ -102,9 +106,8 @@ pub(crate) async fn read_store_time(store: &dyn Store) -> Result<Duration> {
     time.ok_or_else(|| Error::unavailable(format!("{TIME_PATH} is missing")))
 }
 
-/// The payload's size tells it from the heartbeat of an earlier release in a listing.
 fn create_content() -> Bytes {
-    FORMAT.seal(vec![0])
+    FORMAT.seal(PAYLOAD.to_vec())
 }
 
 fn get_path(address: &str) -> String {

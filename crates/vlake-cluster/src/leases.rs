@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use vlake_core::envelope::Format;
-use vlake_core::{Result, SnapshotId};
+use vlake_core::{Result, SnapshotId, tagged};
 use vlake_storage::Store;
 
 use crate::{get_api_address, heartbeat};
@@ -19,6 +19,8 @@ pub const MAX_LEASE_DURATION: Duration = Duration::from_secs(86_400);
 
 const PREFIX: &str = "_cluster/leases/";
 const FORMAT: Format = Format { name: "cache lease", magic: *b"VLCL", version: 1 };
+/// Follows the value from format version 5 on. Nodes of version 4 read the leases too, and ignore it.
+const RELEASE_SUFFIX: [u8; 1] = [5];
 /// An expired lease is deleted at this multiple of its duration.
 const DELETION_AGE_FACTOR: u32 = 10;
 const READ_CONCURRENCY: usize = 16;
@@ -53,7 +55,7 @@ impl LeaseHolder {
         Self { address: get_api_address(cluster_address).to_owned(), id }
     }
 
-    fn parse_path(path: &str) -> Option<Self> {
+    pub(crate) fn parse_path(path: &str) -> Option<Self> {
         let (address, id) = path.strip_prefix(PREFIX)?.rsplit_once('@')?;
         Some(Self { address: address.to_owned(), id: u64::from_str_radix(id, 16).ok()? })
     }
@@ -67,7 +69,19 @@ impl LeaseHolder {
     }
 
     pub async fn write_lease(&self, store: &dyn Store, lease: &Lease) -> Result<()> {
-        store.put(&self.get_path(), FORMAT.encode_tagged(lease)).await
+        let mut payload = tagged::serialize(lease);
+        payload.extend(RELEASE_SUFFIX);
+        store.put(&self.get_path(), FORMAT.seal(payload)).await
+    }
+
+    /// Returns `None` unless the holder is a node of format version 4, and its lease is intact.
+    pub(crate) async fn read_earlier_lease(&self, store: &dyn Store) -> Result<Option<Lease>> {
+        let content = store.get_or_confirm_absence(&self.get_path()).await?;
+        Ok(content.and_then(|content| {
+            let mut payload = FORMAT.open(&content).ok()?;
+            let lease = tagged::deserialize_prefix(FORMAT.name, &mut payload).ok()?;
+            payload.is_empty().then_some(lease)
+        }))
     }
 
     pub async fn delete_lease(&self, store: &dyn Store) -> Result<()> {

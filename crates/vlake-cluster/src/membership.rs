@@ -23,7 +23,7 @@ use crate::{Address, Cluster, Delivery, Service, heartbeat};
 
 /// The only service that is called without a proof, so its version keeps the nodes of different releases from
 /// calling each other.
-const IDENTIFY: Service<(), Identity> = Service::new("cluster.identify.v3");
+const IDENTIFY: Service<(), Identity> = Service::new("cluster.identify.v4");
 /// Takes the nonce of a [`Challenge`].
 const RESPOND: Service<u128, ()> = Service::new("cluster.respond.v1");
 const PING: Service<Announcement, Announcement> = Service::new("cluster.ping.v5");

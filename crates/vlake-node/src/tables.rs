@@ -158,8 +158,11 @@ impl Node {
             let table = self.get_catalog().open_table(head.get_table_name()).await?;
             table.find_attributes_to_mark(head).await
         };
-        let marked_ids =
-            if head.needs_upgrade() { Box::pin(find_ids).await.ok() } else { Some(Vec::new()) };
+        let marked_ids = if head.needs_catalog_rewrite() {
+            Box::pin(find_ids).await.ok()
+        } else {
+            Some(Vec::new())
+        };
         let inferred = head.get_attributes().iter().filter(|it| {
             head.is_attribute_type_inferred(it)
                 || it.value_type.is_some()

@@ -67,7 +67,7 @@ impl TableWriter {
         let force = mode == ActivationMode::Forced;
         self.refresh_head().await?;
         if !force && self.needs_upgrade() {
-            upgrade::check_earlier_nodes(&*self.inner.log.objects.store).await?;
+            self.inner.log.objects.earlier_nodes.check_stopped().await?;
         }
         if !self.has_intact_activation().await? {
             self.check_completeness(force).await?;

@@ -203,6 +203,9 @@ impl TableWriter {
             let head = self.get_fresh_head().await?;
             if !head.needs_upgrade() {
                 return Ok(());
+            } else if !head.needs_catalog_rewrite() {
+                let change = Change::RaiseFormatVersion;
+                return self.submit(&head, change, None, Deadline::NONE).await.map(drop);
             }
             let upgrade = match Box::pin(Upgrade::write(log, head.get_state(), policy)).await {
                 Err(error) if error.is_damage() && std::mem::take(&mut may_restore) => {

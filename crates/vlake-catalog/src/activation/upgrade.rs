@@ -1,8 +1,11 @@
 //! Activates and upgrades the tables that an earlier release has left in the store.
 //!
 //! The first node that finds no live node of an earlier release writes the *upgrade list*, which names
-//! the tables of the store at that time. Any node then activates those of them that are no backups. A
-//! table that is copied in later is not in the list, and one that is restored later has a record already.
+//! the tables of the store at that time. Any node then upgrades those of them that are active.
+//!
+//! The tables from before version 4 have no activation. A node activates those that are no backups, and
+//! that are in the store's first list, which may be that of version 4. A table that is copied in later is not
+//! in that list, and one that is restored later has a record already.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -10,7 +13,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
-use vlake_cluster::{has_earlier_node_run, list_earlier_nodes};
+use vlake_cluster::has_earlier_node_run;
 use vlake_core::envelope::Format;
 use vlake_core::{Error, ErrorKind, Result};
 use vlake_storage::Store;
@@ -18,17 +21,17 @@ use vlake_storage::Store;
 use super::ActivationMode;
 use crate::TableWriter;
 use crate::commit::Attempt;
+use crate::legacy::FIRST_TAGGED_VERSION;
 use crate::log::names::{has_log, list_root_names};
-use crate::log::objects::{FORMAT_VERSION, REQUEST_CONCURRENCY};
+use crate::log::objects::{Objects, REQUEST_CONCURRENCY};
 use crate::reader::activation::put_or_read;
 use crate::state::paths;
 
 /// No table's name starts with an underscore.
-const LIST_PATH: &str = "_active/_upgrade";
+const FIRST_LIST_PATH: &str = "_active/_upgrade";
+const LIST_PATH: &str = "_active/_upgrade-5";
 const LIST_FORMAT: Format = Format { name: "upgrade list", magic: *b"VLUP", version: 1 };
 
-/// The earlier releases count a node as dead after this time.
-const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(20);
 /// A write waits this long for the upgrade of its table, which leaves it time to commit.
 const WRITE_WAIT_TIMEOUT: Duration = Duration::from_millis(1500);
 
@@ -40,21 +43,22 @@ pub(crate) struct UpgradeList {
 }
 
 impl UpgradeList {
-    async fn read(store: &dyn Store) -> Result<Option<Self>> {
-        let content = store.get_or_confirm_absence(LIST_PATH).await?;
-        content.map(|content| Self::decode(&content)).transpose()
+    async fn read(store: &dyn Store, path: &str) -> Result<Option<Self>> {
+        let content = store.get_or_confirm_absence(path).await?;
+        content.map(|content| Self::decode(path, &content)).transpose()
     }
 
-    fn decode(content: &bytes::Bytes) -> Result<Self> {
-        LIST_FORMAT.decode_tagged(content).map_err(|error| error.with_context(LIST_PATH))
+    fn decode(path: &str, content: &bytes::Bytes) -> Result<Self> {
+        LIST_FORMAT.decode_tagged(content).map_err(|error| error.with_context(path))
     }
 
     /// Fails with `Unavailable` while an earlier node is live, because that may still create tables.
-    pub async fn read_or_create(store: &dyn Store) -> Result<Self> {
-        if let Some(list) = Self::read(store).await? {
+    pub async fn read_or_create(objects: &Objects) -> Result<Self> {
+        let store = &*objects.store;
+        if let Some(list) = Self::read(store, LIST_PATH).await? {
             return Ok(list);
         }
-        check_earlier_nodes(store).await?;
+        objects.earlier_nodes.check_stopped().await?;
         let names = stream::iter(list_root_names(store).await?.0);
         let find_log =
             |name: String| async move { Ok(has_log(store, &name).await?.then_some(name)) };
@@ -62,18 +66,10 @@ impl UpgradeList {
         let names: Result<Vec<_>> = names.try_collect().await;
         let table_names = names?.into_iter().flatten().collect();
         let list = Self { table_names, has_earlier_node_run: has_earlier_node_run(store).await? };
-        Self::decode(&put_or_read(store, LIST_PATH, LIST_FORMAT.encode_tagged(&list)).await?)
+        let content = LIST_FORMAT.encode_tagged(&list);
+        put_or_read(store, FIRST_LIST_PATH, content.clone()).await?;
+        Self::decode(LIST_PATH, &put_or_read(store, LIST_PATH, content).await?)
     }
-}
-
-/// Fails with `Unavailable` while a node of an earlier release is live.
-pub(super) async fn check_earlier_nodes(store: &dyn Store) -> Result<()> {
-    let paths = list_earlier_nodes(store, HEARTBEAT_TIMEOUT).await?;
-    let Some(path) = paths.first() else { return Ok(()) };
-    Err(Error::unavailable(format!(
-        "the upgrade waits until all nodes of earlier releases have stopped, and {path} is the \
-         heartbeat of one"
-    )))
 }
 
 impl TableWriter {
@@ -98,7 +94,7 @@ impl TableWriter {
             if table.is_writable().await? {
                 return Ok(());
             }
-            UpgradeList::read_or_create(&*table.inner.log.objects.store).await?;
+            UpgradeList::read_or_create(&table.inner.log.objects).await?;
             table.check_upgrade_is_automatic().await?;
             table.run_activation(ActivationMode::Automatic).await
         };
@@ -121,14 +117,14 @@ impl TableWriter {
         let (log, head_id) = (&self.inner.log, self.inner.head.get_id());
         let store = &*log.objects.store;
         let entry = log.read(head_id).await?;
-        if entry.rules_version >= FORMAT_VERSION
+        if entry.rules_version >= FIRST_TAGGED_VERSION
             || log.is_backup_end(head_id).await?
             || !store.list_all(&self.format_record_directory()).await?.is_empty()
         {
             return Ok(false);
         }
         // Until the list exists, an earlier node is live.
-        let Some(list) = UpgradeList::read(store).await? else { return Ok(true) };
+        let Some(list) = UpgradeList::read(store, FIRST_LIST_PATH).await? else { return Ok(true) };
         if !list.table_names.contains(self.get_name()) {
             return Ok(false);
         }

@@ -19,7 +19,8 @@ const TABLE_CONCURRENCY: usize = 4;
 impl Catalog {
     /// Returns once no table of the upgrade list awaits its upgrade. Every node runs it when it starts.
     pub async fn upgrade_tables(&self) {
-        let list = repeat_until_done("the store", || UpgradeList::read_or_create(self.get_store()));
+        let list =
+            repeat_until_done("the store", || UpgradeList::read_or_create(&self.inner.objects));
         let Some(list) = list.await else { return };
         let permits = &tokio::sync::Semaphore::new(TABLE_CONCURRENCY);
         let upgrade_table = |name: String| async move {

@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use futures::future;
 use tokio::time::Instant;
 use vlake_core::envelope::Format;
 use vlake_core::{Error, ErrorKind, Result, SnapshotId};
@@ -86,10 +87,21 @@ impl TableWriter {
         // Only a call that will put an entry keeps this node's commits waiting.
         let mut put_guard = None;
         let (mut backoff, mut contender) = (Backoff::default(), Contender::default());
-        self.refresh_head().await?;
+        let earlier_nodes = &self.inner.log.objects.earlier_nodes;
+        let (refresh, release_check) =
+            future::join(self.refresh_head(), earlier_nodes.check_stopped()).await;
+        refresh?;
+        // Nodes of earlier releases could not read a new table.
+        let check_release = |head: &Head| match head.snapshot {
+            None => release_check.clone(),
+            Some(_) => Ok(()),
+        };
         // An activation without a log has no effect, so it comes before the first entry.
         match self.inner.head.get() {
-            Head { id: 0, .. } => self.write_activation().await?,
+            head @ Head { id: 0, .. } => {
+                check_release(&head)?;
+                self.write_activation().await?;
+            }
             head => {
                 // A creation finds its name taken, whether or not the table is writable.
                 let check = self.ensure_writable().await;
@@ -108,6 +120,7 @@ impl TableWriter {
                 searched_snapshot = last;
             }
             let body = create_body(&head, key)?;
+            check_release(&head)?;
             if put_guard.is_none() {
                 put_guard = Some(self.committer.put_lock.lock().await);
                 continue;

@@ -13,6 +13,7 @@
 
 mod format_v1;
 mod format_v3;
+mod format_v4;
 pub(crate) mod references;
 mod snapshot;
 mod tombstone_checks;
@@ -87,8 +88,13 @@ pub(crate) fn decode_records(version: u32, content: &[u8]) -> Option<Vec<DataFil
     if version < 3 { decode::<2>(content) } else { decode::<3>(content) }
 }
 
-/// The inverse of [`decode_records`], except that a field which the current type lacks is `None`.
+/// Encodes one block of a file chunk of an earlier `version`. A field which the current type lacks is `None`.
 pub(crate) fn encode_records(version: u32, files: &[DataFile]) -> Option<Vec<u8>> {
+    if version == FIRST_TAGGED_VERSION {
+        let records: Vec<format_v4::DataFile> =
+            rmp_serde::from_slice(&tagged::serialize(files)).ok()?;
+        return Some(records.iter().flat_map(tagged::serialize).collect());
+    }
     let records: Vec<v3::DataFile<3>> = rmp_serde::from_slice(&tagged::serialize(files)).ok()?;
     records.iter().try_fold(Vec::new(), |content, it| {
         let sizes = (it.size_bytes, it.row_count, it.skipped_row_count);

@@ -3,17 +3,23 @@
 use vlake_core::FileId;
 
 use crate::Snapshot;
+use crate::state::upgrade::FORMAT_VERSION;
 
 impl Snapshot {
     /// Whether an earlier format version has created the table, and its upgrade has not run.
     pub fn needs_upgrade(&self) -> bool {
+        self.get_state().format_version < Some(FORMAT_VERSION)
+    }
+
+    /// Whether that version is from before 4, so that the upgrade rewrites the catalog's objects.
+    pub fn needs_catalog_rewrite(&self) -> bool {
         !self.get_state().is_upgraded
     }
 
     /// The files below this id may have columns and extension types that [`Self::get_columns`] lacks.
     pub fn get_unverified_file_end(&self) -> FileId {
         let columns = self.get_columns();
-        match self.needs_upgrade() {
+        match self.needs_catalog_rewrite() {
             true => self.get_next_file_id(),
             false => {
                 columns.get_unrecorded_file_ids().end.max(columns.get_unverified_file_ids().end)

@@ -360,6 +360,8 @@ impl Log {
                 let mut state = State {
                     entry_nonce: loaded.entry.nonce,
                     is_upgraded: loaded.entry.rules_version >= FIRST_TAGGED_VERSION,
+                    format_version: Some(loaded.entry.rules_version)
+                        .filter(|version| *version > FIRST_TAGGED_VERSION),
                     ..State::new(identity)
                 };
                 state.attributes.define(

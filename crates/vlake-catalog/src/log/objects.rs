@@ -9,6 +9,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use rustc_hash::FxBuildHasher;
 use serde::Serialize;
+use vlake_cluster::EarlierNodes;
 use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES, read_version};
 use vlake_core::{Environment, Error, Priority, Result, tagged};
 use vlake_storage::Store;
@@ -22,15 +23,13 @@ use crate::log::snapshot_caches::LargeSnapshotCaches;
 use crate::state::State;
 use crate::state::paths::{HASHED_PREFIX, requires_path_hash};
 use crate::state::references::Reference;
+pub(crate) use crate::state::upgrade::FORMAT_VERSION;
 
 /// The number of store requests that one catalog task has in flight.
 pub(crate) const REQUEST_CONCURRENCY: usize = 32;
 
 /// About the memory of a snapshot and its entry that the next snapshot does not share.
 const SNAPSHOT_SIZE_BYTES: usize = 32 << 10;
-
-/// The version of log entries and of every [`StoredObject`]. They share types, so they change together.
-pub(crate) const FORMAT_VERSION: u32 = 4;
 
 /// From this version on, the payload of a [`StoredObject`] ends with the hash of its path.
 const PATH_HASH_VERSION: u32 = 3;
@@ -92,6 +91,7 @@ pub(crate) struct Objects {
     pub store: Arc<dyn Store>,
     pub options: CatalogOptions,
     pub clock: StoreClock,
+    pub earlier_nodes: EarlierNodes,
     /// Identifies this process in log entries.
     pub writer: u32,
     /// The number of open tables.
@@ -116,6 +116,7 @@ impl Objects {
         let replay_limits = ReplayLimits::new(options.cache_size_bytes);
         let (clock, table_count, large_snapshot_caches) = Default::default();
         Self {
+            earlier_nodes: EarlierNodes::new(environment.clone(), store.clone()),
             environment,
             store,
             options,

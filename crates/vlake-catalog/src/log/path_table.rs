@@ -43,7 +43,7 @@ impl RecordBlock {
     /// Whether `files` are the block's records.
     pub fn has_files(&self, files: &[DataFile]) -> bool {
         let content = match self.format_version {
-            FIRST_TAGGED_VERSION.. => Some(encode_records(files)),
+            FORMAT_VERSION => Some(encode_records(files)),
             version => legacy::encode_records(version, files),
         };
         content.is_some_and(|content| xxh3_64(&content) as u32 == self.checksum)

@@ -50,6 +50,7 @@ pub(crate) fn apply(state: &State, command: &Command) -> Result<(State, Receipt)
         }
         Change::Checkpoint(checkpoint) => checkpoint.install(&mut next)?,
         Change::Upgrade(upgrade) => upgrade.install(&mut next)?,
+        Change::RaiseFormatVersion => next.raise_format_version(),
         Change::RecordSweep { oldest_snapshot } => {
             next.removals.forget_garbage(*oldest_snapshot);
             next.collect_purges(*oldest_snapshot);

@@ -32,6 +32,8 @@ pub(crate) enum Change {
     CompletePurge {
         snapshot: SnapshotId,
     },
+    /// Upgrades a table of version 4, whose objects stay as they are.
+    RaiseFormatVersion,
 }
 
 #[derive(Clone, Debug)]
@@ -73,6 +75,7 @@ impl Command {
             Change::Checkpoint(checkpoint) => objects.extend(checkpoint.list_objects()),
             Change::Upgrade(upgrade) => objects.extend(upgrade.list_objects()),
             Change::RaiseWatermarks { .. }
+            | Change::RaiseFormatVersion
             | Change::RecordSweep { .. }
             | Change::CompletePurge { .. } => {}
             Change::Operation(operation) => match operation {
@@ -135,7 +138,7 @@ impl Change {
             Self::Operation(operation) => operation.get_name(),
             Self::RaiseWatermarks { .. } => "expire",
             Self::Checkpoint(_) => "checkpoint",
-            Self::Upgrade(_) => "upgrade",
+            Self::Upgrade(_) | Self::RaiseFormatVersion => "upgrade",
             Self::RecordSweep { .. } => "record_sweep",
             Self::CompletePurge { .. } => "complete_purge",
         }

@@ -87,9 +87,12 @@ pub(crate) struct State {
     /// The `rules_version` of the entry that `apply` is replaying.
     #[serde(skip)]
     pub replayed_rules_version: Option<u32>,
-    /// Whether the table was created in format version 4 or later, or has had its upgrade.
+    /// Whether the table was created in format version 4 or later, or has had its `Upgrade`.
     #[serde(default)]
     pub is_upgraded: bool,
+    /// The version in which the table was created, or to which it was upgraded. `None` before version 5.
+    #[serde(default)]
+    pub format_version: Option<u32>,
     /// The last entry that GC or a checkpoint did not cause.
     pub last_operation_snapshot: SnapshotId,
     pub identity: Arc<Identity>,
@@ -179,6 +182,7 @@ impl State {
             entry_nonce: 0,
             replayed_rules_version: None,
             is_upgraded: true,
+            format_version: Some(upgrade::FORMAT_VERSION),
             last_operation_snapshot: id,
             identity: Arc::new(identity),
             watermarks: Watermarks { oldest_snapshot: id, fence: id, oldest_key_snapshot: id },

@@ -1,4 +1,5 @@
-//! The change that upgrades a table of an earlier format version. `activation::rewrite` writes its objects.
+//! The changes that upgrade a table of an earlier format version: `RaiseFormatVersion` from version 4, and
+//! `Upgrade` from those before it, whose objects `activation::rewrite` writes.
 
 use std::sync::Arc;
 
@@ -11,6 +12,10 @@ use crate::state::apply::require;
 use crate::state::checkpoint::{Checkpoint, FileChunk};
 use crate::state::paths::requires_path_hash;
 use crate::state::{ObjectUse, State};
+
+/// The version of log entries and of every stored object of the catalog. They share types, so they change
+/// together.
+pub(crate) const FORMAT_VERSION: u32 = 5;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Upgrade {
@@ -30,6 +35,13 @@ pub(crate) struct StateChanges {
 }
 
 impl State {
+    /// Moves a table of version 4 or later to the version of the entry that is applied.
+    pub fn raise_format_version(&mut self) {
+        if !self.is_entry_before(5) {
+            self.format_version = Some(self.replayed_rules_version.unwrap_or(FORMAT_VERSION));
+        }
+    }
+
     pub fn get_unrecorded_file_id_end(&self) -> FileId {
         let was_synced = self.get_latest_source().is_some()
             || self.source.is_some()
@@ -67,6 +79,7 @@ impl Upgrade {
             state.upgrade(&self.changes);
             self.checkpoint.install(state)?;
         }
+        state.raise_format_version();
         // An idle table expires only the snapshots before its last operation.
         state.last_operation_snapshot = state.id;
         Ok(())

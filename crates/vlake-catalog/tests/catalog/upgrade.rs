@@ -19,6 +19,7 @@ use crate::harness::{create_key, get_error_kind};
 const FORMAT_1: &str = "crates/vlake-node/tests/fixtures/format-1/store";
 const FORMAT_2: &str = "python/tests/fixtures/format-2/store";
 const FORMAT_3: &str = "python/tests/fixtures/format-3-c75ed3f/store";
+const FORMAT_4: &str = "python/tests/fixtures/format-4/store";
 const TABLES: [(&str, &str); 7] = [
     (FORMAT_1, "narrow"),
     (FORMAT_2, "loaded"),
@@ -112,10 +113,44 @@ async fn upgrade_is_one_entry_that_keeps_the_content_and_rewrites_every_object()
             table.collect_garbage().await.unwrap();
         }
         for path in list_paths(&store, name, &CATALOG_EXTENSIONS).await {
-            assert_eq!(read_version(&store.get(&path).await.unwrap()), Some(4), "{path}");
+            assert_eq!(read_version(&store.get(&path).await.unwrap()), Some(5), "{path}");
         }
         assert_eq!(describe_head(&store, name).await, expected);
         assert_eq!(table.verify().await.unwrap().problems, [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn upgrade_of_version_4_is_one_entry_that_writes_no_object() {
+    for name in ["changed", "clustered", "follower", "loaded", "media", "purged", "_aliases"] {
+        let store = copy_store(FORMAT_4).await;
+        let (old_head, expected) =
+            (read_head(&store, name).await, describe_head(&store, name).await);
+        let old_paths = list_paths(&store, name, &CATALOG_EXTENSIONS).await;
+        assert!(old_head.needs_upgrade() && !old_head.needs_catalog_rewrite());
+        open_table(store.clone(), name, 0).await.activate(false).await.unwrap();
+
+        let head = read_head(&store, name).await;
+        assert_eq!((head.get_id(), head.needs_upgrade()), (old_head.get_id() + 1, false));
+        let entry = store.get(&format!("{name}/log/0/000/{}", head.get_id())).await.unwrap();
+        assert_eq!(read_version(&entry), Some(5));
+        assert_eq!(describe_head(&store, name).await, expected);
+        assert_eq!(list_paths(&store, name, &CATALOG_EXTENSIONS).await, old_paths);
+    }
+}
+
+/// The records of registered files must encode to the checksums that version 4 has computed.
+#[tokio::test(start_paused = true)]
+async fn verify_restores_the_file_chunks_of_version_4() {
+    for name in ["loaded", "purged"] {
+        let store = copy_store(FORMAT_4).await;
+        let expected = describe_head(&store, name).await;
+        open_table(store.clone(), name, 0).await.activate(false).await.unwrap();
+        for path in list_paths(&store, name, &[".files"]).await {
+            store.delete(&path).await.unwrap();
+        }
+        open_table(store.clone(), name, 1).await.verify().await.unwrap();
+        assert_eq!(describe_head(&store, name).await, expected);
     }
 }
 

@@ -106,7 +106,7 @@ impl Node {
             let column = snapshot.get_columns().get_column(&attribute.name);
             attribute.value_type.is_none()
                 && snapshot.get_row_count() > 0
-                && column.is_some_and(|column| match snapshot.needs_upgrade() {
+                && column.is_some_and(|column| match snapshot.needs_catalog_rewrite() {
                     true => !column.has_values(),
                     false => column.arrow_type == ArrowType::Absent,
                 })

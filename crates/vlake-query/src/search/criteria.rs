@@ -166,7 +166,7 @@ pub(super) fn is_absent_attribute(snapshot: &Snapshot, attribute: &Attribute) ->
     // An application may search its table before the first write.
     attribute.value_type.is_none()
         && snapshot.get_row_count() > 0
-        && !snapshot.needs_upgrade()
+        && !snapshot.needs_catalog_rewrite()
         && snapshot.get_columns().is_absent_attribute(&attribute.name)
 }
 
