@@ -15,6 +15,7 @@ use vlake_core::{Environment, Error, ErrorKind, Result};
 use crate::limiter::TransientFailure;
 use crate::progress::Progress;
 use crate::request::{Outcome, RequestMeter};
+use crate::store::UnreadableObject::OfflineDrives;
 use crate::store::{LIST_PAGE_SIZE, create_not_found_error, create_unreadable_error};
 use crate::{
     Fault, LatencyProfile, Listing, Multipart, ObjectMetadata, Part, PutOutcome, Request,
@@ -126,7 +127,9 @@ impl InstrumentedStore {
         let result = match fault {
             None => operation.await,
             Some(Fault::FailAfterApply) => operation.await.and_then(|_| Err(create_error())),
-            Some(Fault::FailAsUnreadable) => Err(create_unreadable_error(request.path)),
+            Some(Fault::FailAsUnreadable) => {
+                Err(create_unreadable_error(request.path, OfflineDrives))
+            }
             Some(Fault::Throttle) => {
                 let failure = TransientFailure { is_throttling: true, cause: "SlowDown".into() };
                 Err(create_error().with_source(failure))
@@ -317,6 +320,10 @@ impl Store for InstrumentedStore {
     async fn sync(&self, path: &str) -> Result<()> {
         self.run_plain(RequestKind::Sync, path, self.shared.inner.sync(path), |()| transfer(0))
             .await
+    }
+
+    async fn sync_all(&self) -> Result<()> {
+        self.run_plain(RequestKind::Sync, "", self.shared.inner.sync_all(), |()| transfer(0)).await
     }
 
     async fn delete(&self, path: &str) -> Result<()> {

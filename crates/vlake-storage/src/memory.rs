@@ -157,6 +157,11 @@ impl Store for MemoryStore {
         Ok(())
     }
 
+    async fn sync_all(&self) -> Result<()> {
+        self.objects.lock().values_mut().for_each(|object| object.is_durable = true);
+        Ok(())
+    }
+
     async fn delete(&self, path: &str) -> Result<()> {
         validate_path(path)?;
         self.objects.lock().remove(path);

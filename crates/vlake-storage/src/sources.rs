@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future};
 use vlake_core::{Error, Result};
 
-use crate::open::{Location, find_relative_path};
+use crate::open::{Location, find_relative_path, split_bucket_url};
 use crate::store::create_not_found_error;
 use crate::{CloudOptions, Listing, Multipart, ObjectMetadata, PutOutcome, Store, StoreClass};
 
@@ -35,6 +35,7 @@ pub fn add_sources(
         }
         let location = Location::parse(text)?;
         Ok(Source {
+            is_directory: split_bucket_url(text).is_none(),
             store: location.open_read_only(cloud_options)?,
             prefix: location.format_prefix(|path| std::path::absolute(path))?,
             store_prefix: find_relative_path(store_location, text)?,
@@ -47,6 +48,7 @@ pub fn add_sources(
 #[derive(Clone)]
 struct Source {
     store: Arc<dyn Store>,
+    is_directory: bool,
     /// Ends with a slash.
     prefix: String,
     /// Where the store lies inside the source, with a trailing slash. Its objects are hidden, because
@@ -123,7 +125,12 @@ impl Store for SourcedStore {
     }
 
     async fn sync(&self, path: &str) -> Result<()> {
-        if self.find_source(path).is_some() { Ok(()) } else { self.store.sync(path).await }
+        match self.find_source(path) {
+            Some((source, path)) if source.is_directory => source.store.sync(path).await,
+            // A bucket of others takes no request that writes.
+            Some(_) => Ok(()),
+            None => self.store.sync(path).await,
+        }
     }
 
     async fn put(&self, path: &str, content: Bytes) -> Result<()> {
@@ -184,6 +191,10 @@ impl Store for SourcedStore {
 
     fn has_blocking_reads(&self) -> bool {
         self.store.has_blocking_reads()
+    }
+
+    async fn sync_all(&self) -> Result<()> {
+        self.store.sync_all().await
     }
 
     async fn delete(&self, path: &str) -> Result<()> {

@@ -1,6 +1,6 @@
 //! The contract between vlake and an object store.
 
-use std::fmt;
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,6 +43,8 @@ pub enum PutOutcome {
 ///
 /// A path is relative to the store's root and passes [`validate_path`]. A prefix is the path of a
 /// directory, without a trailing slash; the empty prefix is the root.
+///
+/// On MinIO, only the writes of a [`LimitedStore`](crate::LimitedStore) are durable when they return.
 ///
 /// Objects appear atomically. A read that starts after a write has returned observes that write.
 /// A write that returns [`ErrorKind::Unavailable`], or whose future is dropped, may have been
@@ -134,11 +136,15 @@ pub trait Store: Send + Sync + 'static {
         false
     }
 
-    /// Makes a visible object durable: on a directory, its writer may have died before its own
-    /// fsync. Sends no request to S3. Fails with `ObjectNotFound` if it finds the object absent.
+    /// Makes a visible object durable: on a directory and on MinIO, its writer may have died before
+    /// it did so. Sends no request to other servers. Fails with `ObjectNotFound` if it finds the object absent.
     async fn sync(&self, path: &str) -> Result<()>;
 
-    /// Succeeds if the object is absent, too. A power failure may undo a deletion.
+    /// Makes all visible objects and all completed deletions durable, also those of other programs.
+    /// On a directory, it waits for all unwritten data of the file system, so no call with a deadline may use it.
+    async fn sync_all(&self) -> Result<()>;
+
+    /// Succeeds if the object is absent, too. A power failure may undo it until [`Store::sync_all`].
     async fn delete(&self, path: &str) -> Result<()>;
 
     /// Lists the objects below `prefix` at any depth whose paths are greater than `after`, in
@@ -276,22 +282,29 @@ pub(crate) fn create_range_error(path: &str, range: &Range<u64>) -> Error {
     Error::corrupt(format!("object {path:?} does not contain the byte range {range:?}"))
 }
 
-/// The source of the error for an object that is listed, but that too few online drives hold.
-#[derive(Debug)]
-struct UnreadableObject;
-
-impl fmt::Display for UnreadableObject {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("some of its drives are offline or have lost it")
-    }
+/// The source of the error for an object that exists, but whose content the drives do not return.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum UnreadableObject {
+    #[error("some of its drives are offline or have lost it")]
+    OfflineDrives,
+    #[error("{0}")]
+    ReadFailure(io::Error),
 }
 
-impl std::error::Error for UnreadableObject {}
-
 /// This is not damage, because callers go on without a damaged object, and this one can come back.
-pub(crate) fn create_unreadable_error(path: &str) -> Error {
-    Error::unavailable(format!("the store lists {path:?}, but cannot read it"))
-        .with_source(UnreadableObject)
+pub(crate) fn create_unreadable_error(path: &str, cause: UnreadableObject) -> Error {
+    Error::unavailable(format!("the store lists {path:?}, but cannot read it")).with_source(cause)
+}
+
+/// The source of the error for a failed `fsync` of data that another program wrote.
+#[derive(Debug, thiserror::Error)]
+#[error("the disk has not stored the data: {0}")]
+pub(crate) struct FailedWriteback(pub io::Error);
+
+/// Whether [`Store::sync`] or [`Store::sync_all`] has found that the disk lacks data. The kernel reports
+/// that only once, so a repeat can succeed although the data is lost.
+pub fn is_failed_writeback(error: &Error) -> bool {
+    error.get_source::<FailedWriteback>().is_some()
 }
 
 /// Whether an object may never be readable again. That is a reason to rebuild a derived object, but

@@ -330,19 +330,22 @@ async fn minio_objects_whose_drives_are_offline_count_neither_as_absent_nor_as_l
     assert_eq!(kinds, [Some(ErrorKind::Unavailable); 4]);
 }
 
-/// The reason for an assumption of docs/guarantees.md. If this fails, GC can delete such a fragment. See
+/// An open bug: see
 /// journal/bugs/s3-servers/object-on-one-minio-drive-survives-purge.md.
 #[tokio::test]
 #[ignore = "needs the minio that .ci/run installs"]
-async fn minio_neither_lists_nor_returns_a_fragment_on_one_drive() {
+#[should_panic(expected = "a drive still has the object")]
+async fn minio_object_on_one_drive_is_deleted() {
     let server = Server::start(&["drive{1...4}"]);
     let store = server.open_store();
     store.put("data/upload", "rows".into()).await.unwrap();
     let get_path = |number| server.get_drive(number).join("lake/data/upload");
     (2..=4).for_each(|number| std::fs::remove_dir_all(get_path(number)).unwrap());
-    assert_eq!(store.list_all("data").await.unwrap(), []);
-    assert!(get_path(1).exists(), "the listing has removed the fragment");
-    assert_eq!(store.get_if_present("data/upload").await.unwrap(), None);
+    // As GC does.
+    for object in store.list_all("data").await.unwrap() {
+        store.delete(&object.path).await.unwrap();
+    }
+    assert!(!get_path(1).exists(), "a drive still has the object");
 }
 
 /// For files that are not Parquet.

@@ -13,7 +13,9 @@ use tokio::sync::{Mutex, oneshot};
 use tokio::time::{sleep, timeout};
 use vlake_catalog::{Catalog, CatalogOptions, Operation, Receipt, Table, TableSettings};
 use vlake_core::{Environment, ErrorKind, Result, RowId};
-use vlake_storage::{CloudOptions, PutOutcome, Store, check_put_if_absent, open_store};
+use vlake_storage::{
+    CloudOptions, LimitedStore, Part, PutOutcome, Store, check_put_if_absent, open_store,
+};
 
 type Parameters = BTreeMap<String, String>;
 
@@ -29,8 +31,12 @@ struct MockMinio {
     /// The server is killed before it releases the locks of its reads.
     leaks_read_locks: bool,
     locked_keys: BTreeSet<String>,
-    /// As if each writer died between its put and its abort of the other uploads.
+    /// As if the credentials did not allow the abort of other uploads.
     ignores_aborts: bool,
+    /// A power loss would remove these objects, because no synchronous write has reached their drives since their rename.
+    unsynced_keys: BTreeSet<String>,
+    /// The start of each upload gets this error.
+    start_error: Option<(StatusCode, &'static str)>,
     /// Delays the next completion of [`ENTRY_PATH`], and gets the sender that ends the delay.
     completion_delay: Option<oneshot::Sender<oneshot::Sender<()>>>,
 }
@@ -104,6 +110,7 @@ impl MockMinio {
             return create_error(StatusCode::PRECONDITION_FAILED, "PreconditionFailed");
         }
         self.objects.insert(key.into(), content);
+        self.unsynced_keys.insert(key.into());
         self.uploads[upload_id] = None;
         "<Result><ETag>1</ETag></Result>".into_response()
     }
@@ -128,7 +135,11 @@ async fn handle_request(
     let mut response = StatusCode::OK.into_response();
     match (method, upload_id) {
         (Method::POST, Some(id)) => response = server.complete_upload(key, id),
+        (Method::POST, None) if let Some((status, code)) = server.start_error => {
+            response = create_error(status, code);
+        }
         (Method::POST, None) => {
+            server.unsynced_keys.remove(key);
             let id = server.uploads.len();
             server.uploads.push(None);
             response = format!("<Result><UploadId>{id}</UploadId></Result>").into_response();
@@ -137,7 +148,10 @@ async fn handle_request(
         (method, Some(id)) => {
             server.uploads[id] = (method == Method::PUT).then(|| (key.into(), body))
         }
-        (Method::PUT, None) => drop(server.objects.insert(key.into(), body)),
+        (Method::PUT, None) => {
+            server.objects.insert(key.into(), body);
+            server.unsynced_keys.insert(key.into());
+        }
         (Method::DELETE, None) => drop(server.objects.remove(key)),
         _ if parameters.contains_key("uploads") => response = server.list_uploads(),
         _ if parameters.contains_key("list-type") => response = server.list_objects(&parameters),
@@ -145,6 +159,11 @@ async fn handle_request(
     }
     let modified_at = "Fri, 01 Jan 2027 00:00:00 GMT";
     ([("server", "MinIO"), ("etag", "1"), ("last-modified", modified_at)], response)
+}
+
+/// Adds the wrapper through which a node reaches its store.
+fn limit_store(store: &Arc<dyn Store>) -> Arc<dyn Store> {
+    Arc::new(LimitedStore::new(store.clone(), Environment::for_system(1)))
 }
 
 async fn start_server() -> (Arc<Mutex<MockMinio>>, Arc<dyn Store>) {
@@ -178,8 +197,14 @@ const ENTRY_PATH: &str = "media/log/0/000/2";
 
 /// Returns one table on two nodes without peers.
 async fn open_two_writers(store: &Arc<dyn Store>) -> (Table, Table) {
-    let create_catalog =
-        || Catalog::new(Environment::for_system(1), store.clone(), None, CatalogOptions::default());
+    let create_catalog = || {
+        Catalog::new(
+            Environment::for_system(1),
+            limit_store(store),
+            None,
+            CatalogOptions::default(),
+        )
+    };
     let table = create_catalog().create_table("media", TableSettings::new(8), None).await.unwrap();
     (table, create_catalog().open_table("media").await.unwrap())
 }
@@ -213,8 +238,88 @@ async fn put_that_is_delayed_over_two_outages_replaces_no_entry() {
     assert_eq!(content, expected, "the late request has replaced the entry");
 }
 
-/// The store breaks an assumption of docs/guarantees.md here, so the loss can only be detected. See
-/// journal/bugs/s3-servers/rolling-restart-of-minio-loses-acknowledged-writes.md.
+#[tokio::test]
+async fn delayed_put_replaces_no_entry_whose_writer_died_before_its_abort() {
+    let ((server, store), (sender, receiver)) = (start_server().await, oneshot::channel());
+    let (writer, reader) = open_two_writers(&store).await;
+    delete_row(&writer, 1).await.unwrap();
+    let expected = server.lock().await.objects.remove(ENTRY_PATH).unwrap();
+    server.lock().await.completion_delay = Some(sender);
+    let read_during_delay = async {
+        let _delay = receiver.await.unwrap();
+        server.lock().await.objects.insert(ENTRY_PATH.into(), expected.clone());
+        // From now on, this node acknowledges a repeat of that write.
+        assert_eq!(reader.get_fresh_head().await.unwrap().get_id(), 2);
+        server.lock().await.unreadable_key = Some(ENTRY_PATH.into());
+    };
+    drop(tokio::join!(store.put_if_absent(ENTRY_PATH, "late".into()), read_during_delay));
+    let content = store.get(ENTRY_PATH).await.unwrap();
+    assert_eq!(content, expected, "the late request has replaced the entry");
+}
+
+#[tokio::test]
+async fn each_kind_of_write_survives_a_power_loss_once_it_has_returned() {
+    let (server, store) = start_server().await;
+    let (store, content) = (limit_store(&store), Bytes::from("rows"));
+    let assert_durable = async |key: &str| {
+        let server = server.lock().await;
+        assert!(server.objects.contains_key(key) && !server.unsynced_keys.contains(key), "{key}");
+    };
+    store.put("replaced", content.clone()).await.unwrap();
+    assert_durable("replaced").await;
+    assert_eq!(store.put_if_absent("created", content.clone()).await.unwrap(), PutOutcome::Created);
+    assert_durable("created").await;
+    let put = store.put_to_new_path("new".into(), Box::new(|| "hedged".into()), content.clone());
+    assert_durable(&put.await.unwrap()).await;
+    let upload = store.start_multipart("uploaded").await.unwrap();
+    upload.put_part(Part { index: 0, offset: 0, content }).await.unwrap();
+    upload.complete().await.unwrap();
+    assert_durable("uploaded").await;
+}
+
+#[tokio::test]
+async fn entry_whose_writer_died_after_its_put_is_durable_once_a_node_has_read_it() {
+    let (server, store) = start_server().await;
+    let (writer, reader) = open_two_writers(&store).await;
+    delete_row(&writer, 1).await.unwrap();
+    assert!(server.lock().await.unsynced_keys.insert(ENTRY_PATH.into()));
+    assert_eq!(reader.get_fresh_head().await.unwrap().get_id(), 2);
+    assert!(!server.lock().await.unsynced_keys.contains(ENTRY_PATH));
+}
+
+#[tokio::test]
+async fn node_reads_new_entries_from_a_server_that_refuses_its_writes() {
+    let (server, store) = start_server().await;
+    let (writer, reader) = open_two_writers(&store).await;
+    for error in [
+        (StatusCode::FORBIDDEN, "AccessDenied"),
+        (StatusCode::INSUFFICIENT_STORAGE, "XMinioStorageFull"),
+        (StatusCode::SERVICE_UNAVAILABLE, "SlowDownWrite"),
+    ] {
+        let expected = delete_row(&writer, 1).await.unwrap().snapshot;
+        server.lock().await.start_error = Some(error);
+        assert_eq!(reader.get_fresh_head().await.unwrap().get_id(), expected);
+        server.lock().await.start_error = None;
+    }
+}
+
+/// See journal/bugs/s3-servers/rolling-restart-of-minio-loses-acknowledged-writes.md.
+#[tokio::test]
+#[should_panic(expected = "the second commit has replaced the entry")]
+async fn commit_before_the_server_notices_a_second_outage_replaces_no_entry() {
+    let (server, store) = start_server().await;
+    let (writer, behind) = open_two_writers(&store).await;
+    delete_row(&behind, 1).await.unwrap();
+    let path = format!("media/log/0/000/{}", delete_row(&writer, 2).await.unwrap().snapshot);
+    let expected = store.get(&path).await.unwrap();
+    server.lock().await.unreadable_key = Some(path.clone());
+    server.lock().await.is_outage_unnoticed = true;
+    drop(delete_row(&behind, 3).await);
+    let content = server.lock().await.objects[&path].clone();
+    assert_eq!(content, expected, "the second commit has replaced the entry");
+}
+
+/// While the previous test fails, the loss must at least be detected.
 #[tokio::test]
 async fn entry_that_is_replaced_before_the_server_notices_an_outage_is_reported_by_its_writer() {
     let (server, store) = start_server().await;
@@ -245,7 +350,7 @@ async fn entry_that_is_replaced_before_the_server_notices_an_outage_is_reported_
     assert!(error.kind() == ErrorKind::Corrupt && error.to_string().contains(&path), "{error}");
 }
 
-/// As the previous test. No node that has read the entry is left, but its successor has its nonce.
+/// The server ignores the aborts. No node that has read the entry is left, but its successor has its nonce.
 #[tokio::test]
 async fn entry_that_a_delayed_put_replaces_is_reported_if_it_has_a_successor() {
     let ((server, store), (sender, receiver)) = (start_server().await, oneshot::channel());

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use vlake_core::{ErrorKind, Result, SnapshotId};
+use vlake_storage::is_damaged_or_unreadable;
 
 use crate::inspection::objects::{Failures, check_object, check_objects};
 use crate::inspection::reachability::{Extent, Reachability};
@@ -119,7 +120,7 @@ impl TableWriter {
             };
             match self.explain_read_error(head, error).await {
                 error if error.kind() == ErrorKind::SnapshotExpired => {}
-                error if !error.is_damage() => return Err(error),
+                error if !is_damaged_or_unreadable(&error) => return Err(error),
                 error => {
                     report.damaged_paths.insert(chunk.path.clone());
                     report.problems.push(error.to_string());

@@ -3,6 +3,7 @@
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use vlake_core::{Error, ErrorKind, MemoryBudget, Result};
+use vlake_storage::is_damaged_or_unreadable;
 
 use crate::log::keys::KeyChunk;
 use crate::log::objects::{Objects, REQUEST_CONCURRENCY, StoredObject};
@@ -31,7 +32,7 @@ pub(crate) async fn check_objects(objects: &Objects, uses: Vec<ObjectUse>) -> Re
             check_object(objects, &object).await
         };
         match objects.replay_limits.run_inspection(check).await {
-            Err(error) if error.is_damage() => Ok(vec![(object, error)]),
+            Err(error) if is_damaged_or_unreadable(&error) => Ok(vec![(object, error)]),
             result => result.map(|()| Vec::new()),
         }
     };

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use vlake_core::{Error, FileId, Result, SnapshotId};
+use vlake_storage::is_damaged_or_unreadable;
 
 use crate::inspection::objects::check_objects;
 use crate::log::files::load_paths;
@@ -29,7 +30,7 @@ pub(crate) async fn restore_file_list(log: &Log, head: &State) -> Result<Vec<Str
         let chunk = head.file_chunks.iter().find(is_owner).expect("the path is from a chunk");
         match restore_object(log, head, chunk, &object.path).await {
             Ok(()) => messages.push(format!("{error}; it is restored now")),
-            Err(error) if error.is_damage() => {}
+            Err(error) if is_damaged_or_unreadable(&error) => {}
             Err(error) => return Err(error),
         }
     }

@@ -8,6 +8,7 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use roaring::RoaringBitmap;
 use vlake_core::envelope::Format;
 use vlake_core::{Error, FileId, Result, SnapshotId};
+use vlake_storage::is_damaged_or_unreadable;
 
 use crate::DeletionVectors;
 use crate::log::keys;
@@ -158,7 +159,7 @@ pub(crate) async fn get_file_path(objects: &Objects, state: &State, id: FileId) 
 /// A damaged path table is computed from its file chunk.
 pub(crate) async fn load_paths(objects: &Objects, chunk: &FileChunk) -> Result<Arc<PathTable>> {
     match objects.load::<PathTable>(&chunk.paths, || Reference::Paths(chunk.clone())).await {
-        Err(error) if error.is_damage() => {
+        Err(error) if is_damaged_or_unreadable(&error) => {
             let files: Vec<DataFile> =
                 Box::pin(objects.read(&chunk.files, Reference::Files(chunk.clone()))).await?;
             tracing::warn!(%error, "computed a path table from its file chunk");

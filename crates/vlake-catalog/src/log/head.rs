@@ -345,7 +345,7 @@ impl HeadCache {
         // The probes that start after this one has found `first` then ask for the entry behind it.
         let apply_first = async {
             let Some(first) = first else { return Ok(()) };
-            self.log.sync(id + 1).await?;
+            self.sync_entry(id + 1).await?;
             self.advance_unless_expired(first).await
         };
         // A put may have created the next entry behind a gap, before it noticed the gap.
@@ -361,11 +361,17 @@ impl HeadCache {
         for entry in entries.into_iter().map_while(|entry| entry) {
             // The writer of a later entry has synced this one.
             if entry.snapshot == last_id && last_id > self.get_id() {
-                self.log.sync(last_id).await?;
+                self.sync_entry(last_id).await?;
             }
             self.advance_unless_expired(entry).await?;
         }
         Ok((last_id, has_more))
+    }
+
+    /// An entry that has been the head of any node is durable already.
+    async fn sync_entry(&self, id: SnapshotId) -> Result<()> {
+        let durable_id = self.get_id().max(self.reported_id.load(Ordering::Relaxed));
+        if id <= durable_id { Ok(()) } else { self.log.sync(id).await }
     }
 
     /// Leaves the head unchanged if GC has deleted the side object of `entry`.
@@ -413,7 +419,7 @@ impl HeadCache {
     async fn load_head(&self, head: Head, id: SnapshotId) -> Result<()> {
         let cached = head.snapshot.map(|snapshot| snapshot.get_state().clone());
         let (start, ()) =
-            future::try_join(self.log.load_start(id, cached), self.log.sync(id)).await?;
+            future::try_join(self.log.load_start(id, cached), self.sync_entry(id)).await?;
         match start {
             // Entry by entry, which keeps the snapshots that peers are about to ask for.
             Some(start) if start.id == head.id => {

@@ -18,8 +18,8 @@ pub(crate) mod snapshot_caches;
 pub(crate) mod tombstone_chunks;
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -32,7 +32,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 use vlake_core::envelope::Format;
 use vlake_core::{Error, ErrorKind, MemoryBudget, Result, SnapshotId};
-use vlake_storage::{ObjectMetadata, PutOutcome};
+use vlake_storage::{ObjectMetadata, PutOutcome, is_damaged_or_unreadable};
 
 use crate::legacy::{FIRST_TAGGED_VERSION, LegacyObject};
 use crate::log::import::BackupRecord;
@@ -198,9 +198,7 @@ impl Log {
         let path = self.get_path(entry.snapshot);
         let put = async {
             let put = self.objects.store.put_if_absent(&path, ENTRY_FORMAT.encode_tagged(entry));
-            let is_created = self.run_request(&path, put).await? == PutOutcome::Created;
-            self.abort_competing_puts(entry, is_created);
-            Ok(is_created)
+            Ok(self.run_request(&path, put).await? == PutOutcome::Created)
         };
         self.put_between_neighbors(entry, put).await
     }
@@ -210,32 +208,12 @@ impl Log {
         self.objects.store.prepare_put_if_absent(&self.get_path(id));
     }
 
-    /// If the log has `entry`, keeps delayed puts from replacing it on MinIO. Runs in the background.
-    fn abort_competing_puts(&self, entry: &Entry, is_created: bool) {
-        if !self.objects.store.has_blocking_reads() {
-            return;
-        }
-        let (log, id, nonce) = (self.clone(), entry.snapshot, entry.nonce);
-        let abort = async move {
-            // A put is also rejected after its own earlier attempt.
-            if is_created || log.read_if_present(id).await?.is_some_and(|it| it.nonce == nonce) {
-                log.objects.store.abort_uploads(&log.get_path(id)).await?;
-            }
-            Ok::<_, Error>(())
-        };
-        self.objects.environment.spawn(async move {
-            // Credentials without the permission fail at every commit.
-            static WARNING: Once = Once::new();
-            if let Err(error) = abort.await {
-                WARNING.call_once(|| tracing::warn!(%error, "could not abort competing uploads"));
-            }
-        });
-    }
-
     /// Makes an entry durable, since its writer may have died before it did. Its predecessors are
-    /// durable already: a writer syncs the head before it links a successor.
+    /// durable already: a writer syncs the head before it links a successor. On MinIO, that includes
+    /// the abort of the delayed puts that could replace it.
     pub async fn sync(&self, id: SnapshotId) -> Result<()> {
-        self.objects.store.sync(&self.get_path(id)).await
+        let (store, path) = (&self.objects.store, self.get_path(id));
+        future::try_join(store.sync(&path), store.abort_uploads(&path)).await.map(drop)
     }
 
     pub async fn run_request<T>(
@@ -429,11 +407,11 @@ impl Log {
         })
     }
 
-    /// The state at `checkpoint.snapshot`. A damaged root is replaced by a replay from its parent,
+    /// The state at `checkpoint.snapshot`. A damaged or unreadable root is replaced by a replay from its parent,
     /// which GC keeps for that purpose.
     async fn load_checkpoint(&self, checkpoint: &CheckpointRef) -> Result<State> {
         let (error, root) = match (self.read_root(checkpoint).await, &checkpoint.root) {
-            (Err(error), Some(root)) if error.is_damage() => (error, root),
+            (Err(error), Some(root)) if is_damaged_or_unreadable(&error) => (error, root),
             (result, _) => return result,
         };
         // GC may have deleted any root but that of the head, which must not cause a replay of all entries.
@@ -462,7 +440,7 @@ impl Log {
     ) -> Result<State> {
         let parent = self.find_checkpoint(id).await?.ok_or_else(|| self.create_order_error(id))?;
         match (self.read_root(&parent).await, paths::find_created_snapshot(root)) {
-            (Err(error), Some(snapshot)) if error.is_damage() && !may_be_expired => {
+            (Err(error), Some(snapshot)) if is_damaged_or_unreadable(&error) && !may_be_expired => {
                 self.read_root(&CheckpointRef { snapshot, root: None }).await
             }
             (result, _) => result,

@@ -1,13 +1,14 @@
 //! Checkpoints, time travel, cold starts and damaged log entries.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::sleep;
-use vlake_catalog::{CatalogOptions, Operation};
-use vlake_core::ErrorKind;
-use vlake_storage::{Fault, RequestKind, Store};
+use vlake_catalog::{Catalog, CatalogOptions, Operation};
+use vlake_core::{Environment, ErrorKind};
+use vlake_storage::{Fault, InstrumentedStore, RequestKind, Store};
 
 use crate::harness::*;
 
@@ -188,6 +189,29 @@ async fn torn_or_lost_checkpoint_roots_are_replaced_by_a_replay() {
         cold.expire_history().await;
         cold.assert_verified().await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn root_whose_reads_fail_is_replaced_by_a_replay_and_then_by_a_checkpoint() {
+    let options = CatalogOptions::default().with_small_thresholds();
+    let fixture = Fixture::with_options(0, options, RETENTION).await;
+    append_files(&fixture.start_node().await, 0..55).await;
+    let root = fixture.list_paths(".checkpoint").await.pop().unwrap();
+    let (environment, unreadable_path) = (Environment::for_test(1000), root.clone());
+    let store = Arc::new(InstrumentedStore::new(fixture.store.clone(), environment.clone()));
+    store.set_fault_hook(move |it| {
+        (it.kind == RequestKind::Get && it.path == unreadable_path)
+            .then_some(Fault::FailAsUnreadable)
+    });
+    let catalog = Catalog::new(environment, store, None, fixture.options.clone());
+    let table = catalog.open_table(TABLE).await.unwrap();
+    assert_eq!(table.get_fresh_head().await.unwrap().get_next_file_id(), 55);
+
+    let damaged_paths = table.verify().await.unwrap().damaged_paths;
+    assert_eq!(Vec::from_iter(damaged_paths.iter().map(|path| &**path)), [root]);
+    table.replace_damaged_roots(&damaged_paths).await.unwrap();
+    fixture.start_node().await.expire_history().await;
+    assert_eq!(table.verify().await.unwrap().problems, [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]

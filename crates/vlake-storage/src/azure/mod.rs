@@ -200,6 +200,10 @@ impl Store for AzureStore {
     }
 
     /// The client deletes only by a batch, whose errors have neither a status nor a code.
+    async fn sync_all(&self) -> Result<()> {
+        Ok(())
+    }
+
     async fn delete(&self, path: &str) -> Result<()> {
         let error = Error::unavailable(format!("cannot delete {path:?} in the store"));
         let request = match self.create_delete_request(&self.get_key(path)?).await {

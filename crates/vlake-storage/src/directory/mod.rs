@@ -20,7 +20,10 @@ use vlake_core::{Error, Result};
 
 use self::root::{Root, STAGING_DIRECTORY, describe_object, ignore_absence, open_file, read_range};
 use crate::progress::Progress;
-use crate::store::{LIST_PAGE_SIZE, create_not_found_error, create_range_error, validate_prefix};
+use crate::store::{
+    FailedWriteback, LIST_PAGE_SIZE, UnreadableObject, create_not_found_error, create_range_error,
+    create_unreadable_error, validate_prefix,
+};
 use crate::{
     Listing, Multipart, ObjectMetadata, Part, PutOutcome, Store, StoreClass, run_blocking,
     validate_path,
@@ -156,6 +159,10 @@ impl Store for DirectoryStore {
         if is_present { Ok(()) } else { Err(create_not_found_error(path)) }
     }
 
+    async fn sync_all(&self) -> Result<()> {
+        self.run_below("", |root, _| root.sync_all()).await
+    }
+
     async fn delete(&self, path: &str) -> Result<()> {
         let _guard = Progress::get_current().run_reliable_step(self.deletion_lock.lock()).await;
         self.run(path, Root::remove).await
@@ -233,6 +240,14 @@ impl Multipart for DirectoryMultipart {
 
 fn convert_error(path: &str, error: io::Error) -> Error {
     let message = format!("cannot access {path:?} in the store");
+    let error = match error.downcast::<UnreadableObject>() {
+        Ok(cause) => return create_unreadable_error(path, cause),
+        Err(error) => error,
+    };
+    let error = match error.downcast::<FailedWriteback>() {
+        Ok(cause) => return Error::unavailable(message).with_source(cause),
+        Err(error) => error,
+    };
     match error.kind() {
         IoErrorKind::InvalidFilename => Error::invalid_argument(message).with_source(error),
         _ => Error::unavailable(message).with_source(error),

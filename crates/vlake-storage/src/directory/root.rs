@@ -21,9 +21,11 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use rustix::buffer::spare_capacity;
 use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
 use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::store::{FailedWriteback, UnreadableObject};
 use crate::{ObjectMetadata, PutOutcome};
 
 pub const STAGING_DIRECTORY: &str = "_staging";
@@ -36,6 +38,12 @@ const CLEANUP_INTERVAL: Duration = Duration::from_secs(600);
 const DURABLE_DIRECTORY_CACHE_SIZE: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 /// A delete removes empty directories, so a put may have to create its directory again.
 const MAX_PUBLISH_ATTEMPT_COUNT: usize = 100;
+const MEDIA_ERRORS: &[Errno] = &[
+    Errno::IO,
+    Errno::BADMSG,
+    #[cfg(target_os = "linux")]
+    Errno::UCLEAN,
+];
 
 pub struct Root {
     pub path: PathBuf,
@@ -58,10 +66,6 @@ impl Root {
     pub fn open(path: &Path) -> io::Result<Self> {
         fs::create_dir_all(path.join(STAGING_DIRECTORY))?;
         let path = fs::canonicalize(path)?;
-        // The root may be new. An ancestor that cannot be opened was not created for it.
-        for ancestor in path.ancestors().skip(1) {
-            File::open(ancestor).and_then(|directory| sync_file(&directory)).ok();
-        }
         Self::new(path.join(STAGING_DIRECTORY), path)
     }
 
@@ -73,6 +77,10 @@ impl Root {
     }
 
     fn new(staging_path: PathBuf, path: PathBuf) -> io::Result<Self> {
+        // The root may be new. An ancestor that cannot be opened was not created for it.
+        for ancestor in path.ancestors().skip(1) {
+            File::open(ancestor).and_then(|directory| sync_file(&directory)).ok();
+        }
         let staging_handle = File::open(&staging_path)?;
         Ok(Self {
             staging_path,
@@ -201,9 +209,35 @@ impl Root {
     pub fn sync(&self, path: &Path) -> io::Result<bool> {
         let Some((file, _)) = open_file(path)? else { return Ok(false) };
         // A file that is registered in place was not written by this store.
-        sync_file(&file)?;
-        self.sync_directories(path.parent().expect("an object is below the root"))?;
-        Ok(true)
+        if let Err(error) = sync_file(&file) {
+            if self.is_sync_inapplicable(&error) {
+                return Ok(true);
+            }
+            // The kernel has marked the pages clean. Later reads must return what the disk has.
+            #[cfg(target_os = "linux")]
+            rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).ok();
+            return Err(io::Error::other(FailedWriteback(error)));
+        }
+        match self.sync_directories(path.parent().expect("an object is below the root")) {
+            Err(error) if !self.is_sync_inapplicable(&error) => Err(error),
+            _ => Ok(true),
+        }
+    }
+
+    /// A source can be on a file system without writes, or in a directory that this process cannot open.
+    fn is_sync_inapplicable(&self, error: &io::Error) -> bool {
+        use IoErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
+        self.staging_path == self.path
+            && matches!(
+                error.kind(),
+                InvalidInput | PermissionDenied | ReadOnlyFilesystem | Unsupported
+            )
+    }
+
+    pub fn sync_all(&self) -> io::Result<()> {
+        // A new descriptor, because an old one also reports the earlier failures of unrelated files.
+        sync_file_system(&File::open(&self.path)?)
+            .map_err(|error| io::Error::other(FailedWriteback(error)))
     }
 
     /// Syncs `directory`, and its ancestors too unless that was done before: their creator may
@@ -253,8 +287,19 @@ fn get_identity(metadata: &fs::Metadata) -> (u64, u64) {
 
 fn sync_file(file: &File) -> io::Result<()> {
     #[cfg(test)]
-    tests::record_sync(file);
+    tests::record_sync(file)?;
     file.sync_all()
+}
+
+#[cfg(target_os = "linux")]
+fn sync_file_system(directory: &File) -> io::Result<()> {
+    Ok(rustix::fs::syncfs(directory)?)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn sync_file_system(directory: &File) -> io::Result<()> {
+    rustix::fs::sync();
+    directory.sync_all()
 }
 
 /// Returns the regular file at `path` and its size.
@@ -267,8 +312,21 @@ pub fn open_file(path: &Path) -> io::Result<Option<(File, u64)>> {
     Ok(metadata.is_file().then_some((file, metadata.len())))
 }
 
-/// Reads into a buffer that is not zeroed first.
+/// A range that fails twice with the error of a bad sector or of a file system's checksum is unreadable.
 pub fn read_range(file: &File, range: Range<u64>) -> io::Result<Bytes> {
+    let result = read_range_once(file, range.clone()).or_else(|_| read_range_once(file, range));
+    result.map_err(|error| match Errno::from_io_error(&error) {
+        Some(errno) if MEDIA_ERRORS.contains(&errno) => {
+            io::Error::other(UnreadableObject::ReadFailure(error))
+        }
+        _ => error,
+    })
+}
+
+/// Reads into a buffer that is not zeroed first.
+fn read_range_once(file: &File, range: Range<u64>) -> io::Result<Bytes> {
+    #[cfg(test)]
+    tests::take_injected_error()?;
     let size_bytes = (range.end - range.start) as usize;
     let mut buffer = Vec::with_capacity(size_bytes);
     while buffer.len() < size_bytes {

@@ -9,6 +9,7 @@
 
 mod attempts;
 mod classes;
+mod durability;
 mod latencies;
 mod limits;
 mod queue;
@@ -21,7 +22,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::RemoteHandle;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use vlake_core::{Environment, Error, Resource, Result};
@@ -212,7 +213,7 @@ impl Store for LimitedStore {
             return self.put(&path, content).await.map(|()| path);
         }
         let (inner, first_path) = (self.inner.clone(), Mutex::new(Some(path)));
-        self.run_request(describe_write(content.len()), move || {
+        let put = self.run_request(describe_write(content.len()), move || {
             let path = first_path.lock().take().unwrap_or_else(&create_path);
             let (store, content) = (inner.clone(), content.clone());
             async move {
@@ -226,8 +227,9 @@ impl Store for LimitedStore {
                     }
                 }
             }
-        })
-        .await
+        });
+        let path = put.await?;
+        self.flush_drives(&path).await.map(|()| path)
     }
 
     /// The catalog hedges its own, because only it can tell whose entry a rejection has met. A check
@@ -235,15 +237,19 @@ impl Store for LimitedStore {
     async fn put_if_absent(&self, path: &str, content: Bytes) -> Result<PutOutcome> {
         let is_hedged = self.class != StoreClass::Commit && !path.starts_with(crate::CHECK_PREFIX);
         let shape = RequestShape { is_hedged, ..describe_write(content.len()) };
-        self.run_on_path(path, shape, move |store, path| {
+        let put = self.run_on_path(path, shape, move |store, path| {
             let content = content.clone();
             async move { store.put_if_absent(&path, content).await }
-        })
-        .await
+        });
+        let outcome = put.await?;
+        if outcome == PutOutcome::Created && self.has_blocking_reads() {
+            Box::pin(future::try_join(self.flush_drives(path), self.abort_uploads(path))).await?;
+        }
+        Ok(outcome)
     }
 
     async fn start_multipart(&self, path: &str) -> Result<Arc<dyn Multipart>> {
-        Ok(Arc::new(LimitedMultipart::new(self.clone(), self.start_upload(path).await?)))
+        Ok(Arc::new(LimitedMultipart::new(self.clone(), path, self.start_upload(path).await?)))
     }
 
     fn get_min_part_size_bytes(&self) -> usize {
@@ -269,9 +275,13 @@ impl Store for LimitedStore {
     }
 
     async fn abort_uploads(&self, path: &str) -> Result<()> {
-        let shape = RequestShape { is_hedged: false, ..describe_lookup(0) };
-        self.run_on_path(path, shape, |store, path| async move { store.abort_uploads(&path).await })
-            .await
+        if !self.has_blocking_reads() {
+            return Ok(());
+        }
+        self.run_on_path(path, describe_lookup(0), |store, path| async move {
+            store.abort_uploads(&path).await
+        })
+        .await
     }
 
     async fn read_creation_time(&self, path: &str) -> Result<Option<Duration>> {
@@ -286,9 +296,22 @@ impl Store for LimitedStore {
         self.inner.has_blocking_reads()
     }
 
-    /// Never queued, and says nothing about the latency of the store.
+    /// Only on MinIO is it a request. Otherwise it is never queued, and says nothing about the latency of the store.
     async fn sync(&self, path: &str) -> Result<()> {
-        self.inner.sync(path).await
+        if !self.has_blocking_reads() {
+            return self.inner.sync(path).await;
+        }
+        self.run_on_path(
+            path,
+            describe_write(0),
+            |store, path| async move { store.sync(&path).await },
+        )
+        .await
+    }
+
+    async fn sync_all(&self) -> Result<()> {
+        self.inner.sync_all().await?;
+        self.flush_all_drives().await
     }
 
     async fn delete(&self, path: &str) -> Result<()> {

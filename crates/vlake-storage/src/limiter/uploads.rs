@@ -41,7 +41,7 @@ impl LimitedStore {
         let mut lost_count = 0;
         loop {
             let upload = self.upload_parts(path, content.clone()).await?;
-            match self.complete_upload(upload, content.len()).await {
+            match self.complete_upload(path, upload, content.len()).await {
                 Err(error)
                     if error.get_source::<LostUpload>().is_some()
                         && lost_count < MAX_LOST_UPLOAD_COUNT =>
@@ -73,23 +73,30 @@ impl LimitedStore {
     }
 
     /// Counts as `size_bytes`, because the store joins or syncs the parts first.
-    async fn complete_upload(&self, upload: Arc<dyn Multipart>, size_bytes: usize) -> Result<()> {
+    async fn complete_upload(
+        &self,
+        path: &str,
+        upload: Arc<dyn Multipart>,
+        size_bytes: usize,
+    ) -> Result<()> {
         let attempt = move || {
             let upload = upload.clone();
             async move { upload.complete().await }
         };
-        self.run_request(describe_write(size_bytes), attempt).await
+        self.run_request(describe_write(size_bytes), attempt).await?;
+        self.flush_drives(path).await
     }
 }
 
 pub(super) struct LimitedMultipart {
     store: LimitedStore,
+    path: String,
     inner: Arc<dyn Multipart>,
 }
 
 impl LimitedMultipart {
-    pub fn new(store: LimitedStore, inner: Arc<dyn Multipart>) -> Self {
-        Self { store, inner }
+    pub fn new(store: LimitedStore, path: &str, inner: Arc<dyn Multipart>) -> Self {
+        Self { store, path: path.to_owned(), inner }
     }
 }
 
@@ -108,6 +115,6 @@ impl Multipart for LimitedMultipart {
     }
 
     async fn complete(&self) -> Result<()> {
-        self.store.complete_upload(self.inner.clone(), MAX_PUT_SIZE_BYTES).await
+        self.store.complete_upload(&self.path, self.inner.clone(), MAX_PUT_SIZE_BYTES).await
     }
 }

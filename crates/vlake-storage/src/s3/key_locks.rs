@@ -5,9 +5,10 @@
 //! is cut off blocks that key for 30 s. The completion of a multipart upload takes the lock only after
 //! the whole request has arrived. See journal/key-locks.md.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Once, OnceLock};
 
 use bytes::Bytes;
+use futures::future;
 use object_store::client::{HttpRequest, HttpResponse};
 use object_store::multipart::MultipartStore;
 use object_store::{GetOptions, ObjectStore};
@@ -20,6 +21,8 @@ use crate::{Multipart, Part, PutOutcome};
 
 /// No object has this path.
 const DETECTION_PATH: &str = "_checks/server";
+const REFUSAL_CODES: [&str; 4] =
+    ["AccessDenied", "SlowDownWrite", "XMinioAdminBucketQuotaExceeded", "XMinioStorageFull"];
 
 /// What must hold for the completion of an upload to store its object.
 #[derive(Clone)]
@@ -70,6 +73,19 @@ pub fn add_condition(request: &mut HttpRequest) {
     request.headers_mut().insert(name, value);
 }
 
+/// A node that may not write, or whose server takes no writes, must still answer searches.
+fn ignore_refusal(path: &str, result: object_store::Result<()>) -> Result<()> {
+    match result {
+        Err(error) if REFUSAL_CODES.iter().any(|code| has_code(&error, code)) => {
+            static WARNING: Once = Once::new();
+            WARNING
+                .call_once(|| tracing::warn!(path, %error, "cannot start, list or abort uploads"));
+            Ok(())
+        }
+        result => result.map_err(|error| convert_error(path, error)),
+    }
+}
+
 impl S3Store {
     /// Asks the server, unless it has answered before.
     pub(super) async fn detect_key_locks(&self) -> Result<bool> {
@@ -110,15 +126,24 @@ impl S3Store {
 
     pub(super) async fn abort_listed_uploads(&self, path: &str) -> Result<()> {
         let key = self.get_key(path)?;
-        let ids = list_upload_ids(&self.client, &key).await;
-        for id in ids.map_err(|error| convert_error(path, error))? {
-            match self.client.abort_multipart(&key, &id).await {
-                Err(error) if !has_code(&error, "NoSuchUpload") => {
-                    return Err(convert_error(path, error));
-                }
-                _ => {}
-            }
-        }
-        Ok(())
+        let abort = async |id| match self.client.abort_multipart(&key, &id).await {
+            Err(error) if has_code(&error, "NoSuchUpload") => Ok(()),
+            result => result,
+        };
+        let abort_all = async {
+            let ids = list_upload_ids(&self.client, &key).await?;
+            future::try_join_all(ids.into_iter().map(abort)).await.map(drop)
+        };
+        ignore_refusal(path, abort_all.await)
+    }
+
+    /// For an object of another writer. See `limiter::durability`.
+    pub(super) async fn flush_drives(&self, path: &str) -> Result<()> {
+        let (client, key) = (self.client.clone(), self.get_key(path)?);
+        let start = client.create_multipart(&key).await.map(|id| {
+            let abort = async move { client.abort_multipart(&key, &id).await };
+            tokio::runtime::Handle::current().spawn(abort);
+        });
+        ignore_refusal(path, start)
     }
 }

@@ -48,6 +48,7 @@ use self::pools::PoolCheck;
 use self::prepared_uploads::PreparedUploads;
 use crate::limiter::TransientFailure;
 use crate::progress::Progress;
+use crate::store::UnreadableObject::OfflineDrives;
 use crate::store::{
     create_not_found_error, create_range_error, create_unreadable_error, format_directory,
     validate_prefix,
@@ -227,7 +228,7 @@ impl Store for S3Store {
             return Err(create_not_found_error(path));
         }
         let content = self.get_range_if_present(path, &range).await?;
-        content.ok_or_else(|| create_unreadable_error(path))
+        content.ok_or_else(|| create_unreadable_error(path, OfflineDrives))
     }
 
     /// Reads the first byte, because the response to a HEAD request has no error code.
@@ -324,7 +325,11 @@ impl Store for S3Store {
     }
 
     async fn sync(&self, path: &str) -> Result<()> {
-        validate_path(path)
+        if self.has_blocking_reads() { self.flush_drives(path).await } else { validate_path(path) }
+    }
+
+    async fn sync_all(&self) -> Result<()> {
+        Ok(())
     }
 
     async fn delete(&self, path: &str) -> Result<()> {

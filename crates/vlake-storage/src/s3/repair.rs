@@ -16,6 +16,7 @@ use super::errors::{convert_error, ignore_absence};
 use super::key_locks::Condition;
 use super::listing::read_page;
 use crate::Store;
+use crate::store::UnreadableObject::OfflineDrives;
 use crate::store::create_unreadable_error;
 
 impl S3Store {
@@ -30,7 +31,7 @@ impl S3Store {
         let Some(content) = self.read_through_copy(path, &etag).await? else {
             return match self.find_listed_etag(path).await? {
                 None => Ok(None),
-                Some(_) => Err(create_unreadable_error(path)),
+                Some(_) => Err(create_unreadable_error(path, OfflineDrives)),
             };
         };
         tracing::warn!(path, "repairing an object that only half of the drives hold");

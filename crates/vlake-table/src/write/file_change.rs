@@ -12,7 +12,7 @@ use vlake_catalog::{
     is_managed_path,
 };
 use vlake_core::{Error, ErrorKind, FileId, Result};
-use vlake_storage::{StallMonitor, split_source_path};
+use vlake_storage::{StallMonitor, is_failed_writeback, split_source_path};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Writer;
@@ -314,6 +314,12 @@ impl Writer {
             Some(_) => Error::new(ErrorKind::SourceNotFound, "does not exist in the store"),
             None => Error::invalid_argument("does not exist in the store"),
         })?;
+        // The program that wrote the file may not have synced it. This precedes the validation, which
+        // must read what the disk has. Clients repeat a call after 503, and a second sync would succeed.
+        self.store.sync(path).await.map_err(|error| match is_failed_writeback(&error) {
+            true => Error::invalid_argument(format!("must be written again: {error}")),
+            false => error,
+        })?;
         let validation = Validation {
             compute: self.environment.get_compute(),
             priority: vlake_core::Priority::Background,
@@ -327,10 +333,7 @@ impl Writer {
                 ..DataFile::default()
             },
         };
-        let file = validation.run(&mut MemoryShare::new(&self.memory_budget)).await?;
-        // The program that wrote the file may not have synced it.
-        self.store.sync(path).await?;
-        Ok(file)
+        validation.run(&mut MemoryShare::new(&self.memory_budget)).await
     }
 }
 
