@@ -38,6 +38,7 @@ pub const DESCRIPTIONS: &[(&str, &str)] = &[
     ("vlake_indexer_recall_misses_total", "Generations that missed the recall target."),
     ("vlake_indexer_repairs_total", "Repairs of a damaged index."),
     ("vlake_indexer_step_seconds", "Duration of the steps of rebuilds."),
+    ("vlake_log_dropped_lines_total", "Log lines that standard error did not take in time."),
     ("vlake_memory_limit_bytes", "The memory limit of the process."),
     ("vlake_node_degraded", "1 while the process stalls or its disk is slow."),
     ("vlake_query_audited_recall", "Recall of the recent audits of a class of queries."),

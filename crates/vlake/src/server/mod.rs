@@ -8,6 +8,7 @@ mod core_claims;
 mod health;
 mod http;
 mod injection;
+mod log_writer;
 mod metric_descriptions;
 mod process;
 mod sockets;
@@ -56,7 +57,7 @@ pub fn run_server(arguments: ServeArguments) -> Result<()> {
     );
     let limits = Limits::new(&arguments.node)?;
     limits.configure_process();
-    telemetry::install_logger(arguments.node.log_level, arguments.node.log_format);
+    telemetry::install_logger(arguments.node.log_level, arguments.node.log_format)?;
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let memory_bytes = limits.memory_bytes as u64;
     // Unlike `on_thread_start`, this leaves out the many threads for file I/O.

@@ -13,6 +13,7 @@ use tracing_subscriber::util::SubscriberInitExt;
 use tracing_subscriber::{Layer, fmt, registry};
 
 use super::arguments::LogFormat;
+use super::log_writer::LogWriter;
 use super::metric_descriptions::DESCRIPTIONS;
 
 const DURATION_BUCKETS: [f64; 20] = [
@@ -21,7 +22,7 @@ const DURATION_BUCKETS: [f64; 20] = [
 ];
 const COUNT_BUCKETS: [f64; 9] = [0.0, 1.0, 2.0, 4.0, 16.0, 64.0, 256.0, 1024.0, 16_384.0];
 /// Counters of rare events start at zero, or an alert on their increase would miss the first one.
-const RARE_EVENT_COUNTERS: [&str; 10] = [
+const RARE_EVENT_COUNTERS: [&str; 11] = [
     "vlake_cache_lease_losses_total",
     "vlake_catalog_checkpoint_failures_total",
     "vlake_catalog_commit_retries_total",
@@ -29,6 +30,7 @@ const RARE_EVENT_COUNTERS: [&str; 10] = [
     "vlake_indexer_failures_total",
     "vlake_indexer_recall_misses_total",
     "vlake_indexer_repairs_total",
+    "vlake_log_dropped_lines_total",
     "vlake_query_failovers_total",
     "vlake_query_hedges_total",
     "vlake_released_rows_total",
@@ -36,16 +38,18 @@ const RARE_EVENT_COUNTERS: [&str; 10] = [
 /// Histogram samples stay in memory until they are sorted into buckets.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 
-pub fn install_logger(level: LevelFilter, format: LogFormat) {
+pub fn install_logger(level: LevelFilter, format: LogFormat) -> Result<()> {
     // Below `warn`, the HTTP and S3 libraries log requests, which hold credentials.
     let filter =
         Targets::new().with_target("vlake", level).with_default(level.min(LevelFilter::WARN));
-    let layer = fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+    let layer =
+        fmt::layer().with_writer(LogWriter::start(io::stderr())?).log_internal_errors(false);
     let layer = match format {
         LogFormat::Text => layer.with_ansi(io::stderr().is_terminal()).boxed(),
         LogFormat::Json => layer.json().flatten_event(true).boxed(),
     };
     registry().with(layer).with(filter).init();
+    Ok(())
 }
 
 pub fn install_metrics_recorder() -> Result<PrometheusHandle> {

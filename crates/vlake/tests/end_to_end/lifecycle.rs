@@ -13,6 +13,18 @@ use vlake_workload::{Generator, Stream};
 use crate::support::*;
 
 #[test]
+fn node_answers_while_nothing_reads_its_log() {
+    let flags = ["--slow-search-ms", "0", "--log-level", "info"];
+    let server = Server::start_in(TempDir::new().unwrap().into(), &flags, Stdio::piped());
+    server.create_table(2);
+    server.append_parquet(&create_rows(5, &[vec![1.0, 2.0]])).expect_status(200);
+    // Their lines are several times as large as the pipe.
+    for _ in 0..2000 {
+        assert_eq!(server.search_ids(json!({"vector": [1, 2]})), [5]);
+    }
+}
+
+#[test]
 fn acknowledged_rows_survive_a_kill() {
     let mut server = Server::start(&[]);
     server.create_table(2);
