@@ -96,7 +96,7 @@ that the input has twice. Two tests of the continuation now require the refusal,
 - A single write that timed out may also commit later. Python raises `NoResponseError` for that case, and `UnavailableError` after a node's 503.
 - Python commits an input as one request if the node takes it. A smaller node then refuses the repeat of its key, and commits nothing.
 - The parts of an upsert are sent one at a time, because a pending upsert takes effect when it becomes visible.
-- The simulator has no loads. The catalog's model test and `vlake-node`'s tests run competing clients under store faults.
+- The simulator has no loads. The catalog's model test and `vlake-node`'s tests run competing clients under store faults, with and without a key.
 
 ## When an unfinished load is forgotten
 

@@ -28,8 +28,9 @@ pub struct OpenLoadRequest {
     /// For an upsert: aborts the open loads that would otherwise block it.
     #[serde(default)]
     pub abort_loads: bool,
-    /// For an append whose key was generated: resumes the open load with `digest`, whatever its key,
-    /// and is refused if another load with one of its fingerprints has committed rows.
+    /// For a load whose key was generated: resumes the open load with `digest`, whatever its key. An append is
+    /// refused if another load with one of its fingerprints has committed rows, and an upsert if rows were
+    /// deleted or replaced since the first part of that load.
     #[serde(default)]
     pub match_input: bool,
     /// For `match_input`: the load is refused if another `client_id` has finished a load with `digest` or
@@ -49,7 +50,8 @@ pub struct OpenLoadRequest {
     /// Fails with `load_not_found` unless the load has committed rows already.
     #[serde(default)]
     pub resume_only: bool,
-    /// Fails with `table_not_found` if the table was created after this snapshot.
+    /// Fails with `table_not_found` if the table was created after this snapshot. With `client_id`, a load
+    /// with `digest` that has finished after this snapshot counts as the requested one.
     #[serde(default)]
     pub seen_snapshot: Option<u64>,
 }

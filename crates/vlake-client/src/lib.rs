@@ -43,6 +43,7 @@ pub struct Client {
     write_parameters: WriteParameters,
     /// A snapshot of the table that a load began in.
     seen_snapshot: Option<u64>,
+    listed_snapshot: Option<u64>,
 }
 
 impl Client {
@@ -56,6 +57,7 @@ impl Client {
             connection: Connection::new(url, options)?,
             write_parameters: WriteParameters::default(),
             seen_snapshot: None,
+            listed_snapshot: None,
         })
     }
 
@@ -81,6 +83,12 @@ impl Client {
         let defer = is_large && self.has_index_node().await?;
         let write_parameters = WriteParameters { defer, ..self.write_parameters };
         Ok(Self { write_parameters, seen_snapshot: Some(table.snapshot), ..self.clone() })
+    }
+
+    /// A client for the files that a listing after `snapshot` has found to be new. Its registrations fail for a
+    /// path that another write has registered or removed since.
+    pub fn with_listed_snapshot(self, snapshot: u64) -> Self {
+        Self { listed_snapshot: Some(snapshot), ..self }
     }
 
     pub fn defers_writes(&self) -> bool {
@@ -185,7 +193,10 @@ impl Client {
         request: &AddFilesRequest,
         idempotency_key: Option<&str>,
     ) -> Result<WriteResponse> {
-        let request = self.create_write(table, "files").json(request);
+        let mut request = self.create_write(table, "files").json(request);
+        if let Some(snapshot) = self.listed_snapshot {
+            request = request.header(LISTED_SNAPSHOT_HEADER, snapshot);
+        }
         self.connection.write(request, idempotency_key).await
     }
 

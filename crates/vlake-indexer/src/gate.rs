@@ -134,7 +134,8 @@ impl IndexGate {
             let is_visible = |head: &Snapshot| {
                 head.get_pending_writes().find_write(write.file_ids.start).is_none()
             };
-            let is_bulk = write.is_deferred || self.is_bulk(&seen, write.row_count);
+            let is_bulk = (seen.get_pending_writes().iterate_prerequisites(write))
+                .any(|it| it.is_deferred || self.is_bulk(&seen, it.row_count));
             let (started_at, timeout) =
                 (Instant::now(), extend_timeout(PENDING_TIMEOUT, &seen, write.row_count));
             // A commit that was slow, as after a lost forward, leaves less time to wait.

@@ -10,8 +10,8 @@ use vlake_api::{
     OpenLoadRequest, WriteResponse,
 };
 use vlake_catalog::{
-    IdempotencyKey, Load, LoadChange, LoadInput, MAX_STORED_FINGERPRINT_COUNT, Operation, Receipt,
-    Snapshot, Table,
+    IdempotencyKey, Load, LoadChange, LoadInput, MAX_STORED_FINGERPRINT_COUNT, Operation,
+    PendingWrite, Receipt, Snapshot, Table,
 };
 use vlake_core::{Deadline, Error, ErrorKind, Result};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
@@ -65,7 +65,12 @@ impl Node {
                 Step::Commit(change) => (change, None),
                 Step::Begin => {
                     let (input, commit_key) = (create_input(&request), create_key(key, &request));
-                    (LoadChange::Begin { key: key.into(), input, request_id }, Some(commit_key))
+                    let (key, checked_snapshot) =
+                        (key.into(), request.match_input.then(|| head.get_id()));
+                    (
+                        LoadChange::Begin { key, input, request_id, checked_snapshot },
+                        Some(commit_key),
+                    )
                 }
             };
             try_commit(&handle, &head, change, commit_key).await?;
@@ -77,7 +82,8 @@ impl Node {
         Ok(status)
     }
 
-    /// Ends a load that has all its rows. A repeat returns the first response.
+    /// Ends a load that has all its rows, once those that were not deferred are visible. A repeat returns the
+    /// first response.
     pub async fn finish_load(
         &self,
         table: &str,
@@ -93,6 +99,10 @@ impl Node {
             };
             if *load.input.digest != digest {
                 return Err(create_reuse_error(key));
+            }
+            if load.is_complete() {
+                let is_awaited = |it: &PendingWrite| it.is_part_of(load) && !it.is_acknowledged;
+                self.shared.index_gate.flush_selected_writes(&handle, &head, is_awaited).await?;
             }
             let change = LoadChange::Finish { epoch: load.epoch, client_id };
             if let Some(receipt) =
@@ -151,15 +161,7 @@ async fn plan_step(
     if let Some(receipt) =
         table.find_receipt(head, &create_finish_key(key, &request.digest)).await?
     {
-        return Ok(Step::Return(LoadStatus {
-            key: key.into(),
-            state: LoadState::Finished,
-            upsert: request.upsert,
-            epoch: None,
-            next_row: request.row_count,
-            row_count: request.row_count,
-            snapshot: receipt.snapshot,
-        }));
+        return Ok(Step::Return(describe_finished_load(key, request, receipt.snapshot)));
     }
     if is_key_used {
         // The lookups may have read a newer head, in which a concurrent request has begun the load.
@@ -241,7 +243,19 @@ fn plan_new_load(
     request_id: u64,
 ) -> Result<Step> {
     let input = create_input(request);
-    // The repeat of an upsert adds no row twice.
+    if let Some((other_key, load)) = find_stopped_upsert(head, request, request_id)? {
+        return plan_resumption(head, other_key, load, request, request_id);
+    }
+    // A load of this input that has finished since the client began is the client's own.
+    if let (true, Some(_), Some(seen_snapshot)) =
+        (request.match_input, request.client_id, request.seen_snapshot)
+        && let Some(load) = (head.iterate_finished_loads())
+            .take_while(|load| load.snapshot > seen_snapshot)
+            .find(|load| !request.upsert && load.has_input(&input))
+    {
+        return Ok(Step::Return(describe_finished_load(key, request, load.snapshot)));
+    }
+    // An upsert adds no row twice.
     let is_related = |(other_key, load): &(&str, &Load)| {
         (*other_key == key || request.match_input)
             && !(request.upsert || load.input.is_upsert)
@@ -270,10 +284,37 @@ fn plan_new_load(
     }
     if request.match_input && !request.upsert {
         check_sampled_overlap(head, &input)?;
-        check_finished_loads(head, &input, request.client_id)?;
+        check_finished_loads(head, &input, request)?;
     }
     let expired_load = head.find_load(key).map(create_abort);
     Ok(expired_load.or_else(|| plan_abort(head, key, request)).map_or(Step::Begin, Step::Commit))
+}
+
+/// The open upsert that a request without a key resumes. Fails if committing the input of an unfinished
+/// upsert could undo a delete or an update that has followed its first part.
+fn find_stopped_upsert<'a>(
+    head: &'a Snapshot,
+    request: &OpenLoadRequest,
+    request_id: u64,
+) -> Result<Option<(&'a str, &'a Load)>> {
+    let is_related =
+        |load: &Load| request.match_input && request.upsert && has_input(load, request);
+    let loads = head.iterate_loads().filter(|(_, load)| is_related(load));
+    let Some((key, load)) = loads.max_by_key(|(_, load)| !head.is_load_inactive(load)) else {
+        return Ok(None);
+    };
+    let is_active = !head.is_load_inactive(load);
+    if load.next_row == 0 || load.has_only_own_deletes || load.request_id == request_id {
+        return Ok(is_active.then_some((key, load)));
+    }
+    let resumption = match is_active {
+        true => format!("--idempotency-key {key} to commit only what it has not, or "),
+        false => String::new(),
+    };
+    Err(create_conflict_error(format!(
+        "load {key:?} has committed some of these rows, and rows were deleted or replaced since it \
+         began: add {resumption}an unused --idempotency-key to upsert all rows again"
+    )))
 }
 
 /// A list of fingerprints at its limit is a sample, so it cannot prove that two inputs are disjoint.
@@ -293,22 +334,32 @@ fn check_sampled_overlap(head: &Snapshot, input: &LoadInput) -> Result<()> {
     )))
 }
 
-/// Fails if `input` may be that of the rerun of a client that was killed after its load had finished.
-fn check_finished_loads(head: &Snapshot, input: &LoadInput, client_id: Option<u64>) -> Result<()> {
-    let Some(client_id) = client_id else { return Ok(()) };
+/// Fails if `input` may be that of the rerun of a client that was killed after its load had finished, or
+/// shares a file with a load that has finished since the client began.
+fn check_finished_loads(
+    head: &Snapshot,
+    input: &LoadInput,
+    request: &OpenLoadRequest,
+) -> Result<()> {
+    let Some(client_id) = request.client_id else { return Ok(()) };
     let (mut load_count, mut fingerprint_count) = (0, 0);
     for load in head.iterate_finished_loads() {
         load_count += 1;
         fingerprint_count += load.first_row_fingerprints.len();
-        let (rows, remedy) = match load.client_id != client_id {
+        let is_concurrent = request.seen_snapshot.is_some_and(|seen| load.snapshot > seen);
+        let (rows, remedy) = match load.client_id != client_id || is_concurrent {
             true if load.has_input(input) => ("all rows", "the table is complete"),
             true if load.shares_file(input) => ("some rows", "pass only the new files"),
             _ => continue,
         };
+        let source = match is_concurrent {
+            true => "after this command began",
+            false => "from another machine or state directory",
+        };
         return Err(create_conflict_error(format!(
-            "a load without a key has committed {rows} of this input in snapshot {}, from another \
-             machine or state directory. If this is a rerun of that command, {remedy}. Otherwise add \
-             --upsert to load each id once, or an unused --idempotency-key to append all rows again",
+            "a load without a key has committed {rows} of this input in snapshot {}, {source}. If \
+             this is a rerun of that command, {remedy}. Otherwise add --upsert to load each id once, \
+             or an unused --idempotency-key to append all rows again",
             load.snapshot
         )));
     }
@@ -451,6 +502,18 @@ fn describe_load(head: &Snapshot, key: &str, load: &Load) -> LoadStatus {
         next_row: load.next_row,
         row_count: load.input.row_count,
         snapshot: load.last_snapshot,
+    }
+}
+
+fn describe_finished_load(key: &str, request: &OpenLoadRequest, snapshot: u64) -> LoadStatus {
+    LoadStatus {
+        key: key.into(),
+        state: LoadState::Finished,
+        upsert: request.upsert,
+        epoch: None,
+        next_row: request.row_count,
+        row_count: request.row_count,
+        snapshot,
     }
 }
 

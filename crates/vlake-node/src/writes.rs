@@ -99,6 +99,7 @@ impl Node {
                 ErrorKind::InvalidArgument if std::mem::take(&mut may_expand) => {
                     // The commit changes which files of a directory the table lacks.
                     options.request_hash = Some(Write::ChangeFiles(change.clone()).compute_hash());
+                    options.listed_snapshot.get_or_insert(head.get_id());
                     let expansion =
                         Box::pin(self.expand_directories(table, change, !options.is_dry_run))
                             .await?;

@@ -150,8 +150,10 @@ class TableWriter:
             if examples := _select_mixed_partitions(sorted(sizes), names):
                 rest = _group_files({path: sizes[path] for path in sizes.keys() - examples})
                 batches = [examples + next(rest, [])] if len(batches) == 1 else [examples, *rest]
+        # Another job may register one of the files, and replace it, before its batch commits.
+        headers = {"Vlake-Listed-Snapshot": str(self._seen_snapshot)}
         for batch in batches:
-            responses.append(self._send_json("files", {"paths": batch, **options}, None))
+            responses.append(self._send_json("files", {"paths": batch, **options}, None, headers))
         return _combine_responses(responses)
 
     def flush(self) -> Response:
@@ -203,7 +205,9 @@ class TableWriter:
         )
         return response
 
-    def _send_json(self, call: str, request: object, key: str | None) -> Response:
+    def _send_json(
+        self, call: str, request: object, key: str | None, headers: dict[str, str] | None = None
+    ) -> Response:
         """Repeat the call while rows are pending: indexing a bulk load can outlast its timeouts."""
         body = None if request is None else encode_json(request)
         key = select_key(key)
@@ -213,6 +217,7 @@ class TableWriter:
                     self._format_path(call),
                     body,
                     idempotency_key=key,
+                    headers=headers,
                     seen_snapshot=self._seen_snapshot,
                 )
                 return response

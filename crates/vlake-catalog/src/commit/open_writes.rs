@@ -23,7 +23,7 @@ use crate::log::objects::REQUEST_CONCURRENCY;
 use crate::state::State;
 use crate::state::command::{Change, Command};
 use crate::state::keys::CommitKey;
-use crate::{Operation, PendingWrite, Receipt, Snapshot, TableWriter};
+use crate::{FileSet, Operation, PendingWrite, Receipt, Snapshot, TableWriter};
 
 pub(crate) const LIST_OPEN_WRITES: Service<String, Vec<OpenWrite>> =
     Service::new("catalog.open_writes.v1");
@@ -202,10 +202,16 @@ impl TableWriter {
         while let head = self.get_head_of(seen).await.map_err(explain)?
             && let Some(write) = head.get_pending_writes().find_write(first_file_id)
         {
-            let file_ids = if write.is_deferred { write.file_ids.clone() } else { 0..0 };
-            let mut files = head.get_files(file_ids.clone()).await.map_err(explain)?;
+            let writes = Vec::from_iter(head.get_pending_writes().iterate_prerequisites(write));
+            let row_count = writes.iter().map(|it| it.row_count).sum();
+            let file_ids: FileSet =
+                writes.iter().filter(|it| it.is_deferred).map(|it| it.file_ids.clone()).collect();
+            let mut files = Vec::new();
+            for range in file_ids.iterate_ranges() {
+                files.extend(head.get_files(range).await.map_err(explain)?);
+            }
             // The new rows of a replacement stay before those written after its acknowledgement.
-            for (file_id, file) in file_ids.zip(&mut files) {
+            for (file_id, file) in file_ids.iterate_ranges().flatten().zip(&mut files) {
                 if let Some(origins) = file
                     .origins
                     .as_mut()
@@ -216,7 +222,7 @@ impl TableWriter {
             }
             let change = Change::Operation(Operation::ReleaseWrite { first_file_id, files });
             match self.submit_with_schedule(&head, change, None, deadline, schedule).await {
-                Ok(_) => metrics::counter!("vlake_released_rows_total").increment(write.row_count),
+                Ok(_) => metrics::counter!("vlake_released_rows_total").increment(row_count),
                 // It is visible already, or the same log entry has registered a build.
                 Err(error) if error.kind() == ErrorKind::Conflict => {}
                 Err(error) => return Err(explain(error)),

@@ -14,10 +14,15 @@ use crate::log::keys;
 use crate::log::objects::{Objects, REQUEST_CONCURRENCY, measure_content_bytes};
 use crate::log::{Body, Entry};
 use crate::state::State;
-use crate::state::apply::create_duplicate_path_error;
 use crate::state::command::{Change, Command};
 use crate::state::keys::{CommitKey, Key};
 use crate::{DataFile, IdempotencyKey, Operation, Receipt, Snapshot, TableWriter};
+
+/// The files of a registration whose paths the table must not have.
+struct NewFiles<'a> {
+    files: Vec<&'a DataFile>,
+    listed_snapshot: Option<SnapshotId>,
+}
 
 impl TableWriter {
     /// Records that no cache holds a row of the collected purge with `snapshot`. Fails with `Conflict`
@@ -129,7 +134,7 @@ impl TableWriter {
         last_entry: SnapshotId,
     ) -> Result<Option<Receipt>> {
         self.fill_log(last_entry).await?;
-        Ok(self.search_head(seen, key, &[], keys_after).await?.1)
+        Ok(self.search_head(seen, key, None, keys_after).await?.1)
     }
 
     /// The command's key can be in the key index only after snapshot `keys_after`.
@@ -146,13 +151,14 @@ impl TableWriter {
             && measure_content_bytes(&change) <= objects.options.max_inline_size_bytes;
         let removed_paths: BTreeSet<_> =
             change.get_removed_files().iter().map(|it| &it.path).collect();
-        let mut new_files = Vec::from_iter(change.get_registered_files());
-        new_files.retain(|file| !removed_paths.contains(&file.path));
+        let mut files = Vec::from_iter(change.get_registered_files());
+        files.retain(|file| !removed_paths.contains(&file.path));
+        let new_files = NewFiles { files, listed_snapshot: change.get_listed_snapshot() };
         let mut side_object_snapshot = 0;
         loop {
             let command = &mut submission.command;
             let (head, receipt) =
-                self.search_head(seen, &command.key, &new_files, keys_after).await?;
+                self.search_head(seen, &command.key, Some(&new_files), keys_after).await?;
             if let Some(receipt) = receipt {
                 return Ok(receipt);
             }
@@ -202,7 +208,7 @@ impl TableWriter {
         seen: &Snapshot,
         key: &IdempotencyKey,
     ) -> Result<Option<Receipt>> {
-        Ok(self.search_head(seen, &key.into(), &[], 0).await?.1)
+        Ok(self.search_head(seen, &key.into(), None, 0).await?.1)
     }
 
     /// Returns `receipt` with the snapshot that made its rows visible, or `None` while they are
@@ -225,7 +231,7 @@ impl TableWriter {
             return Ok(None);
         }
         let key = create_pending_key(receipt);
-        let (_, found) = self.search_head(seen, &key, &[], receipt.snapshot - 1).await?;
+        let (_, found) = self.search_head(seen, &key, None, receipt.snapshot - 1).await?;
         Ok(Some(found.unwrap_or(receipt)))
     }
 
@@ -241,7 +247,7 @@ impl TableWriter {
             if self.inner.head.get_id() < receipt.snapshot {
                 self.refresh_head().await?;
             }
-            let (_, record) = self.search_head(seen, &key, &[], receipt.snapshot - 1).await?;
+            let (_, record) = self.search_head(seen, &key, None, receipt.snapshot - 1).await?;
             record.ok_or_else(|| Error::internal("its key has no summary"))
         };
         // The write is saved, so no failure may look like a refusal.
@@ -254,7 +260,7 @@ impl TableWriter {
     pub async fn is_acknowledged_early(&self, seen: &Snapshot, receipt: Receipt) -> Result<bool> {
         let key =
             CommitKey { key: Key::for_acknowledged_write(receipt.first_file_id), content_hash: 0 };
-        Ok(self.search_head(seen, &key, &[], receipt.snapshot - 1).await?.1.is_some())
+        Ok(self.search_head(seen, &key, None, receipt.snapshot - 1).await?.1.is_some())
     }
 
     /// As [`Self::find_visible_receipt`] for a table that has been dropped since. Fails with
@@ -275,7 +281,7 @@ impl TableWriter {
             if state.pending.find_write(receipt.first_file_id).is_some() {
                 return Result::<_>::Ok(None);
             }
-            let found = search_key_index(&log.objects, &state, &key, &[], receipt.snapshot - 1);
+            let found = search_key_index(&log.objects, &state, &key, None, receipt.snapshot - 1);
             Ok(Some(found.await?.unwrap_or(receipt)))
         };
         let found = search_last_state.await.map_err(|error| {
@@ -291,7 +297,7 @@ impl TableWriter {
         &self,
         seen: &Snapshot,
         key: &CommitKey,
-        files: &[&DataFile],
+        files: Option<&NewFiles<'_>>,
         after: SnapshotId,
     ) -> Result<(Snapshot, Option<Receipt>)> {
         loop {
@@ -356,18 +362,20 @@ async fn search_key_index(
     objects: &Objects,
     state: &State,
     key: &CommitKey,
-    files: &[&DataFile],
+    files: Option<&NewFiles<'_>>,
     after: SnapshotId,
 ) -> Result<Option<Receipt>> {
     let records = keys::find_records(objects, state, &[key.key], after).await?;
     if let Some(receipt) = key.get_receipt(records.get(&key.key), state)? {
         return Ok(Some(receipt));
     }
+    let Some(NewFiles { files, listed_snapshot }) = files else { return Ok(None) };
     let path_keys: Vec<Key> = files.iter().map(|file| Key::for_path(&file.path)).collect();
     let records = keys::find_records(objects, state, &path_keys, 0).await?;
-    let is_registered = |key| records.get(key).is_some_and(|it| it.is_registered(state));
-    match files.iter().zip(&path_keys).find(|(_, key)| is_registered(*key)) {
-        Some((file, _)) => Err(create_duplicate_path_error(&file.path)),
-        None => Ok(None),
+    for (file, key) in files.iter().zip(&path_keys) {
+        if let Some(record) = records.get(key) {
+            record.check_path_is_new(&file.path, state, *listed_snapshot)?;
+        }
     }
+    Ok(None)
 }

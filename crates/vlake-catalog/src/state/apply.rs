@@ -126,24 +126,35 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
         Operation::Delete { ids } => {
             apply_write(state, Write { replaced_ids: Some(ids), ..Write::default() })?;
         }
-        Operation::GatedWrite { files, replaced_ids, is_registration, limits, load_part } => {
-            if let Some(part) = load_part {
-                state.add_load_part(*part, files, replaced_ids.is_some())?;
-            }
-            let (replaced_ids, is_registration) = (replaced_ids.as_ref(), *is_registration);
-            let limits = Some(*limits);
-            apply_write(
-                state,
-                Write { files, replaced_ids, is_registration, limits, replacement: None },
-            )?;
+        Operation::GatedWrite {
+            files,
+            replaced_ids,
+            is_registration,
+            limits,
+            load_part,
+            listed_snapshot,
+        } => {
+            let write = Write {
+                files,
+                replaced_ids: replaced_ids.as_ref(),
+                is_registration: *is_registration,
+                limits: Some(*limits),
+                load_part: *load_part,
+                listed_snapshot: *listed_snapshot,
+                ..Write::default()
+            };
+            apply_write(state, write)?;
         }
         Operation::ReplaceFiles { files, is_registration, replacement, limits } => {
-            let (replacement, is_registration) = (Some(replacement), *is_registration);
-            let limits = *limits;
-            apply_write(
-                state,
-                Write { files, replaced_ids: None, is_registration, limits, replacement },
-            )?;
+            let write = Write {
+                files,
+                is_registration: *is_registration,
+                limits: *limits,
+                replacement: Some(replacement),
+                listed_snapshot: replacement.listed_snapshot,
+                ..Write::default()
+            };
+            apply_write(state, write)?;
         }
         Operation::ReleaseWrite { first_file_id, files } => {
             release_write(state, *first_file_id, files)?;
@@ -294,10 +305,19 @@ struct Write<'a> {
     replaced_ids: Option<&'a Arc<[RowId]>>,
     replacement: Option<&'a Arc<Replacement>>,
     limits: Option<BacklogLimits>,
+    load_part: Option<crate::LoadPart>,
+    listed_snapshot: Option<SnapshotId>,
 }
 
 fn apply_write(state: &mut State, write: Write<'_>) -> Result<()> {
-    let Write { files, is_registration, replaced_ids, replacement, limits } = write;
+    let Write { files, is_registration, replaced_ids, replacement, limits, load_part, .. } = write;
+    let load_file_id = match load_part {
+        Some(part) => state.add_load_part(part, files, replaced_ids.is_some())?,
+        None => None,
+    };
+    if replaced_ids.is_some() || replacement.is_some() {
+        state.loads.record_delete(load_part);
+    }
     match replacement {
         Some(replacement) => replacement.check(state, files.len())?,
         None => check_no_source(state)?,
@@ -305,12 +325,14 @@ fn apply_write(state: &mut State, write: Write<'_>) -> Result<()> {
     files.iter().try_for_each(|file| state.columns.check_revision(file))?;
     state.record_write();
     let removed_files = replacement.map_or(&[][..], |it| &it.removed_files);
-    register_paths(state, if is_registration { files } else { &[] }, removed_files)?;
+    let registered_files = if is_registration { files } else { &[] };
+    register_paths(state, registered_files, removed_files, write.listed_snapshot)?;
     let row_count = count_rows(files);
     // Nothing could refuse it while it is pending, when a delete would hide rows that may be new.
     let has_ambiguous_ids = replacement.is_some_and(|it| it.has_ambiguous_ids());
     let limits = limits.filter(|limits| limits.is_acknowledged || !has_ambiguous_ids);
     let route = limits.map_or(WriteRoute::Direct, |limits| state.route_write(&limits, row_count));
+    let route = route.max(state.pending.route_next_part(load_file_id));
     if route == WriteRoute::Direct && replaced_ids.is_some() {
         add_tombstones(state, replaced_ids, state.pending.list_later_files());
     }
@@ -345,6 +367,7 @@ fn apply_write(state: &mut State, write: Write<'_>) -> Result<()> {
         is_acknowledged: is_acknowledged || replacement.is_some(),
         replaced_ids: replaced_ids.cloned(),
         replacement: replacement.cloned(),
+        load_file_id,
     });
     Ok(())
 }
@@ -365,9 +388,22 @@ fn reveal_writes(state: &mut State, predicate: impl Fn(&PendingWrite) -> bool) {
 }
 
 fn release_write(state: &mut State, first_file_id: FileId, files: &[DataFile]) -> Result<()> {
-    let Some(write) = state.pending.find_write(first_file_id).cloned() else {
+    let Some(write) = state.pending.find_write(first_file_id) else {
         return Err(Error::conflict(format!("file_id {first_file_id} is not pending")));
     };
+    let writes = Vec::from_iter(state.pending.iterate_prerequisites(write).cloned());
+    let count_files = |it: &PendingWrite| if it.is_deferred { it.file_ids.len() } else { 0 };
+    let file_count: usize = writes.iter().map(count_files).sum();
+    // The first files are those of the parts that have become visible since the release was planned.
+    let mut files = files.iter().skip(files.len().saturating_sub(file_count)).cloned();
+    for write in writes {
+        let write_files = Vec::from_iter(files.by_ref().take(count_files(&write)));
+        release_single_write(state, write, &write_files)?;
+    }
+    Ok(())
+}
+
+fn release_single_write(state: &mut State, write: PendingWrite, files: &[DataFile]) -> Result<()> {
     reveal_writes(state, |other| other.file_ids == write.file_ids);
     state.last_delete_snapshot = state.id;
     if !write.is_deferred {
@@ -382,8 +418,8 @@ fn release_write(state: &mut State, first_file_id: FileId, files: &[DataFile]) -
     // GC deletes a file index once its first id is covered.
     let mut files: Vec<_> =
         files.iter().map(|file| DataFile { index: None, ..file.clone() }).collect();
-    if write.is_acknowledged && !state.is_entry_before(3) {
-        // Its rows stay before those that were written after its acknowledgement.
+    if write.is_acknowledged && !state.is_entry_before(3) || write.load_file_id.is_some() {
+        // Its rows stay before those that were written after its acknowledgement, or in later parts.
         for (file_id, file) in write.file_ids.clone().zip(&mut files) {
             let start = RowPosition::at_file(file_id);
             file.origins.get_or_insert_with(|| Arc::new(RowOrigins::from_start(start)));
@@ -443,6 +479,7 @@ fn register_paths(
     state: &mut State,
     files: &[DataFile],
     removed_files: &[RemovedFile],
+    listed_snapshot: Option<SnapshotId>,
 ) -> Result<()> {
     for file in removed_files {
         record_path(state, &file.path, file.id);
@@ -453,8 +490,8 @@ fn register_paths(
                 if removed_files.binary_search_by_key(file_id, |it| it.id).is_ok())
         };
         let previous = record_path(state, &file.path, file_id);
-        if previous.is_some_and(|record| record.is_registered(state) && !is_removed(&record)) {
-            return Err(create_duplicate_path_error(&file.path));
+        if let Some(record) = previous.filter(|record| !is_removed(record)) {
+            record.check_path_is_new(&file.path, state, listed_snapshot)?;
         }
     }
     Ok(())
@@ -466,10 +503,6 @@ fn record_path(state: &mut State, path: &str, file_id: FileId) -> Option<KeyReco
         return None;
     }
     state.recent_keys.insert(Key::for_path(path), KeyRecord::File { snapshot: state.id, file_id })
-}
-
-pub(crate) fn create_duplicate_path_error(path: &str) -> Error {
-    Error::invalid_argument(format!("path {path:?} is already registered"))
 }
 
 fn add_tombstones(state: &mut State, ids: Option<&Arc<[RowId]>>, invisible_files: FileSet) {

@@ -178,6 +178,16 @@ impl Change {
         }
     }
 
+    pub fn get_listed_snapshot(&self) -> Option<SnapshotId> {
+        match self {
+            Self::Operation(Operation::GatedWrite { listed_snapshot, .. }) => *listed_snapshot,
+            Self::Operation(Operation::ReplaceFiles { replacement, .. }) => {
+                replacement.listed_snapshot
+            }
+            _ => None,
+        }
+    }
+
     pub fn get_removed_files(&self) -> &[RemovedFile] {
         match self {
             Self::Operation(Operation::ReplaceFiles { replacement, .. }) => {

@@ -138,6 +138,24 @@ impl KeyRecord {
         !matches!(self, Self::File { file_id, .. } if state.removals.files.contains(*file_id))
     }
 
+    /// For the record of `path`. Fails if that is registered, or has been after `listed_snapshot`.
+    pub fn check_path_is_new(
+        &self,
+        path: &str,
+        state: &State,
+        listed_snapshot: Option<SnapshotId>,
+    ) -> Result<()> {
+        let problem = match listed_snapshot {
+            _ if self.is_registered(state) => "is already registered".to_owned(),
+            Some(snapshot) if self.get_snapshot() > snapshot => format!(
+                "was registered or removed by another write after its listing at snapshot \
+                 {snapshot}: list the directory again"
+            ),
+            _ => return Ok(()),
+        };
+        Err(Error::invalid_argument(format!("path {path:?} {problem}")))
+    }
+
     pub fn is_live(&self, state: &State) -> bool {
         !matches!(self, Self::Commit { .. })
             || self.get_snapshot() >= state.watermarks.oldest_key_snapshot

@@ -6,18 +6,19 @@
 //! ```
 //!
 //! A part commits only with the load's current epoch, and only at its next row. So the committed rows
-//! are always a prefix of the input, and no delayed part commits after a resumption or an abort.
+//! are always a prefix of the input, and no delayed part commits after a resumption or an abort. A part
+//! stays pending while an earlier one does, so the visible rows are a prefix too.
 //! See journal/loads.md.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use vlake_core::{Error, ErrorKind, Result, SnapshotId};
+use vlake_core::{Error, ErrorKind, FileId, Result, SnapshotId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::DataFile;
 use crate::state::State;
 use crate::state::apply::require;
+use crate::{DataFile, PendingWrite};
 
 pub const MAX_OPEN_LOAD_COUNT: usize = 256;
 /// Of the unfinished loads of a table, which therefore take at most about 9 MB, and of its finished ones.
@@ -90,6 +91,12 @@ pub struct Load {
     pub last_snapshot: SnapshotId,
     #[serde(default)]
     pub is_aborted: bool,
+    /// The first file id of its first part with rows, which identifies its pending writes.
+    #[serde(default)]
+    pub first_file_id: Option<FileId>,
+    /// Whether no other write has deleted or replaced rows since its first part.
+    #[serde(default)]
+    pub has_only_own_deletes: bool,
 }
 
 impl Load {
@@ -99,7 +106,11 @@ impl Load {
 
     /// Whether a rerun without its key would repeat rows, and can be recognized by the fingerprints.
     pub fn could_be_repeated(&self) -> bool {
-        self.next_row > 0 && !self.input.is_upsert && self.input.count_fingerprints() > 0
+        self.has_recognizable_rows() && !self.input.is_upsert
+    }
+
+    fn has_recognizable_rows(&self) -> bool {
+        self.next_row > 0 && self.input.count_fingerprints() > 0
     }
 }
 
@@ -136,19 +147,27 @@ pub struct LoadPart {
 pub enum LoadChange {
     /// No load may have `key`. An upsert fails with `LoadConflict` while another load accepts parts,
     /// and so does every load beyond [`MAX_OPEN_LOAD_COUNT`].
-    Begin { key: Arc<str>, input: LoadInput, request_id: u64 },
+    Begin {
+        key: Arc<str>,
+        input: LoadInput,
+        request_id: u64,
+        /// No load that overlaps `input` may have begun or finished after this snapshot.
+        #[serde(default)]
+        checked_snapshot: Option<SnapshotId>,
+    },
     /// Gives an active load a new epoch. An upsert fails as in `Begin`.
     Resume { epoch: u64, request_id: u64 },
     /// Begins an active load without rows again, with another input.
     Restart { epoch: u64, input: LoadInput, request_id: u64 },
     /// Removes a complete load, and the inactive ones whose input it includes. The receipt has the
     /// number of rows that the load added. With `client_id`, a load with rows leaves a [`FinishedLoad`].
+    /// Only its acknowledged parts may be pending.
     Finish {
         epoch: u64,
         #[serde(default)]
         client_id: Option<u64>,
     },
-    /// Removes a load. An append with rows and fingerprints stays as inactive until its second abort.
+    /// Removes a load. One with rows and fingerprints stays as inactive until its second abort.
     /// With `requires_no_rows`, none of its parts may have committed.
     Abort { epoch: u64, requires_no_rows: bool },
 }
@@ -178,6 +197,24 @@ impl Loads {
         self.last_epoch = (self.last_epoch + 1).max(snapshot * EPOCHS_PER_SNAPSHOT);
         self.last_epoch
     }
+
+    fn has_overlap_after(&self, input: &LoadInput, snapshot: SnapshotId) -> bool {
+        let mut finished = self.finished.iter().rev().take_while(|it| it.snapshot > snapshot);
+        let mut begun = self.open.iter().filter(|(_, load)| load.first_snapshot > snapshot);
+        finished.any(|load| load.has_input(input) || load.shares_file(input))
+            || begun.any(|(_, load)| load.input.is_overlapping(input))
+    }
+
+    /// Runs for each write that deletes or replaces rows. `part` is its position in a load.
+    pub fn record_delete(&mut self, part: Option<LoadPart>) {
+        for index in 0..self.open.len() {
+            let load = &self.open[index].1;
+            let is_own = part.is_some_and(|part| part.epoch == load.epoch);
+            if load.has_only_own_deletes && load.next_row > 0 && !is_own {
+                self.open[index].1.has_only_own_deletes = false;
+            }
+        }
+    }
 }
 
 impl State {
@@ -196,8 +233,12 @@ impl State {
     pub fn change_load(&mut self, change: &LoadChange) -> Result<()> {
         let snapshot = self.id;
         match change {
-            LoadChange::Begin { key, input, request_id } => {
+            LoadChange::Begin { key, input, request_id, checked_snapshot } => {
                 require!(self.loads.open.iter().all(|it| it.0 != *key), "load {key:?} is open");
+                require!(
+                    !checked_snapshot.is_some_and(|it| self.loads.has_overlap_after(input, it)),
+                    "a load that overlaps load {key:?} follows its checked_snapshot"
+                );
                 self.check_upsert_is_alone(key, input)?;
                 self.free_load_capacity(input)?;
                 let load = Load {
@@ -209,6 +250,8 @@ impl State {
                     first_snapshot: snapshot,
                     last_snapshot: snapshot,
                     is_aborted: false,
+                    first_file_id: None,
+                    has_only_own_deletes: !self.is_entry_before(5),
                 };
                 self.loads.open.push_back((key.clone(), load));
             }
@@ -228,7 +271,8 @@ impl State {
                 require!(load.next_row == 0, "load {key:?} has rows");
                 require!(!self.is_load_inactive(&load), "load {key:?} is inactive");
                 let (input, request_id) = (input.clone(), *request_id);
-                self.change_load(&LoadChange::Begin { key, input, request_id })?;
+                let begin = LoadChange::Begin { key, input, request_id, checked_snapshot: None };
+                self.change_load(&begin)?;
             }
             LoadChange::Finish { epoch, client_id } => {
                 let (key, load) = self.loads.open.remove(self.loads.get_index(*epoch)?);
@@ -237,6 +281,8 @@ impl State {
                     let message = format!("load {key:?} has {next_row} of its {row_count} rows");
                     return Err(Error::new(ErrorKind::LoadConflict, message));
                 }
+                let is_awaited = |it: &PendingWrite| it.is_part_of(&load) && !it.is_acknowledged;
+                require!(!self.pending.iter().any(is_awaited), "load {key:?} has a pending part");
                 let is_kept = |(_, other): &&(Arc<str>, Load)| {
                     !(self.is_load_inactive(other) && other.input.is_subset(&load.input))
                 };
@@ -259,7 +305,8 @@ impl State {
                 let index = self.loads.get_index(*epoch)?;
                 let (key, load) = self.loads.open.remove(index);
                 require!(!requires_no_rows || load.next_row == 0, "load {key:?} has rows");
-                if load.could_be_repeated() && !load.is_aborted {
+                let is_recorded = !(load.input.is_upsert && self.is_entry_before(5));
+                if is_recorded && load.has_recognizable_rows() && !load.is_aborted {
                     let epoch = self.loads.create_epoch(snapshot);
                     let load = Load { epoch, last_snapshot: snapshot, is_aborted: true, ..load };
                     self.loads.open.insert(index, (key, load));
@@ -311,13 +358,15 @@ impl State {
         self.free_load_capacity(input)
     }
 
-    /// Advances the load of `part` by the rows of `files`.
+    /// Advances the load of `part` by the rows of `files`. Returns the [`PendingWrite::load_file_id`] of
+    /// the part.
     pub fn add_load_part(
         &mut self,
         LoadPart { epoch, first_row }: LoadPart,
         files: &[DataFile],
         is_upsert: bool,
-    ) -> Result<()> {
+    ) -> Result<Option<FileId>> {
+        let is_entry_before_v5 = self.is_entry_before(5);
         let index = self.loads.find_index(epoch);
         let Some(index) = index.filter(|it| !self.is_load_inactive(&self.loads.open[*it].1)) else {
             let message = format!(
@@ -342,9 +391,17 @@ impl State {
             let call = if load.input.is_upsert { "upserts" } else { "appends" };
             return Err(Error::invalid_argument(format!("the parts of load {key:?} are {call}")));
         }
-        load.added_row_count += super::operation::count_rows(files);
+        let added_row_count = super::operation::count_rows(files);
+        load.added_row_count += added_row_count;
         (load.next_row, load.last_snapshot) = (end_row, self.id);
-        Ok(())
+        let is_ordered = added_row_count > 0 && !is_entry_before_v5;
+        Ok(is_ordered.then(|| *load.first_file_id.get_or_insert(self.next_file_id)))
+    }
+}
+
+impl PendingWrite {
+    pub fn is_part_of(&self, load: &Load) -> bool {
+        self.load_file_id.is_some() && self.load_file_id == load.first_file_id
     }
 }
 

@@ -61,6 +61,10 @@ pub enum Operation {
         /// has these rows or another epoch.
         #[serde(default)]
         load_part: Option<LoadPart>,
+        /// For files that a listing has found to be new in this snapshot. A path that was registered or
+        /// removed after it fails with `InvalidArgument`.
+        #[serde(default)]
+        listed_snapshot: Option<SnapshotId>,
     },
 
     /// Begins, resumes or ends a load.
@@ -68,7 +72,8 @@ pub enum Operation {
 
     /// Makes the pending write that begins at `first_file_id` visible without an index. Deltas may
     /// have skipped a deferred one, so its `files` are appended again, its first ids become void, and
-    /// a registered build is abandoned. For a queued one, `files` is empty.
+    /// a registered build is abandoned. For a queued one, `files` is empty. The pending earlier parts of its
+    /// load are released before it, so `files` begins with those of the deferred ones.
     ReleaseWrite { first_file_id: FileId, files: Vec<DataFile> },
 
     /// Extends the coverage, and makes the queued writes in it visible. The deltas are contiguous from
@@ -229,7 +234,15 @@ impl Operation {
             }
             operation => return operation,
         };
-        Self::GatedWrite { files, replaced_ids, is_registration, limits, load_part: None }
+        let (load_part, listed_snapshot) = (None, None);
+        Self::GatedWrite {
+            files,
+            replaced_ids,
+            is_registration,
+            limits,
+            load_part,
+            listed_snapshot,
+        }
     }
 
     /// Makes an append or an upsert a part of a load. Call it after [`Self::with_limits`].
@@ -237,6 +250,22 @@ impl Operation {
         let mut operation = self.with_limits(BacklogLimits::UNLIMITED);
         if let Self::GatedWrite { load_part, .. } = &mut operation {
             *load_part = Some(part);
+        }
+        operation
+    }
+
+    /// Sets the `listed_snapshot` of a registration. Call it after [`Self::with_limits`].
+    pub fn with_listed_snapshot(self, snapshot: SnapshotId) -> Self {
+        let mut operation = match self {
+            Self::RegisterFiles { .. } => self.with_limits(BacklogLimits::UNLIMITED),
+            operation => operation,
+        };
+        match &mut operation {
+            Self::GatedWrite { listed_snapshot, .. } => *listed_snapshot = Some(snapshot),
+            Self::ReplaceFiles { replacement, .. } => {
+                Arc::make_mut(replacement).listed_snapshot = Some(snapshot);
+            }
+            _ => {}
         }
         operation
     }

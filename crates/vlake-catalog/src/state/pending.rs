@@ -44,8 +44,8 @@ impl BacklogLimits {
     };
 }
 
-/// How the rows of a write become visible.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// How the rows of a write become visible. They are ordered from the earliest to the latest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum WriteRoute {
     /// With its commit.
     Direct,
@@ -66,6 +66,9 @@ pub struct PendingWrite {
     #[serde(with = "packed::option")]
     pub(crate) replaced_ids: Option<Arc<[RowId]>>,
     pub(crate) replacement: Option<Arc<Replacement>>,
+    /// For a part of a load, the [`crate::Load::first_file_id`] of that load.
+    #[serde(default)]
+    pub(crate) load_file_id: Option<FileId>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -95,6 +98,29 @@ impl PendingWrites {
         let index = self.writes.binary_search_by(|write| write.file_ids.start.cmp(&file_id));
         let index = index.map_or_else(|index| index.checked_sub(1), Some)?;
         Some(&self.writes[index]).filter(|write| write.file_ids.contains(&file_id))
+    }
+
+    /// The writes that become visible with `write` at the latest, in file order: the earlier parts of its
+    /// load, and itself.
+    pub fn iterate_prerequisites<'a>(
+        &'a self,
+        write: &'a PendingWrite,
+    ) -> impl Iterator<Item = &'a PendingWrite> {
+        let is_earlier = |it: &&PendingWrite| {
+            write.load_file_id.is_some() && it.file_ids.start < write.file_ids.start
+        };
+        let earlier_writes = self.iter().take_while(is_earlier);
+        earlier_writes.filter(|it| it.load_file_id == write.load_file_id).chain([write])
+    }
+
+    /// The earliest route on which the next part of a load does not overtake the pending ones.
+    pub(crate) fn route_next_part(&self, load_file_id: Option<FileId>) -> WriteRoute {
+        let find_last_part = |id| self.writes.iter().rev().find(|it| it.load_file_id == Some(id));
+        match load_file_id.and_then(find_last_part) {
+            None => WriteRoute::Direct,
+            Some(part) if part.is_deferred => WriteRoute::Deferred,
+            Some(_) => WriteRoute::Queued,
+        }
     }
 
     /// Whether a write has files on both sides of `file_id_end`. No coverage may end there.

@@ -38,6 +38,9 @@ pub struct Replacement {
     /// The commit releases this owner's lock on row changes.
     #[serde(default)]
     pub lock_owner: Option<u64>,
+    /// As in [`crate::Operation::GatedWrite`].
+    #[serde(default)]
+    pub listed_snapshot: Option<SnapshotId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

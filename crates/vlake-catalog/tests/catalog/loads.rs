@@ -20,7 +20,8 @@ pub fn create_begin(key: &str, row_count: u64, is_upsert: bool) -> Operation {
         path_fingerprints,
         first_row_fingerprints: [].into(),
     };
-    Operation::ChangeLoad(LoadChange::Begin { key: key.into(), input, request_id: 0 })
+    let (key, checked_snapshot) = (key.into(), None);
+    Operation::ChangeLoad(LoadChange::Begin { key, input, request_id: 0, checked_snapshot })
 }
 
 async fn get_epoch(node: &Node, key: &str) -> u64 {

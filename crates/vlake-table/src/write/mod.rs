@@ -99,6 +99,8 @@ pub struct WriteOptions {
     pub seen_snapshot: Option<u64>,
     /// Makes an append or an upsert a part of a load.
     pub load_part: Option<LoadPart>,
+    /// A registration fails if one of its paths was registered or removed after this snapshot.
+    pub listed_snapshot: Option<u64>,
 }
 
 impl From<Option<String>> for WriteOptions {
@@ -281,7 +283,8 @@ impl Writer {
         if deadline == Deadline::NONE && !small_call_deadline.is_expired() {
             deadline = small_call_deadline;
         }
-        Box::pin(self.commit_write(table, head, (operation, prepared), key, permit, deadline)).await
+        let write = (operation, prepared, options.listed_snapshot);
+        Box::pin(self.commit_write(table, head, write, key, permit, deadline)).await
     }
 
     /// `operation` is `prepared`, as staged for `head`.
@@ -289,7 +292,7 @@ impl Writer {
         &self,
         table: &Table,
         mut head: Snapshot,
-        (operation, mut prepared): (Operation, PreparedWrite),
+        (operation, mut prepared, listed_snapshot): (Operation, PreparedWrite, Option<u64>),
         key: Option<&IdempotencyKey>,
         permit: CommitPermit,
         deadline: Deadline,
@@ -305,6 +308,8 @@ impl Writer {
             };
             let operation = permit.limits.into_iter().fold(operation, Operation::with_limits);
             let operation = load_part.into_iter().fold(operation, Operation::with_load_part);
+            let operation =
+                listed_snapshot.into_iter().fold(operation, Operation::with_listed_snapshot);
             let commit = |operation| table.commit_with_deadline(&head, operation, key, deadline);
             let result = match load_part {
                 None => commit(operation).await,

@@ -120,7 +120,7 @@ impl Writer {
                 permit => break permit?,
             }
         };
-        let write = (operation, prepared);
+        let write = (operation, prepared, None);
         Box::pin(self.commit_write(table, head.clone(), write, None, permit, Deadline::NONE)).await
     }
 

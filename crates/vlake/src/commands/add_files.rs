@@ -53,7 +53,7 @@ impl Command for AddFiles {
         }
         let table = client.get_table_status(&self.table).await?;
         // The pending files of an interrupted run count as registered, so both runs share one build.
-        let listing = self.list_prefixes(client).await?;
+        let listing = self.list_prefixes(client, &table.name).await?;
         let removed_paths: BTreeSet<String> =
             self.remove.iter().flat_map(|path| canonicalize_registered_path(path)).collect();
         let mut file_sizes = BTreeMap::new();
@@ -71,7 +71,8 @@ impl Command for AddFiles {
 
         let row_count =
             file_sizes.values().sum::<u64>() / (table.dimension * size_of::<f32>()) as u64;
-        let writer = client.start_load(&table, row_count).await?;
+        let writer =
+            client.start_load(&table, row_count).await?.with_listed_snapshot(table.snapshot);
         let bar = create_progress_bar("files", file_count as u64);
         let is_kept =
             |path: &String| is_registered(&listing, path) && !removed_paths.contains(path);
@@ -123,7 +124,8 @@ impl Command for AddFiles {
             snapshot = snapshot.max(flush_writes(client, &self.table).await?);
         }
         if !self.remove.is_empty() {
-            let later = self.list_prefixes(client).await.context("the files are replaced")?;
+            let later =
+                self.list_prefixes(client, &table.name).await.context("the files are replaced")?;
             file_count =
                 listing.keys().filter(|path| is_registered(&later, path) && !is_kept(path)).count();
         }
@@ -164,10 +166,10 @@ impl AddFiles {
         Ok(self.bulk.get_batch_size_bytes(BATCH_SIZE_PER_NODE * node_count as u64) as u64)
     }
 
-    async fn list_prefixes(&self, client: &Client) -> Result<Listing> {
+    async fn list_prefixes(&self, client: &Client, table: &str) -> Result<Listing> {
         let (mut listing, bar) = (Listing::new(), create_progress_bar("listed", 0));
         for prefix in &self.prefixes {
-            for file in list_prefix(client, &self.table, prefix, &bar).await? {
+            for file in list_prefix(client, table, prefix, &bar).await? {
                 // A removed file is new if another prefix names it.
                 if file.registration != Some(Registration::Removed)
                     || !listing.contains_key(&file.path)

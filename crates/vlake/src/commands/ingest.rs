@@ -92,6 +92,7 @@ impl Command for Ingest {
     async fn run(mut self, client: &Client, output: Output) -> Result<()> {
         let client = &self.bulk.configure_client(client);
         let table = client.get_table_status(&self.table).await?;
+        let start_snapshot = table.snapshot;
         let files: Arc<[InputFile]> = open_dataset(&self.files, &table)?.into();
         let mut input = Input {
             ids: self.select_ids(&table, &files)?,
@@ -123,19 +124,20 @@ impl Command for Ingest {
         let hashes = Vec::from_iter(batches.iter().map(|batch| batch.hash));
         let paths = Vec::from_iter(input.files.iter().filter_map(InputFile::find_canonical_path));
         let nonempty_batches = batches.iter().filter(|batch| batch.row_count > 0);
-        let needs_record = self.idempotency_key.is_none() && !self.upsert;
+        let has_key = self.idempotency_key.is_some();
+        let needs_record = !has_key && !self.upsert;
         let request = OpenLoadRequest {
             client_id: needs_record.then(|| compute_client_id(read_directory_id())),
             digest: compute_digest(&hashes),
             row_count: row_count + skipped_row_count,
             upsert: self.upsert,
             abort_loads: self.abort_load,
-            match_input: self.idempotency_key.is_none(),
+            match_input: !has_key,
             fingerprints: select_fingerprints(nonempty_batches.map(|batch| batch.hash as u64)),
             path_fingerprints: select_fingerprints(paths.iter().map(|path| hash_on_host(path))),
             first_row_fingerprints: select_fingerprints(first_row_hashes.iter().copied()),
             resume_only: false,
-            seen_snapshot: Some(table.snapshot),
+            seen_snapshot: Some(start_snapshot),
         };
         let recorded_input = RecordedInput { paths, batch_hashes: hashes, first_row_hashes };
         let mut records = LoadRecords::read_overlapping(&table, recorded_input);
@@ -150,7 +152,7 @@ impl Command for Ingest {
         let resume_flags = format!("--idempotency-key {}{id_flag}", load.key);
         if load.next_row > 0 && load.state == LoadState::Open {
             eprintln!("resuming an earlier run at row {} of {}", load.next_row, load.row_count);
-        } else if batches.len() > 1 {
+        } else if batches.len() > 1 && load.state == LoadState::Open {
             eprintln!("if this load stops, it resumes on any machine with {resume_flags}");
         }
 
@@ -173,6 +175,14 @@ impl Command for Ingest {
             let (next_row, row_count) = (bar.position(), load.row_count);
             format!("stopped after {next_row} of {row_count} rows; to resume, add {resume_flags}")
         })?;
+        let print_result = |snapshot| {
+            let summary = BulkSummary { snapshot, row_count, commit_count };
+            print_summary(output, summary, skipped_row_count)
+        };
+        if load.state == LoadState::Finished {
+            print_result(if has_key { load.snapshot } else { last_snapshot })?;
+            return records.remove_included();
+        }
         let save_result = needs_record.then(|| records.save_key(&load.key, &request.digest));
         if let Some(Err(error)) = &save_result {
             eprintln!(
@@ -182,13 +192,9 @@ impl Command for Ingest {
         let client_id = save_result
             .map(|result| compute_client_id(result.ok().and_then(|()| read_directory_id())));
         let finish_request = FinishLoadRequest { digest: request.digest, client_id };
-        let print_result = |snapshot| {
-            let summary = BulkSummary { snapshot, row_count, commit_count };
-            print_summary(output, summary, skipped_row_count)
-        };
         // The table keeps an unfinished load without a time limit. So until the command has reported its
         // success, no rerun without a key repeats a row.
-        if needs_record {
+        if !has_key {
             print_result(last_snapshot)?;
         }
         // The load may have finished despite an error, and a rerun would then add its rows again.
@@ -202,7 +208,7 @@ impl Command for Ingest {
                 last_snapshot
             }
         };
-        if !needs_record {
+        if has_key {
             print_result(snapshot)?;
         }
         records.remove_included()

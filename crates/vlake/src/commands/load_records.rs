@@ -129,18 +129,20 @@ impl<'a> LoadRecords<'a> {
             let mut file = File::create(&path)?;
             file.write_all(&serde_json::to_vec(&stored)?)?;
             file.sync_all()?;
-            File::open(&directory)?.sync_all()
+            sync_directory(&directory)
         };
         write_file().with_context(|| format!("cannot record the load in {path:?}"))?;
         self.records.push(LoadRecord { path, stored, is_expired: false, is_included: true });
         Ok(())
     }
 
-    /// Call it as the last step, when the table has all rows of the new input.
+    /// Call it as the last step, when the table has all rows of the new input. The removal is durable when
+    /// this returns.
     pub fn remove_included(self) -> Result<()> {
         let remove_file = |LoadRecord { path, .. }: &LoadRecord| match fs::remove_file(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            result => result.with_context(|| format!("cannot remove {path:?}")),
+            result => (result.and_then(|()| path.parent().map_or(Ok(()), sync_directory)))
+                .with_context(|| format!("cannot remove {path:?}")),
         };
         self.records.iter().filter(|record| record.is_included).try_for_each(remove_file)
     }
@@ -152,14 +154,22 @@ pub fn read_directory_id() -> Option<String> {
     text.lines().next().map(str::to_owned)
 }
 
-/// Concurrent commands may each append a line, and agree on the first.
+/// Concurrent commands may each append a line, and agree on the first. The id is durable when this returns.
 fn create_directory_id(directory: &Path) -> std::io::Result<()> {
+    let new_directories = Vec::from_iter(directory.ancestors().take_while(|it| !it.exists()));
     fs::create_dir_all(directory)?;
     let mut file = File::options().append(true).create(true).open(directory.join(ID_FILE_NAME))?;
     if file.metadata()?.len() == 0 {
         file.write_all(format!("{:032x}\n", rand::random::<u128>()).as_bytes())?;
     }
-    Ok(())
+    file.sync_all()?;
+    let parents = new_directories.into_iter().filter_map(Path::parent);
+    parents.chain([directory]).try_for_each(sync_directory)
+}
+
+fn sync_directory(path: &Path) -> std::io::Result<()> {
+    // The parent of a relative path with one component is empty.
+    File::open(path.join("."))?.sync_all()
 }
 
 fn format_prefix(table: &TableStatus) -> String {

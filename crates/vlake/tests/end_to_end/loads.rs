@@ -89,6 +89,32 @@ fn killed_ingest_does_not_resume_by_itself_after_a_delete() {
 }
 
 #[test]
+fn killed_upsert_resumes_by_itself_only_without_a_delete() {
+    let line = format!("{SLOW_INGEST} --upsert");
+    let server = start_server_with_matrix();
+    kill_ingest(&server, &line);
+    server.run_json_command(&line);
+    assert_eq!(server.get_status()["row_count"], 200);
+
+    let server = start_server_with_matrix();
+    let flags = kill_ingest(&server, &line);
+    server.run_json_command("delete t 0");
+    expect_failure(server.run_command(&format!("{line} --first-id 0")), 1, &["rows were deleted"]);
+    server.run_json_command(&format!("{line} {flags}"));
+    assert_eq!(list_ids(&server), Vec::from_iter(1..200));
+}
+
+#[test]
+fn ingest_warns_if_the_id_of_its_state_directory_cannot_be_synced() {
+    let server = start_server_with_matrix();
+    let directory = server.get_directory().join(".local/state/vlake/loads");
+    fs::create_dir_all(&directory).unwrap();
+    // It accepts writes, but no `fsync`.
+    std::os::unix::fs::symlink("/dev/null", directory.join(".id")).unwrap();
+    expect_failure(server.run_command("ingest t rows.npy"), 0, &["warning", "cannot write"]);
+}
+
+#[test]
 fn killed_ingest_is_not_repeated_with_more_files_or_other_batches() {
     let server = start_server_with_matrix();
     (0..100)

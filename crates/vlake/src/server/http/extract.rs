@@ -11,8 +11,9 @@ use http_body_util::BodyExt;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use vlake_api::{
-    ID_FORMAT_HEADER, IDEMPOTENCY_KEY_HEADER, IdFormat, LOAD_EPOCH_HEADER, LOAD_OFFSET_HEADER,
-    MAX_IDEMPOTENCY_KEY_SIZE_BYTES, RowFormat, SEEN_SNAPSHOT_HEADER, WriteParameters,
+    ID_FORMAT_HEADER, IDEMPOTENCY_KEY_HEADER, IdFormat, LISTED_SNAPSHOT_HEADER, LOAD_EPOCH_HEADER,
+    LOAD_OFFSET_HEADER, MAX_IDEMPOTENCY_KEY_SIZE_BYTES, RowFormat, SEEN_SNAPSHOT_HEADER,
+    WriteParameters,
 };
 use vlake_catalog::LoadPart;
 use vlake_core::{Error, Priority, Result};
@@ -123,6 +124,7 @@ impl<S: Send + Sync> FromRequestParts<S> for RowWrite {
             request_hash: None,
             seen_snapshot: parse_integer(parts, SEEN_SNAPSHOT_HEADER)?,
             load_part: parse_load_part(parts)?,
+            listed_snapshot: parse_integer(parts, LISTED_SNAPSHOT_HEADER)?,
         }))
     }
 }
