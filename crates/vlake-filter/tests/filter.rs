@@ -8,7 +8,8 @@ use vlake_core::{ErrorKind, RowIdRef};
 use vlake_filter::AttributeType::*;
 use vlake_filter::{
     Attribute, AttributeBatch, AttributeType, BatchBuilder, Column, ColumnBuilder, ExcludedIds,
-    Filter, List, NANOS_PER_DAY, Predicate, Value, decode_float, encode_float, parse_timestamp,
+    Filter, List, NANOS_PER_DAY, Predicate, Test, Value, decode_float, encode_float,
+    parse_timestamp,
 };
 
 const STRINGS: [&str; 7] = ["", "a", "a\0", "ab", "o'neil", "z", "é"];
@@ -380,5 +381,53 @@ fn like_on_a_column_equals_like_on_each_row() {
                 assert!(predicate.evaluate_batch(&batch).iterate_rows().eq(expected), "{pattern}");
             }
         }
+    }
+}
+
+fn matches_text(filter: &str, text: &str) -> bool {
+    let Ok(Predicate::Condition { test: Test::Text { pattern, .. }, .. }) = bind(filter) else {
+        panic!("{filter} is not a test of text");
+    };
+    pattern.matches(text)
+}
+
+#[test]
+fn contains_tokens_without_a_word_is_refused() {
+    for text in ["", " ", "++", "🔞", "❤\u{fe0f}", "\u{301}", "\u{93e}", "\u{200d}"] {
+        let error = bind(&format!("NOT contains_tokens(user, '{text}')")).unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::InvalidArgument);
+        assert!(error.to_string().contains("has no word"), "{error}");
+    }
+}
+
+#[test]
+fn text_filters_fold_case_by_unicode() {
+    let pairs = [("καιρος", "ΚΑΙΡΟΣ"), ("ſµ", "SΜ"), ("istanbul", "İSTANBUL"), ("\u{212a}m", "km")];
+    for (left, right) in pairs.into_iter().flat_map(|(left, right)| [(left, right), (right, left)])
+    {
+        assert!(matches_text(&format!("user ILIKE '{left}'"), right), "{left}");
+        assert!(matches_text(&format!("contains_tokens(user, '{left}')"), right), "{left}");
+    }
+}
+
+#[test]
+fn tokens_keep_their_combining_marks_in_any_normalization_form() {
+    let cases = [
+        ("ไม้", "ไม่", false),
+        ("ไม้", "โต๊ะ ไม้", true),
+        ("यार", "प्यार", false),
+        ("cafe", "cafe\u{301}", false),
+        ("CAFÉ", "un cafe\u{301}!", true),
+        ("cafe\u{301}", "café", true),
+        ("STRASSE", "Straße", true),
+        ("straße", "STRASSE", true),
+        ("harbour", "har\u{ad}bour\u{200e}", true),
+        ("fox", "❤\u{fe0f}fox", true),
+        ("fox", "red\u{200b}fox", true),
+        ("fox red", "the fox's_red.tail", true),
+    ];
+    for (words, text, expected) in cases {
+        let filter = format!("contains_tokens(user, '{words}')");
+        assert_eq!(matches_text(&filter, text), expected, "{filter} on {text:?}");
     }
 }

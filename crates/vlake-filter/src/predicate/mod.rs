@@ -7,6 +7,7 @@ mod exclusion;
 mod mask;
 mod range_set;
 mod text;
+mod unicode;
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;

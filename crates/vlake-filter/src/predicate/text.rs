@@ -2,12 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::unicode::{fold_case, normalize_text, split_tokens};
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TextPattern {
-    /// With `ignores_case`, the characters of `parts` are in lower case. Each match contains `required_text`,
+    /// With `ignores_case`, the characters of `parts` are case-folded. Each match contains `required_text`,
     /// which is far cheaper to test.
     Like { parts: Vec<LikePart>, ignores_case: bool, required_text: String },
-    /// The text has each of these tokens, which are in lower case.
+    /// The text has each of these tokens, which are [normalized](normalize_text). There is at least one.
     Tokens(Vec<String>),
 }
 
@@ -49,10 +51,10 @@ impl TextPattern {
         Some(Self::Like { parts, ignores_case, required_text })
     }
 
-    pub(crate) fn parse_tokens(text: &str) -> Self {
-        Self::Tokens(
-            split_tokens(text).map(|token| token.chars().map(fold_case).collect()).collect(),
-        )
+    /// Returns `None` if `text` has no token.
+    pub(crate) fn parse_tokens(text: &str) -> Option<Self> {
+        let tokens = Vec::from_iter(split_tokens(&normalize_text(text)).map(String::from));
+        (!tokens.is_empty()).then_some(Self::Tokens(tokens))
     }
 
     pub(crate) fn get_size_bytes(&self) -> usize {
@@ -78,21 +80,16 @@ impl TextPattern {
             Self::Like { parts, required_text, .. } => {
                 text.contains(required_text.as_str()) && match_parts(parts, text.chars())
             }
-            Self::Tokens(tokens) => tokens.iter().all(|expected| {
-                split_tokens(text).any(|token| token.chars().map(fold_case).eq(expected.chars()))
-            }),
+            Self::Tokens(tokens) => {
+                // The comparison folds ASCII text, without an allocation.
+                let normalized_text = (!text.is_ascii()).then(|| normalize_text(text));
+                let text = normalized_text.as_deref().unwrap_or(text);
+                tokens.iter().all(|expected| {
+                    split_tokens(text).any(|token| token.eq_ignore_ascii_case(expected))
+                })
+            }
         }
     }
-}
-
-/// A token is a run of letters and digits.
-fn split_tokens(text: &str) -> impl Iterator<Item = &str> {
-    text.split(|character: char| !character.is_alphanumeric()).filter(|token| !token.is_empty())
-}
-
-/// Unicode's simple mapping to lower case, which keeps the number of characters.
-fn fold_case(character: char) -> char {
-    character.to_lowercase().next().unwrap_or(character)
 }
 
 /// After a mismatch, only the last `%` takes a further character. So the time is at most the product of the lengths.

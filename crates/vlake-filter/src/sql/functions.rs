@@ -68,7 +68,15 @@ pub(super) fn convert_function(function: &Function, location: Location) -> Resul
             })
         }
         ("contains_tokens", [text, tokens]) => {
-            let pattern = TextPattern::parse_tokens(&convert_pattern(tokens)?.0);
+            let (tokens, location) = convert_pattern(tokens)?;
+            let pattern = TextPattern::parse_tokens(&tokens).ok_or_else(|| {
+                let message = format!(
+                    "the text {} of contains_tokens has no word, which is a run of letters and \
+                     digits; use LIKE to match other characters",
+                    format_excerpt(&tokens)
+                );
+                create_error(location, message)
+            })?;
             Ok(Expression::Matches(convert_operand(text)?, pattern))
         }
         ("contains_tokens", _) => {
