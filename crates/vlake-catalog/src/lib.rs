@@ -59,7 +59,7 @@ pub use state::attributes::{
 pub use state::calibration::{
     Calibration, ClassRecall, ClassSummary, LearnedClasses, MeasuredRecall, QueryClass,
 };
-pub use state::columns::{ArrowType, Column, ColumnSet, Extensions};
+pub use state::columns::{ArrowType, Column, ColumnSet, Extensions, TypeDetails};
 pub use state::id_runs::{IdRun, RowPosition};
 pub use state::loads::{
     Load, LoadChange, LoadInput, LoadPart, MAX_OPEN_LOAD_COUNT, MAX_STORED_FINGERPRINT_COUNT,

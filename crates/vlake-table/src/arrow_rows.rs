@@ -7,23 +7,21 @@ use arrow_array::{
     ArrayRef, FixedSizeListArray, Float32Array, Int64Array, RecordBatch, StringArray,
 };
 use arrow_ipc::writer::StreamWriter;
-use arrow_schema::extension::{
-    EXTENSION_TYPE_METADATA_KEY, EXTENSION_TYPE_NAME_KEY, ExtensionType, Json,
-};
-use arrow_schema::{ArrowError, DataType, Field, Fields, Schema, SchemaRef, TimeUnit};
-use serde_json::Value;
+use arrow_schema::extension::{ExtensionType, Json};
+use arrow_schema::{ArrowError, DataType, Field, Schema, SchemaRef, TimeUnit};
 use vlake_api::{Row, ScanResponse};
 use vlake_catalog::{Column, Snapshot};
 use vlake_core::{Error, IdType, Result, RowId};
 use vlake_filter::{AttributeType, ScatteredRows};
 
 use crate::attributes::AttributeWriter;
-use crate::json_arrays::{JsonValues, build_json_array, parse_members};
+use crate::descriptions::{describe_summary, measure_null_bytes, parse_field};
+use crate::json_arrays::{ArrayBuilder, JsonValues, parse_members};
 
 /// Room for the metadata and the padding of a usual batch, so that its large buffers are copied only once.
 const METADATA_SIZE_BYTES: usize = 64 << 10;
 
-/// The first page decides the schema. The steps are CPU work.
+/// The `column_types` of the first page, which follow from the snapshot, decide the schema. The steps are CPU work.
 pub struct ArrowRowEncoder {
     id_type: IdType,
     /// `None` without vectors.
@@ -56,7 +54,9 @@ impl ArrowRowEncoder {
         let describe_column = |(index, name): (usize, &String)| {
             let column = snapshot.get_columns().get_column(name);
             let common_type = column.and_then(find_common_type);
-            let writer = snapshot.find_attribute(name).map(|it| AttributeWriter::new(it, column));
+            let mut writer =
+                snapshot.find_attribute(name).map(|it| AttributeWriter::new(it, column));
+            writer.iter_mut().for_each(|writer| writer.keeps_nan = true);
             (name != "id" || *name != settings.id_column).then(|| EncodedColumn {
                 index,
                 name: name.clone(),
@@ -71,6 +71,18 @@ impl ArrowRowEncoder {
             includes_cursor,
             stream: None,
         }
+    }
+
+    /// The memory that a row with null in all `columns` takes until it is sent. Its JSON does not tell that,
+    /// because a null takes the space of a whole fixed-size list.
+    pub fn estimate_null_row_bytes(snapshot: &Snapshot, columns: &[String]) -> usize {
+        let measure_column = |name: &String| {
+            let description = describe_summary(snapshot.get_columns().get_column(name)?)?;
+            Some(measure_null_bytes(parse_field(name, &description)?.data_type()))
+        };
+        let array_bytes = columns.iter().filter_map(measure_column).fold(0, usize::saturating_add);
+        // A cast and the stream each copy the array.
+        3 * array_bytes.min(u32::MAX as usize)
     }
 
     /// Returns the next bytes of the stream, which ends if `is_last`. `attributes` replace the `columns` of the rows.
@@ -185,7 +197,8 @@ fn build_column(
     candidates: Vec<Field>,
     values: &JsonValues<'_>,
 ) -> Result<(Field, ArrayRef)> {
-    let build = |field| build_json_array(&field, values).map(|array| (field, array));
+    let build =
+        |field| ArrayBuilder::STORED.build_array(&field, values).map(|array| (field, array));
     candidates.into_iter().find_map(build).ok_or_else(|| {
         Error::invalid_argument(format!(
             "a value of column {name:?} does not fit the Arrow type of the scan's first page: scan it \
@@ -243,7 +256,8 @@ fn has_compatible_extension(stream_field: &Field, page_field: Option<&Field>) ->
         || page_field.is_some_and(|field| field.metadata() == stream_field.metadata())
 }
 
-/// The page's type, a finer one for files that disagree on the unit, and JSON text.
+/// The page's type, and JSON text. The summary of files of format version 4 or earlier does not tell
+/// whether timestamps need nanoseconds, so that unit is between them.
 fn list_candidate_fields(page_field: Option<Field>) -> Vec<Field> {
     let mut fields = Vec::from_iter(page_field);
     if let Some(DataType::Timestamp(_, zone)) = fields.first().map(Field::data_type) {
@@ -251,61 +265,4 @@ fn list_candidate_fields(page_field: Option<Field>) -> Vec<Field> {
     }
     fields.push(Field::new("", DataType::Utf8, true).with_extension_type(Json::default()));
     fields
-}
-
-/// `description` is one of `column_types`.
-pub(crate) fn parse_field(name: &str, description: &Value) -> Option<Field> {
-    let parse_unit = |unit: &Value| {
-        let units =
-            [TimeUnit::Second, TimeUnit::Millisecond, TimeUnit::Microsecond, TimeUnit::Nanosecond];
-        Some(units[["s", "ms", "us", "ns"].iter().position(|name| unit == name)?])
-    };
-    let data_type = if let Some(text) = description.as_str() {
-        let text = match text {
-            "bool" => "Boolean".to_owned(),
-            "string" => "Utf8".to_owned(),
-            _ => text.get(..1)?.to_uppercase() + text.get(1..)?,
-        };
-        text.replace("Uint", "UInt").parse().ok()?
-    } else if let Some(unit) = description.get("timestamp") {
-        DataType::Timestamp(parse_unit(unit)?, description["zone"].as_str().map(Into::into))
-    } else if let Some(unit) = description.get("time") {
-        match parse_unit(unit)? {
-            unit @ (TimeUnit::Second | TimeUnit::Millisecond) => DataType::Time32(unit),
-            unit => DataType::Time64(unit),
-        }
-    } else if let Some(unit) = description.get("duration") {
-        DataType::Duration(parse_unit(unit)?)
-    } else if let Some(decimal) = description.get("decimal") {
-        match serde_json::from_value(decimal.clone()).ok()? {
-            (precision @ ..=38, scale) => DataType::Decimal128(precision, scale),
-            (precision, scale) => DataType::Decimal256(precision, scale),
-        }
-    } else if let Some(element) = description.get("list") {
-        DataType::List(parse_field("item", element)?.into())
-    } else if let Some(fields) = description.get("struct") {
-        let fields = fields.as_array()?.iter().map(|it| parse_field(it[0].as_str()?, &it[1]));
-        DataType::Struct(fields.collect::<Option<Fields>>()?)
-    } else if let Some(entry) = description.get("map") {
-        let key = parse_field("key", &entry[0])?.with_nullable(false);
-        let value = parse_field("value", &entry[1])?;
-        return Some(Field::new_map(name, "entries", key, value, false, true));
-    } else {
-        return parse_extension_field(name, description);
-    };
-    Some(Field::new(name, data_type, true))
-}
-
-fn parse_extension_field(name: &str, description: &Value) -> Option<Field> {
-    let mut field = parse_field(name, description.get("storage")?)?;
-    if let (DataType::List(element), Some(size)) =
-        (field.data_type(), description["list_size"].as_i64())
-    {
-        field.set_data_type(DataType::FixedSizeList(element.clone(), size.try_into().ok()?));
-    }
-    let entries =
-        [(EXTENSION_TYPE_NAME_KEY, "extension"), (EXTENSION_TYPE_METADATA_KEY, "metadata")];
-    let entries =
-        entries.map(|(key, it)| Some((key.to_owned(), description[it].as_str()?.to_owned())));
-    Some(field.with_metadata(entries.into_iter().collect::<Option<HashMap<_, _>>>()?))
 }

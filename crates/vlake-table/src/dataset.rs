@@ -21,14 +21,17 @@ pub struct Partition {
 impl Partition {
     /// The value as an integer, if that has the same text. `007` is no integer.
     pub fn parse_integer(&self) -> Option<i64> {
-        let text = self.value.as_deref()?;
-        text.parse().ok().filter(|integer: &i64| integer.to_string() == text)
+        parse_partition_integer(self.value.as_deref()?)
     }
 
     /// A column holds strings if this is true for any of its files, and otherwise integers.
     pub fn is_text(&self) -> bool {
         self.value.is_some() && self.parse_integer().is_none()
     }
+}
+
+pub(crate) fn parse_partition_integer(text: &str) -> Option<i64> {
+    text.parse().ok().filter(|integer: &i64| integer.to_string() == text)
 }
 
 /// Of two directories with one name, the deeper one counts.

@@ -13,6 +13,7 @@ mod arrow_rows;
 mod attributes;
 mod blocks;
 mod dataset;
+mod descriptions;
 mod errors;
 mod ground_truth;
 mod id_run;

@@ -168,7 +168,7 @@ def _convert_nested_values(values: list[Any], description: Any) -> Any:
             return pa.MapArray.from_arrays(offsets, *arrays)
         case {"struct": fields}:
             children = [
-                _convert_values([value and value[name] for value in values], field)
+                _convert_values([value.get(name) if value else None for value in values], field)
                 for name, field in fields
             ]
             return pa.StructArray.from_arrays(children, [name for name, _ in fields], mask=is_null)
@@ -230,4 +230,5 @@ def _infer_array(values: list[Any]) -> Any:
         return pa.array([None if value is None else float(value) for value in values])
     # Files may give one column different types.
     encode_value = json.JSONEncoder(ensure_ascii=False, separators=(",", ":")).encode
-    return pa.array([None if value is None else encode_value(value) for value in values])
+    texts = pa.array([None if value is None else encode_value(value) for value in values])
+    return _restore_extension(texts, "arrow.json", "", None)

@@ -1,22 +1,14 @@
-"""The pages of a scan, and the request of an update."""
+"""The pages of a scan."""
 
-import contextlib
-import datetime
-import decimal
-import math
-import uuid
 from collections import deque
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator
 from typing import Any, cast
 
-import numpy as np
 import pyarrow as pa
 
-from vlake._arrow import Rows, convert_rows
 from vlake._errors import InvalidArgumentError
 from vlake._event_loop import is_on_event_loop
-from vlake._transport import Transport, encode_json
-from vlake._values import convert_values, is_missing
+from vlake._transport import Transport
 
 _MAX_PAGE_SIZE = 10_000
 
@@ -52,6 +44,12 @@ class ScanBatches(Iterator[pa.RecordBatch]):
         return self._transport.read_arrow(self._path, self._request | fields)
 
     def _add_page(self, page: pa.Table) -> None:
+        # Only the files tell the parameters of some extension types, so pages may differ in them.
+        for index, (field, column) in enumerate(zip(self.schema, page.columns, strict=True)):
+            if column.type != field.type and column.null_count == len(column):
+                page = page.set_column(index, field, pa.nulls(len(column), cast(Any, field.type)))
+            elif _has_storage_type(column.type, field.type):
+                page = page.set_column(index, field, column.cast(field.type))
         if page.num_rows and not page.schema.equals(self.schema):
             raise InvalidArgumentError(
                 f"a page of the scan has the types {page.schema.types}, and the first one has "
@@ -60,6 +58,15 @@ class ScanBatches(Iterator[pa.RecordBatch]):
         self._batches.extend(page.replace_schema_metadata(self.schema.metadata).to_batches())
         self._row_count += page.num_rows
         self._cursor = (page.schema.metadata or {}).get(b"next_cursor")
+
+
+def _has_storage_type(data_type: Any, storage_type: pa.DataType) -> bool:
+    """Whether `data_type` is an extension whose values keep their meaning as `storage_type`."""
+    return (
+        isinstance(data_type, pa.BaseExtensionType)
+        and data_type.extension_name not in ("arrow.json", "pandas.period")
+        and data_type.storage_type == storage_type
+    )
 
 
 def scan_rows(
@@ -71,106 +78,3 @@ def scan_rows(
         # Arrow's reader would block the loop, so `AsyncTable.scan` makes its own from these.
         return cast(pa.RecordBatchReader, batches)
     return pa.RecordBatchReader.from_batches(batches.schema, batches)
-
-
-def encode_update(
-    rows: Rows | None, filter: str | None, values: Mapping[str, Any] | None, vector_column: str
-) -> bytes:
-    """Return the body of an update. A dict in a list changes only the columns that it has."""
-    request: dict[str, Any] = {"filter": filter, "values": values}
-    types = _infer_types([values] if isinstance(values, Mapping) else [])
-    if isinstance(rows, Sequence) and all(isinstance(row, Mapping) for row in rows):
-        request["rows"], types = rows, _infer_types(rows)
-    elif rows is not None:
-        table = convert_rows(rows, vector_column)
-        # The option needs PyArrow 20.
-        options: Any = {"maps_as_pydicts": "strict"} if "map<" in str(table.schema.types) else {}
-        request["rows"] = table.to_pylist(**options)
-        types = {field.name: field.type for field in table.schema}
-    descriptions = {}
-    for name, data_type in types.items():
-        with contextlib.suppress(TypeError):
-            descriptions[name] = _describe_type(data_type)
-    return encode_json(_convert_value(request | {"column_types": descriptions or None}))
-
-
-def _infer_types(rows: Sequence[Mapping[str, Any]]) -> dict[str, Any]:
-    """Return the type that `append` gives to each column whose JSON does not tell it."""
-    types = {}
-    for name in {name: None for row in rows for name, it in row.items() if not _is_json_scalar(it)}:
-        # Values without a common type get that of a JSON append.
-        with contextlib.suppress(pa.ArrowException, ValueError, TypeError, OverflowError):
-            types[name] = convert_values([row.get(name) for row in rows], is_nan_null=True).type
-    return types
-
-
-def _is_json_scalar(value: Any) -> bool:
-    if type(value) is float:
-        return not math.isinf(value)
-    return value is None or type(value) in (str, int, bool)
-
-
-def _describe_type(data_type: Any) -> Any:
-    """Return the entry of `column_types`, or raise `TypeError` if `data_type` has none."""
-    types = pa.types
-    if types.is_timestamp(data_type):
-        return {"timestamp": data_type.unit, "zone": data_type.tz}
-    if types.is_time(data_type):
-        return {"time": data_type.unit}
-    if types.is_duration(data_type):
-        return {"duration": data_type.unit}
-    if types.is_decimal(data_type) and data_type.scale >= 0:
-        return {"decimal": [data_type.precision, data_type.scale]}
-    if types.is_map(data_type):
-        return {"map": [_describe_type(data_type.key_type), _describe_type(data_type.item_type)]}
-    if isinstance(data_type, pa.ListType | pa.LargeListType | pa.FixedSizeListType):
-        return {"list": _describe_type(data_type.value_type)}
-    if types.is_struct(data_type) and data_type.num_fields:
-        return {"struct": [[field.name, _describe_type(field.type)] for field in data_type]}
-    if types.is_dictionary(data_type):
-        return _describe_type(data_type.value_type)
-    if types.is_floating(data_type):
-        return f"float{data_type.bit_width}"
-    if types.is_integer(data_type) or types.is_boolean(data_type):
-        return str(data_type)
-    for name in ["string", "binary", "date"]:
-        if str(data_type).removeprefix("large_").removeprefix("fixed_size_").startswith(name):
-            return "date32" if name == "date" else name
-    raise TypeError(f"type {data_type} has no description")
-
-
-def _convert_value(value: Any) -> Any:
-    """Return the JSON form that a response has for `value`."""
-    if type(value) in (str, int, bool):
-        return value
-    if is_missing(value, is_nan_null=True):
-        return None
-    match value:
-        case Mapping():
-            return {str(key): _convert_value(item) for key, item in value.items()}
-        case list() | tuple() | set() | np.ndarray():
-            return [_convert_value(item) for item in value]
-        case pa.Scalar():
-            return _convert_value(value.as_py())
-        case np.datetime64():
-            return str(value)
-        case np.timedelta64():
-            return _convert_value(convert_values([value])[0])
-        case np.generic():
-            return _convert_value(value.item())
-        case float() if math.isinf(value):
-            return "Infinity" if value > 0 else "-Infinity"
-        case datetime.date() | datetime.time():
-            return value.isoformat()
-        case datetime.timedelta():
-            magnitude = abs(value)
-            nanoseconds = 1000 * (magnitude // datetime.timedelta(microseconds=1))
-            seconds = decimal.Decimal(nanoseconds + getattr(magnitude, "nanoseconds", 0)).scaleb(-9)
-            return f"{'-' if value.days < 0 else ''}PT{seconds:f}S"
-        case decimal.Decimal():
-            return f"{value:f}"
-        case bytes():
-            return value.hex()
-        case uuid.UUID():
-            return str(value)
-    return value

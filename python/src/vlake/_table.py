@@ -36,7 +36,7 @@ from vlake._records import (
     parse_status,
 )
 from vlake._results import convert_results
-from vlake._rows import encode_update, scan_rows
+from vlake._rows import scan_rows
 from vlake._sync import (
     DeltaLocation,
     IcebergLocation,
@@ -46,6 +46,7 @@ from vlake._sync import (
     sync_table,
 )
 from vlake._transport import Transport, encode_json
+from vlake._update import encode_update
 from vlake._writes import TableWriter
 
 _MAX_BATCH_VECTOR_COUNT = 1000
@@ -318,7 +319,9 @@ class Table:
         Each of up to 100,000 `rows` has an id and its new values, in any form that `append` takes.
         Otherwise the rows that match `filter` get `values`. `None` clears a value.
         """
-        body = run_blocking(encode_update, rows, filter, values, self._vector_column)
+        body = run_blocking(
+            encode_update, rows, filter, values, self._id_column, self._vector_column
+        )
         return self._change_rows("update", body, dry_run, idempotency_key)
 
     @_on_one_table

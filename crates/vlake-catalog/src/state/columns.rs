@@ -1,7 +1,7 @@
 //! A summary of a table's columns over all its files, so that names and types can be checked without
 //! reading any of them.
 
-use std::ops::Range;
+use std::ops::{BitOr, Range};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,10 @@ use crate::DataFile;
 
 /// Bounds the share of the columns in a checkpoint root.
 const MAX_NAMES_SIZE_BYTES: usize = 1 << 20;
+/// What a column counts toward that limit besides its texts. The replay of a log depends on this value.
+const COLUMN_SIZE_BYTES: usize = 64;
+/// Bounds [`TypeDetails::mixed_types`].
+const MAX_MIXED_TYPES_SIZE_BYTES: usize = 16 << 10;
 
 /// A column of one file, or of all files.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -28,6 +32,27 @@ pub struct Column {
     pub arrow_type: ArrowType,
     #[serde(default)]
     pub extensions: Extensions,
+    /// `None` until a file of format version 5 or later has values in the column.
+    #[serde(default)]
+    pub details: Option<TypeDetails>,
+}
+
+/// What a reader needs to find one type for the values of all files.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TypeDetails {
+    /// If the files disagree, their distinct descriptions in ascending order. Is empty unless it has all.
+    pub mixed_types: Vec<Arc<str>>,
+    /// The flags of the types that cannot hold one of the values.
+    pub unfit_types: u8,
+}
+
+impl TypeDetails {
+    /// A timestamp of 64 bits with this unit.
+    pub const MICROSECONDS: u8 = 1;
+    pub const NANOSECONDS: u8 = 2;
+    /// Also as the element of a list.
+    pub const INT64: u8 = 4;
+    pub const UINT64: u8 = 8;
 }
 
 /// Whether a column has Arrow extension types that an attribute would keep. An attribute converts a type
@@ -66,6 +91,7 @@ impl Column {
             time_zone: None,
             arrow_type: ArrowType::Null,
             extensions: Extensions::None,
+            details: None,
         }
     }
 
@@ -78,8 +104,32 @@ impl Column {
         !matches!(self.arrow_type, ArrowType::Null | ArrowType::Absent)
     }
 
+    /// The descriptions of the types of all files, if they are known.
+    pub fn list_descriptions(&self) -> Option<&[Arc<str>]> {
+        match &self.arrow_type {
+            ArrowType::Null | ArrowType::Absent => Some(&[]),
+            ArrowType::Described(text) => Some(std::slice::from_ref(text)),
+            ArrowType::Unknown => {
+                Some(&self.details.as_ref()?.mixed_types[..]).filter(|it| !it.is_empty())
+            }
+        }
+    }
+
+    fn merge_details(&self, other: &Self) -> Option<TypeDetails> {
+        let all_details = [&self.details, &other.details].into_iter().flatten();
+        let unfit_types = all_details.map(|it| it.unfit_types).reduce(BitOr::bitor)?;
+        let lists = self.list_descriptions().zip(other.list_descriptions());
+        let mut mixed_types = lists.map_or_else(Vec::new, |(left, right)| [left, right].concat());
+        mixed_types.sort();
+        mixed_types.dedup();
+        if mixed_types.len() == 1 || measure_texts(&mixed_types) > MAX_MIXED_TYPES_SIZE_BYTES {
+            mixed_types.clear();
+        }
+        Some(TypeDetails { mixed_types, unfit_types })
+    }
+
     /// The column that has the values of both.
-    fn merge(&self, other: &Self) -> Self {
+    pub fn merge(&self, other: &Self) -> Self {
         let arrow_type = match (&self.arrow_type, &other.arrow_type) {
             (ArrowType::Absent, other) | (other, ArrowType::Absent) => other.clone(),
             (ArrowType::Null, other) | (other, ArrowType::Null) => other.clone(),
@@ -98,8 +148,13 @@ impl Column {
             time_zone: self.time_zone.clone().or(other.time_zone.clone()),
             arrow_type,
             extensions,
+            details: self.merge_details(other),
         }
     }
+}
+
+fn measure_texts(texts: &[Arc<str>]) -> usize {
+    texts.iter().map(|text| text.len()).sum()
 }
 
 /// Only grows within a revision, so a writer may leave out of its operation what that has recorded. The
@@ -193,9 +248,9 @@ impl ColumnSet {
 
     /// Returns whether `column` changed the set. A full set takes no new name.
     pub fn insert(&mut self, column: &Column) -> bool {
-        let measure = |column: &Column| match &column.arrow_type {
-            ArrowType::Described(text) => size_of::<Column>() + column.name.len() + text.len(),
-            _ => size_of::<Column>() + column.name.len(),
+        let measure = |column: &Column| {
+            let descriptions = column.list_descriptions().unwrap_or_default();
+            COLUMN_SIZE_BYTES + column.name.len() + measure_texts(descriptions)
         };
         let known = self.columns.get(&column.name);
         let merged = known.map_or_else(|| column.clone(), |known| known.merge(column));
@@ -307,6 +362,6 @@ mod tests {
             set.insert(&create_column(&format!("{index:01000}"), false));
         }
         assert!(!set.is_complete());
-        assert_eq!(set.iterate_names().len(), (1 << 20) / (1000 + size_of::<Column>()) + 1);
+        assert_eq!(set.iterate_names().len(), (1 << 20) / (1000 + COLUMN_SIZE_BYTES) + 1);
     }
 }

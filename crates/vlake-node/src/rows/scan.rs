@@ -11,7 +11,7 @@ use vlake_catalog::{RowPosition, Snapshot, Table};
 use vlake_core::{Deadline, Error, ErrorKind, FileId, Reservation, Result, SnapshotId};
 use vlake_filter::ScatteredRows;
 use vlake_query::{FoundRows, RowPage};
-use vlake_table::expand_columns;
+use vlake_table::{ArrowRowEncoder, expand_columns};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::selection::{PassOptions, RowSelector};
@@ -156,7 +156,10 @@ impl Node {
             ..GetRequest::new(Vec::new())
         };
         // The other half is for the columns and for the encoded response.
-        let row_size_bytes = 2 * get_request.estimate_row_size_bytes(settings.dimension);
+        let mut row_size_bytes = 2 * get_request.estimate_row_size_bytes(settings.dimension);
+        if accepts_attributes {
+            row_size_bytes += ArrowRowEncoder::estimate_null_row_bytes(snapshot, &columns);
+        }
         let max_row_count = self.shared.result_budget.get_capacity_bytes() / 2 / row_size_bytes;
         let selector =
             RowSelector::new(self, table, snapshot, &request.filter, pinned_snapshot).await?;

@@ -35,6 +35,7 @@ type Members = Vec<(String, Option<Box<str>>)>;
 impl RowTarget {
     pub fn from_update(head: &Snapshot, request: UpdateRequest) -> Result<Self> {
         let column_types = ColumnTypes::parse(request.column_types.as_ref())?;
+        column_types.check_values(head, &request)?;
         match request {
             UpdateRequest { rows: Some(rows), filter: None, values: None, .. } => {
                 UpdatesById::parse(head, &rows, column_types).map(Self::Ids)

@@ -160,12 +160,15 @@ pub(super) async fn read_columns(
     view: &View,
     positions: &[(FileId, u32)],
     known_rows: Option<KnownRows>,
-    columns: &[String],
+    (columns, is_for_arrow): (&[String], bool),
     overflow: MemoryBudget,
 ) -> Result<(Vec<ColumnValues>, ColumnValues)> {
     let budgets = ColumnBudgets { overflow, ..context.resources.options.column_budgets.clone() };
     let max_buffer_bytes = context.resources.read_budget.get_capacity_bytes() / 2;
     let mut column_read = ColumnRead::new(&view.snapshot, columns, budgets, max_buffer_bytes)?;
+    if is_for_arrow {
+        column_read = column_read.for_arrow();
+    }
     let reserve_buffers = |size_bytes: usize| async move {
         let reservation = reserve_read(context, view, size_bytes).await?;
         context.count_reads(1);

@@ -77,7 +77,8 @@ impl FoundRows {
         Ok(self.read_page(indexes, false).await?.rows)
     }
 
-    /// As [`Self::read_rows`]. With `accepts_attributes`, the page may have [`RowPage::attributes`].
+    /// As [`Self::read_rows`]. With `accepts_attributes`, the page is for an Arrow scan, and may have
+    /// [`RowPage::attributes`].
     pub async fn read_page(
         &self,
         indexes: Range<usize>,
@@ -104,8 +105,15 @@ impl FoundRows {
             // The description of the types needs no row.
             let attributes = cached.clone().filter(|_| accepts_attributes);
             let cached = if attributes.is_some() { Some(Arc::default()) } else { cached };
-            let page =
-                create_rows(context, view, request, (positions, ids), cached, budget).await?;
+            let page = create_rows(
+                context,
+                view,
+                (request, accepts_attributes),
+                (positions, ids),
+                cached,
+                budget,
+            )
+            .await?;
             Ok(RowPage { attributes, ..page })
         };
         context.run_until_deadline(read).await
@@ -179,7 +187,7 @@ async fn read_response(
         read_cached_rows(searcher, context, table, view, &positions, &request.columns, false)
             .await?;
     let RowPage { rows, column_types, .. } =
-        create_rows(context, view, request, (&positions, row_ids), cached, budget).await?;
+        create_rows(context, view, (request, false), (&positions, row_ids), cached, budget).await?;
     let response = GetResponse { snapshot: view.snapshot.get_id(), rows, column_types };
     Ok((response, reservation, positions))
 }
@@ -188,7 +196,10 @@ async fn read_response(
 async fn create_rows(
     context: &Context<'_>,
     view: &View,
-    GetRequest { columns, include_vectors, vector_encoding, .. }: &GetRequest,
+    (GetRequest { columns, include_vectors, vector_encoding, .. }, is_for_arrow): (
+        &GetRequest,
+        bool,
+    ),
     (positions, ids): (&[(FileId, u32)], Vec<RowId>),
     cached_rows: Option<Arc<ScatteredRows>>,
     overflow_budget: MemoryBudget,
@@ -213,7 +224,7 @@ async fn create_rows(
                 view,
                 positions,
                 cached_rows.map(KnownRows::Cached),
-                columns,
+                (columns, is_for_arrow),
                 overflow_budget,
             )
             .await

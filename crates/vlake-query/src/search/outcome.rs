@@ -163,7 +163,10 @@ pub(super) async fn add_columns(
     let get_known_row = |(result, (_, attributes)): (&SearchResult, &(_, Option<Bytes>))| {
         Some((result.id.clone(), attributes.clone().or(is_id_alone.then(Bytes::new))?))
     };
-    let known_rows: Option<Vec<_>> = rows.map(get_known_row).collect();
+    // The search may have begun on an earlier snapshot, on which `*` stood for fewer columns.
+    let has_only_attributes = is_id_alone || parameters.criteria.returns_attributes(&view.snapshot);
+    let known_rows: Option<Vec<_>> =
+        has_only_attributes.then(|| rows.map(get_known_row).collect()).flatten();
     let budget =
         context.resources.options.column_budgets.overflow.exclude_reservations(reservations);
     let (values, types) = Box::pin(read_columns(
@@ -171,7 +174,7 @@ pub(super) async fn add_columns(
         view,
         &positions,
         known_rows.map(KnownRows::Encoded),
-        columns,
+        (columns, false),
         budget,
     ))
     .await?;

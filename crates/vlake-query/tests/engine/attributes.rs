@@ -21,7 +21,7 @@ pub async fn set_attributes(cluster: &TestCluster, names: &[&str]) -> Result<Tab
     cluster.writer.node.update_table(TABLE, request, None).await
 }
 
-async fn append_row(cluster: &TestCluster, id: usize, mut row: Value) -> Result<u64> {
+pub async fn append_row(cluster: &TestCluster, id: usize, mut row: Value) -> Result<u64> {
     (row["id"], row["vector"]) = (json!(id), json!(cluster.rows.row(id).to_vec()));
     let body = json!({"rows": [row]}).to_string().into();
     Ok(cluster.writer.node.append(TABLE, RowFormat::Json, body, None).await?.snapshot)

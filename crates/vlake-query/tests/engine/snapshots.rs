@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use futures::future;
+use serde_json::json;
 use tokio::time::{Instant, advance, sleep};
 use vlake_api::{CreateTableRequest, SearchRequest};
 use vlake_cluster::{Partition, Role};
 use vlake_core::ErrorKind;
 use vlake_storage::{Fault, LatencyProfile};
 
+use crate::attributes::{append_row, set_attributes};
 use crate::harness::{BASE_ROW_COUNT, DIMENSION, K, TABLE, TestCluster, TestNode, list_ids};
 
 const ISOLATED: Partition = Partition { blocks_incoming: true, blocks_outgoing: true };
@@ -261,4 +263,25 @@ async fn search_with_a_late_deadline_is_repeated_only_three_times_after_an_expir
     let (time, message) = search_beyond_the_retention(100 * BASE_READ_TIME).await;
     assert!(message.contains("retention_seconds"), "{message}");
     assert_eq!(time.as_secs() / BASE_READ_TIME.as_secs(), 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_of_all_columns_on_a_stale_head_returns_a_new_column() {
+    let mut cluster = TestCluster::create_empty(3600).await;
+    set_attributes(&cluster, &["title"]).await.unwrap();
+    append_row(&cluster, 0, json!({"title": "first"})).await.unwrap();
+    let node = cluster
+        .start_node("query", Role::Query, |options| options.catalog.poll_interval *= 1000)
+        .await;
+    node.node.get_cluster().set_partition(ISOLATED);
+    node.store.set_latency(Some(LatencyProfile::S3));
+    let request = SearchRequest::new(&cluster.rows.row(1).to_vec()[..], 1);
+    let request = SearchRequest { columns: vec!["*".into()], ..request };
+    node.node.search(TABLE, request.clone()).await.unwrap();
+
+    append_row(&cluster, 1, json!({"title": "second", "year": 2024})).await.unwrap();
+    assert_stale(&node, &cluster).await;
+    let results = node.node.search(TABLE, request).await.unwrap().results;
+    let expected = r#"{"id":1,"title":"second","year":2024}"#;
+    assert_eq!(results[0].columns.as_ref().unwrap().get_text(), expected);
 }

@@ -18,7 +18,7 @@ pub(crate) fn describe_column(node: &Node, descriptor: &SchemaDescriptor) -> Arr
 }
 
 /// The type for the catalog. No purge can erase the log, so that gets no opaque parameters.
-pub(super) fn summarize_type(
+pub(crate) fn summarize_type(
     node: &Node,
     descriptor: &SchemaDescriptor,
 ) -> (ArrowType, Extensions) {
@@ -39,8 +39,8 @@ fn encode_description(description: Option<Value>) -> ArrowType {
 }
 
 /// The type that holds all values of an attribute.
-pub(super) fn describe_attribute(value_type: AttributeType, time_zone: Option<&str>) -> String {
-    let description = match value_type {
+pub(crate) fn describe_attribute(value_type: AttributeType, time_zone: Option<&str>) -> Value {
+    match value_type {
         AttributeType::Boolean => json!("bool"),
         AttributeType::Integer => json!("int64"),
         AttributeType::Float32 | AttributeType::Float64 => json!("float64"),
@@ -49,8 +49,7 @@ pub(super) fn describe_attribute(value_type: AttributeType, time_zone: Option<&s
         AttributeType::String => json!("string"),
         AttributeType::StringList => json!({"list": "string"}),
         AttributeType::IntegerList => json!({"list": "int64"}),
-    };
-    description.to_string()
+    }
 }
 
 /// `None` if [`describe_attribute`] gives the type.
@@ -128,7 +127,7 @@ fn describe_storage(
         LeafType::Float32 => json!("float32"),
         LeafType::Float64 => json!("float64"),
         LeafType::Decimal { scale, .. } => json!({"decimal": [column.type_precision(), scale]}),
-        LeafType::String | LeafType::Uuid => json!("string"),
+        LeafType::String | LeafType::Partition { .. } | LeafType::Uuid => json!("string"),
         LeafType::Binary => json!("binary"),
         LeafType::Date => json!("date32"),
         LeafType::Time(unit) => json!({"time": unit.get_name()}),

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 
 use vlake_catalog::PartitionValue;
-use vlake_filter::{AttributeType, Value, encode_float};
+use vlake_filter::{AttributeType, Value};
 
-use super::convert::{convert_string, convert_value, find_leaf_attribute_type};
-use crate::dataset::{Partition, parse_partitions};
+use super::convert::{
+    convert_partition_text, convert_string, convert_value, find_leaf_attribute_type,
+};
+use crate::dataset::{Partition, parse_partition_integer, parse_partitions};
 use crate::schema::{LeafType, encode_partition_leaf, encode_partition_value};
 
 #[derive(Clone)]
@@ -39,7 +41,7 @@ impl Partition {
     }
 
     fn create_constant(&self) -> Option<Constant> {
-        Some(Constant::Text(self.value.clone()?, !self.is_text()))
+        Some(Constant::from_text(self.value.as_ref()?))
     }
 }
 
@@ -101,6 +103,10 @@ impl Constant {
         })
     }
 
+    pub(super) fn from_text(text: &str) -> Self {
+        Self::Text(text.to_owned(), parse_partition_integer(text).is_some())
+    }
+
     pub(super) fn find_natural_type(&self) -> AttributeType {
         match self {
             Self::Typed(value_type, ..) => *value_type,
@@ -112,24 +118,15 @@ impl Constant {
         }
     }
 
-    /// A path does not record the type of a partition, so its text converts to every type that parses it.
     pub(super) fn convert<'a>(
         &'a self,
         target: AttributeType,
         buffer: &'a mut Vec<u8>,
     ) -> Option<Value<'a>> {
-        let text = match self {
-            Self::Typed(_, leaf_type, plain) => {
-                return convert_value(*leaf_type, plain, target, buffer);
-            }
-            Self::Text(text, _) => text,
-        };
-        Some(Value::Number(match target {
-            AttributeType::Boolean => text.to_ascii_lowercase().parse::<bool>().ok()?.into(),
-            AttributeType::Integer => text.parse::<i64>().ok()?.into(),
-            AttributeType::Float32 | AttributeType::Float64 => encode_float(text.parse().ok()?),
-            _ => return convert_string(text, target),
-        }))
+        match self {
+            Self::Typed(_, leaf_type, plain) => convert_value(*leaf_type, plain, target, buffer),
+            Self::Text(text, _) => convert_partition_text(text, target),
+        }
     }
 
     pub(super) fn get_size_bytes(&self) -> usize {

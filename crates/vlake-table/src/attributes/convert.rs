@@ -1,10 +1,12 @@
 //! Converts Parquet values to attribute values.
 
-use vlake_catalog::MAX_ATTRIBUTE_VALUE_SIZE_BYTES;
+use std::ops::BitOr;
+
+use vlake_catalog::{MAX_ATTRIBUTE_VALUE_SIZE_BYTES, TypeDetails};
 use vlake_filter::{AttributeType, List, NANOS_PER_DAY, Value, encode_float, parse_timestamp};
 
 use crate::ids::format_uuid;
-use crate::schema::{LeafType, Node, Shape, decode_number};
+use crate::schema::{LeafType, Node, Shape, decode_float_leaf, decode_number};
 
 const DATE_TEXT_SIZE_BYTES: usize = "2024-01-31".len();
 
@@ -32,7 +34,7 @@ pub(super) fn find_leaf_attribute_type(leaf_type: LeafType) -> Option<AttributeT
         LeafType::Integer { .. } => AttributeType::Integer,
         LeafType::Float16 | LeafType::Float32 => AttributeType::Float32,
         LeafType::Float64 => AttributeType::Float64,
-        LeafType::String | LeafType::Uuid => AttributeType::String,
+        LeafType::String | LeafType::Partition { .. } | LeafType::Uuid => AttributeType::String,
         LeafType::Date => AttributeType::Date,
         LeafType::Timestamp { .. } => AttributeType::Timestamp,
         _ => return None,
@@ -50,6 +52,9 @@ pub(super) fn convert_value<'a>(
     use AttributeType::*;
     let number = match (leaf_type, target) {
         (LeafType::String, _) => return convert_string(str::from_utf8(value).ok()?, target),
+        (LeafType::Partition { .. }, _) => {
+            return convert_partition_text(str::from_utf8(value).ok()?, target);
+        }
         (LeafType::Uuid, String) => {
             *buffer = format_uuid(value.try_into().ok()?).into_bytes();
             return str::from_utf8(buffer).ok().map(Value::String);
@@ -60,12 +65,7 @@ pub(super) fn convert_value<'a>(
             convert_integer(decode_number(leaf_type, value), target)?
         }
         (LeafType::Float16 | LeafType::Float32 | LeafType::Float64, _) => {
-            let float = match *value {
-                [low, high] => half::f16::from_le_bytes([low, high]).to_f64(),
-                [a, b, c, d] => f32::from_le_bytes([a, b, c, d]).into(),
-                _ => f64::from_le_bytes(value.try_into().ok()?),
-            };
-            return convert_float(float, target);
+            return convert_float(decode_float_leaf(leaf_type, value)?, target);
         }
         (LeafType::Date, Date) => decode_number(leaf_type, value),
         (LeafType::Date, Timestamp) => decode_number(leaf_type, value) * NANOS_PER_DAY,
@@ -161,5 +161,42 @@ pub(super) fn convert_string(text: &str, target: AttributeType) -> Option<Value<
         }
         AttributeType::Timestamp => parse_timestamp(text).map(Value::Number),
         _ => None,
+    }
+}
+
+/// A path does not record the type of a partition, so its text converts to every type that parses it.
+pub(super) fn convert_partition_text(text: &str, target: AttributeType) -> Option<Value<'_>> {
+    Some(Value::Number(match target {
+        AttributeType::Boolean => text.to_ascii_lowercase().parse::<bool>().ok()?.into(),
+        AttributeType::Integer => text.parse::<i64>().ok()?.into(),
+        AttributeType::Float32 | AttributeType::Float64 => encode_float(text.parse().ok()?),
+        _ => return convert_string(text, target),
+    }))
+}
+
+/// The flags of [`TypeDetails::unfit_types`] for `value`, which has `value_type`.
+#[inline]
+pub(super) fn find_unfit_types(value: Value<'_>, value_type: AttributeType) -> u8 {
+    let select_flag = |is_fit: bool, flag: u8| if is_fit { 0 } else { flag };
+    let is_int64 = |number: i128| i64::try_from(number).is_ok();
+    match (value, value_type) {
+        (Value::Number(number), AttributeType::Integer) => {
+            select_flag(is_int64(number), TypeDetails::INT64)
+                | select_flag(number >= 0, TypeDetails::UINT64)
+        }
+        // The division of 64 bits is far cheaper.
+        (Value::Number(nanos), AttributeType::Timestamp) => match i64::try_from(nanos) {
+            Ok(nanos) => select_flag(nanos % 1000 == 0, TypeDetails::MICROSECONDS),
+            Err(_) => {
+                let is_micros = nanos % 1000 == 0 && is_int64(nanos / 1000);
+                TypeDetails::NANOSECONDS | select_flag(is_micros, TypeDetails::MICROSECONDS)
+            }
+        },
+        (Value::List(list), AttributeType::IntegerList) => {
+            let integers = list.iterate_elements().filter_map(|it| it?.parse().ok());
+            let find_flags = |it| find_unfit_types(Value::Number(it), AttributeType::Integer);
+            integers.map(find_flags).fold(0, BitOr::bitor)
+        }
+        _ => 0,
     }
 }

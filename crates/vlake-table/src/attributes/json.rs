@@ -11,8 +11,11 @@ use vlake_core::Result;
 use vlake_filter::{Attribute, AttributeType, ScatteredRows, TypeSet, Value, decode_float};
 
 use super::arrow_type::describe_attribute;
+use crate::descriptions::{describe_summary, fit_description};
 use crate::json_arrays::cast_array;
-use crate::schema::{format_date, format_timestamp, parse_zone, write_float, write_serialized};
+use crate::schema::{
+    NAN_TEXT, format_date, format_timestamp, parse_zone, write_float, write_serialized,
+};
 
 /// Above the text of any number, date or timestamp.
 const MAX_NUMBER_TEXT_SIZE_BYTES: usize = 64;
@@ -22,6 +25,8 @@ pub(crate) struct AttributeWriter {
     zone: Option<Tz>,
     /// Whether all files store 32-bit floats, whose shortest digits a client reads back as such.
     has_only_float32: bool,
+    /// Whether NaN is written as [`NAN_TEXT`], and not as null.
+    pub keeps_nan: bool,
 }
 
 impl AttributeWriter {
@@ -29,20 +34,25 @@ impl AttributeWriter {
         let zone = column.and_then(|it| it.time_zone.as_deref()).map(parse_zone);
         let has_only_float32 = column
             .is_some_and(|it| it.natural_types == TypeSet::from_iter([AttributeType::Float32]));
-        Self { attribute, zone, has_only_float32 }
+        Self { attribute, zone, has_only_float32, keeps_nan: false }
     }
 
     /// The description of the files' type if they agree with the attribute's, and else a wider one.
     pub fn describe_type(&self, column: Option<&Column>) -> Option<String> {
         let value_type = self.attribute.value_type?;
-        Some(match column {
-            Some(Column { arrow_type: ArrowType::Described(text), natural_types, .. })
+        let description = match column {
+            Some(column @ Column { arrow_type: ArrowType::Described(_), natural_types, .. })
                 if *natural_types == TypeSet::from_iter([value_type]) =>
             {
-                text.to_string()
+                describe_summary(column)?
             }
-            _ => describe_attribute(value_type, column.and_then(|it| it.time_zone.as_deref())),
-        })
+            Some(column) => fit_description(
+                describe_attribute(value_type, column.time_zone.as_deref()),
+                column,
+            )?,
+            None => describe_attribute(value_type, None),
+        };
+        Some(description.to_string())
     }
 
     /// The array of the values of `rows`, if `data_type` is an integer or string type that holds them.
@@ -101,6 +111,10 @@ impl AttributeWriter {
         let float = decode_float(number);
         match self.attribute.value_type {
             Some(AttributeType::Boolean) => write_serialized(&(number != 0), output),
+            Some(value_type) if self.keeps_nan && value_type.is_float() && float.is_nan() => {
+                output.extend_from_slice(NAN_TEXT.as_bytes());
+                Ok(())
+            }
             Some(AttributeType::Float32) if self.has_only_float32 => {
                 write_float(float as f32, output)
             }

@@ -13,7 +13,7 @@ mod sizes;
 mod source;
 mod survey;
 
-pub(crate) use arrow_type::describe_column;
+pub(crate) use arrow_type::{describe_attribute, describe_column, summarize_type};
 pub(crate) use constant::list_constants;
 pub use constant::{ConstantColumn, create_constant_columns};
 pub(crate) use convert::{convert_json, find_natural_type};

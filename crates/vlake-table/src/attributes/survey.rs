@@ -5,16 +5,16 @@ use std::collections::BTreeMap;
 use parquet::basic::Type as PhysicalType;
 use parquet::schema::types::SchemaDescriptor;
 use roaring::RoaringBitmap;
-use vlake_catalog::{ArrowType, Column, DataFile, MAX_ATTRIBUTE_VALUE_SIZE_BYTES};
+use vlake_catalog::{ArrowType, Column, DataFile, MAX_ATTRIBUTE_VALUE_SIZE_BYTES, TypeDetails};
 use vlake_core::Result;
-use vlake_filter::{AttributeType, TypeSet};
+use vlake_filter::{AttributeType, TypeSet, Value};
 
 use super::arrow_type::{describe_attribute, describe_partition_value, name_zone, summarize_type};
 use super::constant::{Constant, list_constants};
-use super::convert::{convert_value, find_natural_type};
+use super::convert::{convert_value, find_natural_type, find_unfit_types};
 use super::sizes::{AttributeSizes, ColumnSizes};
 use crate::page::{Dictionary, Page, PageHeader, PageKind};
-use crate::schema::{FileSchema, Leaf, LeafType, Shape};
+use crate::schema::{FileSchema, Leaf, LeafType, Shape, decode_number};
 
 /// What a decoded value takes besides its text: its entry, and its share of a column builder.
 const VALUE_OVERHEAD_BYTES: usize = 32;
@@ -35,6 +35,10 @@ struct LeafSurvey {
     leaf: Leaf,
     /// Those to which all values so far convert.
     types: Vec<AttributeType>,
+    /// See [`TypeDetails::unfit_types`].
+    unfit_types: u8,
+    /// The natural types of the values of a [`LeafType::Partition`].
+    partition_types: TypeSet,
     has_values: bool,
     list_size_bytes: usize,
     row_size_bytes: usize,
@@ -57,6 +61,7 @@ impl FileSurvey {
                 time_zone: natural.and_then(|(_, leaf_type)| name_zone(leaf_type)).map(Into::into),
                 arrow_type,
                 extensions,
+                details: Some(TypeDetails::default()),
                 ..Column::new(name.as_str().into())
             });
             let types = match (natural, &node.shape) {
@@ -78,6 +83,8 @@ impl FileSurvey {
                 column_index,
                 leaf: schema.leaves[node.leaves.start],
                 types,
+                unfit_types: 0,
+                partition_types: TypeSet::NONE,
                 has_values: false,
                 list_size_bytes: 0,
                 row_size_bytes: 0,
@@ -145,7 +152,13 @@ impl FileSurvey {
         let mut sizes = AttributeSizes::default();
         for survey in self.leaves.into_values() {
             let column = &mut self.columns[survey.column_index];
+            let partition_columns = (survey.partition_types.iterate_widest_first())
+                .map(|value_type| create_partition_column(&column.name, value_type));
+            if let Some(merged) = partition_columns.reduce(|left, right| left.merge(&right)) {
+                *column = merged;
+            }
             column.convertible_types = survey.types.iter().copied().collect();
+            column.details.get_or_insert_default().unfit_types = survey.unfit_types;
             if matches!(survey.leaf.leaf_type, LeafType::Json) {
                 use AttributeType::{Boolean, Float64, Integer, IntegerList, String, StringList};
                 let mut types =
@@ -181,8 +194,12 @@ impl FileSurvey {
                 &name,
                 ColumnSizes::new(VALUE_OVERHEAD_BYTES + constant.get_size_bytes(), 0),
             );
-            let is_convertible =
-                |&it: &AttributeType| constant.convert(it, &mut Vec::new()).is_some();
+            let (mut types, mut details) = (Vec::from(AttributeType::ALL), TypeDetails::default());
+            types.retain(|&it| {
+                let flags =
+                    constant.convert(it, &mut Vec::new()).map(|value| find_unfit_types(value, it));
+                flags.inspect(|flags| details.unfit_types |= flags).is_some()
+            });
             let zone = match constant {
                 Constant::Typed(_, leaf_type, _) => name_zone(leaf_type),
                 Constant::Text(..) => None,
@@ -193,7 +210,8 @@ impl FileSurvey {
             self.columns.push(Column {
                 arrow_type: value.and_then(describe_partition_value).unwrap_or(column.arrow_type),
                 is_text_partition: matches!(constant, Constant::Text(_, false)),
-                convertible_types: AttributeType::ALL.into_iter().filter(is_convertible).collect(),
+                convertible_types: types.into_iter().collect(),
+                details: Some(details),
                 ..column
             });
         }
@@ -215,9 +233,15 @@ fn create_typed_column(name: &str, value_type: AttributeType, zone: Option<&str>
     Column {
         time_zone: zone.map(Into::into),
         natural_types: TypeSet::from_iter([value_type]),
-        arrow_type: ArrowType::Described(describe_attribute(value_type, zone).into()),
+        arrow_type: ArrowType::Described(describe_attribute(value_type, zone).to_string().into()),
+        details: Some(TypeDetails::default()),
         ..Column::new(name.into())
     }
+}
+
+fn create_partition_column(name: &str, value_type: AttributeType) -> Column {
+    let is_text_partition = value_type != AttributeType::Integer;
+    Column { is_text_partition, ..create_typed_column(name, value_type, None) }
 }
 
 impl LeafSurvey {
@@ -225,11 +249,26 @@ impl LeafSurvey {
         self.leaf.levels.repetition > 0
     }
 
+    /// For a value that is not in a list.
+    #[inline]
+    fn check_value(&mut self, plain: &[u8], buffer: &mut Vec<u8>) {
+        let leaf_type = self.leaf.leaf_type;
+        self.types.retain(|&it| {
+            let value = convert_value(leaf_type, plain, it, buffer);
+            value.inspect(|value| self.unfit_types |= find_unfit_types(*value, it)).is_some()
+        });
+        if let LeafType::Partition { .. } = leaf_type {
+            let value_type =
+                Constant::from_text(&String::from_utf8_lossy(plain)).find_natural_type();
+            self.partition_types = self.partition_types.unite(TypeSet::from_iter([value_type]));
+        }
+    }
+
     /// `page` has no dictionary indexes, so its work is bounded by its size.
     fn check_values(&mut self, page: &Page, value_count: usize) -> Result<()> {
-        let (Leaf { leaf_type, format, .. }, mut buffer) = (self.leaf, Vec::new());
+        let (format, mut buffer) = (self.leaf.format, Vec::new());
         page.visit_values(format, value_count, None, |value, _| {
-            self.types.retain(|&it| convert_value(leaf_type, value, it, &mut buffer).is_some());
+            self.check_value(value, &mut buffer);
             Ok(())
         })
     }
@@ -241,12 +280,12 @@ impl LeafSurvey {
         dictionary: Option<&Dictionary>,
         excluded_positions: &RoaringBitmap,
     ) -> Result<()> {
-        let (Leaf { leaf_type, format, .. }, mut buffer) = (self.leaf, Vec::new());
+        let (format, mut buffer) = (self.leaf.format, Vec::new());
         let mut positions = page.decode_value_positions(self.row_count as u32)?;
         page.visit_values(format, page.count_values()?, dictionary, |value, count| {
             let positions = positions.by_ref().take(count);
             if positions.filter(|position| !excluded_positions.contains(*position)).count() > 0 {
-                self.types.retain(|&it| convert_value(leaf_type, value, it, &mut buffer).is_some());
+                self.check_value(value, &mut buffer);
             }
             Ok(())
         })
@@ -259,7 +298,7 @@ impl LeafSurvey {
         dictionary: Option<&Dictionary>,
         excluded_positions: Option<&RoaringBitmap>,
     ) -> Result<usize> {
-        let Leaf { format, levels, .. } = self.leaf;
+        let Leaf { leaf_type, format, levels } = self.leaf;
         let (value_count, is_list) = (page.count_values()?, self.is_list());
         // An empty list is a value too.
         self.has_values |= value_count > 0 || is_list;
@@ -280,6 +319,10 @@ impl LeafSurvey {
         page.visit_values(format, value_count, dictionary, |value, count| {
             size_bytes += count * value.len();
             if let Some(entries) = &mut entries {
+                if let LeafType::Integer { .. } = leaf_type {
+                    let element = Value::Number(decode_number(leaf_type, value));
+                    self.unfit_types |= find_unfit_types(element, AttributeType::Integer);
+                }
                 (0..count).for_each(|_| self.measure_list(entries, levels.definition, value.len()));
             }
             Ok(())

@@ -10,6 +10,9 @@ use super::{Node, Shape};
 /// Its values are returned as text, and not as their storage.
 pub(super) const UUID_EXTENSION_NAME: &str = "arrow.uuid";
 
+/// Marks the string column in which the copy of a row has the text of its Hive partition.
+pub(crate) const PARTITION_EXTENSION_NAME: &str = "vlake.hive_partition";
+
 /// The parameters of these types are units, shapes and reference systems.
 const KNOWN_NAME_PREFIXES: [&str; 4] = ["arrow.", "geoarrow.", "pandas.interval", "pandas.period"];
 
@@ -54,7 +57,8 @@ pub(super) struct ExtensionTree {
 
 impl ExtensionTree {
     pub fn new(field: Field<'_>) -> Self {
-        let name = find_extension_name(field).filter(|name| *name != UUID_EXTENSION_NAME);
+        let name = find_extension_name(field)
+            .filter(|name| ![UUID_EXTENSION_NAME, PARTITION_EXTENSION_NAME].contains(name));
         let extension = name.map(|name| Extension {
             name: name.to_owned(),
             metadata: find_value(field, EXTENSION_TYPE_METADATA_KEY).unwrap_or_default().to_owned(),

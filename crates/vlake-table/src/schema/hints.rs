@@ -11,7 +11,9 @@ use serde_json::value::RawValue;
 use vlake_core::{Error, Result};
 
 use super::LeafType;
-use super::extension::{ExtensionTree, UUID_EXTENSION_NAME, find_extension_name};
+use super::extension::{
+    ExtensionTree, PARTITION_EXTENSION_NAME, UUID_EXTENSION_NAME, find_extension_name,
+};
 use super::temporal::{TimeUnit, parse_zone};
 
 pub(crate) const PANDAS_KEY: &str = "pandas";
@@ -113,8 +115,10 @@ fn convert_type(field: Field<'_>) -> Option<LeafType> {
             .get(unit.0 as usize)
             .copied()
     };
-    if find_extension_name(field) == Some(UUID_EXTENSION_NAME) {
-        return Some(LeafType::Uuid);
+    match find_extension_name(field) {
+        Some(UUID_EXTENSION_NAME) => return Some(LeafType::Uuid),
+        Some(PARTITION_EXTENSION_NAME) => return Some(LeafType::Partition { is_text: true }),
+        _ => {}
     }
     Some(match field.type_type() {
         Type::Utf8 | Type::LargeUtf8 | Type::Utf8View => LeafType::String,

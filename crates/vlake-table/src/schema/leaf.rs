@@ -11,8 +11,12 @@ use vlake_core::{Error, Result};
 use vlake_filter::NANOS_PER_DAY;
 
 use super::temporal::{self, TimeUnit, get_utc_zone};
+use crate::dataset::parse_partition_integer;
 use crate::ids::format_uuid;
 use crate::json_text::is_portable_json;
+
+/// The JSON text of NaN where it must differ from null.
+pub(crate) const NAN_TEXT: &str = r#""NaN""#;
 
 const JULIAN_DAY_OF_1970: i128 = 2_440_588;
 const MAX_DECIMAL_SIZE_BYTES: usize = size_of::<i256>();
@@ -35,6 +39,11 @@ pub(crate) enum LeafType {
         is_big_endian: bool,
     },
     String,
+    /// The text of a Hive partition, which has the meaning that it has in a path. `is_text` is the table's
+    /// `is_text_partition`.
+    Partition {
+        is_text: bool,
+    },
     Json,
     Uuid,
     /// Also every type that this release does not know.
@@ -77,7 +86,8 @@ impl LeafType {
                 None | Some(Self::Integer { .. }),
                 Some(hint @ (Self::Time(_) | Self::Timestamp { .. } | Self::Duration(_))),
             )
-            | (BYTE_ARRAY, None, Some(hint @ Self::String)) => hint,
+            | (BYTE_ARRAY, None, Some(hint @ Self::String))
+            | (BYTE_ARRAY, Some(Self::String), Some(hint @ Self::Partition { .. })) => hint,
             // Polars writes 128-bit integers like this.
             (FIXED, None, Some(hint @ (Self::Integer { .. } | Self::Uuid))) if length == 16 => hint,
             // The library has checked the annotation against the physical type and its length.
@@ -134,7 +144,7 @@ impl LeafType {
             Self::Float32 => "float",
             Self::Float64 => "double",
             Self::Decimal { .. } => "decimal",
-            Self::String => "string",
+            Self::String | Self::Partition { .. } => "string",
             Self::Json => "JSON",
             Self::Uuid => "UUID",
             Self::Binary | Self::PlainBytes => "binary",
@@ -151,7 +161,7 @@ impl LeafType {
     #[inline]
     pub fn check_value(self, value: &[u8]) -> Result<()> {
         match self {
-            Self::String | Self::Json => decode_string(value).map(drop),
+            Self::String | Self::Partition { .. } | Self::Json => decode_string(value).map(drop),
             Self::Decimal { .. } if value.len() > MAX_DECIMAL_SIZE_BYTES => {
                 Err(Error::corrupt(format!(
                     "a decimal has {} bytes, and the limit is {MAX_DECIMAL_SIZE_BYTES}",
@@ -166,7 +176,7 @@ impl LeafType {
     pub fn estimate_json_size_bytes(self, value: &[u8]) -> usize {
         let is_escaped = |byte: &&u8| matches!(byte, ..b' ' | b'"' | b'\\');
         match self {
-            Self::String | Self::Json => {
+            Self::String | Self::Partition { .. } | Self::Json => {
                 2 + value.len() + 5 * value.iter().filter(is_escaped).count()
             }
             Self::PlainBytes => value.len(),
@@ -179,9 +189,9 @@ impl LeafType {
     /// an instant has no time zone, and NaN differs from null.
     pub fn write_canonical_json(self, value: &[u8], output: &mut Vec<u8>) -> Result<()> {
         let float = match self {
-            Self::Float16 => f16::from_le_bytes(extend_integer(value, false)).to_f64(),
-            Self::Float32 => f32::from_le_bytes(extend_integer(value, false)).into(),
-            Self::Float64 => f64::from_le_bytes(extend_integer(value, false)),
+            Self::Float16 | Self::Float32 | Self::Float64 => {
+                decode_float_leaf(self, value).expect("it is a float")
+            }
             Self::Decimal { scale, is_big_endian } => {
                 self.check_value(value)?;
                 let text = format_decimal(value, scale.into(), is_big_endian);
@@ -241,7 +251,14 @@ impl LeafType {
                 output.extend(value.iter().map(|&byte| if byte < b' ' { b' ' } else { byte }));
                 return Ok(());
             }
-            Self::String | Self::Json => return write_serialized(decode_string(value)?, output),
+            Self::Partition { is_text: false }
+                if parse_partition_integer(decode_string(value)?).is_some() =>
+            {
+                return Self::PlainBytes.write_json(value, output);
+            }
+            Self::String | Self::Partition { .. } | Self::Json => {
+                return write_serialized(decode_string(value)?, output);
+            }
             Self::Binary => {
                 let encode_digit = |digit: u8| b"0123456789abcdef"[usize::from(digit)];
                 output.push(b'"');
@@ -326,6 +343,17 @@ pub(crate) fn decode_number(leaf_type: LeafType, value: &[u8]) -> i128 {
         LeafType::Timestamp { unit, .. } => decode(value, true) * unit.0,
         _ => decode(value, true),
     }
+}
+
+/// Returns `None` unless `leaf_type` is a float.
+#[inline]
+pub(crate) fn decode_float_leaf(leaf_type: LeafType, value: &[u8]) -> Option<f64> {
+    Some(match leaf_type {
+        LeafType::Float16 => f16::from_le_bytes(extend_integer(value, false)).to_f64(),
+        LeafType::Float32 => f32::from_le_bytes(extend_integer(value, false)).into(),
+        LeafType::Float64 => f64::from_le_bytes(extend_integer(value, false)),
+        _ => return None,
+    })
 }
 
 pub(crate) fn encode_json_string(text: &str) -> String {

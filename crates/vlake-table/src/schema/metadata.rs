@@ -9,7 +9,9 @@ use std::sync::Arc;
 use arrow_schema::extension::{EXTENSION_TYPE_METADATA_KEY, EXTENSION_TYPE_NAME_KEY};
 use arrow_schema::{DataType, FieldRef, Fields, Schema};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use parquet::arrow::{ARROW_SCHEMA_META_KEY, PARQUET_FIELD_ID_META_KEY, encode_arrow_schema};
+use parquet::arrow::{
+    ARROW_SCHEMA_META_KEY, PARQUET_FIELD_ID_META_KEY, encode_arrow_schema, parquet_to_arrow_schema,
+};
 use parquet::basic::Encoding;
 use parquet::file::metadata::{FileMetaData, KeyValue, ParquetMetaData};
 use serde_json::{Map, Value};
@@ -97,7 +99,14 @@ pub(crate) fn create_update_metadata(
         }
         Schema::new(fields.iter().map(filter_field).collect::<Fields>())
     };
-    Vec::from_iter(edit_arrow_schema(metadata, update_schema))
+    // Only an Arrow schema tells a duration, a time zone or an extension type.
+    let create_entry = || {
+        let derived = parquet_to_arrow_schema(metadata.schema_descr(), None);
+        let schema = update_schema(&derived.unwrap_or_else(|_| Schema::empty()));
+        KeyValue::new(ARROW_SCHEMA_META_KEY.to_owned(), encode_arrow_schema(&schema))
+    };
+    let entry = edit_arrow_schema(metadata, update_schema);
+    Vec::from_iter(entry.or_else(|| (!new_fields.is_empty()).then(create_entry)))
 }
 
 /// Whether the file's Arrow schema has the 128-bit integers of Polars.

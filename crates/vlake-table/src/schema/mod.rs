@@ -23,18 +23,21 @@ use vlake_core::Result;
 
 use crate::page::{MaxLevels, PhysicalFormat};
 pub use declared::{DeclaredSchema, DeclaredType};
-pub(crate) use extension::Extension;
+pub(crate) use extension::{Extension, PARTITION_EXTENSION_NAME};
 use hints::Hints;
 pub(crate) use hints::{PANDAS_KEY, RangeIndex};
 pub(crate) use leaf::{
-    LeafType, decode_number, encode_json_string, encode_partition_leaf, encode_partition_value,
-    write_float, write_serialized,
+    LeafType, NAN_TEXT, decode_float_leaf, decode_number, encode_json_string,
+    encode_partition_leaf, encode_partition_value, write_float, write_serialized,
 };
 pub(crate) use metadata::{
     create_pandas_entry, create_piece_metadata, create_update_metadata, filter_metadata,
     filter_schema, has_foreign_dictionary, has_foreign_metadata, has_wide_integers,
 };
-pub(crate) use temporal::{TimeUnit, format_date, format_timestamp, get_utc_zone, parse_zone};
+pub(crate) use temporal::{
+    TimeUnit, format_date, format_timestamp, get_utc_zone, parse_date, parse_duration, parse_time,
+    parse_timestamp, parse_zone,
+};
 pub(crate) use variant::{Shredded, TypedValue};
 
 pub(crate) struct FileSchema {

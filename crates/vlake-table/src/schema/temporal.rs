@@ -1,8 +1,10 @@
-//! ISO 8601 text for every value of Parquet's temporal types, also beyond the range of `chrono`.
+//! Formats and parses the ISO 8601 text of every value of Parquet's temporal types, also beyond the range of `chrono`.
 
 use arrow_array::timezone::Tz;
 use chrono::{DateTime, Datelike, Offset, SecondsFormat};
 use vlake_filter::NANOS_PER_DAY;
+
+use crate::json_arrays::parse_decimal;
 
 const NANOS_PER_SECOND: i128 = 1_000_000_000;
 /// The Gregorian calendar repeats after 400 years.
@@ -94,4 +96,54 @@ fn format_seconds(nanos: i128) -> String {
     let (sign, nanos) = (if nanos < 0 { "-" } else { "" }, nanos.abs());
     let text = format!("{sign}{}.{:09}", nanos / NANOS_PER_SECOND, nanos % NANOS_PER_SECOND);
     text.trim_end_matches('0').trim_end_matches('.').to_owned()
+}
+
+/// As [`vlake_filter::parse_timestamp`], but takes every year, and no fraction of a nanosecond.
+pub(crate) fn parse_timestamp(text: &str) -> Option<i128> {
+    let fraction = text.split_once('.').map_or("", |(_, fraction)| fraction);
+    if fraction.bytes().take_while(u8::is_ascii_digit).skip(9).any(|digit| digit != b'0') {
+        return None;
+    }
+    vlake_filter::parse_timestamp(text).or_else(|| {
+        let (year, remainder) = text.split_at(1 + text.get(1..)?.find('-')?);
+        let year = i128::from(year.parse::<i64>().ok()?);
+        let text = format!("{:04}{remainder}", year.rem_euclid(400));
+        let cycle_nanos = year.div_euclid(400).checked_mul(NANOS_PER_CYCLE)?;
+        Some(cycle_nanos + vlake_filter::parse_timestamp(&text)?)
+    })
+}
+
+/// The nanoseconds of a date, or of a timestamp at midnight without an offset.
+pub(crate) fn parse_date(text: &str) -> Option<i128> {
+    let date = text.strip_suffix("T00:00:00").unwrap_or(text);
+    parse_timestamp(date).filter(|_| !date.contains(':'))
+}
+
+/// The nanoseconds of `HH:MM` or `HH:MM:SS`, whose seconds may have a fraction.
+pub(crate) fn parse_time(text: &str) -> Option<i128> {
+    let (sign, text) = split_sign(text);
+    let (hours, remainder) = text.split_once(':')?;
+    let (minutes, seconds) = remainder.split_once(':').unwrap_or((remainder, "00"));
+    let (minute_count, nanos) = (minutes.parse::<u8>().ok()?, parse_seconds(seconds)?);
+    let minute_nanos = 60 * NANOS_PER_SECOND;
+    let total_minutes = 60 * i128::from(hours.parse::<u64>().ok()?) + i128::from(minute_count);
+    (minutes.len() == 2 && minute_count < 60 && nanos < minute_nanos)
+        .then(|| sign * (total_minutes * minute_nanos + nanos))
+}
+
+/// The nanoseconds of `P0D`, or of a number of seconds such as `-PT1.5S`.
+pub(crate) fn parse_duration(text: &str) -> Option<i128> {
+    match split_sign(text) {
+        (_, "P0D") => Some(0),
+        (sign, text) => Some(sign * parse_seconds(text.strip_prefix("PT")?.strip_suffix('S')?)?),
+    }
+}
+
+fn split_sign(text: &str) -> (i128, &str) {
+    text.strip_prefix('-').map_or((1, text), |magnitude| (-1, magnitude))
+}
+
+/// Returns nanoseconds.
+fn parse_seconds(text: &str) -> Option<i128> {
+    parse_decimal(text, 9).filter(|_| !text.contains(['-', 'e', 'E']))?.to_i128()
 }

@@ -13,7 +13,7 @@ use vlake_filter::{Attribute, AttributeType, Value};
 
 use super::json::{Cells, parse_cells, parse_string};
 use crate::attributes::convert_json;
-use crate::json_arrays::build_json_array;
+use crate::json_arrays::ArrayBuilder;
 
 /// The types with which JSON rows store the attributes of a table, by name.
 #[derive(Clone, Default)]
@@ -111,5 +111,5 @@ fn build_list_array(
     let mut values = vec![None; row_count];
     cells.iter().for_each(|&(row, text)| values[row] = Some(text));
     let element = Field::new("element", element_type, true);
-    build_json_array(&Field::new_list("", element, true), &values)
+    ArrayBuilder::EXACT.build_array(&Field::new_list("", element, true), &values)
 }

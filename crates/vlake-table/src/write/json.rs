@@ -29,14 +29,13 @@ use crate::InputRules;
 use crate::inspect::{
     add_row_context, create_length_error, create_null_value_error, create_null_vector_error,
 };
+use crate::json_arrays::MAX_EXACT_INTEGER;
 
 const MAX_COLUMN_COUNT: usize = 1000;
 /// Of a string in an error message.
 const MAX_QUOTED_SIZE_BYTES: usize = 256;
 /// The memory of a sparse column's cell and of its parsed value.
 const CELL_SIZE_BYTES: u16 = 48;
-/// Integers up to this magnitude are exact in a float64.
-const MAX_EXACT_INTEGER: u64 = 1 << f64::MANTISSA_DIGITS;
 
 /// The text of a column's values that are not null, each with its row.
 pub(super) type Cells<'a> = [(usize, &'a str)];

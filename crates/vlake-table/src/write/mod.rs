@@ -7,6 +7,7 @@
 mod arrow;
 mod attribute_columns;
 mod cached_head;
+mod column_types;
 mod cpu_queue;
 mod deleted_rows;
 mod delta_pages;
@@ -20,6 +21,7 @@ mod input;
 mod json;
 mod leaf_buffer;
 mod lost_rows;
+mod new_column;
 mod parquet;
 mod part_order;
 mod prepare;
@@ -55,6 +57,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::TableOptions;
 pub use attribute_columns::AttributeColumns;
+pub use column_types::ColumnTypes;
 use cpu_queue::CpuQueue;
 pub use file_change::{AddedFile, FileChange};
 use gate::OpenGate;
@@ -66,7 +69,7 @@ pub use rewrite::PurgedFile;
 pub use shared_validation::{ValidationPeers, ValidationRequest};
 pub use split::ParquetSplitter;
 pub use update::{AssignedValues, Assignment, StagedCopy, parse_new_values};
-pub use updated_file::{ColumnTypes, NewValues};
+pub use updated_file::NewValues;
 
 /// A write that is fenced this often is slower than the staging grace period.
 const MAX_ATTEMPT_COUNT: usize = 5;

@@ -10,9 +10,9 @@ use vlake_api::ColumnValues;
 use vlake_catalog::{DataFile, DeletionVectors, RowPosition, Snapshot, Table};
 use vlake_core::{Error, ErrorKind, FileId, MemoryBudget, Priority, Result, RowFormat};
 
-use super::Writer;
 use super::prepare::{PreparedRows, remove_known_columns};
-use super::updated_file::{ColumnTypes, NewValues, UpdatedRows, encode_updated_rows, group_parts};
+use super::updated_file::{NewValues, UpdatedRows, encode_updated_rows, group_parts};
+use super::{ColumnTypes, Writer};
 use crate::errors::{catch_decoder_panic, convert_input_error};
 use crate::json_arrays::parse_members;
 use crate::read::{OpenFile, Source, StoredRows};

@@ -1,16 +1,18 @@
 //! Encodes the changed copies of rows as a Parquet file. No I/O.
 //!
-//! The levels and physical values of the other columns are copied under the same schema. A new value gets the
-//! type of its column if that holds it, otherwise the requested type, or the type that it would get in a JSON append.
+//! The levels and physical values of the other columns are copied under the same schema. `new_column`
+//! selects the types of the new values.
 
 use std::collections::HashMap;
+use std::iter::repeat_n;
 use std::sync::Arc;
 
-use arrow_array::ArrayRef;
+use arrow_array::{ArrayRef, StringArray};
+use arrow_schema::extension::EXTENSION_TYPE_NAME_KEY;
 use arrow_schema::{Field, Schema};
 use bytes::Bytes;
 use parquet::arrow::arrow_writer::compute_leaves;
-use parquet::arrow::{ArrowSchemaConverter, ArrowWriter, parquet_to_arrow_schema};
+use parquet::arrow::{ArrowSchemaConverter, ArrowWriter};
 use parquet::basic::Type as PhysicalType;
 use parquet::data_type::{
     BoolType, ByteArray, ByteArrayType, DataType, DoubleType, FixedLenByteArrayType, FloatType,
@@ -19,56 +21,24 @@ use parquet::data_type::{
 use parquet::errors::Result as ParquetResult;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor, Type};
-use vlake_api::{ColumnValues, MAX_COLUMN_COUNT};
-use vlake_catalog::{ArrowType, Snapshot};
+use vlake_catalog::Snapshot;
 use vlake_core::{Error, IdType, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::json::build_column;
+use super::column_types::ColumnTypes;
 use super::leaf_buffer::{RowGroupWriter, write_chunk};
+use super::new_column::{NewColumn, StoredColumns};
 use super::parquet::create_properties;
 use super::split::remove_unknown_types;
 use super::vector_chunk::{FlatValues, encode_vector_chunk};
 use crate::InputRules;
-use crate::arrow_rows::parse_field;
-use crate::errors::catch_decoder_panic;
+use crate::dataset::Partition;
 use crate::ids::format_uuid;
-use crate::json_arrays::{JsonValues, build_json_array, parse_members};
 use crate::read::{LeafEntries, StoredRows, measure_vector_value};
-use crate::schema::create_update_metadata;
+use crate::schema::{PARTITION_EXTENSION_NAME, create_update_metadata};
 
 /// The JSON text of each new value of a row, or `None` for null.
 pub type NewValues = Arc<[Option<Box<str>>]>;
-
-/// The requested types of updated columns, by name.
-#[derive(Clone, Default)]
-pub struct ColumnTypes(Arc<HashMap<String, Field>>);
-
-impl ColumnTypes {
-    /// `descriptions` has the form of a response's `column_types`.
-    pub fn parse(descriptions: Option<&ColumnValues>) -> Result<Self> {
-        let Some(descriptions) = descriptions else { return Ok(Self::default()) };
-        let members = parse_members(descriptions.get_text());
-        let members = members.filter(|it| it.len() <= MAX_COLUMN_COUNT).ok_or_else(|| {
-            Error::invalid_argument(format!(
-                "column_types is not an object with at most {MAX_COLUMN_COUNT} members"
-            ))
-        })?;
-        let parse_member = |(name, text): (String, Option<&str>)| {
-            let description = text.and_then(|text| serde_json::from_str(text).ok());
-            let field = description.and_then(|it| parse_field(&name, &it)).filter(is_storable);
-            let message = || format!("column_types has no valid type for column {name:?}");
-            Ok((name.clone(), field.ok_or_else(|| Error::invalid_argument(message()))?))
-        };
-        Ok(Self(Arc::new(members.into_iter().map(parse_member).collect::<Result<_>>()?)))
-    }
-}
-
-fn is_storable(field: &Field) -> bool {
-    let schema = Schema::new(vec![field.clone()]);
-    catch_decoder_panic(|| Ok(ArrowSchemaConverter::new().convert(&schema).is_ok()))
-        .is_ok_and(|it| it)
-}
 
 /// Rows of one file.
 pub(super) struct UpdatedRows {
@@ -80,7 +50,10 @@ pub(super) struct UpdatedRows {
 impl UpdatedRows {
     fn has_same_schema(&self, other: &Self) -> bool {
         let (left, right) = (&self.stored, &other.stored);
+        let [left_names, right_names] =
+            [left, right].map(|rows| rows.hive_partitions.iter().map(|it| &it.name));
         left.implicit_columns == right.implicit_columns
+            && left_names.eq(right_names)
             && left.metadata.schema().get_fields() == right.metadata.schema().get_fields()
             && create_update_metadata(&left.metadata, &[])
                 == create_update_metadata(&right.metadata, &[])
@@ -139,52 +112,28 @@ pub(super) fn encode_updated_rows(
     (columns, column_types): (&[String], &ColumnTypes),
     parts: &[&UpdatedRows],
 ) -> Result<Bytes> {
-    let StoredRows { metadata, implicit_columns, .. } = &parts[0].stored;
-    let stored_schema =
-        parquet_to_arrow_schema(metadata.schema_descr(), metadata.key_value_metadata());
+    let StoredRows { metadata, implicit_columns, hive_partitions, .. } = &parts[0].stored;
+    let stored_columns = StoredColumns::new(metadata);
     let build = |(index, name): (usize, &String)| {
         let rows = parts.iter().flat_map(|part| &part.values);
         let values = Vec::from_iter(rows.map(|row| row[index].as_deref()));
-        let stored_field = stored_schema.as_ref().ok().and_then(|it| it.field_with_name(name).ok());
-        build_new_column(rules, head, name, stored_field, column_types.0.get(name), &values)
+        let column = NewColumn::new(head, name, column_types.get_type(name));
+        column.build_array(rules, stored_columns.find_column(name), &values)
     };
+    let build_partition = |(index, partition): (usize, &Partition)| {
+        let texts = parts.iter().flat_map(|part| {
+            repeat_n(part.stored.hive_partitions[index].value.as_deref(), part.values.len())
+        });
+        let metadata = [(EXTENSION_TYPE_NAME_KEY.to_owned(), PARTITION_EXTENSION_NAME.to_owned())];
+        let field = Field::new(&partition.name, arrow_schema::DataType::Utf8, true);
+        let array: ArrayRef = Arc::new(StringArray::from(Vec::from_iter(texts)));
+        (field.with_metadata(HashMap::from(metadata)), array)
+    };
+    let new_columns = columns.iter().chain(implicit_columns).enumerate().map(build);
     let (fields, arrays): (Vec<_>, Vec<_>) =
-        columns.iter().chain(implicit_columns).enumerate().map(build).unzip();
+        new_columns.chain(hive_partitions.iter().enumerate().map(build_partition)).unzip();
     write_file(rules, parts, &fields, &arrays)
         .map_err(|error| Error::internal("cannot encode the updated rows").with_source(error))
-}
-
-fn build_new_column(
-    rules: &InputRules,
-    head: &Snapshot,
-    name: &str,
-    stored_field: Option<&Field>,
-    requested_field: Option<&Field>,
-    values: &JsonValues<'_>,
-) -> (Field, ArrayRef) {
-    let table_field = match head.get_columns().get_column(name).map(|column| &column.arrow_type) {
-        Some(ArrowType::Described(text)) => {
-            serde_json::from_str(text).ok().and_then(|it| parse_field(name, &it))
-        }
-        _ => None,
-    };
-    // If the files disagree, the type of one of them may round a value that the attribute holds.
-    let stored_field =
-        stored_field.filter(|_| table_field.is_some() || head.find_attribute(name).is_none());
-    [
-        stored_field.map(|field| field.clone().with_nullable(true)),
-        table_field,
-        requested_field.cloned(),
-    ]
-    .into_iter()
-    .flatten()
-    .find_map(|field| build_json_array(&field, values).map(|array| (field, array)))
-    .unwrap_or_else(|| {
-        let cells = Vec::from_iter(
-            values.iter().enumerate().filter_map(|(row, text)| Some((row, (*text)?))),
-        );
-        build_column(rules, name, &cells, values.len())
-    })
 }
 
 fn write_file(

@@ -14,7 +14,10 @@ use crate::attributes::{AttributeSource, find_natural_type, list_constants};
 use crate::dataset::find_partition_value;
 use crate::inspect::{FOOTER_EXPANSION_FACTOR, decode_footer};
 use crate::read::OpenFile;
-use crate::schema::{FileSchema, Node, RangeIndex, encode_partition_value, write_serialized};
+use crate::schema::{
+    FileSchema, LeafType, NAN_TEXT, Node, RangeIndex, decode_float_leaf, encode_partition_leaf,
+    encode_partition_value, write_serialized,
+};
 
 /// Of a 32-bit float and its comma.
 const MAX_FLOAT_TEXT_SIZE_BYTES: usize = 24;
@@ -86,9 +89,14 @@ impl FileDecoder {
                 Origin::Attribute(source)
             } else if let Some(node) = schema.find_column(&column.name) {
                 for index in node.leaves.clone() {
-                    leaves.add_leaf(&file.layout, &metadata, index, schema.leaves[index])?;
+                    let mut leaf = schema.leaves[index];
+                    if let LeafType::Partition { is_text } = &mut leaf.leaf_type {
+                        *is_text = column.is_text_partition;
+                    }
+                    leaves.add_leaf(&file.layout, &metadata, index, leaf)?;
                     let entries = leaves.leaves.get_mut(&index).expect("it was added");
                     entries.widens_float32 = column.has_unknown_type;
+                    entries.keeps_nan = read.is_for_arrow;
                 }
                 let mut node = node.clone();
                 if let Some(declared_type) = read.declared_schema.columns.get(&column.name) {
@@ -101,7 +109,13 @@ impl FileDecoder {
                 let (name, values) = (&column.name, file.partition_values.as_deref());
                 let value =
                     find_partition_value(&file.path, values, name, column.is_text_partition);
-                Origin::Constant(encode_partition_value(value))
+                let is_nan = (encode_partition_leaf(&value))
+                    .and_then(|(leaf_type, plain)| decode_float_leaf(leaf_type, &plain))
+                    .is_some_and(f64::is_nan);
+                Origin::Constant(match is_nan && read.is_for_arrow {
+                    true => NAN_TEXT.to_owned(),
+                    false => encode_partition_value(value),
+                })
             });
         }
         let leaf_bytes = leaves.leaves.len() * (size_of::<LeafEntries>() + size_of::<Node>());

@@ -8,7 +8,7 @@ use vlake_core::{Error, Result};
 use super::memory::{Account, Charge, ChargedVec};
 use super::spans::PageSpan;
 use crate::page::{Dictionary, Page, PageHeader, PageKind};
-use crate::schema::{Leaf, LeafType};
+use crate::schema::{Leaf, LeafType, NAN_TEXT, decode_float_leaf};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Entry {
@@ -23,6 +23,8 @@ pub(crate) struct LeafEntries {
     leaf: Leaf,
     /// The shortest digits of a 32-bit float are another number for a client that parses 64 bits.
     pub(super) widens_float32: bool,
+    /// Whether NaN is written as [`NAN_TEXT`], and not as null.
+    pub(super) keeps_nan: bool,
     pub(super) entries: ChargedVec<Entry>,
     pub(super) text: ChargedVec<u8>,
 }
@@ -87,12 +89,14 @@ impl SpanDecoder<'_> {
                 && *value_index < value_end
             {
                 let start = output.text.values.len();
-                if output.widens_float32
-                    && let Some(value) = widen_float(leaf_type, value)
-                {
-                    output.text.write_leaf(LeafType::Float64, &value.to_le_bytes())?;
-                } else {
-                    output.text.write_leaf(leaf_type, value)?;
+                match decode_float_leaf(leaf_type, value) {
+                    Some(float) if output.keeps_nan && float.is_nan() => {
+                        output.text.extend(NAN_TEXT.as_bytes())?
+                    }
+                    Some(float) if output.widens_float32 => {
+                        output.text.write_leaf(LeafType::Float64, &float.to_le_bytes())?
+                    }
+                    _ => output.text.write_leaf(leaf_type, value)?,
                 }
                 output.entries.values[*entry_index].size_bytes = (output.text.values.len() - start)
                     .try_into()
@@ -101,15 +105,6 @@ impl SpanDecoder<'_> {
             }
             Ok(())
         })
-    }
-}
-
-/// Returns `None` unless `value` is a float16 or a float32.
-fn widen_float(leaf_type: LeafType, value: &[u8]) -> Option<f64> {
-    match leaf_type {
-        LeafType::Float16 => Some(half::f16::from_le_bytes(value.try_into().ok()?).to_f64()),
-        LeafType::Float32 => Some(f32::from_le_bytes(value.try_into().ok()?).into()),
-        _ => None,
     }
 }
 
@@ -131,6 +126,7 @@ impl LeafEntries {
         Self {
             leaf,
             widens_float32: false,
+            keeps_nan: false,
             entries: ChargedVec::new(account),
             text: ChargedVec::new(account),
         }

@@ -25,6 +25,7 @@ use vlake_filter::{AttributeId, ID_ATTRIBUTE, Value, read_row};
 use super::OpenFile;
 use super::points::{self, MEMORY_LIMIT_BYTES, restore_order, sort_rows};
 use crate::attributes::AttributeWriter;
+use crate::descriptions::{describe_summary, fit_description, has_period};
 use crate::errors::{catch_decoder_panic, format_column_names};
 use crate::schema::{DeclaredSchema, encode_json_string};
 use decoder::FileDecoder;
@@ -48,6 +49,8 @@ pub struct ColumnRead {
     /// by their offsets, and not by decoding the levels of whole pages.
     vector_index: Option<usize>,
     dimension: usize,
+    /// See [`Self::for_arrow`].
+    is_for_arrow: bool,
     extension_types: Arc<ExtensionTypes>,
     account: Arc<Account>,
     max_buffer_bytes: usize,
@@ -159,6 +162,7 @@ impl ColumnRead {
             columns: columns.collect(),
             declared_schema: Arc::default(),
             vector_index: None,
+            is_for_arrow: false,
             dimension: snapshot.get_settings().dimension,
             extension_types: Arc::default(),
             account: Account::new(budgets),
@@ -173,6 +177,13 @@ impl ColumnRead {
         columns.iter_mut().for_each(|column| column.writer = None);
         Arc::get_mut(&mut self.account).expect("the read has not begun").is_canonical = true;
         self
+    }
+
+    /// For a page of an Arrow scan: NaN differs from null, and the types are those of all the snapshot's files.
+    pub fn for_arrow(mut self) -> Self {
+        let columns = Arc::get_mut(&mut self.columns).expect("the read has not begun");
+        columns.iter_mut().flat_map(|it| &mut it.writer).for_each(|it| it.keeps_nan = true);
+        Self { is_for_arrow: true, ..self }
     }
 
     /// Returns the columns, which are all attributes, of the row with `id` and `encoded_row`.
@@ -209,16 +220,27 @@ impl ColumnRead {
                 Some(ArrowType::Described(text)) => Some(text),
                 _ => None,
             };
+            // Another page of a scan may have another extension. Only a period needs its own.
+            let extension_type = self.extension_types.describe_type(index).filter(|text| {
+                let is_disputed = requested.has_unknown_type || text.starts_with(r#"{"mixed""#);
+                !(self.is_for_arrow && is_disputed) || has_period(text)
+            });
             let description = match (&requested.writer, declared_type) {
-                (Some(writer), _) => (self.extension_types.describe_type(index))
-                    .filter(|_| writer.attribute.id != ID_ATTRIBUTE)
-                    .or_else(|| writer.describe_type(column))?,
+                (Some(writer), _) => (extension_type
+                    .filter(|_| writer.attribute.id != ID_ATTRIBUTE))
+                .or_else(|| writer.describe_type(column))?,
                 (None, Some(declared_type)) => {
                     let stored_type = stored_text.and_then(|text| serde_json::from_str(text).ok());
-                    serde_json::json!(declared_type.merge_leaves(stored_type.as_ref())?).to_string()
+                    let description =
+                        serde_json::json!(declared_type.merge_leaves(stored_type.as_ref())?);
+                    match column {
+                        Some(column) => fit_description(description, column)?.to_string(),
+                        None => description.to_string(),
+                    }
                 }
-                (None, None) => (self.extension_types.describe_type(index))
-                    .or_else(|| stored_text.map(ToString::to_string))?,
+                (None, None) => {
+                    extension_type.or_else(|| Some(describe_summary(column?)?.to_string()))?
+                }
             };
             Some(format!("{}:{description}", encode_json_string(&requested.name)))
         };

@@ -9,7 +9,7 @@ use vlake_core::{Compute, Error, MemoryBudget, Priority, Result};
 
 use super::memory::Account;
 use super::{ColumnBudgets, LeafDecoder, MAX_GAP_BYTES};
-use crate::attributes::list_constants;
+use crate::dataset::{Partition, parse_partitions};
 use crate::errors::catch_decoder_panic;
 use crate::inspect::{FOOTER_EXPANSION_FACTOR, decode_footer};
 use crate::read::OpenFile;
@@ -22,8 +22,10 @@ pub(crate) struct StoredRows {
     pub metadata: FileMetaData,
     /// Has the leaves of all columns but the omitted ones. The one that [`measure_vector_value`] accepts has only text.
     pub decoder: LeafDecoder,
-    /// The columns that the file has without storing them: partitions and range indexes.
+    /// The typed columns that the file has without storing them: the partitions of a lake table, and range indexes.
     pub implicit_columns: Vec<String>,
+    /// Those of the file's path. Their type is decided over all files, so a copy keeps their text.
+    pub hive_partitions: Vec<Partition>,
 }
 
 /// The size of a value of `column`, if that is the list of floats of `vector_column`. Validation has found every value
@@ -131,15 +133,19 @@ impl StoredRows {
                 }
             }
         }
-        let partitions = list_constants(&file.path, file.partition_values.as_deref());
-        let indexes = schema.range_indexes.iter().map(|index| index.name.clone());
-        let mut implicit_columns =
-            Vec::from_iter(partitions.into_iter().map(|it| it.0).chain(indexes));
-        implicit_columns
-            .retain(|it| schema.find_column(it).is_none() && !omitted_columns.contains(it));
+        let is_implicit =
+            |name: &String| schema.find_column(name).is_none() && !omitted_columns.contains(name);
+        let partitions = file.partition_values.iter().flat_map(|values| values.iter());
+        let indexes = schema.range_indexes.iter().map(|index| &index.name);
+        let names = partitions.map(|(name, _)| name).chain(indexes);
+        let mut implicit_columns = Vec::from_iter(names.filter(|it| is_implicit(it)).cloned());
+        let mut hive_partitions = parse_partitions(&file.path);
+        hive_partitions.retain(|Partition { name, .. }| {
+            file.partition_values.is_none() && is_implicit(name) && !implicit_columns.contains(name)
+        });
         implicit_columns.sort();
         implicit_columns.dedup();
         let metadata = metadata.file_metadata().clone();
-        Ok((Self { metadata, decoder, implicit_columns }, vector_leaf))
+        Ok((Self { metadata, decoder, implicit_columns, hive_partitions }, vector_leaf))
     }
 }
