@@ -25,6 +25,14 @@ pub struct Reservation {
     permit: OwnedSemaphorePermit,
 }
 
+impl Reservation {
+    /// Returns what exceeds `size_bytes` to the budget.
+    pub fn shrink_to(&mut self, size_bytes: usize) {
+        let kept_count = count_permits(size_bytes) as usize;
+        drop(self.permit.split(self.permit.num_permits().saturating_sub(kept_count)));
+    }
+}
+
 impl MemoryBudget {
     pub fn new(capacity_bytes: usize) -> Self {
         let semaphore = Arc::new(Semaphore::new(count_permits(capacity_bytes) as usize));

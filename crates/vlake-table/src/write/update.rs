@@ -1,5 +1,7 @@
 //! Stages the changed copies of the rows of an update, in batches of bounded memory.
 
+mod row_order;
+
 use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::Arc;
@@ -71,6 +73,29 @@ struct Batch {
     size_bytes: usize,
 }
 
+impl Batch {
+    fn count_rows(&self) -> u64 {
+        self.sources.iter().map(|source| source.rows.len()).sum()
+    }
+
+    /// Moves the second half of the rows into the result.
+    fn split_off_half(&mut self) -> Self {
+        let (mut row_count, mut sources) = (self.count_rows() / 2, Vec::new());
+        while let Some(last) = self.sources.last_mut().filter(|_| row_count > 0) {
+            let kept_row_count = last.rows.len().saturating_sub(row_count);
+            let mut rows = last.rows.clone();
+            rows.remove_smallest(kept_row_count);
+            last.rows -= &rows;
+            row_count -= rows.len();
+            sources.push(SourceRows { file_id: last.file_id, file: last.file.clone(), rows });
+            self.sources.pop_if(|last| last.rows.is_empty());
+        }
+        sources.reverse();
+        self.size_bytes /= 2;
+        Self { sources, size_bytes: self.size_bytes }
+    }
+}
+
 struct Staging<'a> {
     writer: &'a Writer,
     table: &'a Table,
@@ -108,6 +133,7 @@ impl Writer {
         });
         let staging =
             &Staging { writer: self, table, head, assignment, rules, priority, sends_hints };
+        let rows = Box::pin(self.order_rows(head, rows)).await?;
         let (mut rows, mut copies) = (rows.into_iter().peekable(), Vec::new());
         while rows.peek().is_some() {
             let read_record = |(file_id, rows)| async move {
@@ -125,9 +151,7 @@ impl Writer {
 }
 
 impl Staging<'_> {
-    fn split_sources(&self, mut sources: Vec<SourceRows>) -> Vec<Batch> {
-        // Rows that share an id keep their order.
-        sources.sort_by_key(|it| it.file.find_origin(RowPosition::at_file(it.file_id)));
+    fn split_sources(&self, sources: Vec<SourceRows>) -> Vec<Batch> {
         let capacity_bytes = self.writer.memory_budget.get_capacity_bytes();
         let max_size_bytes = MAX_BATCH_SIZE_BYTES.min(capacity_bytes / BATCH_MEMORY_DIVISOR);
         let (mut batches, mut batch) = (Vec::new(), Batch::default());
@@ -163,7 +187,22 @@ impl Staging<'_> {
         }
     }
 
+    /// Divides a batch whose decoded values exceed the node's memory.
     async fn stage_batch(&self, batch: Batch) -> Result<Vec<StagedCopy>> {
+        let (mut batches, mut copies) = (vec![batch], Vec::new());
+        while let Some(mut batch) = batches.pop() {
+            match self.stage_whole_batch(&batch).await {
+                Err(error) if error.kind() == ErrorKind::TooLarge && batch.count_rows() > 1 => {
+                    let second_half = batch.split_off_half();
+                    batches.extend([second_half, batch]);
+                }
+                batch_copies => copies.extend(batch_copies?),
+            }
+        }
+        Ok(copies)
+    }
+
+    async fn stage_whole_batch(&self, batch: &Batch) -> Result<Vec<StagedCopy>> {
         let Writer { memory_budget, environment, .. } = self.writer;
         let max_bytes = memory_budget.get_capacity_bytes();
         let page_bytes =

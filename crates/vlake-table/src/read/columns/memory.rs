@@ -108,10 +108,13 @@ impl Account {
     /// Returns the memory of the pages to its budget, while the values wait for their client.
     pub fn release_unused(&self) {
         let Balance { used_bytes, reserved_bytes, reservations, .. } = &mut *self.balance.lock();
-        reservations.retain(|(size_bytes, _)| {
-            let is_needed = *reserved_bytes - size_bytes + UNRESERVED_SIZE_BYTES < *used_bytes;
-            *reserved_bytes -= if is_needed { 0 } else { *size_bytes };
-            is_needed
+        let mut needed_bytes = used_bytes.saturating_sub(UNRESERVED_SIZE_BYTES);
+        reservations.retain_mut(|(size_bytes, reservation)| {
+            let kept_bytes = needed_bytes.min(*size_bytes);
+            reservation.shrink_to(kept_bytes);
+            *reserved_bytes -= *size_bytes - kept_bytes;
+            (needed_bytes, *size_bytes) = (needed_bytes - kept_bytes, kept_bytes);
+            kept_bytes > 0
         });
     }
 

@@ -102,6 +102,9 @@ impl StoredRows {
             rows =
                 compute.run(priority, || catch_decoder_panic(decode)).await.map_err(add_context)?;
         }
+        // The caller holds the values of many files at once.
+        drop(buffers);
+        account.release_unused();
         Ok(rows)
     }
 
