@@ -41,6 +41,7 @@ mod unit_tests;
 
 pub use catalog::{Catalog, TombstoneUsage};
 pub use commit::TableWriter;
+pub use commit::earlier_writes::EarlierWriteTracker;
 pub use commit::open_writes::WriteCall;
 pub use commit::row_lock::RowLocker;
 pub use commit::write_permit::WritePermit;
@@ -69,7 +70,8 @@ pub use state::origins::RowOrigins;
 pub use state::paths::{ALIAS_LOG_NAME, ObjectKind, canonicalize_registered_path, is_managed_path};
 pub use state::pending::{BacklogLimits, FileSet, PendingWrite, PendingWrites, WriteRoute};
 pub use state::replacement::{CarriedDeletes, IdFilter, IdHash, RemovedFile, Replacement, hash_id};
-pub use state::row_changes::{RowChange, RowChangeSummary};
+pub use state::row_changes::{EarlierWrites, RowChange, RowChangeSummary};
+pub use state::row_locks::{LockedRows, RowLockRequest};
 pub use state::source::{SourceBinding, SourceChange, SourceVersion};
 pub use state::types::DeletionVectors;
 pub use state::types::{

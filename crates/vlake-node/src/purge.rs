@@ -182,9 +182,11 @@ impl Node {
         Ok(())
     }
 
-    /// Pending files can have deleted rows, and only visible ones can be replaced.
+    /// After its commit, no copy of a deleted row enters the table. Pending files can have deleted rows, and
+    /// only visible ones can be replaced.
     async fn start_purge(&self, name: &str) -> Result<Cursor> {
-        let (table, head) = self.open_snapshot(name, None).await?;
+        let (table, _) = self.commit_operation(name, Operation::BeginPurge, None).await?;
+        let head = run_call("reading the head", table.get_fresh_head()).await?;
         self.shared.index_gate.flush_writes(&table, &head).await?;
         // A released write has new file ids.
         let file_id_end = table.get_cached_head()?.get_next_file_id();
@@ -238,16 +240,13 @@ impl Node {
             let file = UnpurgedFile { path: file.path.to_string(), deleted_row_count };
             part.registered_files.extend((deleted_row_count > 0).then_some(file));
         }
-        let mut has_later_files = next_file_id != head.get_next_file_id();
+        let has_later_files = next_file_id != head.get_next_file_id();
         if !purged_files.is_empty() {
             let receipt = writer.rewrite_files(table, head, purged_files, index_gate).await?;
             part.snapshot = index_gate
                 .wait_for_acknowledgement(table, receipt, false, Instant::now())
                 .await?
                 .snapshot;
-            // An update that began before the purge may have copied a deleted row of those files.
-            let last_change = table.get_fresh_head().await?.get_last_row_change_snapshot();
-            has_later_files |= last_change > head.get_id();
         }
         let cursor = Cursor { next_file_id, ..cursor };
         part.next_cursor = has_later_files.then(|| cursor.format());

@@ -113,6 +113,16 @@ impl QueryEngine {
         Box::pin(search::get_rows(&self.searcher, table, request, deadline, reservations)).await
     }
 
+    /// The undeleted rows with `ids` in `files`, which are pending in `snapshot`. Has the row limit of a `get`.
+    pub async fn find_pending_rows(
+        &self,
+        snapshot: &Snapshot,
+        files: &vlake_catalog::FileSet,
+        ids: &[vlake_core::RowId],
+    ) -> Result<Vec<vlake_catalog::RowPosition>> {
+        Box::pin(search::find_pending_rows(&self.searcher, snapshot, files, ids)).await
+    }
+
     /// `snapshot` is one of `table`.
     pub fn open_attribute_cache(&self, table: &Table, snapshot: &Snapshot) -> AttributeCache {
         AttributeCache::new(&self.searcher.cache.loader, table, snapshot)

@@ -27,6 +27,7 @@ const HEAD_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// its deadline.
 const MAX_COLD_SEARCH_TIME: Duration = Duration::from_secs(15);
 
+pub(crate) const CLIENT_TIMEOUT_MESSAGE: &str = "client timed out";
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The largest `k`. It exceeds the simulated tables, so the answer must be every live row.
@@ -175,7 +176,11 @@ impl Machine {
         result
     }
 
-    async fn attempt_write(&self, index: usize, key: Option<String>) -> Result<SnapshotId> {
+    pub(crate) async fn attempt_write(
+        &self,
+        index: usize,
+        key: Option<String>,
+    ) -> Result<SnapshotId> {
         let world = &self.simulation.world;
         let write = world.history.lock().writes[index].write.clone();
         let id_type = world.config.table.id_type;
@@ -346,7 +351,7 @@ impl Machine {
                 if simulation.create_rng().random_bool(0.5) {
                     disconnect.send(()).ok();
                 }
-                Err(Error::unavailable("client timed out"))
+                Err(Error::unavailable(CLIENT_TIMEOUT_MESSAGE))
             }
         };
 
@@ -488,7 +493,7 @@ impl Simulation {
     }
 
     /// Returns the write's index in the history.
-    async fn begin_write(&self, write: Write) -> usize {
+    pub(crate) async fn begin_write(&self, write: Write) -> usize {
         let write = Arc::new(write);
         let index = {
             let mut history = self.world.history.lock();

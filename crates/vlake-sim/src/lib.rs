@@ -44,7 +44,9 @@ pub use faults::CrashMode;
 pub use load::LoadReport;
 pub use machine::{Machine, StoreCondition};
 pub use random::{CrashPoint, run_crash_scenario, run_random_scenario};
-pub use row_changes::{Action, Condition, RowChangeClient, run_row_change_scenario};
+pub use row_changes::{
+    Action, Condition, RowChangeClient, run_failed_write_scenario, run_row_change_scenario,
+};
 pub use simulation::{Report, Simulation, TABLE, Trap, simulate};
 pub use workload::Writer;
 pub use write::{Replacement, Row, Write, encode_parquet};

@@ -7,8 +7,8 @@ use clap::Parser;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use vlake_sim::{
-    Config, CrashMode, CrashPoint, Report, run_crash_scenario, run_random_scenario,
-    run_row_change_scenario,
+    Config, CrashMode, CrashPoint, Report, run_crash_scenario, run_failed_write_scenario,
+    run_random_scenario, run_row_change_scenario,
 };
 
 #[global_allocator]
@@ -49,6 +49,9 @@ struct Arguments {
     /// Runs the clients that also update rows and delete by filter.
     #[arg(long, conflicts_with = "crash_at_every_write")]
     row_changes: bool,
+    /// Runs a client that follows each failed write with an update or a delete by filter.
+    #[arg(long, conflicts_with_all = ["crash_at_every_write", "row_changes"])]
+    failed_writes: bool,
 }
 
 #[derive(Default)]
@@ -90,8 +93,13 @@ fn main() -> ExitCode {
     let totals = Mutex::new(Totals::default());
     (seed..seed + count).par_bridge().for_each(|seed| {
         if !crash_at_every_write {
-            let scenario =
-                if arguments.row_changes { run_row_change_scenario } else { run_random_scenario };
+            let scenario = if arguments.row_changes {
+                run_row_change_scenario
+            } else if arguments.failed_writes {
+                run_failed_write_scenario
+            } else {
+                run_random_scenario
+            };
             let run = || scenario(create_config(seed));
             let mut report = run();
             if check_determinism && run().digest != report.digest {

@@ -5,6 +5,7 @@
 
 pub(crate) mod committer;
 pub(crate) mod dropped_keys;
+pub(crate) mod earlier_writes;
 pub(crate) mod forwarding;
 mod helping;
 pub(crate) mod lifecycle;
@@ -23,6 +24,7 @@ use futures::future::{BoxFuture, Shared};
 use vlake_core::Result;
 
 use self::committer::Committer;
+use self::row_lock::LockExpiries;
 use crate::TableReader;
 
 /// The result of an activation or an upgrade, for each caller that waits for it.
@@ -37,6 +39,7 @@ pub(crate) type WaitForUpgrade = fn(&TableWriter) -> BoxFuture<'_, Result<()>>;
 pub struct TableWriter {
     reader: TableReader,
     pub(crate) committer: Arc<Committer>,
+    lock_expiries: Arc<LockExpiries>,
     wait_for_upgrade: WaitForUpgrade,
 }
 
@@ -50,7 +53,12 @@ impl Deref for TableWriter {
 
 impl TableWriter {
     pub(crate) fn new(reader: TableReader, wait_for_upgrade: WaitForUpgrade) -> Self {
-        Self { reader, committer: Arc::new(Committer::new()), wait_for_upgrade }
+        Self {
+            reader,
+            committer: Arc::new(Committer::new()),
+            lock_expiries: Arc::default(),
+            wait_for_upgrade,
+        }
     }
 
     /// Returns once the table accepts commits, which may take its upgrade. Fails with `TableInactive` if

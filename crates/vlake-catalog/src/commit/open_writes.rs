@@ -103,7 +103,7 @@ impl Drop for WriteCall<'_> {
 }
 
 /// Whether a later write would come before `write`, or before its new rows if it is a replacement.
-fn is_ordered_by_visibility(write: &PendingWrite, state: &State) -> bool {
+pub(super) fn is_ordered_by_visibility(write: &PendingWrite, state: &State) -> bool {
     !write.is_acknowledged
         || write.replacement.as_ref().is_some_and(|replacement| replacement.row_change.is_some())
         || state.new_rows.has_pending_rows(write.file_ids.clone())

@@ -193,7 +193,7 @@ impl TableWriter {
     }
 
     /// The cached head, if it is a snapshot of the same table as `seen` and not older.
-    pub(crate) async fn get_head_of(&self, seen: &Snapshot) -> Result<Snapshot> {
+    pub async fn get_head_of(&self, seen: &Snapshot) -> Result<Snapshot> {
         if self.inner.head.get_id() < seen.get_id() {
             self.refresh_head().await?;
         }

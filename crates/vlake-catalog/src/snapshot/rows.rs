@@ -23,6 +23,11 @@ impl Snapshot {
         self.get_state().last_row_change_snapshot
     }
 
+    /// The snapshot of the last `Operation::BeginPurge`, or 0.
+    pub fn get_purge_start_snapshot(&self) -> SnapshotId {
+        self.get_state().purge_start_snapshot
+    }
+
     /// Fails with `InvalidArgument` if the table follows a lake table.
     pub fn check_no_source(&self) -> Result<()> {
         crate::state::source::check_no_source(self.get_state())

@@ -11,6 +11,7 @@ use crate::state::keys::{Key, KeyRecord};
 use crate::state::operation::count_rows;
 use crate::state::origins::NewRows;
 use crate::state::paths::{Scope, find_file_object_kind};
+use crate::state::row_locks::LegacyRowLock;
 use crate::state::source::check_no_source;
 use crate::state::tombstones::TombstoneBatch;
 use crate::state::{State, Watermarks};
@@ -40,7 +41,7 @@ pub(crate) fn apply(state: &State, command: &Command) -> Result<(State, Receipt)
             next.last_operation_snapshot = state.id;
             apply_operation(&mut next, operation)?;
             if let Operation::ReplaceFiles { replacement, .. } = operation {
-                replacement.record_commit(&mut next, command.key.key);
+                replacement.record_commit(&mut next, command.key.key, state.next_file_id);
             }
         }
         Change::RaiseWatermarks { watermarks, retention_seconds } => {
@@ -233,9 +234,14 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
             );
             *current = Some(classes.clone());
         }
-        Operation::LockRows { owner, timeout_ms, expired_snapshot } => {
-            state.lock_rows(*owner, *timeout_ms, *expired_snapshot)?;
+        &Operation::LockRows { owner, timeout_ms, .. } => {
+            state.row_lock = Some(LegacyRowLock { owner, snapshot: state.id, timeout_ms });
         }
+        Operation::AcquireRowLock(request) => state.acquire_row_lock(request),
+        Operation::ReleaseRowLocks { owners, snapshot } => {
+            state.row_locks.release_locks(owners, *snapshot);
+        }
+        Operation::BeginPurge => state.purge_start_snapshot = state.id,
         Operation::SetAlias { alias, table } => {
             crate::state::aliases::apply_alias(&mut state.aliases, alias, table.as_ref())?
         }
@@ -319,7 +325,7 @@ fn apply_write(state: &mut State, write: Write<'_>) -> Result<()> {
         state.loads.record_delete(load_part);
     }
     match replacement {
-        Some(replacement) => replacement.check(state, files.len())?,
+        Some(replacement) => replacement.check(state, files)?,
         None => check_no_source(state)?,
     }
     files.iter().try_for_each(|file| state.columns.check_revision(file))?;

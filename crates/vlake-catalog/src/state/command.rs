@@ -112,6 +112,9 @@ impl Command {
                 | Operation::ChangeLoad(_)
                 | Operation::RequestPurge
                 | Operation::LockRows { .. }
+                | Operation::AcquireRowLock(_)
+                | Operation::ReleaseRowLocks { .. }
+                | Operation::BeginPurge
                 | Operation::ResolveTombstones { .. }
                 | Operation::ReleaseWrite { .. }
                 | Operation::RecordBuildFailure { .. }

@@ -25,6 +25,7 @@ pub(crate) mod references;
 pub(crate) mod removals;
 pub(crate) mod replacement;
 pub(crate) mod row_changes;
+pub(crate) mod row_locks;
 pub(crate) mod source;
 pub(crate) mod tombstones;
 pub(crate) mod types;
@@ -121,7 +122,9 @@ pub(crate) struct State {
     pub removals: Removals,
     pub new_rows: NewRows,
     #[serde(default)]
-    pub row_lock: Option<row_changes::RowLock>,
+    pub row_lock: Option<row_locks::LegacyRowLock>,
+    #[serde(default)]
+    pub row_locks: row_locks::RowLocks,
     /// The last snapshot in which an update or a delete by filter took effect.
     #[serde(default)]
     pub last_row_change_snapshot: SnapshotId,
@@ -132,6 +135,9 @@ pub(crate) struct State {
     pub last_detach_snapshot: SnapshotId,
     #[serde(default)]
     pub loads: Loads,
+    /// The snapshot of the last `BeginPurge`, or 0.
+    #[serde(default)]
+    pub purge_start_snapshot: SnapshotId,
     /// The latest.
     pub purge: Option<Purge>,
     /// Oldest first: the last one that GC has collected, and those that are ahead of `purge`.
@@ -201,11 +207,13 @@ impl State {
             removals: Removals::default(),
             new_rows: NewRows::default(),
             row_lock: None,
+            row_locks: Default::default(),
             last_row_change_snapshot: 0,
             source: None,
             last_write_snapshot: 0,
             last_detach_snapshot: 0,
             loads: Loads::default(),
+            purge_start_snapshot: 0,
             purge: None,
             earlier_purges: Vec::new(),
             evicting_after_snapshot: None,

@@ -169,12 +169,20 @@ pub enum Operation {
     /// It replaces the tag that an earlier such operation recorded, and changes no row.
     UpdateFileTags { tags: Vec<(FileId, u64)> },
 
-    /// Takes the lock on updates and deletes by filter. Another owner's lock must be the one that
-    /// `expired_snapshot` has taken.
+    /// Only in entries of format version 4, whose lock covered the table.
     LockRows { owner: u64, timeout_ms: u32, expired_snapshot: Option<SnapshotId> },
 
     /// Points `alias` to `table`, or deletes it. Only for the table [`crate::ALIAS_LOG_NAME`].
     SetAlias { alias: String, table: Option<Arc<str>> },
+
+    /// Adds a row lock behind the others, or renews that of its owner.
+    AcquireRowLock(crate::RowLockRequest),
+
+    /// Releases the row locks of `owners`, except those that were taken or renewed after `snapshot`.
+    ReleaseRowLocks { owners: Vec<u64>, snapshot: SnapshotId },
+
+    /// Precedes the rewrites of a purge. No later `ReplaceFiles` adds a copy of a row that is deleted now.
+    BeginPurge,
 }
 
 impl Operation {
@@ -209,7 +217,9 @@ impl Operation {
                 Some(crate::RowChange::Update) => "update",
                 None => "replace_files",
             },
-            Self::LockRows { .. } => "lock_rows",
+            Self::LockRows { .. } | Self::AcquireRowLock(_) => "lock_rows",
+            Self::ReleaseRowLocks { .. } => "release_row_locks",
+            Self::BeginPurge => "begin_purge",
             Self::SetAlias { .. } => "set_alias",
             Self::RequestPurge => "request_purge",
             Self::ResolveTombstones { .. } => "resolve_tombstones",

@@ -14,9 +14,10 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::state::State;
 use crate::state::apply::require;
+use crate::state::paths::Scope;
 use crate::state::source::{SourceChange, check_no_source};
 use crate::state::tombstones::TombstoneBatch;
-use crate::{Column, DeletionVectors, FileSet};
+use crate::{Column, DataFile, DeletionVectors, FileSet};
 
 /// What [`crate::Operation::ReplaceFiles`] does besides adding files.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -35,12 +36,15 @@ pub struct Replacement {
     /// Makes `deleted_rows` the selected rows of an update or of a delete by filter.
     #[serde(default)]
     pub row_change: Option<crate::RowChange>,
-    /// The commit releases this owner's lock on row changes.
+    /// The commit releases this owner's row lock.
     #[serde(default)]
     pub lock_owner: Option<u64>,
     /// As in [`crate::Operation::GatedWrite`].
     #[serde(default)]
     pub listed_snapshot: Option<SnapshotId>,
+    /// Only with `row_change`.
+    #[serde(default)]
+    pub earlier_writes: Option<crate::EarlierWrites>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -116,9 +120,9 @@ impl Replacement {
     }
 
     /// Once this has passed, nothing can prevent [`Self::take_effect`].
-    pub(crate) fn check(&self, state: &State, added_file_count: usize) -> Result<()> {
+    pub(crate) fn check(&self, state: &State, added_files: &[DataFile]) -> Result<()> {
         if !self.removed_files.is_sorted_by(|left, right| left.id < right.id)
-            || self.deleted_added_rows.keys().any(|index| *index as usize >= added_file_count)
+            || self.deleted_added_rows.keys().any(|index| *index as usize >= added_files.len())
         {
             return Err(Error::internal("removed_files or deleted_added_rows is malformed"));
         }
@@ -152,6 +156,23 @@ impl Replacement {
             require!(
                 !ambiguous_ids.may_contain_any(later_ids),
                 "a delete after checked_snapshot {checked_snapshot} may concern a row of a lost file"
+            );
+        }
+        self.check_copies_against_purge(state, added_files)
+    }
+
+    /// A purge erases the rows that were deleted when it began from the files that were committed by then. So a
+    /// copy from an earlier snapshot commits only if a check since then has found no deleted row in it.
+    fn check_copies_against_purge(&self, state: &State, added_files: &[DataFile]) -> Result<()> {
+        let purge_snapshot = state.purge_start_snapshot;
+        let is_checked = (self.carried_deletes.as_ref())
+            .is_none_or(|it| it.checked_snapshot >= purge_snapshot && it.ids.is_empty());
+        for (index, DataFile { path, .. }) in (0..).zip(added_files) {
+            let scope = state.get_namespace().parse_scope(path);
+            require!(
+                !matches!(scope, Some(Scope::Staged(seen)) if seen < purge_snapshot)
+                    || is_checked && !self.deleted_added_rows.contains_key(&index),
+                "{path} may hold a row that the purge of snapshot {purge_snapshot} erases"
             );
         }
         Ok(())

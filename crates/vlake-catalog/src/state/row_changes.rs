@@ -3,15 +3,15 @@
 //! Both are a [`Replacement`] that deletes the selected rows by position, and an update adds their changed
 //! copies. Tombstones that commit meanwhile are carried over to the copies, so appends, deletes by id and
 //! upserts never cause a conflict. Any other change of a selected row does, and the writer selects again on a
-//! newer snapshot. A writer that keeps losing takes the [`RowLock`].
+//! newer snapshot. A writer that keeps losing locks its rows.
 
 use serde::{Deserialize, Serialize};
-use vlake_core::{Error, Result, SnapshotId};
+use vlake_core::{Error, FileId, Result, SnapshotId};
 
 use crate::state::State;
 use crate::state::apply::require;
 use crate::state::keys::{Key, KeyRecord};
-use crate::{DeletionVectors, PendingWrite, Receipt, Replacement};
+use crate::{DeletionVectors, PendingWrite, Receipt, Replacement, Snapshot};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RowChange {
@@ -19,14 +19,28 @@ pub enum RowChange {
     Update,
 }
 
-/// While it is held, only its owner may commit a [`RowChange`]. It affects only progress: another writer
-/// replaces it after `timeout_ms`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct RowLock {
-    pub owner: u64,
-    /// The snapshot that took it.
-    pub snapshot: SnapshotId,
-    pub timeout_ms: u32,
+/// The writes whose calls may have ended before a [`RowChange`] began, and that are not visible in its
+/// `checked_snapshot`. The change is rejected if one of them has taken effect since.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct EarlierWrites {
+    /// Whether the entry after `checked_snapshot` may hold one. The state has only the snapshot of the last
+    /// write, so any later write counts.
+    pub includes_next_entry: bool,
+    /// The first file ids of the pending ones. One that is still pending at the commit has an open call, because
+    /// the committer has the others released first.
+    pub pending_file_ids: Vec<FileId>,
+}
+
+impl EarlierWrites {
+    fn has_effect_after(&self, state: &State, checked_snapshot: SnapshotId) -> bool {
+        self.includes_next_entry && state.last_write_snapshot > checked_snapshot
+            || self.pending_file_ids.iter().any(|id| state.pending.find_write(*id).is_none())
+    }
+
+    /// Whether a commit that follows `head` would be rejected.
+    pub fn is_selection_outdated(&self, head: &Snapshot, checked_snapshot: SnapshotId) -> bool {
+        self.has_effect_after(head.get_state(), checked_snapshot)
+    }
 }
 
 /// What a repeat of a [`RowChange`] reports besides its [`Receipt`].
@@ -66,13 +80,22 @@ impl Replacement {
     /// The selected rows were live in `checked_snapshot`, and no later delete has retired. So the state has
     /// each of them that was deleted by position since.
     pub(crate) fn check_row_change(&self, state: &State) -> Result<()> {
+        let checked_snapshot =
+            self.summarize_row_change().map_or(state.id, |it| it.checked_snapshot);
         require!(
-            self.summarize_row_change().is_some_and(|it| it.checked_snapshot < state.id),
+            checked_snapshot < state.id,
             "the change has no checked_snapshot below {}",
             state.id
         );
-        let is_unlocked = state.row_lock.is_none_or(|lock| Some(lock.owner) == self.lock_owner);
-        require!(is_unlocked, "another write holds the lock on row changes");
+        require!(
+            !self
+                .earlier_writes
+                .as_ref()
+                .is_some_and(|it| it.has_effect_after(state, checked_snapshot)),
+            "an earlier write may have taken effect after checked_snapshot {checked_snapshot}"
+        );
+        let mut locks = state.row_locks.iterate_blocking_locks(self.lock_owner, &self.deleted_rows);
+        require!(locks.next().is_none(), "another write has locked a selected row");
         for (file_id, rows) in &self.deleted_rows {
             let is_changed = state.removals.has_any_row(*file_id, rows);
             require!(!is_changed, "another write has changed a row of file_id {file_id}");
@@ -82,9 +105,13 @@ impl Replacement {
         Ok(())
     }
 
-    /// Runs with the commit of the command with `key`.
-    pub(crate) fn record_commit(&self, state: &mut State, key: Key) {
+    /// Runs with the commit of the command with `key`, which has added the files from `first_file_id` on.
+    pub(crate) fn record_commit(&self, state: &mut State, key: Key, first_file_id: FileId) {
         state.row_lock.take_if(|lock| Some(lock.owner) == self.lock_owner);
+        state.row_locks.release_locks(self.lock_owner.as_slice(), state.id);
+        if self.row_change == Some(RowChange::Update) {
+            state.row_locks.follow_copies(&self.deleted_rows, first_file_id..state.next_file_id);
+        }
         if let Some(summary) = self.summarize_row_change() {
             let record = KeyRecord::Commit { content_hash: 0, receipt: summary.encode(state.id) };
             state.recent_keys.insert(Key::for_row_change(key), record);
@@ -98,6 +125,10 @@ impl PendingWrite {
         self.replacement.as_ref().is_some_and(|replacement| replacement.changes_any_row(rows))
     }
 
+    pub fn is_replacement(&self) -> bool {
+        self.replacement.is_some()
+    }
+
     pub fn is_update(&self) -> bool {
         self.replacement.as_ref().is_some_and(|replacement| replacement.row_change.is_some())
     }
@@ -106,20 +137,5 @@ impl PendingWrite {
     pub fn updates_removed_file(&self, replacement: &Replacement) -> bool {
         let update = self.replacement.as_ref().filter(|_| self.is_update());
         update.is_some_and(|update| replacement.changes_any_row(&update.deleted_rows))
-    }
-}
-
-impl State {
-    pub(crate) fn lock_rows(
-        &mut self,
-        owner: u64,
-        timeout_ms: u32,
-        expired_snapshot: Option<SnapshotId>,
-    ) -> Result<()> {
-        let is_free =
-            |lock: RowLock| lock.owner == owner || Some(lock.snapshot) == expired_snapshot;
-        require!(self.row_lock.is_none_or(is_free), "another write holds the lock on row changes");
-        self.row_lock = Some(RowLock { owner, snapshot: self.id, timeout_ms });
-        Ok(())
     }
 }

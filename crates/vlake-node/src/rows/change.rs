@@ -2,6 +2,9 @@
 //!
 //! An attempt selects the rows on one snapshot, stages their copies and commits. After a conflict, the next
 //! attempt reads only the files that are new, and copies only the rows that have no valid copy.
+//!
+//! The selection that commits sees every write whose call had ended when the change began. See
+//! [`EarlierWriteTracker`].
 
 use std::sync::Arc;
 
@@ -9,8 +12,8 @@ use roaring::RoaringBitmap;
 use tokio::time::Instant;
 use vlake_api::{DeleteResponse, UpdateRequest, UpdateResponse};
 use vlake_catalog::{
-    CarriedDeletes, DeletionVectors, IdempotencyKey, Operation, PendingWrite, Receipt, Replacement,
-    RowChange, RowChangeSummary, RowLocker, Snapshot, Table,
+    CarriedDeletes, DeletionVectors, EarlierWriteTracker, FileSet, IdempotencyKey, Operation,
+    PendingWrite, Receipt, Replacement, RowChange, RowChangeSummary, RowLocker, Snapshot, Table,
 };
 use vlake_core::{Deadline, Error, ErrorKind, Priority, Result};
 use vlake_table::{Assignment, CommitPermit, StagedCopy, WriteGate};
@@ -37,11 +40,20 @@ struct Attempts<'a> {
     target: RowTarget,
     key: Option<IdempotencyKey>,
     locker: RowLocker,
+    earlier_writes: EarlierWriteTracker,
+    /// The pending files in which it has found no row to change.
+    unmatched_files: FileSet,
     /// Of the last attempt with a filter.
     selection: Option<Selection>,
     /// The rows that the last attempt has selected.
     rows: DeletionVectors,
     copies: Vec<StagedCopy>,
+}
+
+enum Outcome {
+    Committed(Receipt),
+    /// The attempt has sent no commit, and the next one selects on this head.
+    Outdated(Snapshot),
 }
 
 impl Node {
@@ -89,13 +101,20 @@ impl Node {
         let compute = self.get_environment().get_compute();
         let target = compute.run(Priority::Foreground, move || create_target(&job_head)).await?;
         let key = options.idempotency_key.map(|key| IdempotencyKey { key, content_hash });
-        let (locker, (selection, rows, copies)) = (RowLocker::new(&table), Default::default());
-        let mut attempts =
-            Attempts { node: self, table: &table, target, key, locker, selection, rows, copies };
+        let mut attempts = Attempts {
+            node: self,
+            table: &table,
+            target,
+            key,
+            locker: RowLocker::new(&table),
+            earlier_writes: EarlierWriteTracker::new(&head),
+            unmatched_files: FileSet::default(),
+            selection: None,
+            rows: DeletionVectors::new(),
+            copies: Vec::new(),
+        };
         if options.is_dry_run {
-            head.check_no_source()?;
-            attempts.select_rows(&head).await?;
-            return Ok((head.get_id(), attempts.summarize(&head)));
+            return Ok((head.get_id(), Box::pin(attempts.count_selected_rows(&head)).await?));
         }
         run_call("opening the table", table.ensure_writable()).await?;
         let (call, mut summary) = (table.begin_write_call(), None);
@@ -126,35 +145,55 @@ impl Attempts<'_> {
             {
                 return Ok((receipt, None));
             }
-            let error = match Box::pin(self.run_attempt(&head)).await {
-                Ok(receipt) => return Ok((receipt, Some(self.summarize(&head)))),
-                Err(error) => table.explain_read_error(&head, error).await,
+            head = match Box::pin(self.run_attempt(&head)).await {
+                Ok(Outcome::Committed(receipt)) => {
+                    return Ok((receipt, Some(self.summarize(&head))));
+                }
+                Ok(Outcome::Outdated(newer_head)) => newer_head,
+                Err(error) => {
+                    let error = table.explain_read_error(&head, error).await;
+                    expired_count += usize::from(error.kind() != ErrorKind::Conflict);
+                    self.prepare_retry(error, expired_count)?;
+                    table.refresh_head().await?;
+                    table.get_head_of(&head).await?
+                }
             };
-            expired_count += usize::from(error.kind() != ErrorKind::Conflict);
-            match error.kind() {
-                ErrorKind::Conflict => {
-                    metrics::counter!("vlake_row_change_conflicts_total").increment(1);
-                    let (gate, seen) =
-                        (&self.node.shared.index_gate, table.get_fresh_head().await?);
-                    let is_awaited = |write: &PendingWrite| write.changes_any_row(&self.rows);
-                    gate.flush_selected_writes(table, &seen, is_awaited).await?;
-                }
-                ErrorKind::Fenced | ErrorKind::SnapshotExpired
-                    if expired_count == MAX_EXPIRED_ATTEMPT_COUNT =>
-                {
-                    let message =
-                        "each attempt outlasted retention_seconds, and nothing was committed";
-                    return Err(Error::unavailable(message).with_source(error));
-                }
-                ErrorKind::Fenced => self.copies.clear(),
-                ErrorKind::SnapshotExpired => {}
-                _ => return Err(error),
-            }
-            head = self.locker.prepare_retry(table, &head).await?;
             if self.copies.is_empty() {
                 _lease = table.hold_fence(&head);
             }
         }
+    }
+
+    /// Returns `error` unless another attempt should follow it.
+    fn prepare_retry(&mut self, error: Error, expired_count: usize) -> Result<()> {
+        match error.kind() {
+            ErrorKind::Conflict => {
+                metrics::counter!("vlake_row_change_conflicts_total").increment(1);
+            }
+            ErrorKind::Fenced | ErrorKind::SnapshotExpired
+                if expired_count == MAX_EXPIRED_ATTEMPT_COUNT =>
+            {
+                let message = "each attempt outlasted retention_seconds, and nothing was committed";
+                return Err(Error::unavailable(message).with_source(error));
+            }
+            ErrorKind::Fenced => self.copies.clear(),
+            ErrorKind::SnapshotExpired => {}
+            _ => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// For a dry run. It includes the rows of the deferred appends for which the change would wait.
+    async fn count_selected_rows(&mut self, head: &Snapshot) -> Result<RowChangeSummary> {
+        head.check_no_source()?;
+        self.select_rows(head).await?;
+        // The files of a replacement hold copies of visible rows.
+        let writes = self.earlier_writes.list_acknowledged_writes(head).into_iter();
+        let files =
+            writes.filter(|it| !it.is_replacement()).map(|it| it.file_ids.clone()).collect();
+        let pending_rows = self.select_pending_rows(head, &files).await?;
+        self.rows.extend(pending_rows);
+        Ok(self.summarize(head))
     }
 
     fn summarize(&self, head: &Snapshot) -> RowChangeSummary {
@@ -187,16 +226,100 @@ impl Attempts<'_> {
         }
     }
 
-    async fn run_attempt(&mut self, head: &Snapshot) -> Result<Receipt> {
+    /// `files` are pending in `head`.
+    async fn select_pending_rows(
+        &self,
+        head: &Snapshot,
+        files: &FileSet,
+    ) -> Result<DeletionVectors> {
+        match &self.target {
+            _ if files.is_empty() => Ok(DeletionVectors::new()),
+            RowTarget::Filter { filter, .. } => {
+                let filter = Some(filter.clone());
+                let selector = RowSelector::new(self.node, self.table, head, &filter, None).await?;
+                selector.select_pending_rows(files).await
+            }
+            RowTarget::Ids(updates) => updates.find_pending_rows(self.node, head, files).await,
+        }
+    }
+
+    /// Waits for the acknowledged writes that are pending in `head` and have a row to change. Returns a head
+    /// in which they are visible, if there is any.
+    async fn wait_for_acknowledged_rows(&mut self, head: &Snapshot) -> Result<Option<Snapshot>> {
+        let writes = self.earlier_writes.list_acknowledged_writes(head).into_iter();
+        let files = writes.flat_map(|it| self.unmatched_files.list_gaps(it.file_ids.clone()));
+        let files = FileSet::from_iter(files);
+        let rows = self.select_pending_rows(head, &files).await?;
+        let matched_files = FileSet::from_iter(rows.keys().map(|id| *id..id + 1));
+        let unmatched_files = files.iterate_ranges().flat_map(|it| matched_files.list_gaps(it));
+        self.unmatched_files = self.unmatched_files.join(unmatched_files);
+        self.flush_writes(head, |write| rows.range(write.file_ids.clone()).next().is_some()).await
+    }
+
+    /// Returns a head in which the writes that satisfy `is_awaited` are visible, if `head` has any.
+    async fn flush_writes(
+        &self,
+        head: &Snapshot,
+        is_awaited: impl Fn(&PendingWrite) -> bool,
+    ) -> Result<Option<Snapshot>> {
+        if !head.get_pending_writes().iter().any(&is_awaited) {
+            return Ok(None);
+        }
+        self.node.shared.index_gate.flush_selected_writes(self.table, head, is_awaited).await?;
+        self.table.get_head_of(head).await.map(Some)
+    }
+
+    /// Waits for the locks and the pending writes that keep `rows` from being changed. Returns a newer head if
+    /// it has waited.
+    async fn wait_for_rows(
+        &mut self,
+        head: &Snapshot,
+        previous_rows: &DeletionVectors,
+    ) -> Result<Option<Snapshot>> {
+        let is_selected = |(file_id, rows): (_, &RoaringBitmap)| {
+            self.rows.get(file_id).is_some_and(|selected| rows.is_subset(selected))
+        };
+        if !previous_rows.iter().all(is_selected)
+            && let Some(head) = self.locker.record_conflict(head, &self.rows).await?
+        {
+            return Ok(Some(head));
+        }
+        match self.locker.wait_for_turn(head, &self.rows).await? {
+            None => self.flush_writes(head, |write| write.changes_any_row(&self.rows)).await,
+            newer_head => Ok(newer_head),
+        }
+    }
+
+    /// Removes the copies that cannot be committed after `head`.
+    async fn discard_invalid_copies(&mut self, head: &Snapshot) {
+        let mut copies = std::mem::take(&mut self.copies);
+        copies.retain(|it| {
+            find_outdated_rows(it, &self.rows).len() < it.file.row_count.into()
+                || has_removed_source(it, head)
+        });
+        // A purge may have erased a row of a removed file, or an outdated row.
+        let is_invalid = |copy: &StagedCopy| {
+            let staging_snapshot = head.find_staging_snapshot(&copy.file.path);
+            has_removed_source(copy, head)
+                || staging_snapshot < Some(head.get_purge_start_snapshot())
+                    && !find_outdated_rows(copy, &self.rows).is_empty()
+        };
+        self.copies = self.node.shared.writer.discard_copies(head, copies, is_invalid).await;
+    }
+
+    async fn run_attempt(&mut self, head: &Snapshot) -> Result<Outcome> {
         let (Shared { writer, index_gate, .. }, table) = (&*self.node.shared, self.table);
         head.check_no_source()?;
+        self.earlier_writes.observe_head(head);
+        if let Some(head) = self.wait_for_acknowledged_rows(head).await? {
+            return Ok(Outcome::Outdated(head));
+        }
+        let previous_rows = std::mem::take(&mut self.rows);
         let groups = self.select_rows(head).await?;
-        // A purge may have erased a row of a removed file.
-        let is_valid = |copy: &StagedCopy| {
-            copy.sources.iter().all(|(file_id, _)| head.is_file_visible(*file_id))
-                && find_outdated_rows(copy, &self.rows).len() < copy.file.row_count.into()
-        };
-        self.copies.retain(is_valid);
+        if let Some(head) = self.wait_for_rows(head, &previous_rows).await? {
+            return Ok(Outcome::Outdated(head));
+        }
+        self.discard_invalid_copies(head).await;
         let copied_row_count = if self.target.is_update() { count_rows(&self.rows) } else { 0 };
         let permit = match copied_row_count {
             0 => Some(CommitPermit::default()),
@@ -211,13 +334,20 @@ impl Attempts<'_> {
                 writer.stage_updated_rows(table, head, rows, &assignment, permit.is_some());
             self.copies.extend(Box::pin(staging).await?);
         }
+        // Selecting again costs less than a rejected commit.
+        let cached_head = table.get_head_of(head).await?;
+        let earlier_writes = self.earlier_writes.create_condition(head);
+        if earlier_writes.is_selection_outdated(&cached_head, head.get_id()) {
+            return Ok(Outcome::Outdated(cached_head));
+        }
         let permit = match permit {
             Some(permit) => permit,
             None => index_gate.admit_commit(table, head, copied_row_count).await?,
         };
         let operation =
             permit.limits.into_iter().fold(self.create_operation(head), Operation::with_limits);
-        table.commit_with_deadline(head, operation, self.key.as_ref(), Deadline::start_call()).await
+        let (key, deadline) = (self.key.as_ref(), Deadline::start_call());
+        table.commit_with_deadline(head, operation, key, deadline).await.map(Outcome::Committed)
     }
 
     fn create_operation(&self, head: &Snapshot) -> Operation {
@@ -231,6 +361,7 @@ impl Attempts<'_> {
                 RowChange::Delete
             }),
             lock_owner: Some(self.locker.get_owner()),
+            earlier_writes: Some(self.earlier_writes.create_condition(head)),
             deleted_rows: self.rows.clone(),
             deleted_added_rows: outdated_rows.filter(|(_, rows)| !rows.is_empty()).collect(),
             carried_deletes: Some(CarriedDeletes { checked_snapshot, ids, ambiguous_ids }),
@@ -248,6 +379,10 @@ impl Attempts<'_> {
 
 fn count_rows(rows: &DeletionVectors) -> u64 {
     rows.values().map(RoaringBitmap::len).sum()
+}
+
+fn has_removed_source(copy: &StagedCopy, head: &Snapshot) -> bool {
+    copy.sources.iter().any(|(file_id, _)| !head.is_file_visible(*file_id))
 }
 
 /// The rows of `copy` whose sources are not among `selected_rows`.

@@ -137,6 +137,13 @@ impl RowSelector {
         Ok(Selection { selector: self, rows })
     }
 
+    /// The undeleted rows that match the filter in `files`, which are pending.
+    pub async fn select_pending_rows(&self, files: &FileSet) -> Result<DeletionVectors> {
+        let mut rows = DeletionVectors::new();
+        self.collect_rows(files.iterate_ranges().collect(), &mut rows).await?;
+        Ok(rows)
+    }
+
     async fn collect_rows(
         &self,
         file_ids: Vec<Range<FileId>>,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use vlake_api::{ColumnValues, GetRequest, MAX_COLUMN_COUNT, MAX_UPDATE_ROW_COUNT, UpdateRequest};
-use vlake_catalog::{DeletionVectors, RowPosition, Snapshot};
+use vlake_catalog::{DeletionVectors, FileSet, RowPosition, Snapshot};
 use vlake_core::{Error, ErrorKind, Result, RowId, RowIdRef};
 use vlake_table::{
     AssignedValues, Assignment, ColumnTypes, NewValues, convert_ids, parse_new_values,
@@ -123,6 +123,31 @@ impl UpdatesById {
             (Arc::new(Assignment { columns, column_types, values }), rows)
         };
         Ok(groups.into_iter().map(create_group).collect())
+    }
+
+    /// The undeleted rows that have the ids in `files`, which are pending in `head`.
+    pub async fn find_pending_rows(
+        &self,
+        node: &Node,
+        head: &Snapshot,
+        files: &FileSet,
+    ) -> Result<DeletionVectors> {
+        let (ids, mut rows) =
+            (Vec::from_iter(self.updates.keys().cloned()), DeletionVectors::new());
+        let mut batches = Vec::from_iter(ids.chunks(LOOKUP_ID_COUNT));
+        while let Some(ids) = batches.pop() {
+            match node.shared.query_engine.find_pending_rows(head, files, ids).await {
+                Err(error) if error.kind() == ErrorKind::TooLarge && ids.len() > 1 => {
+                    batches.extend(ids.chunks(ids.len() / 2));
+                }
+                positions => {
+                    for RowPosition { file_id, row } in positions? {
+                        rows.entry(file_id).or_default().insert(row);
+                    }
+                }
+            }
+        }
+        Ok(rows)
     }
 }
 

@@ -12,5 +12,6 @@ mod log_damage;
 mod memory;
 mod purge;
 mod repair;
+mod row_changes;
 mod standby;
 mod support;

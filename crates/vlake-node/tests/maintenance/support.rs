@@ -191,7 +191,12 @@ impl TestNode {
 
     /// Writes a Parquet file to `path`, by way of another table.
     pub async fn write_export(&self, path: &str, ids: Range<i64>) {
-        self.node.append("scratch", RowFormat::Json, encode_rows(ids), None).await.unwrap();
+        self.write_encoded_export(path, encode_rows(ids)).await;
+    }
+
+    /// `rows` is the body of a JSON append.
+    pub async fn write_encoded_export(&self, path: &str, rows: Bytes) {
+        self.node.append("scratch", RowFormat::Json, rows, None).await.unwrap();
         let table = self.node.get_catalog().open_table("scratch").await.unwrap();
         let head = table.get_fresh_head().await.unwrap();
         let file = head.get_file(head.get_next_file_id() - 1).await.unwrap();

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use vlake_api::{
     ColumnValues, GetRequest, GetResponse, MAX_GET_ROW_COUNT, Row, Vector, VectorEncoding,
 };
-use vlake_catalog::DataFile;
+use vlake_catalog::{DataFile, FileSet, RowPosition, Snapshot};
 use vlake_core::{
     Deadline, Error, ErrorKind, FileId, MemoryBudget, Reservation, Result, RowId, RowIdRef,
 };
@@ -19,7 +19,7 @@ use super::Searcher;
 use super::attempts::Attempts;
 use super::cached_rows::read_cached_rows;
 use super::data_files::{KnownRows, read_columns, read_rows, reserve_read};
-use super::id_lookup::{find_rows, map_ids};
+use super::id_lookup::{find_rows, find_rows_in_files, map_ids};
 use super::id_memory::measure_long_id;
 use crate::admission::Context;
 use crate::cache::{TableState, View};
@@ -151,6 +151,21 @@ pub(crate) async fn get_rows(
             }
         }
     }
+}
+
+pub(crate) async fn find_pending_rows(
+    searcher: &Searcher,
+    snapshot: &Snapshot,
+    files: &FileSet,
+    ids: &[RowId],
+) -> Result<Vec<RowPosition>> {
+    let _permit = searcher.resources.admission.admit_query()?;
+    // The id index may lag a bulk load by more files than a call's deadline allows to read.
+    let (table_name, deadline) = (snapshot.get_table_name(), Deadline::NONE);
+    let attempts = Attempts::new(searcher, table_name, Some(snapshot.get_id()), deadline);
+    let (context, table, view) = attempts.open_view().await?;
+    let rows = find_rows_in_files(&context, &table, &view, ids, Some(files)).await?;
+    Ok(rows.into_iter().map(|(_, position)| position).collect())
 }
 
 async fn read_response(

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use vlake_api::MAX_GET_ROW_COUNT;
-use vlake_catalog::{DataFile, IdRun, Operation, RowPosition, Snapshot};
+use vlake_catalog::{DataFile, FileSet, IdRun, Operation, RowPosition, Snapshot};
 use vlake_core::{Error, ErrorKind, FileId, IdType, Result, RowId, RowIdRef};
 use vlake_storage::is_damaged_or_unreadable;
 use vlake_table::{IdBranch, IdEntry, IdLeaf, Reader, compute_id_key, select_keys};
@@ -32,6 +32,8 @@ struct Lookup<'a> {
     table: &'a TableState,
     view: &'a View,
     ids: &'a [RowId],
+    /// The pending files to search, in place of the visible ones.
+    pending_files: Option<&'a FileSet>,
     /// Ascending, each with the index of an id.
     indexed_keys: Vec<(u64, usize)>,
     /// Ascending and distinct.
@@ -48,6 +50,17 @@ pub(super) async fn find_rows(
     view: &View,
     ids: &[RowId],
 ) -> Result<Vec<(usize, RowPosition)>> {
+    find_rows_in_files(context, table, view, ids, None).await
+}
+
+/// As [`find_rows`]. With `pending_files`, it returns their undeleted rows instead.
+pub(super) async fn find_rows_in_files(
+    context: &Context<'_>,
+    table: &TableState,
+    view: &View,
+    ids: &[RowId],
+    pending_files: Option<&FileSet>,
+) -> Result<Vec<(usize, RowPosition)>> {
     let mut indexed_keys: Vec<_> =
         ids.iter().map(|id| compute_id_key(id.into())).zip(0..).collect();
     indexed_keys.sort_by_key(|&(key, index)| (key, &ids[index], index));
@@ -55,7 +68,8 @@ pub(super) async fn find_rows(
     let mut keys: Vec<u64> = indexed_keys.iter().map(|&(key, _)| key).collect();
     keys.dedup();
     let candidates = Default::default();
-    let lookup = Lookup { context, table, view, ids, indexed_keys, keys, candidates };
+    let lookup =
+        Lookup { context, table, view, ids, pending_files, indexed_keys, keys, candidates };
 
     let snapshot = &view.snapshot;
     let runs = snapshot.get_id_runs().iter().map(|run| lookup.search_run(run));
@@ -162,6 +176,13 @@ fn check_count(row_count: usize) -> Result<()> {
 }
 
 impl<'a> Lookup<'a> {
+    fn is_file_searched(&self, file_id: FileId) -> bool {
+        match self.pending_files {
+            Some(files) => files.contains(file_id),
+            None => self.view.snapshot.is_file_visible(file_id),
+        }
+    }
+
     async fn add_candidates(
         &self,
         leaf: &IdLeaf,
@@ -174,7 +195,7 @@ impl<'a> Lookup<'a> {
             for &(_, index) in self.indexed_keys[first..].iter().take_while(|it| it.0 == key) {
                 let RowPosition { file_id, row } = position;
                 if positions.contains(&position)
-                    && snapshot.is_file_visible(file_id)
+                    && self.is_file_searched(file_id)
                     && !snapshot.is_hidden(RowIdRef::from(&self.ids[index]), file_id, row)
                 {
                     candidates.push((index, position));
@@ -266,7 +287,11 @@ impl<'a> Lookup<'a> {
         let file_end = positions.end.file_id + FileId::from(positions.end.row > 0);
         for start in (positions.start.file_id..file_end).step_by(FILE_PAGE_SIZE as usize) {
             let file_ids = start..file_end.min(start.saturating_add(FILE_PAGE_SIZE));
-            let files = view.snapshot.get_visible_files(file_ids, usize::MAX).await?;
+            let mut files = match self.pending_files {
+                Some(_) => view.snapshot.get_visible_or_pending_files(file_ids, usize::MAX).await?,
+                None => view.snapshot.get_visible_files(file_ids, usize::MAX).await?,
+            };
+            files.retain(|(file_id, _)| self.is_file_searched(*file_id));
             let mut searches = Vec::new();
             for (file_id, file) in &files {
                 for rows in view.reader.split_id_rows(file)? {

@@ -3,6 +3,7 @@
 //! Every write is repeated with its key until it is acknowledged, so the [`model`] knows each snapshot's rows.
 //! Updates by filter set the attribute `mark`, and each client's updates by id set a column of its own.
 
+mod failed_writes;
 mod model;
 
 use std::time::Duration;
@@ -19,6 +20,7 @@ use vlake_api::{AttributeType, CountRequest, ScanRequest, SearchRequest, UpdateT
 use vlake_core::SnapshotId;
 use vlake_node::{ChangeOptions, Node};
 
+pub use self::failed_writes::run_failed_write_scenario;
 pub use self::model::{Action, Condition};
 use self::model::{Answer, ChangeRecord, Observation, check_row_changes};
 use crate::config::choose;

@@ -34,7 +34,7 @@ pub enum Action {
 
 pub(super) struct ChangeRecord {
     pub action: Action,
-    /// The newest snapshot when the change was first sent.
+    /// The newest snapshot when the change was first sent, or that of a write that had failed by then.
     pub seen_snapshot: SnapshotId,
     pub filter_snapshot: Option<SnapshotId>,
     pub snapshot: SnapshotId,
@@ -183,6 +183,7 @@ fn replay_writes(history: &History) -> Vec<ModelRow> {
 /// Returns the rows that it deletes.
 fn apply_change(rows: &mut [ModelRow], change: &ChangeRecord) -> Result<Vec<Row>> {
     let &ChangeRecord { ref action, seen_snapshot, filter_snapshot, snapshot, row_count } = change;
+    ensure!(seen_snapshot < snapshot, "it precedes the earlier write of snapshot {seen_snapshot}");
     let condition = match action {
         Action::Delete(condition) | Action::Mark(condition, _) => condition,
         Action::SetColumn { ids, column, value } => {
@@ -203,7 +204,7 @@ fn apply_change(rows: &mut [ModelRow], change: &ChangeRecord) -> Result<Vec<Row>
     let filter_snapshot = filter_snapshot.context("it has no filter_snapshot")?;
     ensure!(
         (seen_snapshot..snapshot).contains(&filter_snapshot),
-        "snapshot {seen_snapshot} had been returned before"
+        "it misses the earlier write of snapshot {seen_snapshot}"
     );
     let selected =
         Vec::from_iter(rows.iter_mut().filter(|row| row.matches(condition, filter_snapshot)));

@@ -217,7 +217,7 @@ fn rows_that_are_deleted_while_a_purge_copies_their_file_stay_deleted() {
 }
 
 #[test]
-fn purge_rewrites_the_copy_that_an_earlier_purge_commits_under_it() {
+fn purge_rejects_the_copy_that_an_earlier_purge_commits_under_it() {
     let configure = |config: &mut Config| config.options.catalog.staging_grace = 60 * SECOND;
     run_scenario(configure, async |simulation| {
         let [first, second] = [0, 1].map(|index| simulation.get_machine(index));
@@ -240,8 +240,8 @@ fn purge_rewrites_the_copy_that_an_earlier_purge_commits_under_it() {
             outcome.and(Ok(report?))
         };
         let (first_report, second_report) = futures::join!(first_purge, second_purge);
-        // Each has erased one row: the second purge found its row in the first one's copy.
-        assert_eq!([first_report?.erased_row_count, second_report?.erased_row_count], [1, 1]);
+        // The first one's copy had the second one's row, so the first purge has copied the file again.
+        assert_eq!([first_report?.erased_row_count, second_report?.erased_row_count], [2, 0]);
         assert_eq!(simulation.read_head().await?.get_row_count(), 198);
         simulation.require_erasure().await
     });

@@ -1,14 +1,19 @@
 //! Updates and deletes by filter, against other writes and crashes.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
+use vlake_catalog::{DeletionVectors, LockedRows, Operation, RowLockRequest};
+use vlake_node::ChangeOptions;
 use vlake_sim::{
-    Action, Condition, Config, Replacement, RowChangeClient, Simulation, Write, simulate,
+    Action, Condition, Config, Machine, Replacement, RowChangeClient, Simulation, TABLE, Write,
+    simulate,
 };
+use vlake_storage::{LatencyProfile, Request};
 
 use crate::support::*;
 
@@ -41,13 +46,19 @@ fn set_column(ids: impl IntoIterator<Item = i64>, index: usize, value: i64) -> A
     Action::SetColumn { ids: ids.into_iter().collect(), column: format!("column{index}"), value }
 }
 
-/// Runs `interference` while `call` is held at its first put of a data file.
+fn match_copy(machine_index: usize) -> impl Fn(&Machine, Request<'_>) -> bool + Copy {
+    move |machine, request| {
+        machine.index == machine_index && match_put("/data/", ".parquet")(machine, request)
+    }
+}
+
+/// Runs `interference` while `call`, on machine 0, is held at its first put of a data file.
 async fn hold_staging<T>(
     simulation: &Simulation,
     call: impl Future<Output = T>,
     interference: impl Future<Output = Result<()>>,
 ) -> Result<T> {
-    let trap = simulation.set_pause_trap(match_put("/data/", ".parquet"));
+    let trap = simulation.set_pause_trap(match_copy(0));
     let interfere = async {
         let (machine, _) = trap.wait_for_hit().await?;
         interference.await.map(|()| machine.resume())
@@ -60,7 +71,9 @@ async fn hold_staging<T>(
 fn update_undoes_no_concurrent_write() {
     for is_retired in [false, true] {
         run_row_scenario(is_retired, async |simulation, client| {
+            let earlier_conflict_count = Cell::new(0);
             let interference = async {
+                earlier_conflict_count.set(simulation.get_counter(CONFLICTS));
                 let machine = simulation.get_machine(1);
                 machine.write_once(Write::Delete(vec![1])).await?;
                 machine.write_once(Write::Upsert(simulation.generate_rows([2]))).await?;
@@ -71,9 +84,17 @@ fn update_undoes_no_concurrent_write() {
                 }
                 Ok(())
             };
-            let update = client.change_rows(set_column(0..100, 0, 5), Some(0));
-            hold_staging(simulation, update, interference).await?;
-            assert_eq!(simulation.get_counter(CONFLICTS), u64::from(is_retired));
+            // The write that follows its first selection may be an earlier one, so it selects again. The new
+            // row makes it stage another copy, during which the writes are concurrent.
+            let update = client.change_rows(set_column((0..100).chain([200]), 0, 5), Some(0));
+            let append = async {
+                let rows = simulation.generate_rows([200]);
+                Ok(simulation.get_machine(1).write_once(Write::Append(rows)).await.map(drop)?)
+            };
+            hold_staging(simulation, hold_staging(simulation, update, interference), append)
+                .await??;
+            let conflict_count = simulation.get_counter(CONFLICTS) - earlier_conflict_count.get();
+            assert_eq!(conflict_count, u64::from(is_retired));
             Ok(())
         });
     }
@@ -170,22 +191,95 @@ fn changes_of_all_rows_and_a_purge_commit_under_constant_writes() {
     });
 }
 
+/// Locks the first 100 rows of [`LOADED_IDS`] for 2 s, for an owner that never commits.
+async fn commit_foreign_lock(simulation: &Simulation) -> Result<()> {
+    let head = simulation.read_head().await?;
+    let rows = DeletionVectors::from([(0, (0..100).collect())]).into();
+    let lock = Operation::AcquireRowLock(RowLockRequest {
+        owner: 1,
+        timeout_ms: 2000,
+        locked_rows: LockedRows { rows, ..LockedRows::default() },
+        first_copy_file_id: head.get_next_file_id(),
+    });
+    let node = simulation.get_machine(2).get_node().unwrap();
+    node.get_catalog().open_table(TABLE).await?.commit(&head, lock).await?;
+    Ok(())
+}
+
+/// Updates the row with `id` on machine 0, and returns the simulated duration of the call.
+async fn measure_update(client: &RowChangeClient<'_>, id: i64, index: usize) -> Duration {
+    let started_at = Instant::now();
+    assert_eq!(client.change_rows(set_column([id], index, 1), Some(0)).await, 1);
+    started_at.elapsed()
+}
+
 #[test]
-fn lock_of_a_crashed_writer_is_replaced() {
+fn lock_of_a_crashed_writer_delays_only_its_rows_and_only_until_its_timeout() {
     run_row_scenario(false, async |simulation, client| {
-        let head = simulation.read_head().await?;
-        let node = simulation.get_machine(2).get_node().unwrap();
-        let lock = vlake_catalog::Operation::LockRows {
-            owner: 1,
-            timeout_ms: 2000,
-            expired_snapshot: None,
-        };
-        node.get_catalog().open_table(vlake_sim::TABLE).await?.commit(&head, lock).await?;
-        let started_at = tokio::time::Instant::now();
-        assert_eq!(client.change_rows(set_column([1], 0, 1), Some(0)).await, 1);
-        assert!((2 * SECOND..4 * SECOND).contains(&started_at.elapsed()));
+        commit_foreign_lock(simulation).await?;
+        let started_at = Instant::now();
+        assert!(measure_update(client, 100, 0).await < SECOND / 2);
+        sleep_until(started_at + 3 * SECOND / 2).await;
+        // The node has seen the lock since the first update, so these wait only for the remainder.
+        join_all((1..20).map(|id| measure_update(client, id, id as usize))).await;
+        assert!((2 * SECOND..3 * SECOND).contains(&started_at.elapsed()));
         assert_eq!(client.change_rows(set_column([1], 0, 2), Some(1)).await, 1);
-        assert_eq!([CONFLICTS, LOCKS].map(|name| simulation.get_counter(name)), [1, 1]);
+        assert_eq!(simulation.get_counter(LOCKS), 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn conflicts_on_one_row_do_not_delay_the_updates_of_other_rows() {
+    for seed in 0..3 {
+        let mut config = Config::new(seed);
+        (config.client_timeout, config.table.retention_seconds) = (60 * SECOND, 60);
+        config.latency = LatencyProfile::S3;
+        let report = simulate(config, async |simulation| {
+            let client = &RowChangeClient::new(simulation).await;
+            append_rows(simulation, 0..500).await;
+            simulation.wait_until_settled().await?;
+            let conflicts = join_all((0..12).map(|index| measure_update(client, 0, index)));
+            let updates = join_all((1..500).map(async |id| {
+                sleep(SECOND / 60 * id as u32).await;
+                measure_update(client, id, 0).await
+            }));
+            let (_, durations) = futures::join!(conflicts, updates);
+            let max_duration = durations.into_iter().max().unwrap();
+            assert!(max_duration < 3 * SECOND, "{max_duration:?}");
+            assert!((1..=24).contains(&simulation.get_counter(LOCKS)));
+            client.finish().await
+        });
+        assert!(report.violations.is_empty(), "seed {seed}: {:#?}", report.violations);
+    }
+}
+
+#[test]
+fn cancelled_update_releases_its_lock() {
+    run_row_scenario(false, async |simulation, client| {
+        let node = simulation.get_machine(1).get_node().unwrap();
+        let request = serde_json::from_str(r#"{"filter": "true", "values": {"mark": 1}}"#)?;
+        let update = node.update_rows(TABLE, request, ChangeOptions::default());
+        let is_copy = match_copy(1);
+        let interfere = async {
+            // Two conflicts make it lock all rows, for twice its age of 10 s.
+            let mut hold = hold_request(simulation, is_copy);
+            for id in [1, 2] {
+                let (trap, _guard) =
+                    std::mem::replace(&mut hold, hold_request(simulation, is_copy));
+                trap.wait_for_hit().await?;
+                measure_update(client, id, 0).await;
+                sleep(5 * SECOND).await;
+            }
+            hold.0.wait_for_hit().await
+        };
+        tokio::select! {
+            biased;
+            response = update => panic!("the update has ended with {response:?}"),
+            hit = interfere => drop(hit?),
+        }
+        assert_eq!(simulation.get_counter(LOCKS), 1);
+        assert!(measure_update(client, 3, 0).await < SECOND);
         Ok(())
     });
 }

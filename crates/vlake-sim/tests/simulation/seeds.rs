@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use vlake_sim::{
-    Config, CrashMode, CrashPoint, Report, run_crash_scenario, run_random_scenario,
-    run_row_change_scenario,
+    Config, CrashMode, CrashPoint, Report, run_crash_scenario, run_failed_write_scenario,
+    run_random_scenario, run_row_change_scenario,
 };
 
 use crate::support::{RECALL_PHASES, assert_recall, count_recall_results};
@@ -128,6 +128,14 @@ fn promises_hold_for_updates_and_deletes_by_filter_under_random_faults() {
 }
 
 #[test]
+fn row_changes_see_the_writes_that_have_failed_before_them() {
+    let pending_configs = (5020..5040).map(|seed| Config::generate(seed).with_small_scan_budget());
+    let configs = (5000..5020).map(Config::generate).chain(pending_configs);
+    let required_counters = ["failed_writes_with_effect", "vlake_released_rows_total"];
+    check_scenario_runs(run_failed_write_scenario, configs, &required_counters);
+}
+
+#[test]
 fn one_seed_reproduces_one_run() {
     let compute_digests = || -> Vec<u64> {
         (0..16)
@@ -151,9 +159,7 @@ fn promises_hold_after_a_crash_during_a_store_write() {
     });
 }
 
-/// An open bug: see journal/bugs/replacing-files/replacement-beside-updates-takes-over-3-s.md.
 #[test]
-#[should_panic(expected = "without a pending update")]
 fn replacement_beside_updates_commits_within_the_deadline() {
     let report = run_row_change_scenario(Config::generate(911_000_051));
     assert!(report.violations.is_empty(), "{:#?}", report.violations);

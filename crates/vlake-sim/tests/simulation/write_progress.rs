@@ -273,7 +273,8 @@ fn deferred_rows_stay_deleted_when_they_are_released_after_their_tombstones_have
         let node = simulation.get_machine(0).get_node().expect("machine 0 runs");
         let vector = vec![1.0; simulation.get_config().table.dimension];
         let content = format!(r#"{{"rows": [{{"id": 1000, "vector": {vector:?}}}]}}"#);
-        let (_trap, _hold) = hold_request(simulation, match_put("/builds/", ".base"));
+        // Both index nodes may start the task, and the first put may be that of the one that loses the claim.
+        let _holds = [(); 2].map(|()| hold_request(simulation, match_put("/builds/", ".base")));
         let options = WriteOptions { is_deferred: true, ..Default::default() };
         node.append(TABLE, RowFormat::Json, content.into(), options).await?;
         exceed_tombstone_limit(simulation).await?;

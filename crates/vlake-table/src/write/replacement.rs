@@ -91,7 +91,7 @@ impl ReplacementPlan {
         carried.is_some_and(|it| it.checked_snapshot < head.get_last_row_change_snapshot())
     }
 
-    /// Follows a conflict that row changes may have caused, and keeps them from starving the replacement.
+    /// Follows a conflict that row changes may have caused, and locks the removed files against further ones.
     /// Returns `head` or a newer one.
     pub async fn wait_for_row_changes(
         &mut self,
@@ -106,7 +106,8 @@ impl ReplacementPlan {
         }
         let locker = self.locker.get_or_insert_with(|| RowLocker::new(table));
         self.replacement.lock_owner = Some(locker.get_owner());
-        head = locker.prepare_retry(table, &head).await?;
+        let files = self.removed_files.keys().map(|id| *id..id + 1).collect();
+        head = locker.lock_files(&head, files).await?;
         let deadline = Deadline::expire_after(MAX_PENDING_UPDATE_WAIT);
         while has_pending_update(&head, &self.replacement)
             && deadline.wait_for(table.wait_for_newer_head(head.get_id())).await.is_some()

@@ -69,7 +69,10 @@ pub const DESCRIPTIONS: &[(&str, &str)] = &[
         "vlake_row_change_conflicts_total",
         "Attempts of updates and deletes by filter that conflicted.",
     ),
-    ("vlake_row_locks_total", "Locks that writes took after repeated conflicts with row changes."),
+    (
+        "vlake_row_locks_total",
+        "Locks that writes took on their rows after conflicts with row changes.",
+    ),
     ("vlake_replanned_replacements_total", "Replacements that a retired delete made retry."),
     ("vlake_search_cache_hits_total", "Searches that waited for no store read."),
     ("vlake_search_scanned_rows_total", "Rows that searches scanned."),
