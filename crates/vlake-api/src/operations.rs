@@ -76,4 +76,6 @@ pub struct Faults {
     pub clock_offset_seconds: i64,
     /// Added to each read of the disk cache.
     pub disk_read_delay_ms: u16,
+    /// No write to the disk cache ends.
+    pub disk_writes_hang: bool,
 }

@@ -60,6 +60,7 @@ struct Pools {
     costly: ThreadPool,
     background: ThreadPool,
     idle: ThreadPool,
+    disk: ThreadPool,
     /// The jobs that the idle threads have completed.
     idle_completed_count: AtomicU64,
     fallback_end: Mutex<Option<Instant>>,
@@ -114,12 +115,17 @@ impl Compute {
             .start_handler(|_| select_idle_policy())
             .build()
             .expect("threads can be created");
+        let disk = create_builder("disk")
+            .start_handler(|_| lower_thread_priority(BACKGROUND_NICENESS))
+            .build()
+            .expect("threads can be created");
         let (idle_completed_count, fallback_end, pause_end) = Default::default();
         let pools = Pools {
             foreground,
             costly,
             background,
             idle,
+            disk,
             idle_completed_count,
             fallback_end,
             pause_end,
@@ -185,6 +191,20 @@ impl Compute {
         let Some(pools) = &self.pools else { return self.run(Priority::Foreground, job).await };
         let (job, receiver) = attach_channel(job);
         pools.costly.spawn_fifo(job);
+        unwrap_outcome(receiver.await)
+    }
+
+    /// Runs a job that changes files of the cache disk at background priority, on threads that no other work needs.
+    pub async fn run_disk_job<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let Some(pools) = &self.pools else { return self.run(Priority::Background, job).await };
+        let ((job, receiver), shared_pools) = (attach_channel(job), pools.clone());
+        pools.disk.spawn_fifo(move || {
+            shared_pools.wait_for_pause_end();
+            job();
+        });
         unwrap_outcome(receiver.await)
     }
 

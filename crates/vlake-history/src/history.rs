@@ -431,7 +431,10 @@ impl Episode {
     pub fn is_available(&self, node: usize) -> bool {
         self.faults.iter().all(|&(target, fault)| {
             target != node
-                || matches!(fault, Fault::CutFromPeers(_) | Fault::ClockOffset { .. })
+                || matches!(
+                    fault,
+                    Fault::CutFromPeers(_) | Fault::ClockOffset { .. } | Fault::HungDisk
+                )
                 || matches!(fault, Fault::Proxy(fault) if fault != ProxyFault::Partition)
         })
     }
@@ -453,6 +456,8 @@ pub enum Fault {
     Proxy(ProxyFault),
     /// Each read of the node's disk cache is delayed.
     SlowDisk,
+    /// No write to the node's disk cache ends.
+    HungDisk,
     ClockOffset {
         seconds: i64,
     },

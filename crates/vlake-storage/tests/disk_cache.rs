@@ -255,3 +255,22 @@ async fn non_blocking_read_succeeds_on_tmpfs() {
     assert!(reader.read_ranges(&[0..1000, 1000..2000], ReadMode::NonBlocking, &mut output));
     assert_eq!(output, value);
 }
+
+#[tokio::test]
+async fn hung_disk_is_failing_and_keeps_no_writer_waiting() {
+    let directory = tempfile::tempdir().unwrap();
+    let cache = DiskCache::open(directory.path(), CAPACITY_BYTES).unwrap();
+    let (keys, value) = ([0, 1, 2].map(create_key), create_value(0, 100));
+    assert!(cache.put(&keys[0], value.clone()).await);
+    cache.set_write_hang(true);
+    cache.run_unless_hung(async { _ = cache.put(&keys[1], value.clone()).await }).await;
+    assert!(cache.is_failing() && !cache.contains(&keys[1]));
+    assert!(!cache.put(&keys[2], value.clone()).await);
+    assert_eq!(cache.get(&keys[0]).await, Some(value.clone()));
+
+    cache.set_write_hang(false);
+    while cache.is_failing() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    assert!(cache.put(&keys[2], value).await);
+}

@@ -19,6 +19,8 @@ const SECONDS_PER_DAY: i64 = 86_400;
 const EXPIRY_MARGIN: Duration = Duration::from_secs(4);
 /// Longer than the latency limit, so that a call that waits for a silent connection exceeds it.
 const PROXY_FAULT_DURATION: Duration = Duration::from_secs(4);
+/// Longer than the latency limit and the time until a node next loads a run.
+const HUNG_DISK_DURATION: Duration = Duration::from_secs(8);
 
 const FAULTS: [Fault; 14] = [
     Fault::Kill(CacheState::Intact),
@@ -57,6 +59,9 @@ pub async fn inject_faults(
         if nodes.iter().all(|node| node.store_proxy.is_some()) {
             plans.extend(plan_proxy_faults(nodes.len(), serving_node_count, &mut rng));
         }
+        // The nodes share a disk, whose journal stalls all of them at once.
+        let faults = (0..serving_node_count).map(|node| (node, Fault::HungDisk)).collect();
+        plans.push(Plan { faults, minimum_duration: HUNG_DISK_DURATION });
         for plan in plans {
             nodes.iter().try_for_each(Node::save_cache)?;
             sleep(Duration::from_millis(rng.random_range(100..700))).await;

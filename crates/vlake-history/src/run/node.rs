@@ -209,6 +209,7 @@ impl Node {
             }
             Fault::StoreErrors => json!({"store_error_rate": 0.3}),
             Fault::SlowDisk => json!({"disk_read_delay_ms": 100}),
+            Fault::HungDisk => json!({"disk_writes_hang": true}),
             Fault::ClockOffset { seconds } => json!({"clock_offset_seconds": seconds}),
         };
         self.put_fault_settings(&settings).await

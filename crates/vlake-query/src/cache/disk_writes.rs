@@ -44,10 +44,7 @@ impl DiskWrites {
         let (permits, task_environment) = (self.permits.clone(), environment.clone());
         let mut write = Box::pin(async move {
             let permit = permits.acquire_owned().await;
-            // A started write cannot be cancelled, so it keeps its permit and what it has captured.
-            let (sender, receiver) = oneshot::channel::<()>();
-            task_environment.spawn(write.map(|()| drop((permit, sender))));
-            receiver.await.ok();
+            run_detached(&task_environment, write.map(|()| drop(permit))).await;
         });
         if timeout(MAX_WAIT, &mut write).await.is_err()
             && let Some(buffers) = self.late_write_budget.try_reserve(size_bytes)
@@ -55,6 +52,13 @@ impl DiskWrites {
             environment.spawn(write.map(|()| drop(buffers)));
         }
     }
+}
+
+/// A started write cannot be cancelled, so it keeps what it has captured if this future is dropped.
+async fn run_detached(environment: &Environment, write: impl Future<Output = ()> + Send + 'static) {
+    let (sender, receiver) = oneshot::channel::<()>();
+    environment.spawn(write.map(|()| drop(sender)));
+    receiver.await.ok();
 }
 
 impl Loader {
@@ -67,16 +71,17 @@ impl Loader {
     ) {
         let Some(disk) = self.disk.clone().filter(|_| !values.is_empty()) else { return };
         let (model, size_bytes) = (model.clone(), values.iter().map(|it| it.1.len()).sum());
+        let (environment, task_disk) = (&context.resources.environment, disk.clone());
         let write = async move {
             for (key, value) in values {
-                disk.put(&key, value).await;
+                task_disk.put(&key, value).await;
             }
             drop(model);
         };
         match context.priority {
-            Priority::Background => write.await,
+            Priority::Background => disk.run_unless_hung(run_detached(environment, write)).await,
             Priority::Foreground => {
-                self.disk_writes.run_write(&context.resources.environment, size_bytes, write).await;
+                self.disk_writes.run_write(environment, size_bytes, write).await
             }
         }
     }

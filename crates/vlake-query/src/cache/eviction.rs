@@ -70,18 +70,18 @@ impl Cache {
         // Before the new views exist, which would refer to the same objects.
         let disk_removal = self.prepare_disk_removal();
         let views = Vec::from_iter(tables.iter().map(|table| table.take_all_views()));
-        let release = || {
-            drop(views);
-            disk_removal();
-        };
-        self.resources.environment.get_compute().run(Priority::Foreground, release).await;
+        let compute = self.resources.environment.get_compute();
+        compute.run(Priority::Foreground, || drop(views)).await;
+        if self.loader.disk.is_some() {
+            compute.run_disk_job(disk_removal).await;
+        }
         self.planner.request_plan();
     }
 
     pub async fn remove_unused_disk_objects(&self) {
         if self.loader.disk.is_some() {
             let compute = self.resources.environment.get_compute();
-            compute.run(Priority::Background, self.prepare_disk_removal()).await;
+            compute.run_disk_job(self.prepare_disk_removal()).await;
             self.is_disk_swept.store(true, Ordering::Relaxed);
         }
     }

@@ -55,11 +55,17 @@ pub struct Root {
     /// On tmpfs, which never blocks and does not cache absent names.
     #[cfg(target_os = "linux")]
     is_in_memory: bool,
-    /// Directories whose ancestors this process has synced. A handle's link count shows whether
-    /// the directory has been removed, and perhaps recreated, since.
-    durable_directories: Mutex<LruCache<PathBuf, Arc<File>>>,
+    durable_directories: Mutex<LruCache<PathBuf, Arc<DurableDirectory>>>,
     /// On the store's clock.
     cleaned_at: Mutex<Duration>,
+}
+
+/// A directory whose ancestors this process has synced.
+struct DurableDirectory {
+    /// Keeps the file system from reusing its inode.
+    handle: File,
+    /// Its own and those of its ancestors. They differ after a removal or a rename of any of them.
+    identities: Vec<(u64, u64)>,
 }
 
 impl Root {
@@ -243,20 +249,20 @@ impl Root {
     /// Syncs `directory`, and its ancestors too unless that was done before: their creator may
     /// have died before it synced them.
     fn sync_directories(&self, directory: &Path) -> io::Result<()> {
+        let paths = directory.ancestors().take_while(|path| path.starts_with(&self.path));
         let cached = self.durable_directories.lock().get(directory).cloned();
-        if let Some(handle) = cached
-            && handle.metadata().is_ok_and(|metadata| metadata.nlink() > 0)
+        let find_identity = |path| fs::metadata(path).ok().as_ref().map(get_identity);
+        if let Some(cached) = cached
+            && paths.clone().map(find_identity).eq(cached.identities.iter().copied().map(Some))
         {
-            return sync_file(&handle);
+            return sync_file(&cached.handle);
         }
-        let handle = File::open(directory)?;
-        sync_file(&handle)?;
-        for ancestor in
-            directory.ancestors().skip(1).take_while(|path| path.starts_with(&self.path))
-        {
-            sync_file(&File::open(ancestor)?)?;
-        }
-        self.durable_directories.lock().put(directory.to_owned(), Arc::new(handle));
+        let mut handles: Vec<File> = paths.map(File::open).collect::<io::Result<_>>()?;
+        let sync_handle =
+            |handle: &File| sync_file(handle).and_then(|()| Ok(get_identity(&handle.metadata()?)));
+        let identities = handles.iter().map(sync_handle).collect::<io::Result<_>>()?;
+        let durable = DurableDirectory { handle: handles.swap_remove(0), identities };
+        self.durable_directories.lock().put(directory.to_owned(), Arc::new(durable));
         Ok(())
     }
 

@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 
 /// A healthy SSD reads several times as fast.
@@ -18,6 +18,8 @@ const MIN_STALLED_READ_TIME: Duration = Duration::from_millis(50);
 const MIN_FAULT_COUNT: u32 = 3;
 /// A fault ends this long after the last such operation, so that the disk is tried again.
 const FAULT_DURATION: Duration = Duration::from_secs(5);
+/// The disk is hung once it has completed none of its running writes and removals for this long.
+const MIN_HUNG_TIME: Duration = Duration::from_secs(1);
 /// A thread reads its scheduler statistics at most once in this interval, unless a read is slow.
 const SCHEDULER_SAMPLE_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -26,6 +28,15 @@ pub(super) struct Health {
     slow_read_micros: AtomicU64,
     pub stalled_reads: FaultDetector,
     pub failed_writes: FaultDetector,
+    changes: Mutex<RunningChanges>,
+}
+
+/// The writes and removals in flight.
+#[derive(Default)]
+struct RunningChanges {
+    count: usize,
+    /// `None` while `count` is zero.
+    progressed_at: Option<Instant>,
 }
 
 /// Counts the successive bad operations of one kind.
@@ -84,6 +95,21 @@ impl Health {
                 "the cache disk is slower than the store; searches bypass it"
             );
         }
+    }
+
+    /// Runs `change`, a write or a removal.
+    pub fn time_change<T>(&self, change: impl FnOnce() -> T) -> T {
+        let mut changes = self.changes.lock();
+        changes.count += 1;
+        changes.progressed_at.get_or_insert_with(Instant::now);
+        let result = MutexGuard::unlocked(&mut changes, change);
+        changes.count -= 1;
+        changes.progressed_at = (changes.count > 0).then(Instant::now);
+        result
+    }
+
+    pub fn is_hung(&self) -> bool {
+        self.changes.lock().progressed_at.is_some_and(|time| time.elapsed() >= MIN_HUNG_TIME)
     }
 
     pub fn record_write(&self, result: &io::Result<()>) {

@@ -20,6 +20,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use rustix::process::{Resource, getrlimit};
+use tokio::time::timeout;
 use vlake_core::{Error, Priority, ReadMode, Result};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -33,6 +34,7 @@ const SUBDIRECTORY: &str = "vlake-blocks-v1";
 const MAX_OPEN_FILE_COUNT: u64 = 1 << 18;
 /// A large value is read in pieces of this size, so that none counts as slow.
 const MAX_READ_SIZE_BYTES: usize = 256 << 10;
+const HANG_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Names the part of an immutable object that starts at an offset.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,6 +66,7 @@ struct Shared {
     index: Mutex<Index>,
     health: Health,
     injected_delay_micros: AtomicU64,
+    has_injected_hang: AtomicBool,
     /// The files of recent readers, by the hash of their key: opening one costs several reads.
     /// Changed only under the lock of `index`, so that no evicted file stays open.
     open_files: Cache<u128, Arc<OpenFile>>,
@@ -116,9 +119,23 @@ impl DiskCache {
         self.shared.health.stalled_reads.has_fault()
     }
 
-    /// Whether the disk is stalled, or has rejected the latest writes.
+    /// Whether the disk is stalled or hung, or has rejected the latest writes.
     pub fn is_failing(&self) -> bool {
-        self.is_stalled() || self.shared.health.failed_writes.has_fault()
+        let health = &self.shared.health;
+        self.is_stalled() || health.is_hung() || health.failed_writes.has_fault()
+    }
+
+    /// Waits for `write`, which only fills this cache, and drops it if the disk is hung.
+    pub async fn run_unless_hung(&self, write: impl Future<Output = ()>) {
+        let mut write = std::pin::pin!(write);
+        while !self.shared.health.is_hung()
+            && timeout(HANG_POLL_INTERVAL, &mut write).await.is_err()
+        {}
+    }
+
+    /// The fault hook of tests: no write or removal ends while `is_hung`.
+    pub fn set_write_hang(&self, is_hung: bool) {
+        self.shared.has_injected_hang.store(is_hung, Ordering::Relaxed);
     }
 
     /// The fault hook of benchmarks and tests: each read takes `delay` longer.
@@ -131,7 +148,7 @@ impl DiskCache {
         self.shared.find(key).is_some()
     }
 
-    /// Returns whether the value is now cached. It is not if the disk is full or failing.
+    /// Returns whether the value is now cached. It is not if the disk is full, failing or hung.
     pub async fn put(&self, key: &CacheKey, value: Bytes) -> bool {
         let (cache, key) = (self.clone(), *key);
         self.contains(&key) || run_blocking(move || cache.write_value(&key, &value)).await
@@ -242,6 +259,7 @@ impl Shared {
             open_files,
             health,
             injected_delay_micros,
+            has_injected_hang: AtomicBool::new(false),
             _lock: lock,
         })
     }
@@ -259,6 +277,16 @@ impl Shared {
             Priority::Foreground => self.health.time_read(read_after_delay),
             Priority::Background => read_after_delay(),
         }
+    }
+
+    /// Runs one write or removal, after the injected hang.
+    fn time_change<T>(&self, change: impl FnOnce() -> T) -> T {
+        self.health.time_change(|| {
+            while self.has_injected_hang.load(Ordering::Relaxed) {
+                std::thread::sleep(HANG_POLL_INTERVAL);
+            }
+            change()
+        })
     }
 
     fn get_path(&self, entry: Entry) -> PathBuf {
@@ -330,7 +358,7 @@ impl Shared {
         index.used_bytes -= entry.get_disk_usage_bytes();
         metrics::gauge!("vlake_disk_cache_bytes").set(index.used_bytes as f64);
         drop(index);
-        fs::remove_file(self.get_path(entry)).ok();
+        self.time_change(|| fs::remove_file(self.get_path(entry))).ok();
     }
 
     /// Evicts values until `size_bytes` more fit, and counts them as used.
@@ -353,10 +381,10 @@ impl Shared {
 
     fn insert(&self, entry: Entry, value: &[u8]) -> bool {
         let usage_bytes = entry.get_disk_usage_bytes();
-        if !self.reserve(usage_bytes) {
+        if self.health.is_hung() || !self.reserve(usage_bytes) {
             return false;
         }
-        let result = self.write_file(entry, value);
+        let result = self.time_change(|| self.write_file(entry, value));
         self.health.record_write(&result);
         let mut index = self.index.lock();
         // A concurrent put of the same key has written the same file.

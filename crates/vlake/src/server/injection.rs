@@ -73,7 +73,15 @@ impl Injector {
         }
         let delay_ms = faults.disk_read_delay_ms;
         match &self.disk_cache {
-            Some(cache) => cache.set_read_delay(Duration::from_millis(delay_ms.into())),
+            Some(cache) => {
+                cache.set_read_delay(Duration::from_millis(delay_ms.into()));
+                cache.set_write_hang(faults.disk_writes_hang);
+            }
+            None if faults.disk_writes_hang => {
+                return Err(Error::invalid_argument(
+                    "disk_writes_hang needs a node with --cache-dir",
+                ));
+            }
             None if delay_ms > 0 => {
                 let message =
                     format!("disk_read_delay_ms {delay_ms} needs a node with --cache-dir");

@@ -230,7 +230,7 @@ async fn remove_values(cache: Arc<Cache>, disk: DiskCache, values: Vec<(CacheKey
         let size_bytes = batch.iter().map(|(_, size_bytes)| size_bytes).sum();
         let disk = disk.clone();
         let remove = move || batch.iter().for_each(|(key, _)| disk.remove(key));
-        cache.resources.environment.get_compute().run(Priority::Background, remove).await;
+        cache.resources.environment.get_compute().run_disk_job(remove).await;
         let measure_load = || cache.peers.measure_search_load();
         cache.planner.removal_pacer.wait_for_transfer(size_bytes, measure_load).await;
     }

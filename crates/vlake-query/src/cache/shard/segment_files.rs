@@ -223,13 +223,17 @@ impl GroupLoader<'_> {
         {
             let files =
                 group.keys.into_iter().zip(sections).filter(|(_, sections)| !sections.is_empty());
+            let (job_disk, model) = (disk.clone(), self.model.clone());
             let write = move || {
                 for (key, sections) in files {
-                    disk.write_value(&key, &sections.concat());
+                    job_disk.write_value(&key, &sections.concat());
                 }
+                // The eviction after a purge waits for this, also if the load has not.
+                drop(model);
             };
             // Not on an idle thread, which could starve while it holds a lock of the file system.
-            self.context.resources.environment.get_compute().run(Priority::Background, write).await;
+            let compute = self.context.resources.environment.get_compute();
+            disk.run_unless_hung(compute.run_disk_job(write)).await;
         }
         Ok(opened)
     }

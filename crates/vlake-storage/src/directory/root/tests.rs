@@ -83,3 +83,14 @@ fn range_is_unreadable_only_after_a_repeated_media_error() {
     assert_eq!(is_unreadable(&[Errno::BADMSG; 2]), Err(true));
     assert_eq!(is_unreadable(&[Errno::NOMEM; 2]), Err(false));
 }
+
+#[test]
+fn sync_follows_a_directory_that_was_replaced_by_a_rename() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = Root::open(directory.path()).unwrap();
+    ["a/b/1", "new/b/2"].iter().for_each(|path| put_object(&root, path));
+    let rename = |from, to| fs::rename(root.path.join(from), root.path.join(to)).unwrap();
+    rename("a", "old");
+    rename("new", "a");
+    assert_syncs(&root, &["a/b/2", "a/b", "a", ""], || root.sync(&root.path.join("a/b/2")));
+}
