@@ -96,6 +96,7 @@ async fn search_finds_every_head_from_every_hint() {
         backup_record: Arc::default(),
         checked_entry: Arc::default(),
         slow_check_count: Arc::default(),
+        head_markers: Default::default(),
     };
     for head in 1..=600 {
         store.put(&format_entry_path("media", head), "".into()).await.unwrap();

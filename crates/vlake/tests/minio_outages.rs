@@ -252,7 +252,9 @@ async fn delayed_put_replaces_no_entry_whose_writer_died_before_its_abort() {
         assert_eq!(reader.get_fresh_head().await.unwrap().get_id(), 2);
         server.lock().await.unreadable_key = Some(ENTRY_PATH.into());
     };
-    drop(tokio::join!(store.put_if_absent(ENTRY_PATH, "late".into()), read_during_delay));
+    let (outcome, ()) =
+        tokio::join!(store.put_if_absent(ENTRY_PATH, "late".into()), read_during_delay);
+    assert_eq!(outcome.unwrap(), PutOutcome::Rejected);
     let content = store.get(ENTRY_PATH).await.unwrap();
     assert_eq!(content, expected, "the late request has replaced the entry");
 }

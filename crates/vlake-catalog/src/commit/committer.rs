@@ -485,6 +485,7 @@ impl TableWriter {
         // Also after a loss: the entry may be this node's own, or that of a node without peers.
         self.announce_entries(id - 1);
         self.schedule_age_marker();
+        self.inner.log.schedule_head_marker(id);
         Ok(is_won)
     }
 

@@ -1,6 +1,7 @@
 //! Checks that the log is what its readers and writers assume. The absence of entry N+1 proves that N is
 //! the head only while no entry is lost, and nobody has restored an earlier copy of the table.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use vlake_core::{Error, Result, SnapshotId};
 use vlake_storage::ObjectMetadata;
 
 use crate::log::clock::parse_marker;
+use crate::log::head_markers::parse_head_marker;
 use crate::log::{Entry, Log};
 use crate::state::paths;
 
@@ -20,31 +22,58 @@ const NEIGHBOR_CHECK_DELAY: Duration = Duration::from_millis(10);
 /// After this many checks in a row have taken longer, the wait would only delay the put.
 const SLOW_CHECK_COUNT: u64 = 3;
 
+/// The last snapshot with a marker, and for each tag the last one with a head marker.
+type LastMarkers = BTreeMap<Option<u64>, SnapshotId>;
+
 impl Log {
     pub async fn check_end(&self, head_id: SnapshotId) -> Result<()> {
-        self.check_marker(self.find_last_marker().await?, head_id).await
+        self.check_markers(self.find_last_markers().await?, head_id).await
     }
 
     /// As [`Self::find_last_entry`], and checks the result as [`Self::check_end`] does.
     pub async fn find_checked_end(&self, known: SnapshotId) -> Result<SnapshotId> {
-        let (id, marker_id) =
-            future::try_join(self.find_last_entry(known), self.find_last_marker()).await?;
-        self.check_marker(marker_id, id).await.map(|()| id)
+        let (id, markers) =
+            future::try_join(self.find_last_entry(known), self.find_last_markers()).await?;
+        self.check_markers(markers, id).await.map(|()| id)
     }
 
-    /// Returns 0 if there is none.
-    async fn find_last_marker(&self) -> Result<SnapshotId> {
-        let listing = self.objects.store.list(&paths::format_marker_directory(&self.table));
-        let parse_id = |object| parse_marker(&self.table, &object).unwrap_or(0);
-        listing.try_fold(0, |last: SnapshotId, it| future::ok(last.max(parse_id(it)))).await
+    async fn find_last_markers(&self) -> Result<LastMarkers> {
+        let mut listing = self.objects.store.list(&paths::format_marker_directory(&self.table));
+        let mut markers = LastMarkers::new();
+        while let Some(object) = listing.try_next().await? {
+            let head_marker =
+                parse_head_marker(&self.table, &object.path).map(|(id, tag)| (id, Some(tag)));
+            if let Some((id, tag)) =
+                parse_marker(&self.table, &object).map(|id| (id, None)).or(head_marker)
+            {
+                markers.entry(tag).and_modify(|last_id| *last_id = id.max(*last_id)).or_insert(id);
+            }
+        }
+        Ok(markers)
     }
 
-    async fn check_marker(&self, marker_id: SnapshotId, head_id: SnapshotId) -> Result<()> {
+    async fn check_markers(&self, markers: LastMarkers, head_id: SnapshotId) -> Result<()> {
+        for (tag, marker_id) in markers.into_iter().filter(|(_, id)| *id > head_id) {
+            self.check_marker(marker_id, tag, head_id).await?;
+        }
+        Ok(())
+    }
+
+    async fn check_marker(
+        &self,
+        marker_id: SnapshotId,
+        tag: Option<u64>,
+        head_id: SnapshotId,
+    ) -> Result<()> {
         // A marker is written after its entry, so the entry must be read after the marker.
-        if marker_id <= head_id
-            || self.objects.store.confirm_presence(&self.get_path(head_id + 1)).await?
-            || !self.is_own_marker(&paths::format_marker_path(&self.table, marker_id)).await?
-        {
+        if self.objects.store.confirm_presence(&self.get_path(head_id + 1)).await? {
+            return Ok(());
+        }
+        let is_own = match tag {
+            Some(_) => self.read_head_marker_tag().await? == tag,
+            None => self.is_own_marker(&paths::format_marker_path(&self.table, marker_id)).await?,
+        };
+        if !is_own {
             return Ok(());
         }
         Err(Error::corrupt(format!(

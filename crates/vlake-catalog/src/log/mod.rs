@@ -8,6 +8,7 @@ pub(crate) mod checks;
 pub(crate) mod clock;
 pub(crate) mod files;
 pub(crate) mod head;
+pub(crate) mod head_markers;
 pub(crate) mod import;
 pub(crate) mod keys;
 pub(crate) mod names;
@@ -114,6 +115,7 @@ pub(crate) struct Log {
     pub checked_entry: Arc<Mutex<Option<ObjectMetadata>>>,
     /// The number of the last checks of a parent entry that took longer than a put waits for one.
     pub slow_check_count: Arc<AtomicU64>,
+    pub head_markers: head_markers::HeadMarkers,
 }
 
 impl Log {

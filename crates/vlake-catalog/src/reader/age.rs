@@ -15,6 +15,7 @@ use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 use vlake_storage::{ObjectMetadata, StoreClass};
 
 use crate::log::clock::{create_marker_content, parse_marker};
+use crate::log::head_markers::parse_head_marker;
 use crate::state::paths;
 use crate::{Snapshot, TableReader};
 
@@ -186,7 +187,11 @@ impl TableReader {
         ages: &Ages,
         oldest_snapshot: SnapshotId,
     ) -> Result<Vec<String>> {
-        let mut paths = Vec::new();
+        let is_expired = |path: &String| {
+            parse_head_marker(self.get_name(), path).is_some_and(|(id, _)| id <= oldest_snapshot)
+        };
+        let mut paths =
+            Vec::from_iter(ages.listing.iter().map(|it| it.path.clone()).filter(is_expired));
         for (id, marker) in &ages.markers {
             if *id <= oldest_snapshot && self.inner.log.is_own_marker(&marker.path).await? {
                 paths.push(marker.path.clone());

@@ -81,6 +81,7 @@ impl TableReader {
             backup_record: Arc::default(),
             checked_entry: Arc::default(),
             slow_check_count: Arc::default(),
+            head_markers: Default::default(),
         };
         let replay_queue = ReplayQueue::new(log.objects.replay_limits.clone());
         let inner = ReaderInner {

@@ -5,6 +5,7 @@
 //! TABLE/log/MILLIONS/THOUSANDS/SNAPSHOT
 //! TABLE/log/keys/key-HASH
 //! TABLE/markers/SNAPSHOT
+//! TABLE/markers/SNAPSHOT-TAG.head
 //! TABLE/data/CREATED/BUCKET/SEEN-RANDOM.parquet
 //! TABLE/objects/CREATED/staged/SEEN-RANDOM.EXTENSION
 //! TABLE/objects/CREATED/inbox/SEEN-RANDOM.EXTENSION
@@ -212,6 +213,11 @@ pub(crate) fn parse_snapshot(
     format_path: impl FnOnce(SnapshotId) -> String,
 ) -> Option<SnapshotId> {
     path.rsplit_once('/')?.1.parse().ok().filter(|id| format_path(*id) == path)
+}
+
+/// It sorts after the other objects of the table, so a copy in the order of the paths writes it last.
+pub(crate) fn format_token_path(table: &str) -> String {
+    format!("{table}/write-token")
 }
 
 pub(crate) fn format_marker_directory(table: &str) -> String {

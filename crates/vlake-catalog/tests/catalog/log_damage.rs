@@ -370,3 +370,27 @@ async fn damaged_tombstone_chunk_is_replaced_after_verify() {
         node.assert_verified().await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn new_node_notices_the_loss_of_an_entry_that_is_two_seconds_old() {
+    let fixture =
+        Fixture::with_options(0, CatalogOptions::default(), Duration::from_secs(86_400)).await;
+    let node = fixture.start_node().await;
+    for id in 0..20 {
+        node.append(&[id]).await;
+        sleep(Duration::from_millis(300)).await;
+    }
+    let snapshot = node.delete(&[1]).await.snapshot;
+    sleep(Duration::from_secs(2)).await;
+    let markers = fixture.list_paths(&format!("/markers/{snapshot}-")).await;
+    assert!(markers.len() == 1 && fixture.list_paths(".head").await.len() <= 2, "{markers:?}");
+    fixture.store.delete(&format!("{TABLE}/log/0/000/{snapshot}")).await.unwrap();
+    let read_head =
+        async || fixture.create_catalog().open_table(TABLE).await?.get_fresh_head().await;
+    assert_eq!(get_error_kind(read_head().await), Some(ErrorKind::Corrupt));
+
+    // A copy has another write token, and may lack the newest commits.
+    let token_path = format!("{TABLE}/write-token");
+    fixture.store.put(&token_path, fixture.store.get(&token_path).await.unwrap()).await.unwrap();
+    assert_eq!(read_head().await.unwrap().get_id(), snapshot - 1);
+}

@@ -235,14 +235,15 @@ impl Store for LimitedStore {
     /// The catalog hedges its own, because only it can tell whose entry a rejection has met. A check
     /// deletes its object, which the losing attempt of a hedge could create again.
     async fn put_if_absent(&self, path: &str, content: Bytes) -> Result<PutOutcome> {
-        let is_hedged = self.class != StoreClass::Commit && !path.starts_with(crate::CHECK_PREFIX);
+        let is_check = path.starts_with(crate::CHECK_PREFIX);
+        let is_hedged = self.class != StoreClass::Commit && !is_check;
         let shape = RequestShape { is_hedged, ..describe_write(content.len()) };
         let put = self.run_on_path(path, shape, move |store, path| {
             let content = content.clone();
             async move { store.put_if_absent(&path, content).await }
         });
         let outcome = put.await?;
-        if outcome == PutOutcome::Created && self.has_blocking_reads() {
+        if outcome == PutOutcome::Created && self.has_blocking_reads() && !is_check {
             Box::pin(future::try_join(self.flush_drives(path), self.abort_uploads(path))).await?;
         }
         Ok(outcome)

@@ -116,12 +116,19 @@ impl S3Store {
             )
         };
         let put_part = upload.put_part(Part { index: 0, offset: 0, content });
-        let ((), (), is_taken) =
-            futures::try_join!(put_part, self.check_no_pool_is_added(), is_taken)?;
-        if is_taken {
-            return Ok(PutOutcome::Rejected);
+        let outcome = match futures::try_join!(put_part, self.check_no_pool_is_added(), is_taken) {
+            Ok(((), (), false)) => {
+                self.run_to_completion(async move { upload.complete_if(condition).await }).await
+            }
+            result => result.map(|_| PutOutcome::Rejected),
+        };
+        match outcome {
+            // Whoever has created or read the object has aborted this upload.
+            Err(error) if error.get_source().is_some_and(|it| has_code(it, "NoSuchUpload")) => {
+                Ok(PutOutcome::Rejected)
+            }
+            outcome => outcome,
         }
-        self.run_to_completion(async move { upload.complete_if(condition).await }).await
     }
 
     pub(super) async fn abort_listed_uploads(&self, path: &str) -> Result<()> {
