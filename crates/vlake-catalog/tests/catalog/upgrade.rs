@@ -19,7 +19,7 @@ use crate::harness::{create_key, get_error_kind};
 const FORMAT_1: &str = "crates/vlake-node/tests/fixtures/format-1/store";
 const FORMAT_2: &str = "python/tests/fixtures/format-2/store";
 const FORMAT_3: &str = "python/tests/fixtures/format-3-c75ed3f/store";
-const FORMAT_4: &str = "python/tests/fixtures/format-4/store";
+const FORMAT_4: &str = "python/tests/fixtures/format-4-6ef9239c/store";
 const TABLES: [(&str, &str); 7] = [
     (FORMAT_1, "narrow"),
     (FORMAT_2, "loaded"),
