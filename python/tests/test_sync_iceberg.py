@@ -651,21 +651,32 @@ def test_allow_field_ids_covers_directories_and_replacements_and_appends_need_no
     assert table.append(pq.read_table(directory / "a.parquet")).row_count == 1
 
 
-def test_add_files_registers_all_rows_of_a_file_that_a_table_has_imported(lake, catalog):
-    """The import changes nothing in or beside the file: see the assumptions in guarantees.md."""
-    rows, path = create_rows([0, 1]), lake.warehouse / "adopted.parquet"
+def import_file_and_delete_a_row(lake, catalog, name):
+    """Return the Iceberg table, and the path of the file, which it leaves unchanged."""
+    rows, path = create_rows([0, 1]), lake.warehouse / f"{name}.parquet"
     pq.write_table(rows, path)
-    source = catalog.create_table("media.adopted", rows.schema)
-    content = path.read_bytes()
+    source = catalog.create_table(f"media.{name}", rows.schema)
     source.add_files([path.as_uri()])
     source.delete("id = 1")
-    assert path.read_bytes() == content
-    table = lake.create_table("adopted")
-    table.add_files(path)
-    assert_equal_rows(table, rows)
-    follower = lake.create_table("adopted_follower")
+    return source, path
+
+
+def test_sync_omits_the_deleted_rows_of_an_imported_file(lake, catalog):
+    source, _ = import_file_and_delete_a_row(lake, catalog, "imported")
+    follower = lake.create_table("imported_follower")
     follower.sync(iceberg=source)
     assert_equal_rows(follower, create_rows([0]))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/lake-tables/add-files-registers-imported-file.md",
+)
+def test_add_files_refuses_a_file_that_a_table_has_imported_from_elsewhere(lake, catalog):
+    _, path = import_file_and_delete_a_row(lake, catalog, "adopted")
+    with pytest.raises(vlake.InvalidArgumentError, match="Iceberg"):
+        lake.create_table("adopted").add_files(path)
 
 
 def import_file(source, location, size_bytes, *partition):

@@ -12,17 +12,6 @@ would refuse the files of other writers. The footer's `iceberg.schema` would mis
 
 **Second fix.** That missed the writers that choose other names. [Field ids alone now decide](../../file-identity.md), and `--allow-field-ids` loads a file that has them.
 
-**No fix is possible for an imported file**, so that case is an [assumption](../../../docs/guarantees.md#assumptions). A file outside a table's directory is accepted if the table has imported it.
-Inside the directory, every file is refused. Take a node with `--source /exports`, and two histories:
+A file that a table has imported from elsewhere [is still accepted](add-files-registers-imported-file.md).
 
-1. A job writes `/exports/a.parquet`.
-2. The same, and then a table in `/warehouse` imports that file and deletes one of its rows.
-
-The import and the delete write only to `/warehouse` and to the catalog, and the node knows neither. All that it may read is equal in both, and so is the request.
-`add-files` must accept the first, so it accepts the second.
-
-A partial check was considered and not built. Reading the manifests of all tables in all sources lists whole buckets for each call, and misses the history
-above and every later import.
-
-**Tests.** `test_add_files_refuses_the_files_that_a_table_keeps_outside_its_directory`, `test_file_whose_columns_all_have_field_ids_needs_a_flag` and
-`test_add_files_registers_all_rows_of_a_file_that_a_table_has_imported` in `python/tests/test_sync_iceberg.py`.
+**Tests.** `test_add_files_refuses_the_files_that_a_table_keeps_outside_its_directory` and `test_file_whose_columns_all_have_field_ids_needs_a_flag` in `python/tests/test_sync_iceberg.py`.

@@ -26,5 +26,15 @@ The second history needs no replica: a writer stores B before its catalog names 
 plain commit. So a node that refuses B refuses every follower. Asking the catalog from the node does not help, because the same replica can answer.
 `test_commit_is_synced_after_a_response_that_lacked_it` has the second history.
 
+A later response from the other branch proves a fork, so a review proposed to record it and to refuse reads until the source is replaced. That was not built, because the fork does not tell which branch is current:
+
+| Step | The table has the abandoned rows | The table is right |
+| --- | --- | --- |
+| 1 | The source commits B, is registered again from A, and commits C | The source commits C, is registered again from A, and commits B |
+| 2 | A stale replica names B, which is synced | A current replica names B, which is synced |
+| 3 | A current replica names C | A stale replica names C |
+
+The files differ only in their writers' timestamps. In the second history one stale response would stop all searches of a correct table.
+
 **Tests.** `test_stale_response_does_not_restore_commits_that_no_sync_has_seen` in `python/tests/test_source_binding.py`.
 `test_stale_response_does_not_restore_unseen_commits_without_a_replacement` is an expected failure.
