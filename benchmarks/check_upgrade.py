@@ -193,8 +193,8 @@ def upgrade_cluster(stack: ExitStack, arguments: argparse.Namespace, directory: 
         port = int(node.url.rpartition(":")[2])
         nodes.append(start_node(stack, new, store, "query,ingest", port))
         time.sleep(PHASE_SECONDS)
-    token_path = store / "items/write-token"
-    assert not token_path.exists(), "the upgrade has begun beside an old node"
+    list_path = store / "_active/_upgrade-5"
+    assert not list_path.exists(), "the upgrade has begun beside an old node"
     generation = nodes[0].call("")["generation"]
 
     workload.phase = "upgrade"
@@ -202,7 +202,7 @@ def upgrade_cluster(stack: ExitStack, arguments: argparse.Namespace, directory: 
         killed_node = nodes.pop(0)
         nodes[0].process.send_signal(signal.SIGSTOP)
         index_node.stop()
-        wait_until(token_path.exists, 0.0001)
+        wait_until(list_path.exists, 0.0001)
         killed_node.process.kill()
         nodes[0].process.send_signal(signal.SIGCONT)
     nodes.append(start_node(stack, new, store, "query,ingest,index"))

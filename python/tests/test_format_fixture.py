@@ -32,7 +32,8 @@ import vlake
 
 ALL_IDS = range(400)
 ONLY_FORMAT_2 = pytest.mark.parametrize("directory", ["format-2"], indirect=True)
-ONLY_FORMAT_4 = pytest.mark.parametrize("directory", ["format-4"], indirect=True)
+FORMAT_4_FIXTURES = ["format-4", "format-4-6ef9239c"]
+ONLY_FORMAT_4 = pytest.mark.parametrize("directory", FORMAT_4_FIXTURES, indirect=True)
 FORMAT_4_TABLES = ["changed", "clustered", "follower", "loaded", "media", "purged"]
 
 
@@ -41,11 +42,11 @@ def copy_fixture(name, tmp_path):
     return shutil.copytree(FIXTURES / name, tmp_path / "copy", copy_function=shutil.copyfile)
 
 
-@pytest.fixture(params=["format-2", "format-3", "format-3-c75ed3f", "format-4"])
+@pytest.fixture(params=["format-2", "format-3", "format-3-c75ed3f", *FORMAT_4_FIXTURES])
 def directory(request, tmp_path):
     directory = copy_fixture(request.param, tmp_path)
     # A copy of version 4 is read-only, whereas the upgrade activates an earlier one.
-    if request.param == "format-4":
+    if request.param in FORMAT_4_FIXTURES:
         with run_node(directory / "store", "--roles", "query") as (_, url):
             for name in [*FORMAT_4_TABLES, "_aliases"]:
                 subprocess.run([BINARY, "activate", name, "--url", url], check=True)
@@ -128,6 +129,32 @@ def test_load_refuses_two_notations_of_an_inferred_integer(directory: Path, comm
         assert 'attribute "year" has type integer' in result.stderr
 
 
+@pytest.mark.parametrize("release", ["081f52b", "6ef9239c"])
+def test_upgrade_separates_the_partitions_that_an_earlier_release_has_merged(
+    tmp_path: Path, release: str
+) -> None:
+    store = copy_fixture(f"merged-partitions/{release}", tmp_path)
+    with open_table(store, "media") as table:
+        table.activate()
+        filters = {"tenant = '1234'": [0], "tenant = '01234'": [1], "month = 6": [1, 2]}
+        for text, expected_ids in filters.items():
+            assert table.search([1, 0], filter=text)["id"].to_pylist() == expected_ids
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/upgrade/ingested-partitions-stay-merged.md",
+)
+def test_upgrade_separates_the_ingested_partitions_that_an_earlier_release_has_merged(
+    tmp_path: Path,
+) -> None:
+    with open_table(copy_fixture("merged-partitions/ingested", tmp_path), "media") as table:
+        table.activate()
+        tenants = table.get([0, 1], columns=["tenant"])["tenant"].to_pylist()
+        assert tenants[0] != tenants[1]
+
+
 def test_unfinished_purge_ends(directory, expected):
     def is_note_stored():
         note = expected["purged"]["erased_note"]
@@ -186,8 +213,9 @@ def test_format_4_has_each_kind_of_object():
     }
 
 
-def test_copy_of_format_4_is_complete_and_read_only(tmp_path):
-    directory = copy_fixture("format-4", tmp_path)
+@pytest.mark.parametrize("fixture_name", FORMAT_4_FIXTURES)
+def test_copy_of_format_4_is_complete_and_read_only(tmp_path, fixture_name):
+    directory = copy_fixture(fixture_name, tmp_path)
     expected = json.loads((directory / "expected.json").read_text())
     for store, names in [("store", FORMAT_4_TABLES), ("backup", ["changed", "loaded"])]:
         with run_node(directory / store) as (_, url), vlake.connect(url) as connection:

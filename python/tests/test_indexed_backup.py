@@ -3,7 +3,6 @@
 from pathlib import Path
 
 import numpy as np
-import pytest
 
 import vlake
 
@@ -25,11 +24,6 @@ def test_backup_with_a_cell_map_is_complete_and_can_be_activated(tmp_path: Path)
         lake.open_table("media").activate()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=vlake.VlakeError,
-    reason="journal/bugs/backup/backup-without-optional-object-needs-force.md",
-)
 def test_backup_of_a_table_that_has_lost_its_cell_map_can_be_activated(tmp_path: Path) -> None:
     with vlake.connect(tmp_path / "store") as lake:
         table = create_indexed_table(lake)

@@ -5,14 +5,15 @@
 //! 2. It decides whether to refuse the destination, without writing to it.
 //! 3. It reads each object of those snapshots in the copy against its checksums, and copies the ones
 //!    that fail.
-//! 4. It adds the new entries to the copy's log, [atomically](vlake_catalog::copy::Import).
-//! 5. It deletes from the copy what the table no longer retains.
+//! 4. It syncs the copy, and adds the new entries to the copy's log, [atomically](vlake_catalog::copy::Import).
+//! 5. It deletes from the copy what the table no longer retains, and syncs the deletions.
 
 mod content;
 mod entries;
 mod registered;
 mod verify;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future};
@@ -70,6 +71,9 @@ struct Backup {
     shared_memory: MemoryBudget,
     stall_monitor: StallMonitor,
     report: Mutex<BackupReport>,
+    /// The objects that were in the copy before the round read its head, and that it has not found in a
+    /// retained snapshot. An interrupted backup of a lost history leaves those that no fence passes.
+    orphan_paths: Mutex<BTreeSet<String>>,
 }
 
 /// One attempt, with one head.
@@ -94,12 +98,23 @@ pub async fn back_up_table(
 ) -> Result<BackupReport> {
     let BackupDestination { store, check_path } = destination;
     let (replica, stall_monitor) = (Replica::new(table, store.clone()), StallMonitor::new(store));
-    let report = Mutex::default();
-    let backup = Backup { replica, check_path, create_check, shared_memory, stall_monitor, report };
+    let (report, orphan_paths) = Default::default();
+    let backup = Backup {
+        replica,
+        check_path,
+        create_check,
+        shared_memory,
+        stall_monitor,
+        report,
+        orphan_paths,
+    };
     let mut round_count = 0;
     loop {
         round_count += 1;
         let copied_id = backup.replica.find_last_entry().await?;
+        let unfenced_paths =
+            backup.replica.list_unfenced_objects(&table.get_cached_head()?).await?;
+        *backup.orphan_paths.lock() = unfenced_paths;
         let (head, lease) = table.lease_retained_snapshots().await?;
         let is_last = round_count == MAX_ROUND_COUNT;
         let round = backup.run_round(table, copied_id, &head, &lease, is_last);
@@ -164,6 +179,7 @@ impl Backup {
             return Err(round.create_history_error(copied_id));
         }
         let damaged_entries = round.compare_entries().await?;
+        self.replica.check_inactive().await?;
         round.check_registered_files().await?;
 
         round.repair_entries(damaged_entries).await?;
@@ -182,16 +198,31 @@ impl Backup {
         let record = BackupRecord { placeholder_id: copied_id + 1, snapshot, oldest_snapshot };
         let import = round.stage_entries(record).await?;
         lease.release().await;
+        let lost_paths = round.export.list_lost_paths();
+        self.replica.record_omissions(head, &lost_paths).await?;
+        // Another program may have written the objects that were intact, without syncing them.
+        copy.get_store().sync_all().await?;
         if copied_id < snapshot {
-            import.commit().await?;
+            import.commit(self.replica.check_inactive()).await?;
         } else {
             self.replica.write_record(record).await?;
         }
 
         self.replica.delete_garbage(head, oldest_snapshot).await?;
+        // A concurrent backup may need them if it has another history, which the commit has excluded, or if
+        // it has a later head, which no table has but the original of an inactive one.
+        if copied_id < snapshot
+            && oldest_snapshot == head.get_oldest_snapshot()
+            && table.accepts_repairs().await?
+        {
+            let orphan_paths = std::mem::take(&mut *self.orphan_paths.lock());
+            self.replica.delete_orphans(head, orphan_paths).await?;
+        }
+        // A power loss must not bring back the rows of a purge.
+        copy.get_store().sync_all().await?;
         let mut report = self.report.lock();
         (report.snapshot, report.oldest_snapshot) = (snapshot, oldest_snapshot);
-        report.damaged_paths = round.export.list_lost_paths();
+        report.damaged_paths = lost_paths;
         Ok(())
     }
 }
@@ -199,6 +230,7 @@ impl Backup {
 impl Round<'_> {
     async fn copy_objects(&self) -> Result<()> {
         let copy = |it: RetainedObject| async move {
+            self.backup.orphan_paths.lock().remove(&**it.get_path());
             match self.backup.run_with_memory(&it, || self.copy_object(&it)).await {
                 Err(error) if is_loss(&it, &error) => self.export.add_lost_object(it, error),
                 result => result,

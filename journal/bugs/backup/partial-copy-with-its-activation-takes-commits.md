@@ -31,6 +31,13 @@ each registers a file of a source or deletes ids, and a tool that copies its obj
 destination has the names, the bytes and the order of timestamps of a store on which an earlier node has committed N - 1 times and has stopped. That store must be upgraded. A wait does not
 tell them apart, because the tool can pause for any time. So only a command for every old table would end this case.
 
+A review proposed two more designs. Neither was built:
+
+- Upgrade by itself only after a node has seen an old node renew its heartbeat. Each store whose old nodes were stopped first, as is every Python user's, would then need a command, which ends the promise that tables upgrade by themselves.
+- Write the entries after an activation under a prefix of their own. The rest of the copy could not overwrite them, but the table would silently lack the entries that arrive late, which are acknowledged writes too.
+
+A table of format version 4 has a stamp, so the upgrade to version 5 does not have this case.
+
 **Workaround.** Start a store's first new node before or after the copy of an old table.
 
 **Tests.** `copy_that_brings_its_activation_and_lacks_only_its_last_entry_takes_no_commit` and `python/tests/test_store_copies.py` pass.

@@ -1,12 +1,15 @@
-# A table whose first log entry is damaged or lost cannot be dropped (open)
+# A table whose first log entry was damaged or lost could not be dropped
 
 **Found by** an independent tester of the storage fixes (a model). 081f52b and f488cb4 have it too.
 
-**Symptom.** After a checkpoint, a bit of log entry 1 flips. Searches, writes and backups work, but a drop gets 500 `data_loss`. So does a creation under that name, in place of 409.
+**Symptom.** After a checkpoint, a bit of log entry 1 flipped. Searches, writes and backups worked, but a drop got 500 `data_loss`. So did a creation under that name, in place of 409.
 
-**Cause.** `write_missing_pointers` reads the idempotency key of the creation from that entry.
+**Cause.** `write_missing_pointers` read the idempotency key of the creation from that entry.
 
-**Why it is open.** No fix was tried. A drop that skips the entry may leave the key without a pointer, and a late repeat of the creation would then create the table again.
-Restore the entry from a backup.
+**Fix.** The state has that key, so a drop writes its pointer without the entry. A late repeat of the creation finds the pointer, and fails on the damaged entry in place of creating the table again.
 
-**Test.** `table_with_a_damaged_first_entry_can_be_dropped` in `vlake-node` is an expected failure.
+**Limit.** The checkpoints of earlier releases lack the key. Such a table is dropped without the pointer, so a repeat of its creation after the drop creates an empty table.
+
+**Cost.** 16 bytes in each checkpoint root.
+
+**Test.** `table_with_a_damaged_first_entry_can_be_dropped` in `vlake-node`.

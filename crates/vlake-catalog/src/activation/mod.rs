@@ -2,15 +2,18 @@
 //! has written it. `reader::activation` describes the objects of an activation.
 
 mod check;
+mod cleanup;
+mod partitions;
 mod rewrite;
 pub(crate) mod upgrade;
 mod write_order;
 
 use futures::FutureExt;
-use vlake_core::{Error, Result, SnapshotId};
+use vlake_core::{Deadline, Error, Result, SnapshotId};
 
 use crate::TableWriter;
 use crate::commit::Attempt;
+use crate::state::command::Change;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ActivationMode {
@@ -23,9 +26,12 @@ enum ActivationMode {
 impl TableWriter {
     /// Makes the table writable if it passes the checks of [`check`], and returns its head. The work
     /// continues if the future is dropped. With `force`, missing objects and the heartbeats of earlier
-    /// releases do not prevent it.
+    /// releases do not prevent it, and neither does a log that ends with a drop.
     pub async fn activate(&self, force: bool) -> Result<SnapshotId> {
         self.refresh_head().await?;
+        if !force {
+            self.check_drop().await?;
+        }
         let mode = if force { ActivationMode::Forced } else { ActivationMode::Requested };
         // The cached activation may be that of a directory which a restore has replaced.
         while self.needs_upgrade() || !self.has_intact_activation().await? {
@@ -39,7 +45,23 @@ impl TableWriter {
                 return Err(error);
             }
         }
+        self.exclude_running_backup().await?;
         Ok(self.inner.head.get_id())
+    }
+
+    /// A backup may have found the table inactive, and not have committed yet. This commit changes nothing,
+    /// but it either follows the entries of that backup, or makes the backup fail before it adds them.
+    async fn exclude_running_backup(&self) -> Result<()> {
+        let record = self.inner.log.read_backup_record().await?;
+        self.refresh_head().await?;
+        if let Some((head, record)) = self.inner.head.get().snapshot.zip(record)
+            && record.placeholder_id > head.get_id()
+            && record.snapshot < record.placeholder_id
+        {
+            let change = Change::RecordSweep { oldest_snapshot: 0 };
+            self.submit(&head, change, None, Deadline::NONE).await?;
+        }
+        Ok(())
     }
 
     /// Returns the attempt that is running, or starts `work` as one and then returns true too.
@@ -71,11 +93,15 @@ impl TableWriter {
         }
         if !self.has_intact_activation().await? {
             self.check_completeness(force).await?;
-            if mode == ActivationMode::Automatic {
-                self.check_later_objects().await?;
-                self.write_activation().await?;
-            } else {
-                self.replace_activation().await?;
+            match mode {
+                ActivationMode::Automatic => self.check_later_objects().await?,
+                _ => self.delete_posts_and_leases().await?,
+            }
+            // The program that has copied the table may have synced nothing.
+            self.inner.log.objects.store.sync_all().await?;
+            match mode {
+                ActivationMode::Automatic => self.write_activation().await?,
+                _ => self.replace_activation().await?,
             }
             tracing::info!(table = self.get_name(), "activated the table");
         }

@@ -11,6 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use vlake_core::{Deadline, Error, ErrorKind, Result};
 use vlake_filter::AttributeId;
 
+use super::partitions::find_merged_attributes;
 use crate::inspection::restore::restore_file_list;
 use crate::log::checkpoint::ReuseLimits;
 use crate::log::keys::KeyChunk;
@@ -83,7 +84,8 @@ impl Upgrade {
             DamagePolicy::KeepReference => count_unmergeable_key_runs(objects, state).await?,
         });
         let checkpoint = Checkpoint::write_with(objects, &upgraded, limits).await?;
-        Ok(Self { changes, checkpoint })
+        let string_attributes = find_merged_attributes(objects, &upgraded).await?;
+        Ok(Self { changes, checkpoint, string_attributes })
     }
 }
 
@@ -204,7 +206,9 @@ impl TableWriter {
             if !head.needs_upgrade() {
                 return Ok(());
             } else if !head.needs_catalog_rewrite() {
-                let change = Change::RaiseFormatVersion;
+                let string_attributes =
+                    find_merged_attributes(&log.objects, head.get_state()).await?;
+                let change = Change::RaiseFormatVersion { string_attributes };
                 return self.submit(&head, change, None, Deadline::NONE).await.map(drop);
             }
             let upgrade = match Box::pin(Upgrade::write(log, head.get_state(), policy)).await {

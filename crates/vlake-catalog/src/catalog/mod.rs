@@ -186,6 +186,11 @@ impl Catalog {
             }
             _ => {}
         }
+        // The first entry of a log may be damaged.
+        let second_entry = store.get_or_confirm_absence(&paths::format_entry_path(name, 2)).await?;
+        if second_entry.is_some_and(|content| decode_entry(2, &content).is_ok()) {
+            return Ok(());
+        }
         Err(Error::invalid_argument(format!(
             "table {name:?} cannot be created: the store has the object {:?} at a path that the \
              table would manage",

@@ -170,9 +170,27 @@ impl TableWriter {
     async fn write_missing_pointers(&self, last: SnapshotId) -> Result<()> {
         let store = &self.inner.log.objects.store;
         let (mut id, mut missing, started_at) = (last, Vec::new(), Instant::now());
+        let head = self.inner.head.get().snapshot.filter(|it| it.get_created_snapshot() == last);
+        let mut is_creation = head.is_some();
         while id > 0 {
-            let (key, previous_id, _) = self.read_lifecycle_entry(id).await?;
-            let path = paths::format_key_pointer_path(self.get_name(), key.key);
+            let (key, previous_id) = match self.read_lifecycle_entry(id).await {
+                // Only the state still has its key. The drop of that table has written the pointer.
+                Err(error) if error.is_damage() && is_creation => {
+                    let head = head.as_ref().filter(|_| id == last);
+                    (head.and_then(|it| it.get_state().creation_key), id - 1)
+                }
+                entry => {
+                    let (key, previous_id, dropped) = entry?;
+                    is_creation = dropped.is_none();
+                    (Some(key.key), previous_id)
+                }
+            };
+            is_creation = !is_creation;
+            let Some(key) = key else {
+                id = previous_id;
+                continue;
+            };
+            let path = paths::format_key_pointer_path(self.get_name(), key);
             let pointer = match self.read_pointer_at(path.clone()).await {
                 Err(error) if error.is_damage() => None,
                 pointer => pointer?,

@@ -81,7 +81,7 @@ impl TableWriter {
         deadline: Deadline,
         schedule: Option<Schedule>,
     ) -> Result<Receipt> {
-        if !matches!(change, Change::Upgrade(_) | Change::RaiseFormatVersion) {
+        if !matches!(change, Change::Upgrade(_) | Change::RaiseFormatVersion { .. }) {
             self.ensure_writable().await?;
         }
         let (name, started_at) = (change.get_name(), Instant::now());

@@ -1,10 +1,11 @@
 //! The table in the destination of a backup.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{TryStreamExt, future};
-use vlake_core::{Result, SnapshotId};
+use vlake_core::{Error, Result, SnapshotId};
 use vlake_storage::Store;
 
 use super::{BackupRecord, Import};
@@ -32,10 +33,39 @@ impl Replica {
         &self.table
     }
 
+    /// Fails if the table is active in this store, where it is no longer a backup.
+    pub async fn check_inactive(&self) -> Result<()> {
+        if !self.table.has_intact_activation().await? {
+            return Ok(());
+        }
+        Err(Error::invalid_argument(format!(
+            "table {} in the destination is active, so it is no backup. Back up to a new location",
+            self.table.get_name()
+        )))
+    }
+
+    /// The objects that a sweep keeps as uploads in progress, since the fence of `head` has not passed them.
+    pub async fn list_unfenced_objects(&self, head: &Snapshot) -> Result<BTreeSet<String>> {
+        let log = &self.table.inner.log;
+        let objects = log.list_objects_after(head, head.get_fence() - 1).await?;
+        Ok(objects.into_iter().map(|(_, path)| path).collect())
+    }
+
+    /// Deletes objects that no retained snapshot of `head` references, unless an earlier snapshot is leased.
+    pub async fn delete_orphans(&self, head: &Snapshot, paths: BTreeSet<String>) -> Result<()> {
+        if !paths.is_empty() && self.table.list_leased_snapshots(head).await?.is_empty() {
+            self.table.delete_objects(Vec::from_iter(paths)).await?;
+        }
+        Ok(())
+    }
+
     /// Completes an interrupted import, and returns the id of the last entry, or 0.
     pub async fn find_last_entry(&self) -> Result<SnapshotId> {
         let log = &self.table.inner.log;
-        log.complete_last_import(0).await?;
+        match log.complete_last_import(0).await {
+            Err(error) if error.is_damage() => log.discard_placeholder().await?,
+            result => drop(result?),
+        }
         // A search could end at an entry that the replica has lost.
         let listing = log.objects.store.list(&paths::format_log_directory(&log.table));
         let parse_id = |path: &str| paths::parse_snapshot(path, |id| log.get_path(id)).unwrap_or(0);
@@ -59,6 +89,16 @@ impl Replica {
         Import::new(&self.table.inner.log, record)
     }
 
+    /// Lets an activation accept the absence of the lost objects among `lost_paths` that `head` references.
+    /// The caller has checked that `head` can be read without them.
+    pub async fn record_omissions(&self, head: &Snapshot, lost_paths: &[Arc<str>]) -> Result<()> {
+        for path in head.list_object_paths().iter().filter(|path| lost_paths.contains(path)) {
+            let omission_path = paths::format_omission_path(self.table.get_name(), path);
+            self.table.get_store().put_if_absent(&omission_path, Bytes::new()).await.map(drop)?;
+        }
+        Ok(())
+    }
+
     /// For a backup that adds no entry.
     pub async fn write_record(&self, record: BackupRecord) -> Result<()> {
         self.table.inner.log.write_backup_record(record).await
@@ -72,6 +112,7 @@ impl Replica {
         complete_snapshot: SnapshotId,
     ) -> Result<()> {
         let log = &self.table.inner.log;
+        self.table.delete_expired_leases().await?;
         // An earlier backup may have stopped before its sweep, so this one lists all buckets.
         let sweep_from =
             |id| self.table.sweep_with_retries(log.override_oldest_snapshot(head, id), 0);

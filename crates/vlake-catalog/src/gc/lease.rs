@@ -15,11 +15,9 @@ use tokio::time::sleep;
 use vlake_core::{Result, SnapshotId};
 use vlake_storage::{ObjectMetadata, Store};
 
-use crate::state::paths;
+use crate::state::paths::{self, BACKUP_LEASE_EXTENSION, FENCE_LEASE_EXTENSION, parse_lease_path};
 use crate::{Snapshot, TableWriter};
 
-const FENCE_EXTENSION: &str = "lease";
-const BACKUP_EXTENSION: &str = "backup-lease";
 const RENEWALS_PER_DURATION: u32 = 4;
 /// Short, because the lease of a backup that has crashed delays a purge.
 const BACKUP_LEASE_DURATION: Duration = Duration::from_secs(40);
@@ -49,7 +47,7 @@ impl TableWriter {
     /// Keeps the objects that are staged under `seen` from being fenced. Work that ends within a
     /// quarter of `staging_grace` makes no request for it.
     pub fn hold_fence(&self, seen: &Snapshot) -> FenceLease {
-        let path = self.create_lease_path(seen.get_id(), FENCE_EXTENSION);
+        let path = self.create_lease_path(seen.get_id(), FENCE_LEASE_EXTENSION);
         FenceLease { _renewals: self.start_renewals(path, self.get_options().staging_grace) }
     }
 
@@ -70,7 +68,7 @@ impl TableWriter {
 
     /// A store that refuses writes, such as a full one, must still be backed up.
     async fn create_backup_lease(&self, oldest_snapshot: SnapshotId) -> BackupLease {
-        let path = self.create_lease_path(oldest_snapshot, BACKUP_EXTENSION);
+        let path = self.create_lease_path(oldest_snapshot, BACKUP_LEASE_EXTENSION);
         let store = self.inner.log.objects.store.clone();
         put_lease(&*store, &path).await;
         let renewals = Some(self.start_renewals(path.clone(), BACKUP_LEASE_DURATION)).into();
@@ -86,8 +84,23 @@ impl TableWriter {
         let listing = self.inner.log.objects.store.list_all(&directory).await?;
         let leases = listing.iter().filter_map(|object| parse_lease_path(&object.path));
         let expired_ids = head.get_created_snapshot()..head.get_oldest_snapshot();
-        let leases = leases.filter(|(id, it)| *it == BACKUP_EXTENSION && expired_ids.contains(id));
+        let leases =
+            leases.filter(|(id, it)| *it == BACKUP_LEASE_EXTENSION && expired_ids.contains(id));
         Ok(leases.map(|(id, _)| id).collect())
+    }
+
+    /// For a table on which no GC round runs.
+    pub(crate) async fn delete_expired_leases(&self) -> Result<()> {
+        let objects = &self.inner.log.objects;
+        let directory = paths::format_marker_directory(self.get_name());
+        let mut listing = objects.store.list_all(&directory).await?;
+        listing.retain(|object| parse_lease_path(&object.path).is_some());
+        if listing.is_empty() {
+            return Ok(());
+        }
+        let now = objects.read_clock().await?.modified_at;
+        let leases = Leases::from_listing(&listing, now, objects.options.staging_grace);
+        self.delete_objects(leases.expired_paths).await.map(drop)
     }
 
     fn create_lease_path(&self, snapshot: SnapshotId, extension: &str) -> String {
@@ -113,14 +126,6 @@ async fn put_lease(store: &dyn Store, path: &str) {
     }
 }
 
-/// Returns the snapshot and the extension.
-fn parse_lease_path(path: &str) -> Option<(SnapshotId, &str)> {
-    let (name, extension) = path.rsplit_once('/')?.1.split_once('.')?;
-    let (snapshot, random) = name.split_once('-')?;
-    u64::from_str_radix(random, 16).ok().filter(|_| random.len() == 16)?;
-    Some((snapshot.parse().ok()?, extension))
-}
-
 /// The leases in a listing of the marker directory.
 pub(crate) struct Leases {
     /// The fence must not pass this snapshot.
@@ -139,11 +144,11 @@ impl Leases {
         for object in objects {
             let age = now.saturating_sub(object.modified_at);
             match parse_lease_path(&object.path) {
-                Some((snapshot, FENCE_EXTENSION)) if age <= staging_grace => {
+                Some((snapshot, FENCE_LEASE_EXTENSION)) if age <= staging_grace => {
                     leases.max_fence = leases.max_fence.min(snapshot);
                 }
-                Some((_, BACKUP_EXTENSION)) if age <= BACKUP_LEASE_DURATION => {}
-                Some((_, FENCE_EXTENSION | BACKUP_EXTENSION)) => {
+                Some((_, BACKUP_LEASE_EXTENSION)) if age <= BACKUP_LEASE_DURATION => {}
+                Some((_, FENCE_LEASE_EXTENSION | BACKUP_LEASE_EXTENSION)) => {
                     leases.expired_paths.push(object.path.clone());
                 }
                 _ => {}

@@ -317,7 +317,7 @@ impl TableWriter {
     }
 
     /// Tries every path before it reports a failure.
-    async fn delete_objects(&self, paths: Vec<String>) -> Result<u64> {
+    pub(crate) async fn delete_objects(&self, paths: Vec<String>) -> Result<u64> {
         let store = &self.inner.log.objects.store;
         let delete = move |path: String| async move { store.delete(&path).await };
         let deletions = stream::iter(paths).map(delete).buffer_unordered(REQUEST_CONCURRENCY);

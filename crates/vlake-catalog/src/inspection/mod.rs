@@ -24,12 +24,21 @@ impl Log {
         &self,
         head: &Snapshot,
     ) -> Result<Vec<(SnapshotId, String)>> {
+        self.list_objects_after(head, head.get_id()).await
+    }
+
+    /// As [`Self::list_later_objects`], for the names with a snapshot after `last_id`.
+    pub(crate) async fn list_objects_after(
+        &self,
+        head: &Snapshot,
+        last_id: SnapshotId,
+    ) -> Result<Vec<(SnapshotId, String)>> {
         let namespace = head.get_state().get_namespace();
         let mut directories =
             self.list_numbered_directories(namespace.get_data_directory()).await?;
         directories.retain(|directory| {
             let bucket = directory.rsplit('/').next().and_then(|name| name.parse().ok());
-            bucket >= Some(head.get_id() / BUCKET_SNAPSHOT_COUNT)
+            bucket >= Some(last_id / BUCKET_SNAPSHOT_COUNT)
         });
         directories.push(namespace.get_object_directory());
         let mut objects = Vec::new();
@@ -37,7 +46,7 @@ impl Log {
             let mut listing = self.objects.store.list(&directory);
             while let Some(object) = listing.try_next().await? {
                 let id = namespace.parse_scope(&object.path).map(|scope| scope.get_snapshot());
-                objects.extend(id.filter(|id| *id > head.get_id()).map(|id| (id, object.path)));
+                objects.extend(id.filter(|id| *id > last_id).map(|id| (id, object.path)));
             }
         }
         Ok(objects)

@@ -12,6 +12,8 @@
 //! A reader that follows the log meets the placeholder before the later entries. One that searches for
 //! the head can skip it, and therefore reads the record.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -90,12 +92,14 @@ impl<'a> Import<'a> {
         Ok(())
     }
 
-    /// Fails with `Conflict` if the log of the copy has grown since the backup read it.
-    pub async fn commit(self) -> Result<()> {
+    /// Fails with `Conflict` if the log of the copy has grown since the backup read it. `check` runs once the
+    /// record names the placeholder, so either it sees an activation, or the activation sees the record.
+    pub async fn commit(self, check: impl Future<Output = Result<()>>) -> Result<()> {
         let (log, placeholder_id) = (self.log, self.placeholder.record.placeholder_id);
         if !log.contains(placeholder_id).await? {
             let previous = log.read_backup_record().await?.unwrap_or_default();
             log.write_backup_record(BackupRecord { placeholder_id, ..previous }).await?;
+            check.await?;
             let (path, content) =
                 (log.get_path(placeholder_id), PLACEHOLDER_FORMAT.encode(&self.placeholder));
             if log.objects.store.put_if_absent(&path, content).await? == PutOutcome::Created {
@@ -230,8 +234,10 @@ impl Log {
             |path: String| async move { Ok(store.confirm_presence(&path).await?.then_some(path)) };
         let found = stream::iter(Vec::from_iter(paths)).map(find_bundle);
         let found: Result<Vec<_>> = found.buffered(REQUEST_CONCURRENCY).boxed().try_collect().await;
+        let mut written_count = 0;
         for path in found?.into_iter().flatten() {
             let Some(content) = store.get_or_confirm_absence(&path).await? else { continue };
+            written_count += 1;
             let bundle: Bundle =
                 BUNDLE_FORMAT.decode(&content).map_err(|error| error.with_context(&path))?;
             let writes = stream::iter(bundle).map(|(id, entry)| self.create_entry_copy(id, entry));
@@ -242,7 +248,43 @@ impl Log {
         if store.get(&path).await? == placeholder.entry {
             return store.sync(&path).await;
         }
+        if written_count < placeholder.bundle_count {
+            self.check_imported_entries(&placeholder.record).await?;
+        }
         store.put(&path, placeholder.entry).await
+    }
+
+    /// A bundle is absent after its entries were written, but also in a directory that is still being copied.
+    /// Only the placeholder names it, so that must stay until all entries exist.
+    async fn check_imported_entries(&self, record: &BackupRecord) -> Result<()> {
+        let (mut directory, mut listed_paths) = (String::new(), BTreeSet::new());
+        for path in (record.placeholder_id + 1..=record.snapshot).map(|id| self.get_path(id)) {
+            let (parent, _) = path.rsplit_once('/').expect("an entry is in a directory");
+            if parent != directory {
+                let listing = self.objects.store.list_all(parent).await?;
+                listed_paths = listing.into_iter().map(|object| object.path).collect();
+                directory = parent.to_owned();
+            }
+            if !listed_paths.contains(&path) && !self.objects.store.confirm_presence(&path).await? {
+                return Err(Error::corrupt(format!(
+                    "log entry {path} of this backup is missing, and so is its bundle. Complete the copy \
+                     of the table, or repeat the backup"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends an import whose bundles are lost, for a backup that will write the missing entries.
+    pub(crate) async fn discard_placeholder(&self) -> Result<()> {
+        let Some(record) = self.read_backup_record().await? else { return Ok(()) };
+        let path = self.get_path(record.placeholder_id);
+        let content = self.get_or_confirm_absence(&path).await?;
+        let Some(content) = content.filter(|content| is_placeholder(content)) else {
+            return Ok(());
+        };
+        let placeholder: Placeholder = PLACEHOLDER_FORMAT.decode(&content)?;
+        self.objects.store.put(&path, placeholder.entry).await
     }
 
     /// Only [`Store::get`](vlake_storage::Store::get) finds an object whose writer was killed.

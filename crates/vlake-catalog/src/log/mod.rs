@@ -333,7 +333,7 @@ impl Log {
     ) -> Result<Option<State>> {
         let id = loaded.entry.snapshot;
         match (&loaded.entry.body, state) {
-            (Body::CreateTable { uuid, settings, attributes, name, .. }, _) => {
+            (Body::CreateTable { key, uuid, settings, attributes, name }, _) => {
                 name.iter().try_for_each(|name| self.check_table_name(name))?;
                 let (name, settings) = (self.table.to_string(), settings.clone());
                 let identity = Identity { name, uuid: *uuid, created_snapshot: id, settings };
@@ -342,6 +342,7 @@ impl Log {
                     is_upgraded: loaded.entry.rules_version >= FIRST_TAGGED_VERSION,
                     format_version: Some(loaded.entry.rules_version)
                         .filter(|version| *version > FIRST_TAGGED_VERSION),
+                    creation_key: Some(key.key),
                     ..State::new(identity)
                 };
                 state.attributes.define(

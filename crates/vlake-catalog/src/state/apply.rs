@@ -51,7 +51,9 @@ pub(crate) fn apply(state: &State, command: &Command) -> Result<(State, Receipt)
         }
         Change::Checkpoint(checkpoint) => checkpoint.install(&mut next)?,
         Change::Upgrade(upgrade) => upgrade.install(&mut next)?,
-        Change::RaiseFormatVersion => next.raise_format_version(),
+        Change::RaiseFormatVersion { string_attributes } => {
+            next.raise_format_version(string_attributes)?;
+        }
         Change::RecordSweep { oldest_snapshot } => {
             next.removals.forget_garbage(*oldest_snapshot);
             next.collect_purges(*oldest_snapshot);
@@ -442,7 +444,10 @@ fn release_single_write(state: &mut State, write: PendingWrite, files: &[DataFil
     state.build.as_ref().map(|build| build.id).map_or(Ok(()), |id| abandon_build(state, id))
 }
 
-fn define_attributes(state: &mut State, definitions: &[AttributeDefinition]) -> Result<()> {
+pub(super) fn define_attributes(
+    state: &mut State,
+    definitions: &[AttributeDefinition],
+) -> Result<()> {
     let is_entry_before_v3 = state.is_entry_before(3);
     state.attributes.redefine(
         definitions,

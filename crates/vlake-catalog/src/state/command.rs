@@ -33,7 +33,9 @@ pub(crate) enum Change {
         snapshot: SnapshotId,
     },
     /// Upgrades a table of version 4, whose objects stay as they are.
-    RaiseFormatVersion,
+    RaiseFormatVersion {
+        string_attributes: Vec<Arc<str>>,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -75,7 +77,7 @@ impl Command {
             Change::Checkpoint(checkpoint) => objects.extend(checkpoint.list_objects()),
             Change::Upgrade(upgrade) => objects.extend(upgrade.list_objects()),
             Change::RaiseWatermarks { .. }
-            | Change::RaiseFormatVersion
+            | Change::RaiseFormatVersion { .. }
             | Change::RecordSweep { .. }
             | Change::CompletePurge { .. } => {}
             Change::Operation(operation) => match operation {
@@ -141,7 +143,7 @@ impl Change {
             Self::Operation(operation) => operation.get_name(),
             Self::RaiseWatermarks { .. } => "expire",
             Self::Checkpoint(_) => "checkpoint",
-            Self::Upgrade(_) | Self::RaiseFormatVersion => "upgrade",
+            Self::Upgrade(_) | Self::RaiseFormatVersion { .. } => "upgrade",
             Self::RecordSweep { .. } => "record_sweep",
             Self::CompletePurge { .. } => "complete_purge",
         }

@@ -94,6 +94,9 @@ pub(crate) struct State {
     /// The version in which the table was created, or to which it was upgraded. `None` before version 5.
     #[serde(default)]
     pub format_version: Option<u32>,
+    /// For a drop, in case the entry that created the table is damaged. `None` in roots before version 5.
+    #[serde(default)]
+    pub creation_key: Option<Key>,
     /// The last entry that GC or a checkpoint did not cause.
     pub last_operation_snapshot: SnapshotId,
     pub identity: Arc<Identity>,
@@ -189,6 +192,7 @@ impl State {
             replayed_rules_version: None,
             is_upgraded: true,
             format_version: Some(upgrade::FORMAT_VERSION),
+            creation_key: None,
             last_operation_snapshot: id,
             identity: Arc::new(identity),
             watermarks: Watermarks { oldest_snapshot: id, fence: id, oldest_key_snapshot: id },

@@ -34,6 +34,24 @@ pub(crate) fn format_clock_path(index: u32) -> String {
     format!("_cluster/clock-{index}")
 }
 
+pub(crate) const FENCE_LEASE_EXTENSION: &str = "lease";
+pub(crate) const BACKUP_LEASE_EXTENSION: &str = "backup-lease";
+
+/// Returns the snapshot and the extension of a lease in the marker directory.
+pub(crate) fn parse_lease_path(path: &str) -> Option<(SnapshotId, &str)> {
+    let (name, extension) = path.rsplit_once('/')?.1.split_once('.')?;
+    let (snapshot, random) = name.split_once('-')?;
+    u64::from_str_radix(random, 16).ok().filter(|_| random.len() == 16)?;
+    let is_lease = [FENCE_LEASE_EXTENSION, BACKUP_LEASE_EXTENSION].contains(&extension);
+    is_lease.then_some((snapshot.parse().ok()?, extension))
+}
+
+/// The empty object by which a backup records that the table had lost the object at `omitted_path`.
+pub(crate) fn format_omission_path(table: &str, omitted_path: &str) -> String {
+    let hash = xxhash_rust::xxh3::xxh3_128(omitted_path.as_bytes());
+    format!("{table}/data/backup-omission-{hash:032x}")
+}
+
 /// Data files are grouped by `SEEN`, so that GC lists only those that the fence has just passed.
 pub(crate) const BUCKET_SNAPSHOT_COUNT: u64 = 1024;
 

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vlake_core::{Error, FileId, Result};
-use vlake_filter::AttributeId;
+use vlake_filter::{Attribute, AttributeId, AttributeType};
 
-use crate::ObjectRef;
-use crate::state::apply::require;
+use crate::state::apply::{define_attributes, require};
 use crate::state::checkpoint::{Checkpoint, FileChunk};
 use crate::state::paths::requires_path_hash;
 use crate::state::{ObjectUse, State};
+use crate::{AttributeDefinition, ObjectRef};
 
 /// The version of log entries and of every stored object of the catalog. They share types, so they change
 /// together.
@@ -22,6 +22,9 @@ pub(crate) struct Upgrade {
     pub changes: StateChanges,
     /// Of the state after `changes`.
     pub checkpoint: Checkpoint,
+    /// See [`State::raise_format_version`].
+    #[serde(default)]
+    pub string_attributes: Vec<Arc<str>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,11 +38,26 @@ pub(crate) struct StateChanges {
 }
 
 impl State {
-    /// Moves a table of version 4 or later to the version of the entry that is applied.
-    pub fn raise_format_version(&mut self) {
-        if !self.is_entry_before(5) {
-            self.format_version = Some(self.replayed_rules_version.unwrap_or(FORMAT_VERSION));
+    /// Moves a table of version 4 to the version of the entry that is applied, unless that is done. The
+    /// attributes in `string_attributes` have merged partitions, and become strings.
+    pub fn raise_format_version(&mut self, string_attributes: &[Arc<str>]) -> Result<()> {
+        if self.is_entry_before(5) || self.format_version.is_some() {
+            return Ok(());
         }
+        self.format_version = Some(self.replayed_rules_version.unwrap_or(FORMAT_VERSION));
+        if string_attributes.is_empty() {
+            return Ok(());
+        }
+        self.define_string_attributes(string_attributes)
+    }
+
+    pub fn define_string_attributes(&mut self, names: &[Arc<str>]) -> Result<()> {
+        let define = |attribute: &Attribute| AttributeDefinition {
+            name: attribute.name.clone(),
+            value_type: names.contains(&attribute.name).then_some(AttributeType::String),
+        };
+        let definitions = Vec::from_iter(self.attributes.list.iter().map(define));
+        define_attributes(self, &definitions)
     }
 
     pub fn get_unrecorded_file_id_end(&self) -> FileId {
@@ -79,7 +97,7 @@ impl Upgrade {
             state.upgrade(&self.changes);
             self.checkpoint.install(state)?;
         }
-        state.raise_format_version();
+        state.raise_format_version(&self.string_attributes)?;
         // An idle table expires only the snapshots before its last operation.
         state.last_operation_snapshot = state.id;
         Ok(())

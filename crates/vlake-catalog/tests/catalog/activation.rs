@@ -1,6 +1,7 @@
 //! Tables that are copied into a store, and the objects that make a table active.
 
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
@@ -353,4 +354,64 @@ async fn commit_to_an_open_table_does_not_read_the_activation() {
     });
     sleep(LONG_PAUSE).await;
     assert_eq!(commit_delete(&node).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn activation_after_a_copy_into_the_directory_of_a_dropped_table_fails() {
+    // A backup has no token, and a plain copy overwrites it.
+    for has_token in [false, true] {
+        let (fixture, writer) = create_original().await;
+        let copy = start_copy(&fixture, &["/data/", "/objects/", "/write-token"], 10).await;
+        writer.catalog.drop_table(TABLE, None).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        let mut paths = copy.list_paths("").await;
+        paths.retain(|path| has_token || !path.contains("write-token"));
+        copy_objects(&copy, &fixture, paths).await;
+
+        let catalog = fixture.create_catalog();
+        let log = catalog.open_log(TABLE).await.unwrap();
+        let error = log.activate(false).await.unwrap_err();
+        assert!(error.to_string().contains("was dropped in snapshot 11"), "{error}");
+        log.activate(true).await.unwrap();
+        catalog.create_table(TABLE, create_settings(RETENTION), None).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_put_of_any_attempt_of_an_activation_leaves_the_table_active() {
+    let (original, _) = create_original().await;
+    let copy = start_copy(&original, &["/data/", "/objects/", "/write-token"], 10).await;
+    let (node, puts) = (copy.start_node().await, Arc::new(Mutex::new(Vec::new())));
+    let recorded_puts = puts.clone();
+    node.store.set_fault_hook(move |request| {
+        let content = request.content.filter(|_| request.kind == RequestKind::Put)?;
+        let mut puts = recorded_puts.lock().unwrap();
+        puts.push((request.path.to_owned(), content.clone()));
+        (puts.len() == 1).then_some(Fault::Fail)
+    });
+    node.table.activate(false).await.unwrap_err();
+    node.table.activate(false).await.unwrap();
+    let puts = puts.lock().unwrap().clone();
+    assert_eq!(puts.len(), 2);
+    for (path, content) in puts.into_iter().rev() {
+        sleep(Duration::from_secs(3)).await;
+        copy.store.put(&path, content).await.unwrap();
+        assert_eq!(commit_delete(&copy.start_node().await).await, None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn activation_deletes_the_posts_and_leases_of_the_original() {
+    let (original, _) = create_original().await;
+    let copy = start_copy(&original, &["/data/", "/objects/"], 10).await;
+    let paths = [
+        "objects/1/inbox/10-0123456789abcdef.commands",
+        "markers/3-0123456789abcdef.lease",
+        "markers/1-0123456789abcdef.backup-lease",
+    ];
+    for path in paths {
+        copy.store.put(&format!("{TABLE}/{path}"), "".into()).await.unwrap();
+    }
+    copy.start_node().await.table.activate(false).await.unwrap();
+    assert_eq!(copy.list_paths("0123456789abcdef").await, [""; 0]);
 }

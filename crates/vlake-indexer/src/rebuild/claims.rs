@@ -1,8 +1,8 @@
 //! The objects through which index nodes share the tasks of a step.
 //!
 //! ```text
-//! tasks/STEP/INDEX.ATTEMPT   a claim: empty, and written again while its task runs
-//! tasks/STEP/INDEX.done      a marker: the task's output
+//! tasks/STEP/ACTIVATION/INDEX.ATTEMPT   a claim: empty, and written again while its task runs
+//! tasks/STEP/ACTIVATION/INDEX.done      a marker: the task's output
 //! ```
 
 use std::collections::BTreeMap;

@@ -63,6 +63,9 @@ struct Rebuild {
     plan: Plan,
     /// A head in which the build is registered. Only names objects, so it may have expired.
     snapshot: Snapshot,
+    /// Part of the paths of claims and markers. A copy of the table can have those of its original, for a build
+    /// with the same id, and they depend on log entries that the copy lacks.
+    activation_id: u128,
     progress: ProgressReporter,
     failures: Arc<FailureTracker>,
     activity: Activity,
@@ -177,6 +180,7 @@ impl Rebuild {
             permit =
                 activity.run_wait(context.node.local_builds.clone().acquire_owned()).await.ok();
         }
+        let activation_id = context.table.read_activation_id().await?;
         // The plan does not know the size of attribute values.
         let memory_size_bytes =
             plan.spill_size_bytes.filter(|_| !plan.is_shared && head.get_attributes().is_empty());
@@ -186,6 +190,7 @@ impl Rebuild {
             build: build.clone(),
             plan,
             snapshot: head.clone(),
+            activation_id,
             progress: ProgressReporter::start(
                 context.clone(),
                 head.get_scratch_directory(build.id),

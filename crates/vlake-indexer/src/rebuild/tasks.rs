@@ -122,7 +122,8 @@ struct StepRunner<'a, T> {
 
 impl<'a, T: Output> StepRunner<'a, T> {
     fn new(rebuild: &'a Rebuild, step: &'a Step) -> Self {
-        let directory = format!("{}/tasks/{}", rebuild.get_scratch_directory(), step.name);
+        let (scratch, activation_id) = (rebuild.get_scratch_directory(), rebuild.activation_id);
+        let directory = format!("{scratch}/tasks/{}/{activation_id:032x}", step.name);
         let states = (0..step.task_count).map(|_| TaskState::Unclaimed).collect();
         Self {
             rebuild,

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI32, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::RemoteHandle;
 use tokio::time::sleep;
-use vlake_api::{ActivateRequest, SearchRequest};
-use vlake_cluster::{LocalNetwork, Role};
+use vlake_api::{ActivateRequest, CreateTableRequest, SearchRequest};
+use vlake_cluster::{Lease, LocalNetwork, Role};
 use vlake_core::envelope::Format;
 use vlake_core::{Environment, ErrorKind, Result, RowId};
 use vlake_node::{Node, NodeOptions};
@@ -275,6 +276,96 @@ async fn upgrade_that_stops_after_any_write_is_completed_by_the_next_node() {
         node.stop().await;
         if was_complete {
             return assert!(write_count >= 3);
+        }
+    }
+}
+
+/// The path, the content and the renewal interval of what a member and a standalone node of version 4 write.
+fn list_traces_of_version_4() -> [(&'static str, Bytes, Duration); 2] {
+    let heartbeat = Format { name: "", magic: *b"VLHB", version: 1 }.seal(vec![0]);
+    let lease = Lease { duration: Duration::from_secs(3600), purges: Default::default() };
+    let lease = Format { name: "", magic: *b"VLCL", version: 1 }.encode_tagged(&lease);
+    [
+        (MEMBER_PATH, heartbeat, Duration::from_secs(5)),
+        ("_cluster/leases/standalone:1@0123456789abcdef", lease, Duration::from_secs(60)),
+    ]
+}
+
+/// The fixture of version 4, in which [`TABLE`] is active, as in the store that its release has written.
+async fn create_active_store_of_version_4() -> Arc<MemoryStore> {
+    let store = copy_fixture("format-4", "store").await;
+    let node = start_node(store.clone(), &[Role::Query]).await;
+    let upgrade_id = node.activate_table(TABLE, ActivateRequest::default()).await.unwrap().snapshot;
+    node.stop().await;
+    drop(node);
+    for object in store.list_all("").await.unwrap() {
+        let is_new = object.path.starts_with("_cluster")
+            || object.path.ends_with("_upgrade-5")
+            || object.path.starts_with(TABLE) && object.path.ends_with(&format!("/{upgrade_id}"));
+        if is_new {
+            store.delete(&object.path).await.unwrap();
+        }
+    }
+    store
+}
+
+async fn create_table(node: &Node) -> Result<()> {
+    let request: CreateTableRequest =
+        serde_json::from_str(r#"{"name": "new", "dimension": 8}"#).unwrap();
+    node.create_table(request, None).await.map(drop)
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_table_is_upgraded_or_created_until_the_last_node_of_version_4_has_stopped() {
+    for (path, content, interval) in list_traces_of_version_4() {
+        let store = create_active_store_of_version_4().await;
+        store.put(path, content.clone()).await.unwrap();
+        let node = start_node(store.clone(), &Role::ALL).await;
+        let expected = search_ids(&node, None).await;
+        for _ in 0..10 {
+            sleep(interval).await;
+            for result in [commit_change(&node).await, create_table(&node).await] {
+                let error = result.unwrap_err();
+                assert_eq!(error.kind(), ErrorKind::Unavailable);
+                assert!(error.to_string().contains(path), "{error}");
+            }
+            store.put(path, content.clone()).await.unwrap();
+        }
+        assert_eq!(search_ids(&node, None).await, expected);
+
+        sleep(interval + Duration::from_secs(17)).await;
+        create_table(&node).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        assert!(is_writable(&node).await, "{path}");
+        node.stop().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn outage_of_the_store_does_not_start_the_upgrade_beside_an_earlier_node() {
+    for (path, content, _) in list_traces_of_version_4() {
+        for (outage_seconds, starts_during_outage) in [(25, false), (300, false), (300, true)] {
+            let store = create_active_store_of_version_4().await;
+            store.put(path, content.clone()).await.unwrap();
+            let environment = Environment::for_test(7);
+            let handle = Arc::new(InstrumentedStore::new(store.clone(), environment.clone()));
+            let transport = LocalNetwork::new().create_transport(&environment, "new:1");
+            let options = NodeOptions::new("new:1", &Role::ALL, 1 << 30);
+            handle.set_outage(starts_during_outage);
+            let node = Node::start(environment, handle.clone(), transport, options).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+            handle.set_outage(true);
+            sleep(Duration::from_secs(outage_seconds)).await;
+            handle.set_outage(false);
+            // The earlier node waits for a timeout and for its interval before each put.
+            for _ in 0..4 {
+                for _ in 0..10 {
+                    commit_change(&node).await.expect_err("the table is upgraded");
+                    sleep(Duration::from_secs(1)).await;
+                }
+                store.put(path, content.clone()).await.unwrap();
+            }
+            node.stop().await;
         }
     }
 }

@@ -130,11 +130,14 @@ async fn commit_to_the_copy_before_any_write_of_a_backup_keeps_its_table_readabl
     for write_index in 0.. {
         let copy = first_copy.copy_objects().await;
         let standby = copy.start_node(&WRITER_ROLES, 4).await;
-        standby.activate_table().await.unwrap();
         // The backup has a handle of its own, whose writes wait from this one on.
         let handle = copy.create_handle();
         let (committer, count) = (standby.clone(), Arc::new(AtomicUsize::new(0)));
-        let commit = async move { committer.append_rows(99..100).await }.boxed().shared();
+        let commit = async move {
+            committer.activate_table().await.unwrap();
+            committer.append_rows(99..100).await;
+        };
+        let commit = commit.boxed().shared();
         let hook_count = count.clone();
         handle.0.set_fault_hook(move |request| {
             (is_write(&request) && hook_count.fetch_add(1, Ordering::Relaxed) >= write_index)
@@ -154,6 +157,92 @@ async fn commit_to_the_copy_before_any_write_of_a_backup_keeps_its_table_readabl
     }
     outcomes.dedup();
     assert_eq!(outcomes, [Err(ErrorKind::InvalidArgument), Ok(())]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_does_not_change_a_copy_after_its_activation_has_returned() {
+    let (source, first_copy) = (TestNode::start(&WRITER_ROLES).await, TestStore::new());
+    source.append_rows(0..8).await;
+    source.back_up(&first_copy).await.unwrap();
+    source.delete_rows(0..4).await;
+    source.append_rows(8..9).await;
+    for write_index in 0.. {
+        let copy = first_copy.copy_objects().await;
+        let standby = copy.start_node(&WRITER_ROLES, 4).await;
+        let (handle, activator) = (copy.create_handle(), standby.clone());
+        let activation = async move { activator.activate_table().await.unwrap() }.boxed().shared();
+        let (count, hook_activation) = (AtomicUsize::new(0), activation.clone());
+        handle.0.set_fault_hook(move |request| {
+            (is_write(&request) && count.fetch_add(1, Ordering::Relaxed) >= write_index)
+                .then(|| Fault::Hold(hook_activation.clone().map(drop).boxed()))
+        });
+        source.back_up(&handle).await.ok();
+        let Some(snapshot) = activation.peek().copied() else { break };
+        let error = source.back_up(&copy).await.unwrap_err();
+        assert!(error.to_string().contains("Back up to a new location"), "{error}");
+        assert_eq!(standby.get_status().await.snapshot, snapshot, "write_index {write_index}");
+        standby.read_history().await.unwrap();
+        standby.node.stop().await;
+    }
+}
+
+/// Runs a backup whose node stops before the first write to a path with `pattern`.
+async fn interrupt_backup(source: &TestNode, copy: &TestStore, pattern: String) {
+    let (handle, is_stopped) = (copy.create_handle(), AtomicBool::new(false));
+    handle.0.set_fault_hook(move |request| {
+        is_stopped
+            .fetch_or(is_write(&request) && request.path.contains(&pattern), Ordering::Relaxed);
+        is_stopped.load(Ordering::Relaxed).then_some(Fault::Fail)
+    });
+    source.back_up(&handle).await.unwrap_err();
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_of_a_restored_table_deletes_the_objects_of_the_lost_history() {
+    let (source, copy) = (TestNode::start(&WRITER_ROLES).await, TestStore::new());
+    source.append_rows(0..1).await;
+    source.back_up(&copy).await.unwrap();
+    for id in 1..8 {
+        source.append_rows(id..id + 1).await;
+    }
+    interrupt_backup(&source, &copy, "/log/".to_owned()).await;
+    let restored = copy.copy_objects().await.start_node(&WRITER_ROLES, 4).await;
+    restored.activate_table().await.unwrap();
+    restored.append_rows(100..101).await;
+    assert_eq!(copy.list_paths(".parquet").await.len(), 8);
+    restored.back_up(&copy).await.unwrap();
+    assert_eq!(copy.list_paths(".parquet").await.len(), 2);
+    copy.assert_restores(&restored.read_history().await.unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn interrupted_backup_whose_bundles_are_absent_is_completed_by_them_or_by_a_backup() {
+    let (source, first_copy) = (TestNode::start(&WRITER_ROLES).await, TestStore::new());
+    source.append_rows(0..1).await;
+    let snapshot = source.back_up(&first_copy).await.unwrap().snapshot;
+    for id in 1..8 {
+        source.append_rows(id..id + 1).await;
+    }
+    interrupt_backup(&source, &first_copy, format!("/log/0/000/{}", snapshot + 2)).await;
+    let bundle_paths = first_copy.list_paths("/bundles/").await;
+    assert!(!bundle_paths.is_empty());
+    for do_bundles_arrive in [true, false] {
+        let copy = first_copy.copy_objects().await;
+        for path in &bundle_paths {
+            copy.0.delete(path).await.unwrap();
+        }
+        let node = copy.start_node(&[Role::Query], 4).await;
+        assert!(node.read_history().await.unwrap_err().is_damage());
+        node.node.stop().await;
+        if do_bundles_arrive {
+            for path in &bundle_paths {
+                copy.0.put(path, first_copy.0.get(path).await.unwrap()).await.unwrap();
+            }
+        } else {
+            source.back_up(&copy).await.unwrap();
+        }
+        copy.assert_restores(&source.read_history().await.unwrap()).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

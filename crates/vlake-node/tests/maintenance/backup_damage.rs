@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use tokio::time::sleep;
-use vlake_api::{ActivateRequest, RowFormat, SearchRequest};
+use vlake_api::{RowFormat, SearchRequest};
 use vlake_cluster::Role;
 use vlake_core::{ErrorKind, RowId};
 use vlake_storage::{CloudOptions, Fault, RequestKind, Store, open_store};
@@ -358,9 +358,7 @@ async fn next_checkpoint_replaces_a_lost_tombstone_chunk() {
         let writer = if is_restored {
             source.back_up(&copy).await.unwrap();
             let restored = copy.start_node(&WRITER_ROLES, 6).await;
-            let error = restored.activate_table().await.unwrap_err();
-            assert!(error.to_string().contains(&lost_paths[0]), "{error}");
-            restored.node.activate_table(TABLE, ActivateRequest { force: true }).await.unwrap();
+            restored.activate_table().await.unwrap();
             restored
         } else {
             source

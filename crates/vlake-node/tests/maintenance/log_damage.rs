@@ -76,9 +76,7 @@ async fn damaged_first_entry_does_not_keep_a_node_from_opening_the_table() {
     assert!(problems.iter().any(|it| it.contains(&path)), "{problems:?}");
 }
 
-/// An open bug: see journal/bugs/maintenance/damaged-first-entry-blocks-drop.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the drop needs log entry 1")]
 async fn table_with_a_damaged_first_entry_can_be_dropped() {
     let store = create_table_with_checkpoints().await.store;
     store.flip_bit(&format!("{TABLE}/log/0/000/1")).await;
@@ -87,6 +85,11 @@ async fn table_with_a_damaged_first_entry_can_be_dropped() {
         Err(error) if error.is_damage() => panic!("the drop needs log entry 1: {error}"),
         result => result.unwrap(),
     }
+    // The creation's key keeps its pointer, so a late repeat cannot create the table again.
+    assert_eq!(store.list_paths(&format!("{TABLE}/log/keys/")).await.len(), 1);
+    let node = store.start_node(&[Role::Query, Role::Ingest], 6).await;
+    node.create_table(TABLE).await;
+    node.append_rows(0..1).await;
 }
 
 /// Returns a new node on a table whose last entry, the delete of id 1, is lost and has a marker.

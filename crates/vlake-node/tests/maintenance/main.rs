@@ -6,6 +6,7 @@ mod backup_damage;
 mod cache_leases;
 mod cached_head;
 mod empty_table;
+mod live_copies;
 mod load_races;
 mod loads;
 mod log_damage;

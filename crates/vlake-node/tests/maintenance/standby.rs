@@ -1,5 +1,6 @@
 //! Nodes on a backup, on a restored copy with objects above its head, and on a store that rejects writes.
 
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::time::sleep;
@@ -238,4 +239,62 @@ async fn expiry_error_names_the_current_oldest_snapshot_without_an_index_node() 
         let error = node.node.search(TABLE, request.clone()).await.unwrap_err();
         assert_eq!(error.kind(), ErrorKind::SnapshotExpired);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lease_of_a_killed_node_on_a_backup_does_not_keep_purged_rows_there() {
+    let (source, copy) = (create_indexed_table().await, TestStore::new());
+    source.back_up(&copy).await.unwrap();
+    let lease_path = format!("{TABLE}/markers/1-0123456789abcdef.backup-lease");
+    copy.0.put(&lease_path, "".into()).await.unwrap();
+    source.node.purge_table(TABLE, PurgeRequest::default()).await.unwrap();
+    sleep(Duration::from_secs(20)).await;
+    source.expire_history().await;
+    source.back_up(&copy).await.unwrap();
+    assert_eq!(copy.find_value(format_email(7).as_bytes()).await, [""; 0]);
+    assert_eq!(copy.list_paths("lease").await, [""; 0]);
+}
+
+/// The paths of the writes and deletions that `store` gets from now on. A sync of all objects has an empty one.
+fn record_changes(store: &TestStore) -> Arc<Mutex<Vec<(RequestKind, String)>>> {
+    let changes = Arc::new(Mutex::new(Vec::new()));
+    let recorded = changes.clone();
+    store.0.set_fault_hook(move |request| {
+        let is_change = request.content.is_some()
+            || request.kind == RequestKind::Delete
+            || request.kind == RequestKind::Sync && request.path.is_empty();
+        if is_change && !request.path.starts_with('_') {
+            recorded.lock().unwrap().push((request.kind, request.path.to_owned()));
+        }
+        None
+    });
+    changes
+}
+
+#[tokio::test(start_paused = true)]
+async fn activation_syncs_the_copy_before_its_first_write() {
+    let (source, copy) = (create_indexed_table().await, TestStore::new());
+    source.back_up(&copy).await.unwrap();
+    let node = copy.start_node(&WRITER_ROLES, 4).await;
+    sleep(Duration::from_secs(1)).await;
+    let changes = record_changes(&copy);
+    node.activate_table().await.unwrap();
+    assert_eq!(changes.lock().unwrap()[0], (RequestKind::Sync, String::new()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_syncs_its_destination_before_its_commit_and_after_its_deletions() {
+    let (source, copy) = (create_indexed_table().await, TestStore::new());
+    let snapshot = source.back_up(&copy).await.unwrap().snapshot;
+    source.rebuild_index().await;
+    source.expire_history().await;
+    let changes = record_changes(&copy);
+    source.back_up(&copy).await.unwrap();
+    let changes = changes.lock().unwrap();
+    let find_first = |kind| changes.iter().position(|change| change.0 == kind).unwrap();
+    let entry_path = format!("{TABLE}/log/0/000/{}", snapshot + 1);
+    let commit_index = changes.iter().position(|change| change.1 == entry_path).unwrap();
+    assert!(find_first(RequestKind::Sync) < commit_index, "{changes:?}");
+    assert!(find_first(RequestKind::Delete) > commit_index, "{changes:?}");
+    assert_eq!(changes.last().unwrap().0, RequestKind::Sync, "{changes:?}");
 }

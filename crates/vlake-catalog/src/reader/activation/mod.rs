@@ -13,7 +13,9 @@
 //! token, so that the copy is not active if it returns to the store from which it came.
 //!
 //! A copy of a whole store has both objects, and may lack any other. So the record holds the *stamp* of the
-//! token, which no copy keeps, and counts only while the token has it.
+//! token, which no copy keeps, and counts only while the token has it. A put that replaces a token can reach
+//! the store again at any time, and change its stamp. So such a token has the stamp of another object,
+//! `TABLE/write-token-HASH`, which is created by put-if-absent.
 
 mod stamp;
 
@@ -21,7 +23,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use futures::future;
-use vlake_core::envelope::Format;
+use vlake_core::envelope::{Format, read_version};
 use vlake_core::{Error, ErrorKind, Result};
 use vlake_storage::{PutOutcome, Store};
 use xxhash_rust::xxh3::xxh3_128;
@@ -31,6 +33,8 @@ use crate::TableReader;
 
 pub(crate) const ACTIVATION_DIRECTORY: &str = "_active";
 const TOKEN_FORMAT: Format = Format { name: "write token", magic: *b"VLWT", version: 1 };
+/// Of a token that has replaced another one.
+const REPLACEMENT_FORMAT: Format = Format { version: 2, ..TOKEN_FORMAT };
 
 #[derive(Default)]
 pub(crate) struct Activation {
@@ -87,28 +91,37 @@ impl TableReader {
         let Some(token) = log.get_or_confirm_absence(&self.format_token_path()).await? else {
             return Ok(false);
         };
-        TOKEN_FORMAT.open(&token).map_err(|error| {
+        REPLACEMENT_FORMAT.open_any_version(&token).map_err(|error| {
             let (path, name) = (self.format_token_path(), self.get_name());
             Error::corrupt(format!("{path}: {error}. To replace it, run `vlake activate {name}`"))
         })?;
-        let (store, token_path) = (&*log.objects.store, self.format_token_path());
+        let (store, stamp_path) = (&*log.objects.store, self.format_stamp_path(&token));
         let record_path = self.format_record_path(&token);
         let read_record = log.get_or_confirm_absence(&record_path);
         let (record, stamp) =
-            future::try_join(read_record, Stamp::read(store, &token_path)).await?;
-        let Some(recorded) = record.and_then(|it| Stamp::decode(&it)) else { return Ok(false) };
-        let is_active = recorded.matches_token(&stamp);
+            future::try_join(read_record, Stamp::read(store, &stamp_path)).await?;
+        let stamps = record.and_then(|it| Stamp::decode(&it)).zip(stamp);
+        let is_active = stamps.is_some_and(|(recorded, stamp)| recorded.matches_token(&stamp));
         if is_active {
             self.inner.activation.set_active();
         }
         Ok(is_active)
     }
 
+    /// Distinguishes the table in this store from its original and from its activated copies, whose logs may
+    /// have diverged from this one. It is 0 if the token is lost.
+    pub async fn read_activation_id(&self) -> Result<u128> {
+        let token = self.inner.log.get_or_confirm_absence(&self.format_token_path()).await?;
+        Ok(token.map_or(0, |token| xxh3_128(&token)))
+    }
+
     /// Concurrent callers agree on one token.
     pub(crate) async fn write_activation(&self) -> Result<()> {
         let store = &*self.inner.log.objects.store;
-        let token = put_or_read(store, &self.format_token_path(), self.generate_token()).await?;
-        self.write_record(&token).await
+        let token = TOKEN_FORMAT.encode(&self.get_environment().generate_id());
+        self.write_record(&put_or_read(store, &self.format_token_path(), token).await?).await?;
+        self.inner.activation.set_active();
+        Ok(())
     }
 
     /// Also replaces a token that came with a copy.
@@ -117,24 +130,36 @@ impl TableReader {
         if log.get_or_confirm_absence(&token_path).await?.is_none() {
             return self.write_activation().await;
         }
-        let token = self.generate_token();
-        log.objects.store.put(&token_path, token.clone()).await?;
-        self.write_record(&token).await
-    }
-
-    async fn write_record(&self, token: &[u8]) -> Result<()> {
-        let (store, path) = (&*self.inner.log.objects.store, self.format_record_path(token));
-        let record = Stamp::read(store, &self.format_token_path()).await?.encode();
-        // A copy of a store can have the record of a table whose creation had not committed.
-        if put_or_read(store, &path, record.clone()).await? != record {
-            store.put(&path, record).await?;
-        }
+        let token = REPLACEMENT_FORMAT.encode(&self.get_environment().generate_id());
+        // The record comes first, so the late put of an attempt that has failed leaves the table active.
+        self.write_record(&token).await?;
+        log.objects.store.put(&token_path, token).await?;
         self.inner.activation.set_active();
         Ok(())
     }
 
-    fn generate_token(&self) -> Bytes {
-        TOKEN_FORMAT.encode(&self.get_environment().generate_id())
+    async fn write_record(&self, token: &Bytes) -> Result<()> {
+        let (store, path) = (&*self.inner.log.objects.store, self.format_record_path(token));
+        let stamp_path = self.format_stamp_path(token);
+        if stamp_path != self.format_token_path() {
+            put_or_read(store, &stamp_path, token.clone()).await?;
+        }
+        let stamp = Stamp::read(store, &stamp_path).await?;
+        let stamp = stamp.ok_or_else(|| Error::unavailable(format!("{stamp_path} is absent")))?;
+        let record = stamp.encode();
+        // A copy of a store can have the record of a table whose creation had not committed.
+        if put_or_read(store, &path, record.clone()).await? != record {
+            store.put(&path, record).await?;
+        }
+        Ok(())
+    }
+
+    /// The object whose stamp the record of `token` holds.
+    fn format_stamp_path(&self, token: &[u8]) -> String {
+        match read_version(token) == Some(REPLACEMENT_FORMAT.version) {
+            true => format!("{}-{:032x}", self.format_token_path(), xxh3_128(token)),
+            false => self.format_token_path(),
+        }
     }
 
     /// It sorts after the other objects of the table, so a copy in the order of the paths writes it last.

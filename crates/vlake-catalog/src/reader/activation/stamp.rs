@@ -22,15 +22,20 @@ pub(super) struct Stamp {
 }
 
 impl Stamp {
-    pub async fn read(store: &dyn Store, token_path: &str) -> Result<Self> {
-        let token = store.head(token_path).await?;
-        let token = token.ok_or_else(|| Error::unavailable(format!("{token_path} is absent")))?;
-        Ok(Self {
-            modified_at: token.modified_at,
-            version_tag: token.version_tag,
-            created_at: store.read_creation_time(token_path).await?,
+    /// Returns `None` if the object does not exist.
+    pub async fn read(store: &dyn Store, path: &str) -> Result<Option<Self>> {
+        let Some(object) = store.head(path).await? else {
+            return match store.confirm_presence(path).await? {
+                true => Err(Error::unavailable(format!("another request is writing {path}"))),
+                false => Ok(None),
+            };
+        };
+        Ok(Some(Self {
+            modified_at: object.modified_at,
+            version_tag: object.version_tag,
+            created_at: store.read_creation_time(path).await?,
             bucket_name: store.get_bucket_name().to_owned(),
-        })
+        }))
     }
 
     pub fn encode(&self) -> Bytes {
