@@ -47,6 +47,10 @@ impl ExcludedRows {
         Self(positions.into())
     }
 
+    pub fn get_positions(&self) -> &[(FileId, u32)] {
+        &self.0
+    }
+
     pub fn contains(&self, file_id: FileId, row: u32) -> bool {
         self.0.binary_search(&(file_id, row)).is_ok()
     }

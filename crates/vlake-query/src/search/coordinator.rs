@@ -285,7 +285,7 @@ async fn plan_searches(
         spec = SearchSpec { selection, recall_target: None, ..spec };
     }
     let returned_groups = cursor.as_ref().map_or(&[][..], Cursor::get_returned_groups);
-    let groups = GroupPlan::new(snapshot, criteria, &spec, returned_groups)?;
+    let groups = GroupPlan::new(view, criteria, &spec, returned_groups)?;
     if let Some(groups) = &groups {
         spec = groups.plan_first_pass();
     }

@@ -30,9 +30,9 @@ pub(super) async fn limit_distance(
     rescore_neighbors(context, view, vector, &mut undecided_rows).await?;
     answer.neighbors.extend(undecided_rows);
     // A rescored row can exceed its estimate by the error, and a later row can be below its own by as much.
-    let has_distant_row =
-        answer.neighbors.iter().any(|it| it.distance > max_distance + 2.0 * max_error);
+    let margin = if answer.is_exact { 0.0 } else { 2.0 * max_error };
+    let has_distant_row = answer.neighbors.iter().any(|it| it.distance > max_distance + margin);
     answer.neighbors.retain(|row| row.distance <= max_distance);
     answer.neighbors.sort_by(Neighbor::compare_distance);
-    Ok(has_distant_row || answer.neighbors.is_empty())
+    Ok(has_distant_row)
 }

@@ -15,8 +15,10 @@ use vlake_filter::{Attribute, AttributeId, ID_ATTRIBUTE, Predicate, Value, read_
 use vlake_table::Selection;
 
 use super::criteria::{Criteria, SearchSpec, is_absent_attribute, list_filter_attributes};
+use super::id_memory::count_unreserved_rows;
 use super::index_search::Answer;
 use super::query_search::QuerySearch;
+use crate::cache::View;
 
 /// A pass asks for this many times the rows that it expects to need, because those cost less than a further pass.
 const OVERSAMPLING_FACTOR: usize = 2;
@@ -65,17 +67,21 @@ pub(super) struct GroupPlan {
 impl GroupPlan {
     /// Returns `None` if `criteria` have no grouping. `spec` is theirs.
     pub fn new(
-        snapshot: &Snapshot,
+        view: &View,
         criteria: &Criteria,
         spec: &SearchSpec,
         returned_keys: &[GroupKey],
     ) -> Result<Option<Self>> {
         let Some(grouping) = &criteria.options.grouping else { return Ok(None) };
+        let snapshot = &view.snapshot;
         let attribute_id = find_group_attribute(snapshot, &grouping.attribute_name)?.id;
-        let lacks_memory = criteria.omits_attributes.load(Ordering::Relaxed);
-        let max_pass_size = if lacks_memory { spec.k * grouping.size } else { MAX_K };
         // The cost of reading all data files hardly depends on the number of results.
         let is_exact = criteria.is_exact || !snapshot.is_attribute_indexed(attribute_id);
+        // The rows that an index search finds depend on its `k`, so free memory must not change that.
+        let max_pass_size = match is_exact && !criteria.omits_attributes.load(Ordering::Relaxed) {
+            true => MAX_K,
+            false => count_unreserved_rows(view).min(MAX_K).max(spec.k * grouping.size),
+        };
         Ok(Some(Self {
             attribute_id,
             spec: spec.clone(),
@@ -125,8 +131,9 @@ impl GroupPlan {
     /// Replaces the neighbors of `answer`, which is that of the first pass, by the rows of the nearest groups.
     pub async fn find_groups(&self, search: QuerySearch<'_>, answer: &mut Answer) -> Result<()> {
         let (k, mut groups) = (self.spec.k, Groups::new());
-        let mut pass_size = self.compute_pass_size(k * self.group_size);
-        let mut is_exhausted = search.limit_distance(answer, pass_size).await?;
+        let first_spec = self.plan_first_pass();
+        let mut pass_size = first_spec.k;
+        let mut is_exhausted = search.limit_distance(answer, &first_spec).await?;
         let mut rows = std::mem::take(&mut answer.neighbors);
         loop {
             let known_count = groups.len();
@@ -216,9 +223,8 @@ async fn run_pass(
     spec: SearchSpec,
     total: &mut Answer,
 ) -> Result<(Vec<Neighbor>, bool)> {
-    let pass_size = spec.k;
-    let mut pass = search.search_again(spec).await?;
-    let is_exhausted = search.limit_distance(&mut pass, pass_size).await?;
+    let mut pass = search.search_again(spec.clone()).await?;
+    let is_exhausted = search.limit_distance(&mut pass, &spec).await?;
     total.probed_cluster_count += pass.probed_cluster_count;
     total.scanned_row_count += pass.scanned_row_count;
     total.is_exact &= pass.is_exact;

@@ -177,6 +177,13 @@ impl IdMemory {
     }
 }
 
+/// The number of rows whose attributes draw on no budget. It depends only on the snapshot. Call it after
+/// [`IdMemory::reserve`] for a search with groups.
+pub(super) fn count_unreserved_rows(view: &View) -> usize {
+    UNRESERVED_TEXT_BYTES
+        / view.attribute_size_bytes.get().map_or(1, |&size_bytes| size_bytes.max(1))
+}
+
 /// The text of `id` that exceeds [`SHORT_ID_SIZE_BYTES`].
 pub(super) fn measure_long_id(id: &RowId) -> usize {
     match id {

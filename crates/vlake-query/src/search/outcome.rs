@@ -57,13 +57,16 @@ pub(super) async fn select_results(
 ) -> Result<Outcome> {
     let (QuerySearch { context, view, vector, .. }, k) = (search, parameters.criteria.k);
     search.remove_query_row(&mut answer, plan.spec.k);
-    let mut group_keys = Vec::new();
+    let (mut group_keys, mut is_last_page) = (Vec::new(), false);
     if let Some(groups) = &plan.groups {
         Box::pin(groups.find_groups(search, &mut answer)).await?;
+    } else if parameters.cursor.is_some() {
+        let spec = SearchSpec { k, ..plan.spec.clone() };
+        is_last_page = Box::pin(search.limit_distance(&mut answer, &spec)).await?;
     }
-    let is_short = answer.neighbors.len() < k;
-    let mut is_last_page =
-        refine_distances(context, view, vector, parameters, &mut answer).await? || is_short;
+    refine_distances(context, view, vector, parameters, &mut answer).await?;
+    // The next page of an empty one would be the same.
+    is_last_page |= answer.neighbors.is_empty();
     if let Some(groups) = &plan.groups {
         group_keys = groups.arrange_rows(&mut answer.neighbors)?;
         is_last_page = group_keys.len() < k;
@@ -74,21 +77,21 @@ pub(super) async fn select_results(
     Ok(Outcome { next_cursor, ..complete_answer(context, view, parameters, answer).await? })
 }
 
-/// Applies `rescore` and `max_distance`. Returns whether that limit excludes all further rows.
+/// Applies `rescore` and `max_distance`.
 pub(super) async fn refine_distances(
     context: &Context<'_>,
     view: &View,
     vector: &[f32],
     Parameters { criteria, rescore, .. }: &Parameters,
     answer: &mut Answer,
-) -> Result<bool> {
+) -> Result<()> {
     if *rescore && !criteria.is_exact {
         Box::pin(rescore_neighbors(context, view, vector, &mut answer.neighbors)).await?;
     }
-    match criteria.options.max_distance {
-        Some(limit) => Box::pin(limit_distance(context, view, vector, limit, answer)).await,
-        None => Ok(false),
+    if let Some(limit) = criteria.options.max_distance {
+        Box::pin(limit_distance(context, view, vector, limit, answer)).await?;
     }
+    Ok(())
 }
 
 /// Adds what comes from the catalog: paths and positions.

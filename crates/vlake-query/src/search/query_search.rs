@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
+use vlake_api::MAX_K;
 use vlake_core::{FileId, Result};
+use vlake_filter::ExcludedRows;
+use vlake_index::PROMISED_K;
 
 use super::Searcher;
 use super::brute_force::search_all_files;
@@ -13,6 +16,11 @@ use super::view_search::search_view;
 use crate::admission::Context;
 use crate::cache::uncovered_files::count_uncovered_values;
 use crate::cache::{TableState, View};
+
+/// A search whose rows were all just beyond `max_distance` is repeated for this many times the rows. After the second
+/// number of such rows, it scans exactly.
+const RESULT_COUNT_GROWTH: usize = 4;
+const MAX_UNDECIDED_ROW_COUNT: usize = 10_000;
 
 #[derive(Clone, Copy)]
 pub(super) struct QuerySearch<'a> {
@@ -37,11 +45,37 @@ impl QuerySearch<'_> {
         }
     }
 
-    /// Applies `max_distance` to the `answer` of a search for `k` rows. Returns whether no further row is within it.
-    pub async fn limit_distance(&self, answer: &mut Answer, k: usize) -> Result<bool> {
-        let is_short = answer.neighbors.len() < k;
-        let Some(limit) = self.max_distance else { return Ok(is_short) };
-        Ok(limit_distance(self.context, self.view, self.vector, limit, answer).await? || is_short)
+    /// Applies `max_distance` to the `answer` of a search for `spec`. Returns whether no further row is within it, and
+    /// otherwise leaves at least one row: if all were just beyond the limit, it searches again without them.
+    pub async fn limit_distance(&self, answer: &mut Answer, spec: &SearchSpec) -> Result<bool> {
+        let Some(limit) = self.max_distance else { return Ok(answer.neighbors.len() < spec.k) };
+        let returned_rows =
+            spec.selection.get_excluded_rows().map_or(&[][..], ExcludedRows::get_positions);
+        let (mut searched_count, mut excluded_rows) = (spec.k, returned_rows.to_vec());
+        loop {
+            let is_short = answer.neighbors.len() < searched_count;
+            excluded_rows.extend(answer.neighbors.iter().map(|row| (row.file_id, row.row)));
+            let is_exhausted = limit_distance(self.context, self.view, self.vector, limit, answer)
+                .await?
+                || is_short;
+            if is_exhausted || !answer.neighbors.is_empty() {
+                let has_all_rows = is_exhausted && answer.neighbors.len() <= spec.k;
+                answer.neighbors.truncate(spec.k);
+                return Ok(has_all_rows);
+            }
+            searched_count = (RESULT_COUNT_GROWTH * searched_count.max(PROMISED_K)).min(MAX_K);
+            let selection =
+                spec.selection.clone().with_excluded_rows(ExcludedRows::new(excluded_rows.clone()));
+            // No class has measured such searches.
+            let next_spec =
+                SearchSpec { k: searched_count, selection, recall_target: None, filter_text: None };
+            let is_exact = self.is_exact
+                || excluded_rows.len() - returned_rows.len() > MAX_UNDECIDED_ROW_COUNT;
+            let mut next = Box::pin(Self { is_exact, ..*self }.search_again(next_spec)).await?;
+            next.probed_cluster_count += answer.probed_cluster_count;
+            next.scanned_row_count += answer.scanned_row_count;
+            *answer = next;
+        }
     }
 
     /// The nearest rows of `spec`. Like each search of a batch, it takes a turn in the queue, and has its own deadline.

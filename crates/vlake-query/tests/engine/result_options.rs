@@ -299,6 +299,56 @@ async fn pages_go_on_after_a_row_whose_estimate_is_within_max_distance() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn pages_go_on_after_a_whole_page_just_beyond_max_distance() {
+    let fixture = Fixture::create().await;
+    let mut missing_ids = Vec::new();
+    for (vector, row_count) in
+        fixture.cluster.queries.iter().flat_map(|it| (1..=10).map(move |count| (it, count)))
+    {
+        let rows = fixture.rank_rows(vector);
+        let max_distance = Some((rows[row_count - 1].1 + rows[row_count].1) / 2.0);
+        let found_ids =
+            list_ids(&fixture.search(SearchRequest::new(vector.clone(), 40)).await.results);
+        for request in
+            [SearchRequest::new(vector.clone(), 1), create_grouped_request(vector, "id", 1, 1)]
+        {
+            let pages =
+                fixture.read_pages(&SearchRequest { max_distance, ..request }, 20).await.concat();
+            let expected_ids = rows[..row_count].iter().map(|row| row.0);
+            missing_ids
+                .extend(expected_ids.filter(|id| found_ids.contains(id) && !pages.contains(id)));
+        }
+    }
+    assert_eq!(missing_ids, [0; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn groups_do_not_depend_on_the_memory_for_long_attributes() {
+    let mut cluster = TestCluster::create_empty(3600).await;
+    set_attributes(&cluster, &["parent", "text"]).await.unwrap();
+    let rows = Vec::from_iter((0..BASE_ROW_COUNT).map(|id| {
+        let vector = cluster.rows.row(id).to_vec();
+        json!({"id": id, "vector": vector, "parent": id / 4, "text": format!("{id:x<4000}")})
+    }));
+    let body = json!({"rows": rows}).to_string();
+    cluster.writer.node.append(TABLE, RowFormat::Json, body.into(), None).await.unwrap();
+    let _indexer = cluster.start_node("indexer", Role::Index, |_| {}).await;
+    let snapshot = Some(cluster.wait_until_covered().await.get_id());
+    let limit_memory = |options: &mut NodeOptions| options.write_memory_bytes = 8 << 20;
+    let small_node = cluster.start_node("small", Role::Ingest, limit_memory).await;
+    for vector in &cluster.queries {
+        let mut answers = Vec::new();
+        for node in [&cluster.writer, &small_node] {
+            let request =
+                SearchRequest { snapshot, ..create_grouped_request(vector, "parent", 20, 1) };
+            let response = node.node.search(TABLE, request).await.unwrap();
+            answers.push((response.results, response.stats.scanned_row_count));
+        }
+        assert_eq!(answers[0], answers[1]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn pages_of_groups_repeat_none() {
     let fixture = Fixture::create().await;
     let vector = &fixture.cluster.queries[0];
