@@ -40,10 +40,10 @@ pub use search::{
 };
 pub use sync::{SourceStatus, SyncRequest, SyncResponse};
 pub use table::{
-    ActivateRequest, ActivateResponse, ClassRecallStatus, CreateTableRequest, FileInfo, FileList,
-    GcResponse, ListFilesRequest, ListSnapshotsRequest, ListStoreFilesRequest, RebuildError,
-    RebuildProgress, RebuildResponse, RecallStatus, Registration, Sample, SampleRequest,
-    SampledRow, SnapshotInfo, SnapshotList, StoreFile, StoreFileList, TableStatus,
+    ActivateRequest, ActivateResponse, ClassAudit, ClassRecallStatus, CreateTableRequest, FileInfo,
+    FileList, GcResponse, ListFilesRequest, ListSnapshotsRequest, ListStoreFilesRequest,
+    RebuildError, RebuildProgress, RebuildResponse, RecallStatus, Registration, Sample,
+    SampleRequest, SampledRow, SnapshotInfo, SnapshotList, StoreFile, StoreFileList, TableStatus,
     UpdateTableRequest, VerifyRequest, VerifyResponse,
 };
 pub use vector::{Vector, VectorEncoding};

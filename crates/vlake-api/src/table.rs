@@ -177,6 +177,20 @@ pub struct ClassRecallStatus {
     /// For a class on the calibrated path, its share of the table's recent searches on the node that answers.
     #[serde(default)]
     pub search_share: Option<f64>,
+    /// For a class on the calibrated path, the recall of its live searches. It is null until one is audited.
+    #[serde(default)]
+    pub audit: Option<ClassAudit>,
+}
+
+/// What the audits have found in a uniform sample of the recently answered searches of one class.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ClassAudit {
+    /// An estimate of the mean over all those searches.
+    pub recall: f64,
+    /// The audited searches in that estimate.
+    pub search_count: u64,
+    /// The time since the last audit.
+    pub age_seconds: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

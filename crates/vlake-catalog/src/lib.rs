@@ -58,7 +58,8 @@ pub use state::attributes::{
     AttributeDefinition, MAX_ATTRIBUTE_COUNT, MAX_ATTRIBUTE_VALUE_SIZE_BYTES,
 };
 pub use state::calibration::{
-    Calibration, ClassRecall, ClassSummary, LearnedClasses, MeasuredRecall, QueryClass,
+    Calibration, ClassRecall, ClassSummary, IndexChange, IndexState, LearnedClasses,
+    MeasuredRecall, QueryClass,
 };
 pub use state::columns::{ArrowType, Column, ColumnSet, Extensions, TypeDetails};
 pub use state::id_runs::{IdRun, RowPosition};

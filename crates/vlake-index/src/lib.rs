@@ -22,9 +22,10 @@ pub use attribute::{
     ValueIndexUpdate, ValueRows,
 };
 pub use classes::{
-    CLASS_SAMPLES_FORMAT, CURVE_EFFORTS, FULL_CURVE_QUERY_COUNT, MIN_CURVE_QUERY_COUNT,
-    MeasuredQuery, Membership, Observation, RecallCurve, SearchFeatures, SearchKind, Stratum,
-    TrafficClass, TrafficClasses, normalize_query,
+    CLASS_SAMPLES_FORMAT, CURVE_EFFORTS, EffortRecalls, Extension, FULL_CURVE_QUERY_COUNT,
+    MAX_CURVE_EFFORT, MIN_CURVE_QUERY_COUNT, Membership, Observation, PopularQueries, QueryRegion,
+    RecallCurve, SearchFeatures, SearchKind, Stratum, TrafficClass, TrafficClasses,
+    normalize_query,
 };
 pub use model::{
     Branch, CellMap, CellMapPart, IndexOptions, MAX_PRECISION, Model, ShardMap, SourceRow,

@@ -99,7 +99,7 @@ pub async fn verify_runs(
         let samples = store
             .get(path)
             .await
-            .and_then(|bytes| vlake_index::CLASS_SAMPLES_FORMAT.open(&bytes).map(drop));
+            .and_then(|bytes| vlake_index::CLASS_SAMPLES_FORMAT.open_any_version(&bytes).map(drop));
         outcomes.push((path, samples.map_err(|it| it.with_context(path))));
     }
     let mut problems = Vec::new();

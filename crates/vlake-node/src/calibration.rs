@@ -17,7 +17,7 @@ impl Node {
         let pending_count =
             self.shared.query_engine.learn_queries(&table.get_fresh_head().await?, request).await?;
         let head = table.get_fresh_head().await?;
-        let classes = self.describe_learned_classes(&head);
+        let classes = self.describe_learned_classes(&head).await;
         Ok(CalibrateResponse {
             snapshot: head.get_id(),
             classes,
@@ -25,15 +25,18 @@ impl Node {
         })
     }
 
-    pub(crate) fn describe_learned_classes(&self, head: &Snapshot) -> Vec<ClassRecallStatus> {
+    pub(crate) async fn describe_learned_classes(&self, head: &Snapshot) -> Vec<ClassRecallStatus> {
+        let classes = head.get_generation().and_then(|it| it.calibration.classes.as_ref());
+        let Some(classes) = classes else { return Vec::new() };
+        let audits = self.shared.query_engine.request_class_audits(head).await;
         let describe_class = |class: &ClassSummary| ClassRecallStatus {
             name: ClassSummary::format_name(class.index),
             query_count: class.query_count as u64,
             recall: class.recall,
             search_effort: class.search_effort,
             search_share: Some(self.shared.query_engine.get_class_share(head, class.index)),
+            audit: audits.get(&class.index).copied(),
         };
-        let classes = head.get_generation().and_then(|it| it.calibration.classes.as_ref());
-        classes.iter().flat_map(|it| &it.summaries).map(describe_class).collect()
+        classes.summaries.iter().map(describe_class).collect()
     }
 }

@@ -175,6 +175,7 @@ impl Node {
         let settings = head.get_settings().clone();
         let (generation, attributes) = (head.get_generation(), head.get_attributes().iter());
         let inferred_attributes = self.list_inferred_attributes(head).await;
+        let learned_classes = self.describe_learned_classes(head).await;
         TableStatus {
             name: head.get_table_name().to_owned(),
             uuid: format!("{:032x}", head.get_uuid()),
@@ -203,9 +204,7 @@ impl Node {
             tombstone_count: head.get_tombstone_count() as u64,
             generation: generation.map(|generation| generation.number),
             index_size_bytes: generation.map_or(0, |generation| sum_object_sizes(generation)),
-            recall: generation.and_then(|generation| {
-                describe_recall(&generation.calibration, self.describe_learned_classes(head))
-            }),
+            recall: generation.and_then(|it| describe_recall(&it.calibration, learned_classes)),
             source: head.get_source().map(describe_source),
             rebuild: self.describe_rebuild(head, deadline).await,
             rebuild_error: head.get_build_failure().map(|failure| RebuildError {
@@ -277,6 +276,7 @@ fn describe_recall(
         recall: class.recall,
         search_effort: recall.search_effort,
         search_share: None,
+        audit: None,
     };
     Some(RecallStatus {
         snapshot: recall.snapshot,

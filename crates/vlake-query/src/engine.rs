@@ -1,5 +1,6 @@
 //! The public interface, which joins the layers.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,8 +8,8 @@ use bytes::Bytes;
 use tokio::time::sleep;
 use tokio_util::sync::DropGuard;
 use vlake_api::{
-    BatchSearchRequest, BatchSearchResponse, CalibrateRequest, GetRequest, MAX_BATCH_VECTOR_COUNT,
-    SearchRequest, SearchResponse,
+    BatchSearchRequest, BatchSearchResponse, CalibrateRequest, ClassAudit, GetRequest,
+    MAX_BATCH_VECTOR_COUNT, SearchRequest, SearchResponse,
 };
 use vlake_catalog::{
     BaseRun, Catalog, DataFile, DeltaRun, Generation, LearnedClasses, MeasuredRecall, Snapshot,
@@ -26,8 +27,8 @@ use crate::cache::{
 };
 use crate::fan_out::Peers;
 use crate::recall::{
-    RecallMonitor, request_calibration, request_class_measurement, request_learning,
-    request_live_queries,
+    RecallMonitor, request_audits, request_calibration, request_class_measurement,
+    request_learning, request_live_queries,
 };
 use crate::search::{self, GetOutput, Searcher};
 
@@ -243,7 +244,7 @@ impl QueryEngine {
         head: &Snapshot,
         generation: &Generation,
     ) -> Result<Option<LearnedClasses>> {
-        let measurement = request_class_measurement(&self.searcher.peers, head, generation);
+        let measurement = request_class_measurement(&self.searcher, head, generation);
         self.keep_generation_warm(head, generation, measurement).await
     }
 
@@ -264,6 +265,11 @@ impl QueryEngine {
     /// The share of this node's recent searches of the table that the class at `index` has admitted.
     pub fn get_class_share(&self, head: &Snapshot, index: usize) -> f64 {
         self.searcher.traffic.get_class_share(head, index)
+    }
+
+    /// What the audits of each class have found, by its index.
+    pub async fn request_class_audits(&self, head: &Snapshot) -> BTreeMap<usize, ClassAudit> {
+        request_audits(&self.searcher.peers, head).await
     }
 
     async fn keep_generation_warm<T>(

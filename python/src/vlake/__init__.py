@@ -21,6 +21,7 @@ from vlake._errors import (
 from vlake._records import (
     BackupResult,
     CalibrationResult,
+    ClassAudit,
     ClassRecall,
     LoadStatus,
     PurgeResult,
@@ -40,6 +41,7 @@ __all__ = [
     "AsyncTable",
     "BackupResult",
     "CalibrationResult",
+    "ClassAudit",
     "ClassRecall",
     "Connection",
     "InvalidArgumentError",

@@ -86,10 +86,20 @@ class RebuildFailure:
 
 
 @dataclass(frozen=True)
+class ClassAudit:
+    """The mean recall of a class's recent live searches, estimated from `search_count` of them."""
+
+    recall: float
+    search_count: int
+    age_seconds: float
+
+
+@dataclass(frozen=True)
 class ClassRecall:
     """The mean recall of one class of queries.
 
-    A class on the calibrated path has `search_share`, its share of the node's recent searches.
+    A class on the calibrated path has `search_share`, its share of the node's recent searches,
+    and `audit` once one of them is audited.
     """
 
     name: str
@@ -97,6 +107,7 @@ class ClassRecall:
     recall: float
     search_effort: float = 0.0
     search_share: float | None = None
+    audit: ClassAudit | None = None
 
 
 @dataclass(frozen=True)
@@ -156,6 +167,7 @@ _Record = TypeVar(
     BackupResult,
     RebuildProgress,
     RebuildFailure,
+    ClassAudit,
     ClassRecall,
     RecallStatus,
     SourceStatus,
@@ -170,13 +182,19 @@ def parse_record(record_type: type[_Record], response: dict[str, Any]) -> _Recor
     return record_type(**{name: value for name, value in response.items() if name in names})
 
 
+def parse_class_recall(response: dict[str, Any]) -> ClassRecall:
+    """Convert one class in the response of the status and calibrate calls."""
+    audit = response.get("audit") and parse_record(ClassAudit, response["audit"])
+    return parse_record(ClassRecall, response | {"audit": audit})
+
+
 def parse_status(response: dict[str, Any]) -> TableStatus:
     """Convert the response of the create and status calls."""
     rebuild = response["rebuild"] and parse_record(RebuildProgress, response["rebuild"])
     error = response.get("rebuild_error")
     error = error and parse_record(RebuildFailure, error)
     if recall := response.get("recall"):
-        classes = [parse_record(ClassRecall, item) for item in recall["classes"]]
+        classes = [parse_class_recall(item) for item in recall["classes"]]
         recall = parse_record(RecallStatus, recall | {"classes": classes})
     source = response.get("source") and parse_record(SourceStatus, response["source"])
     records = {"rebuild": rebuild, "rebuild_error": error, "recall": recall, "source": source}

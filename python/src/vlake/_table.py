@@ -26,12 +26,12 @@ from vlake._event_loop import Parameters, Result, run_blocking, sleep
 from vlake._records import (
     BackupResult,
     CalibrationResult,
-    ClassRecall,
     LoadStatus,
     PurgeResult,
     PurgeStatus,
     TableStatus,
     WriteResult,
+    parse_class_recall,
     parse_record,
     parse_status,
 )
@@ -418,7 +418,7 @@ class Table:
             batch = encoded[start : start + _MAX_BATCH_VECTOR_COUNT]
             request = {"vectors": batch, "k": k, "filter": filter}
             response = self._transport.read(f"{self._path}/calibrate", request)
-        classes = [parse_record(ClassRecall, item) for item in response["classes"]]
+        classes = [parse_class_recall(item) for item in response["classes"]]
         return CalibrationResult(response["snapshot"], classes, response["pending_query_count"])
 
     def get(

@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 use vlake_core::{FileId, SnapshotId};
 
-use crate::{Generation, ObjectRef};
+use crate::{Generation, ObjectRef, Snapshot};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Calibration {
@@ -31,20 +31,72 @@ pub struct LearnedClasses {
     /// The [`Generation::count_encoded_rows`] at which the oldest of their curves was measured.
     #[serde(default)]
     pub measured_row_count: u64,
+    /// The index on which that curve was measured. It is `None` if that was another generation, and before format 5.
+    #[serde(default)]
+    pub measured_index: Option<IndexState>,
+}
+
+/// The counters from which the changes of one generation's index follow. A merge of deltas changes no entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct IndexState {
+    /// See [`Generation::count_encoded_rows`].
+    pub encoded_row_count: u64,
+    pub base_row_count: u64,
+    /// See [`Generation::estimate_unfolded_rows`].
+    pub unfolded_row_count: u64,
+    /// The deleted rows that the runs still hold. Each tombstone counts as one.
+    pub hidden_row_count: u64,
+    /// The lowest `applied_snapshot` of the base runs, which the end of each fold round raises.
+    pub fold_snapshot: SnapshotId,
+}
+
+impl IndexState {
+    /// `snapshot` supplies the deletes. `generation` is its own, or a pending one.
+    pub fn new(snapshot: &Snapshot, generation: &Generation) -> Self {
+        let applied_snapshots = generation.bases.iter().map(|base| base.applied_snapshot);
+        Self {
+            encoded_row_count: generation.count_encoded_rows(),
+            base_row_count: generation.count_base_rows(),
+            unfolded_row_count: generation.estimate_unfolded_rows(),
+            hidden_row_count: snapshot.get_hidden_row_count()
+                + snapshot.get_tombstone_count() as u64,
+            fold_snapshot: applied_snapshots.min().unwrap_or(0),
+        }
+    }
+
+    /// The changes since `earlier`, which is a state of the same generation.
+    pub fn compute_change(&self, earlier: &Self) -> IndexChange {
+        let subtract =
+            |get_count: fn(&Self) -> u64| get_count(self) as f64 - get_count(earlier) as f64;
+        let count_entries = |state: &Self| state.base_row_count + state.unfolded_row_count;
+        let added_count = subtract(|state| state.encoded_row_count);
+        let dropped_count = (added_count - subtract(count_entries)).max(0.0);
+        let deleted_count = (dropped_count + subtract(|state| state.hidden_row_count)).max(0.0);
+        let moved_count = (added_count - subtract(|state| state.unfolded_row_count)).max(0.0);
+        let entry_count = count_entries(self).min(count_entries(earlier)).max(1) as f64;
+        IndexChange {
+            added_share: added_count.max(0.0) / entry_count,
+            other_share: (deleted_count + dropped_count + moved_count) / entry_count,
+            has_fold: self.fold_snapshot != earlier.fold_snapshot,
+        }
+    }
+}
+
+/// Numbers of rows, relative to the entries of the index before or after the change, whichever are fewer.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct IndexChange {
+    /// Includes the new versions of updated rows.
+    pub added_share: f64,
+    /// The rows that were deleted, plus those that folds have dropped, plus those that folds have moved into cells.
+    pub other_share: f64,
+    /// Whether a fold round has ended.
+    pub has_fold: bool,
 }
 
 impl Generation {
     /// The rows of its build and all that were added since, whether or not they are still live.
     pub fn count_encoded_rows(&self) -> u64 {
         self.trained_row_count + self.added_row_count
-    }
-
-    /// The factor by which its rows have grown since its classes were measured. It is 1 without classes.
-    pub fn compute_unmeasured_growth(&self) -> f64 {
-        let classes = self.calibration.classes.as_ref();
-        classes.map_or(1.0, |it| {
-            self.count_encoded_rows() as f64 / it.measured_row_count.max(1) as f64
-        })
     }
 }
 

@@ -39,6 +39,8 @@ const SPLIT_SEPARATION_FACTOR: f32 = 1.5;
 /// The mean of fewer queries is too uncertain for that test.
 const MIN_GROUP_SIZE: usize = 24;
 const SPLIT_ITERATION_COUNT: usize = 4;
+/// Groups are topics of one modality if their median distance ratios differ by at most this factor.
+const MAX_TOPIC_RATIO_FACTOR: f32 = 1.25;
 
 /// A query, and what a search on the calibrated path has measured about it.
 #[derive(Clone)]
@@ -47,6 +49,16 @@ pub struct Observation {
     /// See [`super::normalize_query`].
     pub vector: Arc<[f32]>,
     pub features: SearchFeatures,
+}
+
+/// What [`TrafficClasses::extend_to`] has added.
+pub enum Extension {
+    Stratum,
+    Class {
+        index: usize,
+        /// The indexes of the observations that must not be measured, because they have determined the covariance.
+        fitted_indexes: Vec<usize>,
+    },
 }
 
 /// Some observations, by their indexes.
@@ -95,6 +107,18 @@ impl Group {
             parts = <(Vec<_>, Vec<_>)>::into(self.members.iter().copied().partition(is_in_first));
         }
         vec![self]
+    }
+
+    /// Returns the union of `groups`, unless they differ in how far their queries lie from their results.
+    fn merge_topics(observations: &[Observation], groups: &[Self]) -> Option<Self> {
+        let ratios = groups.iter().map(|group| {
+            let features = group.members.iter().map(|&index| &observations[index].features);
+            find_quantile(features.map(SearchFeatures::get_distance_ratio), 0.5)
+        });
+        let (min_ratio, max_ratio) = (ratios.clone().reduce(f32::min)?, ratios.reduce(f32::max)?);
+        let mut members = Vec::from_iter(groups.iter().flat_map(|it| it.members.iter().copied()));
+        members.sort_unstable();
+        (max_ratio <= MAX_TOPIC_RATIO_FACTOR * min_ratio).then(|| Self::new(observations, members))
     }
 }
 
@@ -146,7 +170,7 @@ impl TrafficClass {
             feature_scales: std::array::from_fn::<_, FEATURE_COUNT, _>(fit_feature),
             excess_scale: Scale::default(),
             strata: Vec::new(),
-            measured_queries: Vec::new(),
+            popular_queries: Default::default(),
         };
         let excess_norms = held_out.iter().map(|it| class.measure_excess_norm(&it.features));
         class.excess_scale = Scale::fit(excess_norms, MIN_FEATURE_UNIT);
@@ -220,36 +244,50 @@ impl TrafficClasses {
     /// Only a group whose mean is far from those of all classes becomes a class: one of a class's own outliers would
     /// admit queries that nothing has measured.
     ///
-    /// Returns `None` if it adds nothing, and otherwise the indexes of the observations that must not be measured,
-    /// because they have determined a covariance.
-    pub fn extend_to(&mut self, observations: &[Observation]) -> Option<Vec<usize>> {
+    /// If there are [`MAX_CLASS_COUNT`] classes, a new one replaces that at `replaceable_index`.
+    pub fn extend_to(
+        &mut self,
+        observations: &[Observation],
+        replaceable_index: Option<usize>,
+    ) -> Option<Extension> {
         let (kind, dimension) = observations.first().map(|it| (it.kind, it.vector.len()))?;
         let (min_count, max_count) = COVARIANCE_QUERY_COUNTS;
         let covariance_count =
             (COVARIANCE_QUERIES_PER_DIMENSION * dimension).clamp(min_count, max_count);
-        let mut class_scores = vec![Vec::new(); self.classes.len()];
-        for group in Group::new(observations, (0..observations.len()).collect()).split(observations)
+        let is_far = |group: &Group| {
+            let nearest = self.find_nearest_class(kind, &group.mean).map(|it| &self.classes[it]);
+            nearest.is_none_or(|class| are_far_apart(&class.mean, &group.mean, class.variance))
+        };
+        let all = Group::new(observations, (0..observations.len()).collect());
+        let (mut far_groups, near_groups): (Vec<_>, Vec<_>) =
+            all.split(observations).into_iter().partition(is_far);
+        // A leading direction splits one kind of traffic into parts that may each be too small.
+        far_groups.extend(Group::merge_topics(observations, &far_groups).filter(is_far));
+        let suffices = |group: &Group| {
+            group.members.len() >= covariance_count + QUANTILE_QUERY_COUNT
+                && group.variance.is_normal()
+        };
+        let free_index = Some(self.classes.len()).filter(|&count| count < MAX_CLASS_COUNT);
+        if let Some(index) = free_index.or(replaceable_index)
+            && let Some(group) = far_groups.into_iter().find(suffices)
         {
             let members = Vec::from_iter(group.members.iter().map(|&index| &observations[index]));
-            let nearest =
-                self.find_nearest_class(kind, &group.mean).map(|index| &self.classes[index]);
-            if nearest.is_some_and(|class| !are_far_apart(&class.mean, &group.mean, class.variance))
-            {
-                for member in members {
-                    if let Some(class) = self.find_nearest_class(kind, &member.vector) {
-                        class_scores[class].push(self.classes[class].score_observation(member));
-                    }
-                }
-            } else if members.len() >= covariance_count + QUANTILE_QUERY_COUNT
-                && self.classes.len() < MAX_CLASS_COUNT
-                && group.variance.is_normal()
-            {
-                let (fitted, held_out) = members.split_at(covariance_count.max(members.len() / 3));
-                self.classes.push(TrafficClass::fit(&group, fitted, held_out));
-                return Some(group.members[..fitted.len()].to_vec());
+            let (fitted, held_out) = members.split_at(covariance_count.max(members.len() / 3));
+            let class = TrafficClass::fit(&group, fitted, held_out);
+            match self.classes.get_mut(index) {
+                Some(replaced) => *replaced = class,
+                None => self.classes.push(class),
+            }
+            let fitted_indexes = group.members[..fitted.len()].to_vec();
+            return Some(Extension::Class { index, fitted_indexes });
+        }
+        let mut class_scores = vec![Vec::new(); self.classes.len()];
+        for member in near_groups.iter().flat_map(|it| &it.members).map(|&it| &observations[it]) {
+            if let Some(class) = self.find_nearest_class(kind, &member.vector) {
+                class_scores[class].push(self.classes[class].score_observation(member));
             }
         }
         let mut pairs = self.classes.iter_mut().zip(class_scores);
-        pairs.any(|(class, scores)| class.add_stratum(&scores)).then(Vec::new)
+        pairs.any(|(class, scores)| class.add_stratum(&scores)).then_some(Extension::Stratum)
     }
 }

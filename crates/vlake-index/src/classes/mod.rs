@@ -6,6 +6,8 @@
 
 mod curve;
 mod fit;
+mod legacy;
+mod popular;
 mod regime;
 mod whitening;
 
@@ -17,22 +19,27 @@ use vlake_core::envelope::Format;
 use vlake_core::{Error, Metric, Result};
 use vlake_vector::{compute_dot_f64, compute_squared_distance};
 
-pub use self::curve::{CURVE_EFFORTS, FULL_CURVE_QUERY_COUNT, MIN_CURVE_QUERY_COUNT, RecallCurve};
-pub use self::fit::Observation;
+pub use self::curve::{
+    CURVE_EFFORTS, EffortRecalls, FULL_CURVE_QUERY_COUNT, MAX_CURVE_EFFORT, MIN_CURVE_QUERY_COUNT,
+    RecallCurve,
+};
+pub use self::fit::{Extension, Observation};
+use self::popular::is_within_distance;
+pub use self::popular::{PopularQueries, QueryRegion};
 pub(crate) use self::regime::FilterRegime;
 use self::regime::REGIME_INDEX;
 use self::whitening::Whitening;
 use crate::Model;
 
-const FORMAT: Format = Format { name: "query classes", magic: *b"VLQC", version: 1 };
+const FORMAT: Format = Format { name: "query classes", magic: *b"VLQC", version: 2 };
 
 /// Of the object with the queries on which the classes were measured.
 pub const CLASS_SAMPLES_FORMAT: Format =
-    Format { name: "class samples", magic: *b"VLCS", version: 1 };
+    Format { name: "class samples", magic: *b"VLCS", version: 2 };
 
 /// The largest `k` of each kind of search. Each has room for the row that a search by id leaves out.
 const MAX_RESULT_COUNTS: [usize; 5] = [11, 33, 101, 333, 1001];
-/// Two queries are near-identical up to this squared distance, relative to that of a row from the table's center.
+/// Two queries can be copies up to this squared distance, relative to that of a row from the table's center.
 const NEAR_IDENTICAL_SHARE: f64 = 0.06;
 
 pub(crate) const FEATURE_COUNT: usize = 8;
@@ -59,7 +66,7 @@ impl SearchKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Membership {
     pub class: usize,
-    /// `None` if the query is near-identical to one of the class's `measured_queries`.
+    /// `None` if the query is a copy of one of the class's measured `popular_queries`.
     pub stratum: Option<usize>,
 }
 
@@ -74,14 +81,6 @@ pub struct Stratum {
     share: f32,
     /// Empty until it is measured, and after a failed audit.
     pub curve: RecallCurve,
-}
-
-/// A popular query that no stratum admits, and whose recall was measured by itself.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct MeasuredQuery {
-    /// See [`normalize_query`].
-    pub vector: Arc<[f32]>,
-    pub effort: f32,
 }
 
 /// Converts a value to how far it lies above its median, in units of the distance from there to a high quantile.
@@ -99,7 +98,7 @@ impl Scale {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct TrafficClass {
+pub struct TrafficClass<Queries = PopularQueries> {
     pub kind: SearchKind,
     mean: Vec<f32>,
     /// The mean squared distance of the members from `mean`.
@@ -110,7 +109,7 @@ pub struct TrafficClass {
     /// For the norm of the features' excesses.
     excess_scale: Scale,
     pub strata: Vec<Stratum>,
-    pub measured_queries: Vec<MeasuredQuery>,
+    pub popular_queries: Queries,
 }
 
 impl TrafficClass {
@@ -179,6 +178,13 @@ impl TrafficClass {
         share > usual_share + MIN_RISE + (2.0 * usual_share).min(MAX_PROPORTIONAL_RISE)
     }
 
+    /// As [`Self::is_burst`], for a rise that ordinary changes of the traffic can also cause.
+    pub fn is_moderate_burst(&self, index: usize, share: f32) -> bool {
+        const MIN_RISE: f32 = 0.13;
+        self.is_burst(index, share)
+            || index > 0 && share > self.compute_usual_share(index) + MIN_RISE
+    }
+
     /// Whether the normalized `vector` by itself belongs to the first stratum.
     pub fn is_usual_vector(&self, vector: &[f32]) -> bool {
         self.score_vector(vector) <= self.strata[0].max_score
@@ -192,9 +198,9 @@ impl TrafficClass {
 
 /// The classes of one generation.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct TrafficClasses {
-    pub classes: Vec<TrafficClass>,
-    /// The squared distance up to which two normalized queries are near-identical.
+pub struct TrafficClasses<Queries = PopularQueries> {
+    pub classes: Vec<TrafficClass<Queries>>,
+    /// The squared distance up to which two normalized queries can be copies.
     pub max_copy_distance: f32,
 }
 
@@ -210,7 +216,7 @@ impl TrafficClasses {
     pub fn estimate_size_bytes(&self) -> usize {
         let measure_class = |class: &TrafficClass| {
             class.whitening.get_size_bytes()
-                + (1 + class.measured_queries.len()) * size_of_val(&class.mean[..])
+                + (1 + class.popular_queries.count_vectors()) * size_of_val(&class.mean[..])
         };
         self.classes.iter().map(measure_class).sum()
     }
@@ -224,13 +230,10 @@ impl TrafficClasses {
             class.mean.len() == dimension
                 && class.whitening.has_dimension(dimension)
                 && class.strata.iter().all(|stratum| stratum.curve.is_consistent())
-                && class
-                    .measured_queries
-                    .iter()
-                    .all(|it| it.vector.len() == dimension && it.effort > 0.0)
+                && class.popular_queries.is_consistent(dimension)
         };
-        let classes =
-            Some(FORMAT.decode::<Self>(bytes)?).filter(|it| it.classes.iter().all(is_consistent));
+        let classes = FORMAT.decode_or_upgrade(bytes, legacy::upgrade_classes)?;
+        let classes = Some(classes).filter(|it| it.classes.iter().all(is_consistent));
         classes.ok_or_else(|| {
             Error::corrupt(format!("query classes do not fit dimension {dimension}"))
         })
@@ -244,26 +247,11 @@ impl TrafficClasses {
         distances.min_by(|left, right| left.1.total_cmp(&right.1)).map(|(index, _)| index)
     }
 
-    /// The number of the normalized `vectors` that are not near-identical to an earlier one.
-    pub fn count_distinct_vectors<'a>(&self, vectors: impl Iterator<Item = &'a [f32]>) -> usize {
-        let mut distinct: Vec<&[f32]> = Vec::new();
-        for vector in vectors {
-            if !distinct.iter().any(|other| self.are_copies(other, vector)) {
-                distinct.push(vector);
-            }
-        }
-        distinct.len()
-    }
-
-    /// Whether two normalized queries are near-identical.
-    pub fn are_copies(&self, left: &[f32], right: &[f32]) -> bool {
-        // Most pairs exceed the limit in their first dimensions.
-        const CHUNK_LENGTH: usize = 128;
-        let mut sum = 0.0;
-        left.chunks(CHUNK_LENGTH).zip(right.chunks(CHUNK_LENGTH)).all(|(left, right)| {
-            sum += compute_squared_distance(left, right);
-            sum <= self.max_copy_distance
-        })
+    /// The squared distance of two normalized queries, if it is low enough for copies. They are copies only if they also
+    /// share their results: all queries of a narrow topic are this near.
+    pub fn measure_near_distance(&self, left: &[f32], right: &[f32]) -> Option<f32> {
+        is_within_distance(left, right, self.max_copy_distance)
+            .then(|| compute_squared_distance(left, right))
     }
 }
 

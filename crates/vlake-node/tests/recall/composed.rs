@@ -26,7 +26,7 @@ fn get_scale() -> usize {
     env::var("VLAKE_RECALL_SCALE").map_or(1, |scale| scale.parse().unwrap())
 }
 
-fn get_seeds() -> Range<u64> {
+pub fn get_seeds() -> Range<u64> {
     let Ok(seeds) = env::var("VLAKE_RECALL_SEEDS") else { return 0..6 };
     let (start, end) = seeds.split_once("..").expect("VLAKE_RECALL_SEEDS has the form 0..500");
     start.parse().unwrap()..end.parse().unwrap()

@@ -4,6 +4,9 @@ mod composed;
 mod distribution;
 mod learned_mode;
 mod search_path_changes;
+mod search_path_evidence;
+mod search_path_history;
+mod search_path_tables;
 mod search_paths;
 mod table;
 

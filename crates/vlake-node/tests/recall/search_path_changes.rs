@@ -15,14 +15,14 @@ const DIMENSION: usize = 64;
 const ROW_COUNT: usize = 100_000;
 const SAMPLE_QUERY_COUNT: usize = 2000;
 
-async fn calibrate_table(table: &TestTable, queries: &Vectors, filter: Option<&str>) {
+pub async fn calibrate_table(table: &TestTable, queries: &Vectors, filter: Option<&str>) {
     let vectors = queries.outer_iter().map(|query| query.to_vec().into()).collect();
     let request = CalibrateRequest { vectors, k: 10, filter: filter.map(str::to_owned) };
     assert!(!table.node.calibrate_table("t", request).await.unwrap().classes.is_empty());
 }
 
 /// Returns after an index run covers `rows`.
-async fn append_without_rebuild(table: &mut TestTable, rows: &Vectors) {
+pub async fn append_without_rebuild(table: &mut TestTable, rows: &Vectors) {
     let generation = table.node.get_table_status("t").await.unwrap().generation;
     table.append(rows).await;
     let status = table.wait_until(|status| status.uncovered_row_count == 0).await;
@@ -215,6 +215,28 @@ async fn burst_in_an_outer_stratum_returns_it_to_the_conservative_path_within_50
     assert_eq!(count_strata().await, stratum_count, "ordinary or repeated queries are a burst");
     table.send_load(&unusual, INTERVAL).await;
     assert!(count_strata().await < stratum_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn moderate_burst_keeps_its_recall_and_gets_more_effort_within_500_searches() {
+    const INTERVAL: Duration = Duration::from_micros(500);
+    let generator = Generator::new(65, DIMENSION);
+    let rows = generator.generate_rows(Stream::Base, 0..ROW_COUNT);
+    let table = TestTable::build_with_default_monitor(Metric::Cosine, rows).await;
+    let stream = Stream::CrossModalQuery;
+    calibrate_table(&table, &generator.generate_rows(stream, 0..SAMPLE_QUERY_COUNT), None).await;
+    // This noise moves about 42% of the queries into the second stratum.
+    let unusual =
+        generator.generate_rows(stream, 5000..5400) + generate_noise(1, (400, DIMENSION)) * 0.1;
+    table.send_load(&generator.generate_rows(stream, 3000..4000), INTERVAL).await;
+    let before = table.measure_recall("the first searches", &unusual, 10).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let after = table.measure_recall("after the burst", &unusual, 10).await;
+    assert!(before.keeps_promise() && after.keeps_promise(), "{before}; {after}");
+    assert!(
+        10 * after.mean_scanned_row_count > 11 * before.mean_scanned_row_count,
+        "{before}; {after}"
+    );
 }
 
 #[tokio::test(start_paused = true)]

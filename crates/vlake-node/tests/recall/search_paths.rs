@@ -69,7 +69,7 @@ async fn scanned_rows_of_measured_traffic_grow_far_slower_than_the_table() {
 
 const ROW_COUNT: usize = 100_000;
 
-fn create_request(queries: &Vectors, k: usize, filter: Option<&str>) -> CalibrateRequest {
+pub fn create_request(queries: &Vectors, k: usize, filter: Option<&str>) -> CalibrateRequest {
     let vectors = queries.rows().into_iter().map(|query| query.to_vec().into()).collect();
     CalibrateRequest { vectors, k, filter: filter.map(str::to_owned) }
 }
@@ -102,14 +102,14 @@ async fn check_streams_are_calibrated(
     measurements
 }
 
-async fn get_classes(table: &TestTable) -> Option<LearnedClasses> {
+pub async fn get_classes(table: &TestTable) -> Option<LearnedClasses> {
     let head =
         table.node.get_catalog().open_table("t").await.unwrap().get_fresh_head().await.unwrap();
     head.get_generation().unwrap().calibration.classes.clone()
 }
 
 /// Sends `template` with each of `queries`.
-async fn search_all(
+pub async fn search_all(
     table: &TestTable,
     queries: &Vectors,
     template: &SearchRequest,
@@ -141,7 +141,7 @@ fn generate_unseen_queries(generator: &Generator, stream: Stream) -> Vectors {
     generator.generate_rows(stream, LOAD_QUERY_COUNT..LOAD_QUERY_COUNT + MEASURED_QUERY_COUNT)
 }
 
-fn normalize_rows(mut rows: Vectors) -> Vectors {
+pub fn normalize_rows(mut rows: Vectors) -> Vectors {
     rows.rows_mut().into_iter().for_each(|mut row| row /= row.dot(&row).sqrt());
     rows
 }
@@ -405,10 +405,18 @@ async fn audits_notice_queries_whose_neighbors_the_calibrated_path_misses() {
     let generator = Generator::new(51, DIMENSION);
     let (table, queries) = create_table_with_aligned_rows(&generator).await;
     calibrate_streams(&table, &generator).await;
-    let measurement = table.measure_recall("before the audits", &queries, 10).await;
-    assert!(!measurement.keeps_promise(), "{measurement}");
     table.send_load(&queries, 1000 * LOAD_INTERVAL).await;
     table.check_recall("after the audits", &queries, 10).await;
+}
+
+/// See journal/bugs/recall/rare-queries-resemble-measured-traffic.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "before any audit")]
+async fn rare_queries_that_resemble_measured_traffic_keep_their_recall() {
+    let generator = Generator::new(51, DIMENSION);
+    let (table, queries) = create_table_with_aligned_rows(&generator).await;
+    calibrate_streams(&table, &generator).await;
+    table.check_recall("before any audit", &queries, 10).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,15 +1,15 @@
 //! A table on one node with default settings, beside a copy of its rows for brute force.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{env, fmt};
 
 use arrow_ipc::writer::StreamWriter;
 use tokio::time::{sleep, timeout};
 use vlake_api::{
-    CalibrateRequest, CreateTableRequest, RowFormat, SearchPath, SearchRequest, SearchStats,
-    TableStatus, TakenPath,
+    CalibrateRequest, ClassRecallStatus, CreateTableRequest, RowFormat, SearchPath, SearchRequest,
+    SearchStats, TableStatus, TakenPath,
 };
 use vlake_cluster::{LocalNetwork, Role};
 use vlake_core::{Environment, ErrorKind, Metric, RowId};
@@ -82,10 +82,12 @@ impl TestTable {
 
     /// A table with the default budget of the monitor.
     pub async fn build_with_default_monitor(metric: Metric, rows: Vectors) -> Self {
-        let enable_monitor = |options: &mut NodeOptions| {
-            options.query.monitor_cpu_share = QueryOptions::default().monitor_cpu_share;
-        };
-        Self::build_with_options(metric, rows, |value| value, enable_monitor).await
+        Self::build_with_options(metric, rows, |value| value, enable_default_monitor).await
+    }
+
+    /// As [`Self::build_with_default_monitor`]. Each `index_seed` gives other centroids.
+    pub async fn build_with_index_seed(metric: Metric, rows: Vectors, index_seed: u64) -> Self {
+        Self::build_with_seed(metric, rows, |value| value, enable_default_monitor, index_seed).await
     }
 
     /// Searches for each of `queries`, with `interval` of simulated time between them.
@@ -114,7 +116,19 @@ impl TestTable {
         transform: fn(f32) -> f32,
         configure: fn(&mut NodeOptions),
     ) -> Self {
-        let environment = Environment::for_test(1);
+        let index_seed = env::var("VLAKE_RECALL_INDEX_SEED").map_or(1, |it| it.parse().unwrap());
+        Self::build_with_seed(metric, rows, transform, configure, index_seed).await
+    }
+
+    async fn build_with_seed(
+        metric: Metric,
+        rows: Vectors,
+        transform: fn(f32) -> f32,
+        configure: fn(&mut NodeOptions),
+        index_seed: u64,
+    ) -> Self {
+        // A build derives its seed from the table's uuid, which comes from this generator.
+        let environment = Environment::for_test(index_seed);
         let transport = LocalNetwork::new().create_transport(&environment, "node:1");
         let mut options = NodeOptions::new("node:1", &Role::ALL, 4 << 30);
         // Recall must hold from the first query on, before the monitor could correct it.
@@ -123,7 +137,7 @@ impl TestTable {
         let is_in_learned_mode =
             learned_mode::is_enabled() && options.query.monitor_cpu_share == 0.0;
         if is_in_learned_mode {
-            options.query.monitor_cpu_share = QueryOptions::default().monitor_cpu_share;
+            enable_default_monitor(&mut options);
         }
         let store = Arc::new(MemoryStore::default());
         let node = Node::start(environment, store.clone(), transport, options).await.unwrap();
@@ -157,11 +171,7 @@ impl TestTable {
 
     pub async fn append(&mut self, rows: &Vectors) {
         for chunk in rows.axis_chunks_iter(Axis(0), FILE_ROW_COUNT) {
-            let batch = create_record_batch(self.rows.nrows(), chunk.mapv(self.transform));
-            let mut writer = StreamWriter::try_new(Vec::new(), &batch.schema()).unwrap();
-            writer.write(&batch).unwrap();
-            let content = writer.into_inner().unwrap().into();
-            self.node.append("t", RowFormat::ArrowStream, content, None).await.unwrap();
+            append_file(&self.node, "t", self.rows.nrows(), chunk.mapv(self.transform)).await;
             self.rows.append(Axis(0), chunk).unwrap();
         }
     }
@@ -204,6 +214,24 @@ impl TestTable {
             }
         };
         timeout(INDEX_TIMEOUT, poll_status).await.expect("the index did not reach the state")
+    }
+
+    pub fn list_live_ids(&self) -> Vec<i64> {
+        (0..self.rows.nrows() as i64).filter(|id| !self.deleted_ids.contains(id)).collect()
+    }
+
+    /// Replaces rows by copies with new ids, which the index holds as it does updated rows.
+    pub async fn rewrite_rows(&mut self, ids: BTreeSet<i64>) {
+        let rows = self.rows.select(Axis(0), &Vec::from_iter(ids.iter().map(|&id| id as usize)));
+        self.delete(ids).await;
+        self.append(&rows).await;
+        self.wait_until(|status| status.uncovered_row_count == 0).await;
+    }
+
+    /// The classes on the calibrated path.
+    pub async fn list_traffic_classes(&self) -> Vec<ClassRecallStatus> {
+        let classes = self.node.get_table_status("t").await.unwrap().recall.unwrap().classes;
+        classes.into_iter().filter(|class| class.search_share.is_some()).collect()
     }
 
     pub fn compute_truth(&self, queries: &Vectors, k: usize) -> GroundTruth {
@@ -289,6 +317,18 @@ impl TestTable {
         assert_eq!((ids.len(), live_ids.len()), (expected_count, expected_count), "{label}");
         (ids, response.stats)
     }
+}
+
+fn enable_default_monitor(options: &mut NodeOptions) {
+    options.query.monitor_cpu_share = QueryOptions::default().monitor_cpu_share;
+}
+
+pub async fn append_file(node: &Node, table_name: &str, first_id: usize, rows: Vectors) {
+    let batch = create_record_batch(first_id, rows);
+    let mut writer = StreamWriter::try_new(Vec::new(), &batch.schema()).unwrap();
+    writer.write(&batch).unwrap();
+    let content = writer.into_inner().unwrap().into();
+    node.append(table_name, RowFormat::ArrowStream, content, None).await.unwrap();
 }
 
 type Answer = (Vec<i64>, SearchStats);

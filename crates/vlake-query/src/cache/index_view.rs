@@ -15,6 +15,7 @@ use super::search_time::SearchTime;
 use super::shard::{Shard, ShardSlot, estimate_directory_bytes};
 use super::{Cache, Item, ObjectKey};
 use crate::admission::Context;
+use crate::search::UnmeasuredChange;
 
 /// Shared by all views of a generation. The planner empties it if the memory is needed.
 #[derive(Default)]
@@ -52,6 +53,7 @@ pub(crate) struct IndexView {
     pub delta_bytes: u64,
     pub model: Arc<ModelSlot>,
     classes: Option<Arc<ClassesSlot>>,
+    pub unmeasured_change: UnmeasuredChange,
     pub slots: Vec<Arc<ShardSlot>>,
     /// Lets a warm query borrow shards without a lock or a reference count.
     pub resolved: ArcSwap<ResolvedShards>,
@@ -78,6 +80,7 @@ impl IndexView {
             model: cache.models.get_or_default(create_key(&generation.model.path)),
             classes: (generation.calibration.classes.as_ref())
                 .map(|it| cache.classes.get_or_default(create_key(&it.classes.path))),
+            unmeasured_change: UnmeasuredChange::new(snapshot, &generation),
             slots: slots.collect(),
             resolved: ArcSwap::from_pointee(vec![OnceLock::new(); generation.bases.len()]),
             generation,

@@ -29,7 +29,7 @@ use vlake_storage::{Store, StoreClass};
 
 pub(crate) use self::calibration::request_calibration;
 use self::classes::Learners;
-pub(crate) use self::classes::{request_class_measurement, request_learning};
+pub(crate) use self::classes::{request_audits, request_class_measurement, request_learning};
 use self::samples::Samples;
 pub(crate) use self::samples::request_live_queries;
 use crate::admission::Context;
@@ -51,7 +51,8 @@ pub(crate) struct RecallMonitor {
 
 impl RecallMonitor {
     pub fn start(searcher: Arc<Searcher>) -> Arc<Self> {
-        let (samples, learners, sample_added) = Default::default();
+        let (samples, sample_added) = Default::default();
+        let learners = Learners::new(searcher.resources.options.memory_bytes);
         let calibration_permits = Semaphore::new(MAX_CONCURRENT_CALIBRATION_COUNT);
         let monitor =
             Arc::new(Self { searcher, samples, learners, sample_added, calibration_permits });
@@ -64,6 +65,7 @@ impl RecallMonitor {
             resources.spawn_background(monitor.clone().run_sampler());
             resources.spawn_background(monitor.clone().run_monitor());
             resources.spawn_background(monitor.clone().run_traffic_reports());
+            resources.spawn_background(monitor.clone().run_audits());
             resources.spawn_background(monitor.clone().run_periodic_calibrations());
         }
         monitor

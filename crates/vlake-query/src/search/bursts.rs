@@ -2,10 +2,11 @@
 //! truth and no clock, so it takes one to four hundred searches at any rate.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vlake_index::{Membership, TrafficClasses};
+
+use super::copies::{QuerySignature, list_distinct_queries};
 
 /// A stratum's share is tested each time that it has admitted this many searches.
 const WINDOW_SIZE: usize = 48;
@@ -18,16 +19,18 @@ const MIN_DISTINCT_COUNT: usize = WINDOW_SIZE / 2;
 pub(crate) struct Burst {
     /// Of the searches of the stratum's class.
     pub share: f32,
-    /// Whether most of its searches have a filter and a usual vector. Their features change with their filters'
-    /// selectivity, which is no sign of neighbors that the calibrated path cannot find.
-    pub is_filter_change: bool,
+    /// Whether the rise is moderate, or most of its searches have a filter and a usual vector, whose features change
+    /// with the filter's selectivity. Neither is a sign of neighbors that the calibrated path cannot find.
+    pub needs_only_effort: bool,
 }
 
 #[derive(Default)]
 struct Window {
     search_count: usize,
-    /// Normalized. A burst in the first stratum only starts audits, so repetitions count there, and it keeps none.
-    vectors: Vec<Arc<[f32]>>,
+    /// A burst in the first stratum only starts audits, so repetitions count there, and it keeps none.
+    signatures: Vec<QuerySignature>,
+    /// A moderate burst needs two windows in a row, because the first may have only the start of a larger one.
+    follows_moderate_rise: bool,
     /// The searches of the class before the window began.
     start_count: u64,
 }
@@ -39,17 +42,17 @@ pub(super) struct BurstDetector {
 }
 
 impl BurstDetector {
-    /// Returns the burst of the stratum of `membership`, if it has one. `get_vector` normalizes the query.
+    /// Returns the burst of the stratum of `membership`, if it has one.
     pub fn record_search(
         &mut self,
         classes: &TrafficClasses,
         membership: Membership,
-        get_vector: impl FnOnce() -> Arc<[f32]>,
+        create_signature: impl FnOnce() -> QuerySignature,
     ) -> Option<Burst> {
         let (stratum, class) = (membership.stratum?, &classes.classes[membership.class]);
         let search_count = self.search_counts.entry(membership.class).or_default();
         *search_count += 1;
-        if !class.is_burst(stratum, 1.0) {
+        if !class.is_moderate_burst(stratum, 1.0) {
             return None;
         }
         let window = self.windows.entry(membership).or_default();
@@ -57,23 +60,32 @@ impl BurstDetector {
             window.start_count = *search_count - 1;
         }
         window.search_count += 1;
-        window.vectors.extend((stratum > 0).then(get_vector));
+        window.signatures.extend((stratum > 0).then(create_signature));
         let window_size = if stratum == 0 { FIRST_WINDOW_SIZE } else { WINDOW_SIZE };
         if window.search_count < window_size {
             return None;
         }
-        let Window { vectors, start_count, .. } = std::mem::take(window);
+        let Window { signatures, start_count, follows_moderate_rise, .. } = std::mem::take(window);
         let other_count = (*search_count - start_count) as f32 - window_size as f32;
-        let find_burst = |count: usize| {
-            Some(count as f32 / (count as f32 + other_count))
-                .filter(|&share| count >= MIN_DISTINCT_COUNT && class.is_burst(stratum, share))
+        let compute_share = |count: usize| count as f32 / (count as f32 + other_count);
+        let share =
+            Some(compute_share(window_size)).filter(|&it| class.is_moderate_burst(stratum, it))?;
+        let distinct_count = match stratum {
+            0 => window_size,
+            _ => list_distinct_queries(signatures.iter(), classes).len(),
         };
-        let share = find_burst(window_size)?;
-        if stratum > 0 {
-            find_burst(classes.count_distinct_vectors(vectors.iter().map(|it| &**it)))?;
+        let distinct_share = compute_share(distinct_count);
+        if distinct_count < MIN_DISTINCT_COUNT || !class.is_moderate_burst(stratum, distinct_share)
+        {
+            return None;
         }
-        let is_filter_change = class.kind.has_filter
-            && vectors.iter().filter(|it| class.is_usual_vector(it)).count() > WINDOW_SIZE / 2;
-        Some(Burst { share, is_filter_change })
+        let is_moderate = !class.is_burst(stratum, distinct_share);
+        if is_moderate && !follows_moderate_rise {
+            window.follows_moderate_rise = true;
+            return None;
+        }
+        let usual_vectors = signatures.iter().filter(|it| class.is_usual_vector(&it.vector));
+        let is_filter_change = class.kind.has_filter && usual_vectors.count() > WINDOW_SIZE / 2;
+        Some(Burst { share, needs_only_effort: is_moderate || is_filter_change })
     }
 }

@@ -15,6 +15,7 @@ pub(crate) mod bursts;
 mod cached_rows;
 mod calibrated_path;
 mod coordinator;
+pub(crate) mod copies;
 mod covered_search;
 mod criteria;
 mod cursor;
@@ -44,7 +45,7 @@ use std::sync::Arc;
 
 use tokio::sync::Semaphore;
 
-pub(crate) use self::calibrated_path::{MAX_ROW_GROWTH, load_calibrated_path};
+pub(crate) use self::calibrated_path::{MAX_CHANGED_SHARE, UnmeasuredChange, load_calibrated_path};
 pub(crate) use self::coordinator::{search, search_batch};
 pub(crate) use self::covered_search::select_effort;
 pub use self::criteria::{bind_filter_text, list_filter_attributes};

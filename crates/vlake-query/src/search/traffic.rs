@@ -1,6 +1,6 @@
 //! Records which path this node's searches take, what the conservative ones cost, and samples of both.
 //!
-//! A table's queries are sampled for learning only while its conservative searches need much of the CPU, or are slow.
+//! A table's queries are sampled for learning only while conservative searches need much of the CPU, or are slow.
 //! So a small or lightly used table stays on the conservative path.
 
 use std::collections::BTreeMap;
@@ -13,12 +13,14 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use vlake_api::{MAX_K, SearchRequest};
 use vlake_catalog::{Purge, Snapshot};
-use vlake_core::Priority;
+use vlake_core::{FileId, Priority, SnapshotId};
 use vlake_filter::ExcludedIds;
 use vlake_index::{Membership, TrafficClasses, normalize_query};
 use vlake_table::validate_vector;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::bursts::{Burst, BurstDetector};
+use super::copies::{QuerySignature, list_result_positions};
 use super::criteria::{Criteria, MAX_INLINE_FILTER_SIZE_BYTES, SearchSpec};
 use super::index_search::Answer;
 use super::sampler::precedes_purge;
@@ -30,6 +32,8 @@ pub(crate) const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const SMOOTHING_WEIGHT: f64 = 0.3;
 /// A table that has classes keeps learning down to this share of the cores.
 const MIN_FURTHER_LEARNING_SHARE: f64 = 0.005;
+/// If all tables together overload a node, those learn first that cost at least this share of what the costliest does.
+const MIN_RELATIVE_COST: f64 = 0.5;
 /// Of one report: the rejected queries, and the admitted ones of each stratum.
 const MAX_REJECTED_QUERY_COUNT: usize = 1024;
 const MAX_ADMITTED_QUERY_COUNT: usize = 32;
@@ -43,16 +47,29 @@ pub(crate) struct LiveQuery {
     pub vector: Arc<[f32]>,
     pub k: usize,
     pub filter: Option<Arc<str>>,
+    /// The snapshot that was searched, and the end of its file ids.
+    pub snapshot: SnapshotId,
+    pub file_id_end: FileId,
+}
+
+/// A pseudo-random number below `count`, which depends only on `seed`.
+pub(crate) fn draw_index(seed: u64, count: u64) -> u64 {
+    xxh3_64(&seed.to_le_bytes()) % count
 }
 
 impl LiveQuery {
+    fn get_size_bytes(&self) -> usize {
+        size_of_val(&*self.vector) + self.filter.as_deref().map_or(0, str::len)
+    }
+
     /// Returns `None` if the filter is too long. One that only excludes ids is left out: a search takes those for deleted.
     pub(super) fn new(snapshot: &Snapshot, vector: &[f32], spec: &SearchSpec) -> Option<Self> {
         let mut predicate = spec.selection.get_filter().cloned();
         ExcludedIds::take_from(&mut predicate);
         let filter = predicate.map_or(Some(None), |_| spec.filter_text.clone().map(Some))?;
         let vector = normalize_query(snapshot.get_settings().metric, vector);
-        Some(Self { vector, k: spec.k, filter })
+        let (snapshot, file_id_end) = (snapshot.get_id(), snapshot.get_next_file_id());
+        Some(Self { vector, k: spec.k, filter, snapshot, file_id_end })
     }
 }
 
@@ -63,7 +80,7 @@ pub(crate) struct TrafficReport {
     pub is_urgent: bool,
     pub bursts: BTreeMap<Membership, Burst>,
     pub rejected_queries: Vec<LiveQuery>,
-    /// The number of searches, and the first of them.
+    /// The number of searches, and a uniform sample of them.
     pub admitted_queries: BTreeMap<Membership, (u64, Vec<LiveQuery>)>,
 }
 
@@ -74,6 +91,10 @@ struct TableTraffic {
     purge: Option<Purge>,
     report: TrafficReport,
     sample_bytes: usize,
+    /// The searches of this interval from which each sample of `report` is drawn.
+    candidate_counts: BTreeMap<Option<Membership>, u64>,
+    /// The searches of all intervals that were offered to a sample.
+    draw_count: u64,
     burst_detector: BurstDetector,
     search_count: u64,
     /// The `search_count` at which a burst ends the interval.
@@ -96,7 +117,7 @@ impl TableTraffic {
     /// Drops the samples if `snapshot` has another purge than theirs.
     fn apply_purge(&mut self, snapshot: &Snapshot) {
         if self.purge != snapshot.get_purge() {
-            (self.report, self.burst_detector) = Default::default();
+            (self.report, self.burst_detector, self.candidate_counts) = Default::default();
             self.purge = snapshot.get_purge();
         }
     }
@@ -105,12 +126,13 @@ impl TableTraffic {
     fn record_burst(&mut self, membership: Membership, burst: Burst) {
         if self.report.bursts.is_empty() {
             self.report.admitted_queries.values_mut().for_each(|(_, queries)| queries.clear());
+            self.candidate_counts.retain(|membership, _| membership.is_none());
             self.burst_report_count = Some(self.search_count + 2 * MAX_ADMITTED_QUERY_COUNT as u64);
         }
         self.report.bursts.insert(membership, burst);
     }
 
-    /// Adds the result of `create_query` to the report, if that has room within `max_size_bytes`.
+    /// Offers the result of `create_query` to a reservoir sample, which stops growing at `max_size_bytes`.
     fn add_sample(
         &mut self,
         membership: Option<Membership>,
@@ -125,13 +147,18 @@ impl TableTraffic {
             }
             None => (&mut self.report.rejected_queries, MAX_REJECTED_QUERY_COUNT),
         };
-        if queries.len() < max_count
-            && self.sample_bytes < max_size_bytes
+        let candidate_count = self.candidate_counts.entry(membership).or_default();
+        (*candidate_count, self.draw_count) = (*candidate_count + 1, self.draw_count + 1);
+        let has_room = queries.len() < max_count && self.sample_bytes < max_size_bytes;
+        let index = draw_index(self.draw_count, *candidate_count) as usize;
+        if (has_room || index < queries.len())
             && let Some(query) = create_query()
         {
-            self.sample_bytes +=
-                size_of_val(&*query.vector) + query.filter.as_deref().map_or(0, str::len);
+            self.sample_bytes += query.get_size_bytes();
             queries.push(query);
+            if !has_room {
+                self.sample_bytes -= queries.swap_remove(index).get_size_bytes();
+            }
         }
     }
 }
@@ -185,8 +212,11 @@ impl Traffic {
         traffic.has_classes = classes.is_some();
         if let Some((membership, classes)) = answer.membership.zip(classes) {
             traffic.calibrated_time += answer.estimated_cpu_time;
-            let get_vector = || normalize_query(snapshot.get_settings().metric, vector);
-            let burst = traffic.burst_detector.record_search(classes, membership, get_vector);
+            let create_signature = || QuerySignature {
+                vector: normalize_query(snapshot.get_settings().metric, vector),
+                result_positions: list_result_positions(&answer.neighbors),
+            };
+            let burst = traffic.burst_detector.record_search(classes, membership, create_signature);
             if let Some(burst) = burst {
                 traffic.record_burst(membership, burst);
             }
@@ -265,12 +295,17 @@ impl Traffic {
         let update_average = |average: &mut f64, amount: f64| {
             *average += SMOOTHING_WEIGHT * amount / seconds - weight * *average;
         };
-        self.tables.lock().retain(|_, traffic| {
-            let mut report = std::mem::take(&mut traffic.report);
+        let (mut tables, mut total_core_count, mut max_core_count) = (self.tables.lock(), 0.0, 0.0);
+        for traffic in tables.values_mut() {
             update_average(
                 &mut traffic.conservative_core_count,
                 std::mem::take(&mut traffic.conservative_time).as_secs_f64(),
             );
+            total_core_count += traffic.conservative_core_count;
+            max_core_count = traffic.conservative_core_count.max(max_core_count);
+        }
+        tables.retain(|_, traffic| {
+            let mut report = std::mem::take(&mut traffic.report);
             update_average(
                 &mut traffic.calibrated_core_count,
                 std::mem::take(&mut traffic.calibrated_time).as_secs_f64(),
@@ -290,14 +325,17 @@ impl Traffic {
             // While the learner takes the cores, few searches complete, so `share` understates the overload.
             let is_still_overloaded = std::mem::take(&mut traffic.has_refusal)
                 && traffic.conservative_core_count > traffic.calibrated_core_count;
-            report.is_urgent =
-                is_still_overloaded || share >= self.resources.options.learning_cpu_share / divisor;
+            let is_costly = traffic.conservative_core_count >= MIN_RELATIVE_COST * max_core_count;
+            let load_share = if is_costly { total_core_count / thread_count } else { share };
+            report.is_urgent = is_still_overloaded
+                || load_share >= self.resources.options.learning_cpu_share / divisor;
             traffic.is_urgent = report.is_urgent;
             traffic.is_learning = report.is_urgent
                 || traffic.has_slow_search
                 || traffic.has_classes && share >= MIN_FURTHER_LEARNING_SHARE;
             (traffic.has_slow_search, traffic.sample_bytes) = (false, 0);
             traffic.burst_report_count = None;
+            traffic.candidate_counts.clear();
             let Some(table) = traffic.table.upgrade() else { return false };
             if !report.rejected_queries.is_empty() || !report.admitted_queries.is_empty() {
                 reports.push((table, report));

@@ -8,16 +8,20 @@ use futures::{FutureExt, future};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use vlake_api::{CalibrateRequest, SearchRequest, TakenPath};
-use vlake_catalog::{ClassSummary, Operation, Snapshot};
+use vlake_catalog::{ClassSummary, IndexState, Operation, Snapshot};
 use vlake_cluster::Role;
 use vlake_core::ErrorKind;
 use vlake_node::NodeOptions;
-use vlake_storage::Fault;
+use vlake_storage::{Fault, RequestKind};
 use vlake_workload::{Generator, Stream};
 
 use crate::harness::{
     BASE_ROW_COUNT, DIMENSION, K, TABLE, TestCluster, TestNode, measure_index_bytes,
 };
+
+fn get_measured_index(head: &Snapshot) -> Option<IndexState> {
+    head.get_generation().unwrap().calibration.classes.as_ref().unwrap().measured_index
+}
 
 async fn count_calibrated_searches(cluster: &TestCluster, node: &TestNode) -> usize {
     let mut count = 0;
@@ -102,11 +106,55 @@ async fn generation_keeps_the_classes_if_their_measurement_stalls() {
     });
     node.node.get_query_engine().clear_caches(None).await;
     let head = cluster.rebuild_index().await;
-    assert!(head.get_generation().unwrap().compute_unmeasured_growth() > 1.05);
+    assert_eq!(get_measured_index(&head), None);
 
     node.store.clear_fault_hook();
     assert!(count_calibrated_searches(&cluster, &node).await >= 36);
     assert!(cluster.compute_recall(&cluster.search_all(&node).await) >= 0.95);
+}
+
+#[tokio::test(start_paused = true)]
+async fn generation_keeps_the_classes_if_their_measurement_fails() {
+    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+    let node = cluster.start_node("query", Role::Query, |_| {}).await;
+    let samples = Generator::new(7, DIMENSION).generate_rows(Stream::Query, 200..1200);
+    let vectors = samples.outer_iter().map(|query| query.to_vec().into()).collect();
+    node.node
+        .calibrate_table(TABLE, CalibrateRequest { vectors, k: K, filter: None })
+        .await
+        .unwrap();
+    node.store.set_fault_hook(|request| {
+        (request.kind == RequestKind::Put && request.path.contains(".class")).then_some(Fault::Fail)
+    });
+    assert_eq!(get_measured_index(&cluster.rebuild_index().await), None);
+    assert!(count_calibrated_searches(&cluster, &node).await >= 36);
+}
+
+#[tokio::test(start_paused = true)]
+async fn publication_does_not_wait_for_a_stalled_step_of_the_learner() {
+    let (mut cluster, _indexer) = TestCluster::create_indexed().await;
+    let node = cluster.start_node("query", Role::Query, |_| {}).await;
+    let create_request = |k| {
+        let samples = Generator::new(7, DIMENSION).generate_rows(Stream::Query, 200..1200);
+        let vectors = samples.outer_iter().map(|query| query.to_vec().into()).collect();
+        CalibrateRequest { vectors, k, filter: None }
+    };
+    node.node.calibrate_table(TABLE, create_request(K)).await.unwrap();
+    // The step for another `k` holds the learner while it stores its result.
+    node.store.set_fault_hook(|request| {
+        let is_staged = request.path.contains("/staged/") && request.kind == RequestKind::Put;
+        is_staged.then(|| Fault::Hold(future::pending().boxed()))
+    });
+    let rebuild = async {
+        sleep(Duration::from_secs(1)).await;
+        cluster.rebuild_index().await
+    };
+    let head = tokio::select! {
+        response = node.node.calibrate_table(TABLE, create_request(3 * K)) => panic!("{response:?}"),
+        head = rebuild => head,
+    };
+    assert_eq!(get_measured_index(&head), None);
+    assert!(count_calibrated_searches(&cluster, &node).await >= 36);
 }
 
 #[tokio::test(start_paused = true)]
@@ -200,7 +248,9 @@ async fn measure_on_three_nodes(min_wide_cluster_count: usize) -> Vec<(Vec<Class
     cluster.wait_until_covered().await;
     readers.lock().clear();
     let head = cluster.rebuild_index().await;
-    assert!(head.get_generation().unwrap().compute_unmeasured_growth() < 1.01);
+    let change = IndexState::new(&head, head.get_generation().unwrap())
+        .compute_change(&get_measured_index(&head).unwrap());
+    assert!(change.added_share < 0.01, "{change:?}");
     let rebuilt = describe_step(head);
     assert!(count_calibrated_searches(&cluster, &nodes[1]).await >= 36);
     assert!(cluster.compute_recall(&cluster.search_all(&nodes[2]).await) >= 0.95);

@@ -110,6 +110,11 @@ impl TestQuery {
         farthest.map_or(0.0, |neighbor| neighbor.distance)
     }
 
+    /// Up to `k` of the known rows, nearest first.
+    pub fn get_nearest_rows(&self, k: usize) -> &[Neighbor] {
+        &self.neighbors[..k.min(self.neighbors.len())]
+    }
+
     /// Whether the `k` nearest rows are known. Deletes can use up the reserve.
     pub fn has_neighbors(&self, k: usize) -> bool {
         let near_count = self.neighbors.partition_point(|row| row.distance <= self.radius);
@@ -122,7 +127,7 @@ impl TestQuery {
     pub fn measure_overlap(queries: &[Self], k: usize) -> f64 {
         let (mut counts, mut common_count) = (BTreeMap::<_, usize>::new(), 0);
         for query in queries {
-            let nearest = &query.neighbors[..k.min(query.neighbors.len())];
+            let nearest = query.get_nearest_rows(k);
             if nearest.first().map(|row| row.distance) != nearest.last().map(|row| row.distance) {
                 for row in nearest {
                     let count = counts.entry((row.file_id, row.row)).or_default();

@@ -128,8 +128,13 @@ fn format_generation(table: &TableStatus) -> String {
 }
 
 fn format_recall(recall: &RecallStatus) -> String {
-    let classes =
-        recall.classes.iter().map(|class| format!("{} {:.3}, ", class.name, class.recall));
+    let classes = recall.classes.iter().map(|class| {
+        let audit = class.audit.map_or(String::new(), |it| {
+            let (recall, count, age) = (it.recall, it.search_count, it.age_seconds);
+            format!(" (audited {recall:.3} in {count} searches, {age:.0} s ago)")
+        });
+        format!("{} {:.3}{audit}, ", class.name, class.recall)
+    });
     let outcome = if recall.meets_target { "" } else { "; MISSES THE TARGET" };
     let (classes, RecallStatus { snapshot, search_effort, precision, .. }) =
         (String::from_iter(classes), recall);

@@ -50,9 +50,11 @@ pub const DESCRIPTIONS: &[(&str, &str)] = &[
     ("vlake_query_index_memory_bytes", "Size of the resident index."),
     ("vlake_query_index_repairs_total", "Damaged index objects that searches reported."),
     ("vlake_query_index_searches_total", "Searches of the index, by their path."),
+    ("vlake_query_last_audit_timestamp_seconds", "Unix time of the last audit of a class."),
     ("vlake_query_measured_recall", "Mean recall of sampled searches."),
     ("vlake_query_min_class_recall", "Recall of the worst class of sampled searches."),
     ("vlake_query_peer_scans_total", "Scans that were sent to other nodes."),
+    ("vlake_query_raised_strata_total", "Strata whose effort an audit or a burst has raised."),
     ("vlake_query_recalibrations_total", "Changes of the search effort by the recall monitor."),
     ("vlake_query_refusals_total", "Searches that got 429."),
     (

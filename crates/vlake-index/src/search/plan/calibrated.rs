@@ -9,7 +9,7 @@ use super::classify::{Admission, classify_query};
 use super::parameters::{ByDistribution, StopParameters};
 use super::{Search, SearchPath};
 use crate::classes::{
-    CURVE_EFFORTS, FilterRegime, Membership, SearchFeatures, SearchKind, TrafficClasses,
+    FilterRegime, MAX_CURVE_EFFORT, Membership, SearchFeatures, SearchKind, TrafficClasses,
     normalize_query,
 };
 use crate::search::query::Query;
@@ -23,7 +23,7 @@ const HIDDEN_WORK_EXPONENT: f32 = 0.5;
 const UNMEASURED_EFFORT: f32 = 1.0;
 /// Filters with remote matches share their strata, but need any of a curve's efforts. So each gets the highest,
 /// with its factor for hidden rows included.
-const REMOTE_EFFORT: f32 = CURVE_EFFORTS[CURVE_EFFORTS.len() - 1];
+const REMOTE_EFFORT: f32 = MAX_CURVE_EFFORT;
 /// The least effort at a skew of 1. A stratum of skewed searches may have been measured on those that a random filter
 /// gives by chance.
 const SKEWED_EFFORT: f32 = 0.5;
@@ -33,7 +33,7 @@ const SKEWED_EFFORT: f32 = 0.5;
 pub struct CalibratedPath {
     pub classes: Arc<TrafficClasses>,
     pub recall_target: f64,
-    /// Multiplies the measured efforts. It is above 1 if the index has grown since their measurement.
+    /// Multiplies the measured efforts. It is above 1 if the index has changed since their measurement.
     pub effort_factor: f32,
 }
 
@@ -56,6 +56,9 @@ impl Search<'_> {
         else {
             return self;
         };
+        if path.classes.classes[class].popular_queries.is_excluded(&vector) {
+            return self;
+        }
         let vector_score = path.classes.classes[class].score_vector(&vector);
         if let Some(Admission { membership, effort }) =
             classify_query(&path, class, [vector_score; 2], &vector)

@@ -33,9 +33,9 @@ pub(super) fn classify_query(
         Some(Admission { membership: Membership { class, stratum: Some(index) }, effort })
     };
     let admit_as_copy = || {
-        let mut queries =
-            nearest.measured_queries.iter().filter(|_| recall_target <= crate::PROMISED_RECALL);
-        let effort = queries.find(|query| classes.are_copies(&query.vector, vector))?.effort;
+        let queries = Some(&nearest.popular_queries);
+        let effort =
+            queries.filter(|_| recall_target <= crate::PROMISED_RECALL)?.find_effort(vector)?;
         Some(Admission { membership: Membership { class, stratum: None }, effort })
     };
     let stratum = nearest.find_stratum(vector_score, score);

@@ -1,312 +1,195 @@
-//! Watches the queries that take the calibrated path, and disables a stratum whose recall or traffic has changed.
+//! Repeats searches that took the calibrated path, and has a stratum corrected whose recall is too low.
+//!
+//! One task audits all tables of a node, within one budget. It never waits for a learner.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::Instant;
-use vlake_catalog::ClassSummary;
-use vlake_core::{Priority, Result};
-use vlake_index::{Membership, TARGET_RECALL};
+use tokio::time::{sleep, timeout};
+use vlake_catalog::{ClassSummary, Generation};
+use vlake_core::{Result, SnapshotId};
+use vlake_index::{Membership, PROMISED_K, TARGET_RECALL};
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::TableLearning;
-use super::learner::Learner;
-use crate::admission::Context;
-use crate::cache::TableState;
+use super::history::{Audit, Failure, Miss};
+use super::is_purging;
+use super::learners::TableLearning;
+use super::sample::AuditedSearch;
+use crate::admission::{Context, MeasurementPriority};
+use crate::cache::{TableState, View};
 use crate::recall::RecallMonitor;
+use crate::recall::evaluator::Evaluator;
 use crate::recall::tasks::count_query_nodes;
-use crate::search::bursts::Burst;
-use crate::search::traffic::{LiveQuery, TrafficReport};
+use crate::search::copies::{QuerySignature, list_result_positions};
+use crate::search::traffic::LiveQuery;
 
-/// A stratum fails if the mean of its last audits, in any of these numbers, lies too far below the target.
-const WINDOW_SIZES: [usize; 4] = [16, 64, 256, 1024];
-/// That is this many standard errors. Windows are tested after each audit, and a false alarm is costly.
-const MAX_ERROR_COUNT: f64 = 4.0;
-/// The standard deviation of one query's recall in an outer stratum.
-const RECALL_DEVIATION: f64 = 0.1;
-/// A stratum is suspicious while the mean of this many last audits is below this. It then gets all audits, at this
-/// multiple of their budget.
-const SUSPICIOUS_AUDIT_COUNT: usize = 6;
-const SUSPICIOUS_RECALL: f64 = 0.91;
-const SUSPICIOUS_SHARE_FACTOR: f64 = 8.0;
-
-/// After a burst, each stratum of its class gets this many audits without a pause, while it has new queries.
-const BURST_AUDIT_COUNT: usize = 32;
-
-/// For this long after live searches have enabled a stratum, its traffic is that on which it was measured. So a large
-/// share is its usual one, and no burst.
-const NEW_STRATUM_DURATION: Duration = Duration::from_secs(10);
-
-/// The weight of one search of a class in the usual shares of its strata, and the highest weight of one report.
-const SEARCH_SHARE_WEIGHT: f32 = 2e-4;
-const MAX_REPORT_SHARE_WEIGHT: f32 = 0.02;
-
-#[derive(Default)]
-struct StratumHistory {
-    /// Newest first.
-    recalls: VecDeque<f64>,
-    audit_count: usize,
-    /// See [`BURST_AUDIT_COUNT`].
-    remaining_suspicious_count: usize,
-    enabled_at: Option<Instant>,
-}
-
-impl StratumHistory {
-    fn is_suspicious(&self) -> bool {
-        let miss_sum: f64 =
-            self.recalls.iter().take(SUSPICIOUS_AUDIT_COUNT).map(|recall| 1.0 - recall).sum();
-        self.remaining_suspicious_count > 0
-            || miss_sum > SUSPICIOUS_AUDIT_COUNT as f64 * (1.0 - SUSPICIOUS_RECALL)
-    }
-}
-
-#[derive(Default)]
-pub(super) struct AuditHistory {
-    strata: BTreeMap<Membership, StratumHistory>,
-    /// The classes with a stratum that has failed its audits. The wide reference may miss their neighbors.
-    failed_classes: BTreeSet<usize>,
-    /// The number of audits so far.
-    audit_count: usize,
-}
-
-impl AuditHistory {
-    pub fn clear_stratum(&mut self, membership: Membership) {
-        self.strata.remove(&membership);
-    }
-
-    pub fn record_enabling(&mut self, membership: Membership) {
-        self.strata.entry(membership).or_default().enabled_at = Some(Instant::now());
-    }
-
-    /// See [`NEW_STRATUM_DURATION`].
-    pub fn is_new(&self, membership: Membership) -> bool {
-        let enabled_at = self.strata.get(&membership).and_then(|history| history.enabled_at);
-        enabled_at.is_some_and(|time| time.elapsed() < NEW_STRATUM_DURATION)
-    }
-
-    pub fn has_failed(&self, class: usize) -> bool {
-        self.failed_classes.contains(&class)
-    }
-
-    /// Takes the strata in turn, but stays with those that follow a burst, and then with suspicious ones.
-    fn select_stratum(
-        &mut self,
-        memberships: impl Iterator<Item = Membership>,
-    ) -> Option<Membership> {
-        let get_order = |membership: &Membership| {
-            let history = self.strata.get(membership);
-            let is_suspicious = history.is_some_and(StratumHistory::is_suspicious);
-            let follows_burst = history.is_some_and(|it| it.remaining_suspicious_count > 0);
-            (!follows_burst, !is_suspicious, history.map_or(0, |it| it.audit_count))
-        };
-        let membership = memberships.min_by_key(get_order)?;
-        self.audit_count += 1;
-        let history = self.strata.entry(membership).or_default();
-        history.audit_count = self.audit_count;
-        history.remaining_suspicious_count = history.remaining_suspicious_count.saturating_sub(1);
-        Some(membership)
-    }
-
-    /// The multiple of the budget for the strata that have `queries` to audit. It is infinite after a burst.
-    fn select_share_factor(&self, queries: &BTreeMap<Membership, Vec<LiveQuery>>) -> f64 {
-        let select_factor = |history: &StratumHistory| match history.remaining_suspicious_count {
-            0 if history.is_suspicious() => SUSPICIOUS_SHARE_FACTOR,
-            0 => 1.0,
-            _ => f64::INFINITY,
-        };
-        queries.keys().filter_map(|key| self.strata.get(key)).map(select_factor).fold(1.0, f64::max)
-    }
-
-    /// Returns whether the stratum has failed.
-    fn record_recall(&mut self, membership: Membership, recall: f64) -> bool {
-        let recalls = &mut self.strata.entry(membership).or_default().recalls;
-        recalls.push_front(recall);
-        recalls.truncate(WINDOW_SIZES[WINDOW_SIZES.len() - 1]);
-        WINDOW_SIZES.into_iter().filter(|&size| size <= recalls.len()).any(|size| {
-            let mean = recalls.iter().take(size).sum::<f64>() / size as f64;
-            mean < TARGET_RECALL - MAX_ERROR_COUNT * RECALL_DEVIATION / (size as f64).sqrt()
-        })
-    }
-
-    /// The mean of the recent audits of `class`, in which each stratum has an equal part.
-    fn compute_class_recall(&self, class: usize) -> f64 {
-        let recalls =
-            self.strata.iter().filter(|(it, _)| it.class == class).flat_map(|(_, it)| &it.recalls);
-        recalls.clone().sum::<f64>() / recalls.count() as f64
-    }
-}
-
-impl Learner {
-    /// Updates the usual shares of the strata, and returns those that have a burst. The share of such a stratum becomes
-    /// that of its burst, so that it is measured again only once.
-    pub fn record_shares(&mut self, reports: &[TrafficReport]) -> BTreeMap<Membership, Burst> {
-        let mut bursts = BTreeMap::new();
-        for report in reports {
-            for &membership in self.measured.samples.keys() {
-                let Some(stratum) = membership.stratum else { continue };
-                let class = &mut self.measured.classes.classes[membership.class];
-                let burst = report.bursts.get(&membership);
-                if let Some(&burst) = burst.filter(|it| class.is_burst(stratum, it.share)) {
-                    class.set_usual_share(stratum, burst.share);
-                    bursts.insert(membership, burst);
-                    continue;
-                }
-                let (mut class_count, mut count) = (0.0, 0.0);
-                for (other, &(other_count, _)) in &report.admitted_queries {
-                    let is_sibling = other.class == membership.class && other.stratum.is_some();
-                    class_count += f32::from(is_sibling) * other_count as f32;
-                    count += f32::from(*other == membership) * other_count as f32;
-                }
-                if class_count > 0.0 {
-                    let weight = (SEARCH_SHARE_WEIGHT * class_count).min(MAX_REPORT_SHARE_WEIGHT);
-                    let share = class.compute_usual_share(stratum);
-                    class.set_usual_share(stratum, share + weight * (count / class_count - share));
-                }
-            }
-        }
-        for &membership in self.measured.samples.keys() {
-            if bursts.keys().any(|burst| burst.class == membership.class) {
-                let history = self.audits.strata.entry(membership).or_default();
-                history.remaining_suspicious_count = BURST_AUDIT_COUNT;
-            }
-        }
-        bursts
-    }
-
-    /// The index of the sample of the stratum that is near-identical to the normalized `vector`.
-    fn find_copy(&self, membership: Membership, vector: &[f32]) -> Option<usize> {
-        let mut samples = self.measured.samples.get(&membership)?.iter();
-        samples.position(|it| self.measured.classes.are_copies(&it.truth.vector, vector))
-    }
-}
+/// An audit runs on idle cores. If it takes this long, the next audits of its table, in this number, run in turn with the
+/// searches, and leave out the conservative search.
+const AUDIT_TIMEOUT: Duration = Duration::from_secs(20);
+const UNVALIDATED_AUDIT_COUNT: usize = 32;
+/// A search is repeated on its own snapshot if that is at most this many commits old, and so still in memory.
+const MAX_SNAPSHOT_LAG: SnapshotId = 32;
+/// The delay after a failed commit of a correction doubles from the first duration to the second.
+const RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(8));
 
 impl RecallMonitor {
-    /// Runs within the monitor's budget, until no reported query is left.
-    pub(super) async fn run_audits(
-        self: Arc<Self>,
-        table: Arc<TableState>,
-        learning: Arc<TableLearning>,
-    ) {
+    pub(in crate::recall) async fn run_audits(self: Arc<Self>) {
+        let mut turn = 0.0;
         loop {
-            let context = Context::new(&self.searcher.resources, Priority::Background);
-            if let Err(error) = self.run_audit(&context, &table, &learning).await {
-                tracing::warn!(table = table.handle.get_name(), %error, "audit of query classes failed");
-                learning.inbox.lock().audit_queries.clear();
+            let Some(learning) = self.select_audited_table(&mut turn) else {
+                self.learners.audit_query_added.notified().await;
+                continue;
+            };
+            let is_validated = {
+                let count = &mut learning.audits.lock().unvalidated_count;
+                std::mem::replace(count, count.saturating_sub(1)) == 0
+            };
+            let priority = match is_validated {
+                true => MeasurementPriority::Background,
+                false => MeasurementPriority::Sliced,
+            };
+            let context = Context::for_measurement(&self.searcher.resources, priority);
+            match timeout(AUDIT_TIMEOUT, self.run_audit(&context, &learning, is_validated)).await {
+                Ok(Ok(())) => {}
+                Ok(Err(error)) => {
+                    tracing::warn!(%error, "audit of query classes failed");
+                    learning.audits.lock().clear_queries();
+                }
+                Err(_) => learning.audits.lock().unvalidated_count = UNVALIDATED_AUDIT_COUNT,
             }
-            let learner = learning.learner.lock().await;
             // The cost includes that on the peers, whose traffic this node audits too.
             let share_factor = count_query_nodes(&self.searcher) as f64
-                * learner.audits.select_share_factor(&learning.inbox.lock().audit_queries);
-            let burst_handled = learning.burst_handled.notified();
-            drop(learner);
+                * learning.audits.lock().select_share_factor().unwrap_or(1.0);
+            drop(learning);
             tokio::select! {
                 biased;
-                () = burst_handled => {}
+                () = self.learners.burst_handled.notified() => {}
                 () = self.wait_for_budget(context, share_factor) => {}
             }
-            let mut inbox = learning.inbox.lock();
-            inbox.is_auditing = !inbox.audit_queries.is_empty();
-            if !inbox.is_auditing {
-                return;
-            }
         }
+    }
+
+    /// Takes the tables in turn, each as often as its share factor says. `turn` is that of the last selection.
+    fn select_audited_table(&self, turn: &mut f64) -> Option<Arc<TableLearning>> {
+        let candidates = self.learners.list_tables().into_iter().filter_map(|learning| {
+            let audits = learning.audits.lock();
+            let share_factor = audits.select_share_factor()?;
+            let table_turn = if share_factor.is_finite() { audits.next_table_turn } else { 0.0 };
+            drop(audits);
+            Some((table_turn, share_factor, learning))
+        });
+        let (table_turn, share_factor, learning) =
+            candidates.min_by(|left, right| left.0.total_cmp(&right.0))?;
+        *turn = turn.max(table_turn);
+        learning.audits.lock().next_table_turn = *turn + share_factor.recip();
+        Some(learning)
     }
 
     async fn run_audit(
-        &self,
+        self: &Arc<Self>,
         context: &Context<'_>,
-        table: &Arc<TableState>,
         learning: &Arc<TableLearning>,
+        is_validated: bool,
     ) -> Result<()> {
-        let (mut learner, Some(measurer)) = self.lock_learner(table, learning).await? else {
-            learning.inbox.lock().audit_queries.clear();
+        let (query, table) =
+            (learning.audits.lock().take_query(), learning.inbox.lock().table.upgrade());
+        let Some((query, table)) = query.zip(table) else { return Ok(()) };
+        let (view, searched_snapshot) =
+            (self.load_audited_view(&table, &query).await?, query.snapshot);
+        let Some(index) = view.index.as_ref().filter(|_| !is_purging(&view.snapshot)) else {
             return Ok(());
         };
-        let selected = {
-            let audit_queries = &mut learning.inbox.lock().audit_queries;
-            learner
-                .audits
-                .select_stratum(audit_queries.keys().copied())
-                .and_then(|key| audit_queries.remove_entry(&key))
-        };
-        let Some((reported, queries)) = selected else { return Ok(()) };
-        // Repeated queries are audited if there are no others, because new rows can lower their recall too.
-        let new_query = queries.iter().find(|it| learner.find_copy(reported, &it.vector).is_none());
-        // Without pauses, the copies of one popular query would fill the stratum's window, and could disable it for all.
-        if new_query.is_none() {
-            learner.audits.strata.entry(reported).or_default().remaining_suspicious_count = 0;
+        let evaluator =
+            Evaluator { searcher: &self.searcher, context, table: &table, view: &view, index };
+        let Some(search) = evaluator.audit_query(query, is_validated).await? else { return Ok(()) };
+        let membership = search.membership;
+        let audit = create_audit(search, searched_snapshot);
+        let mut audits = learning.audits.lock();
+        let failure = audits.record_audit(membership, audit);
+        if let Some(summary) = audits.summarize_classes().get(&membership.class) {
+            let labels = [
+                ("table", table.handle.get_name().to_owned()),
+                ("class", ClassSummary::format_name(membership.class)),
+            ];
+            let unix_time = self.searcher.resources.environment.get_unix_time();
+            metrics::gauge!("vlake_query_audited_recall", &labels).set(summary.recall);
+            metrics::gauge!("vlake_query_last_audit_timestamp_seconds", &labels).set(unix_time);
         }
-        let Some(query) = new_query.or(queries.first()).cloned() else { return Ok(()) };
-        if queries.len() > 1 {
-            let others = queries.into_iter().filter(|it| it.vector != query.vector).collect();
-            learning.inbox.lock().audit_queries.entry(reported).or_insert(others);
-        }
-        drop(learner);
-        let audit = measurer.get_evaluator(context).audit_query(query).await?;
-        let Some((membership, sample, recall)) = audit else {
-            return Ok(());
-        };
-        let purge = measurer.view.snapshot.get_purge().map(|it| it.snapshot);
-        drop(measurer);
-
-        let (mut learner, Some(measurer)) = self.lock_learner(table, learning).await? else {
-            return Ok(());
-        };
-        let is_current = measurer.view.snapshot.get_purge().map(|it| it.snapshot) == purge;
-        // A popular query replaces its earlier copy, so that it counts once in a curve.
-        let replaced_index = learner.find_copy(membership, &sample.truth.vector).unwrap_or(0);
-        // The next generation is then measured on recent queries, and on recent rows.
-        if let Some(samples) = learner
-            .measured
-            .samples
-            .get_mut(&membership)
-            .filter(|_| is_current && membership.stratum.is_some())
-        {
-            samples.remove(replaced_index);
-            samples.push(sample);
-        }
-        let has_failed = learner.audits.record_recall(membership, recall);
-        let labels = [
-            ("table", table.handle.get_name().to_owned()),
-            ("class", ClassSummary::format_name(membership.class)),
-        ];
-        metrics::gauge!("vlake_query_audited_recall", &labels)
-            .set(learner.audits.compute_class_recall(membership.class));
-        if has_failed {
-            learner.audits.failed_classes.insert(membership.class);
-            learner.disable_strata(&measurer, &[membership], "audit").await?;
+        if let Some(failure) = failure {
+            let correction =
+                self.clone().correct_stratum(table, learning.clone(), membership, failure);
+            self.searcher.resources.spawn_background(correction);
         }
         Ok(())
     }
+
+    /// The snapshot that answered `query`, because its client may since have added or deleted its neighbors. It is the
+    /// head if that has other base runs or classes.
+    async fn load_audited_view(&self, table: &TableState, query: &LiveQuery) -> Result<Arc<View>> {
+        let (cache, head) = (&self.searcher.cache, table.handle.get_cached_head()?);
+        if head.get_id().checked_sub(query.snapshot).is_some_and(|lag| lag <= MAX_SNAPSHOT_LAG)
+            && let Ok(searched) = table.handle.get_snapshot(query.snapshot).await
+        {
+            let is_equal = |(left, right): (&Arc<Generation>, &Arc<Generation>)| {
+                left.bases == right.bases && left.calibration.classes == right.calibration.classes
+            };
+            if searched.get_generation().zip(head.get_generation()).is_some_and(is_equal) {
+                return Ok(table.get_view(cache, &searched));
+            }
+        }
+        Ok(table.get_view(cache, &head))
+    }
+
+    /// Holds `failure` until its correction is committed, so that no failed commit or eviction loses it.
+    async fn correct_stratum(
+        self: Arc<Self>,
+        table: Arc<TableState>,
+        learning: Arc<TableLearning>,
+        membership: Membership,
+        failure: Failure,
+    ) {
+        // The step that holds the learner must not wait for idle cores.
+        let (_schedule, mut delay) = (learning.start_full_measurement(), RETRY_DELAYS.0);
+        let table_uuid = table.handle.get_cached_head().map(|head| head.get_uuid()).ok();
+        let is_current = || {
+            let current = table.handle.get_cached_head().ok().map(|head| head.get_uuid());
+            current.is_some() && current == table_uuid
+        };
+        while is_current() {
+            let commit_correction = async {
+                let (mut learner, Some(measurer)) = self.lock_learner(&table, &learning).await?
+                else {
+                    return Ok(false);
+                };
+                learner.correct_stratum(&measurer, membership, &failure).await.map(|()| true)
+            };
+            match commit_correction.await {
+                Ok(true) => {
+                    learning.audits.lock().record_correction(membership);
+                    return self.learners.enforce_budget(&learning);
+                }
+                Ok(false) => break,
+                Err(error) => {
+                    let table = table.handle.get_name();
+                    tracing::warn!(table, %error, "correction of a query class is not committed yet");
+                }
+            }
+            sleep(delay).await;
+            delay = RETRY_DELAYS.1.min(2 * delay);
+        }
+        learning.audits.lock().cancel_correction(membership);
+    }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const STRATUM: Membership = Membership { class: 0, stratum: Some(1) };
-
-    #[test]
-    fn lower_recall_fails_after_fewer_audits() {
-        let count_audits = |recall| {
-            let mut history = AuditHistory::default();
-            (1..2000).find(|_| history.record_recall(STRATUM, recall))
-        };
-        assert_eq!(
-            [0.8, 0.9, 0.93, 0.95, 0.96].map(count_audits),
-            [Some(16), Some(64), Some(256), Some(1024), None]
-        );
-    }
-
-    #[test]
-    fn strata_are_audited_in_turn_until_one_is_suspicious() {
-        let (mut history, other) =
-            (AuditHistory::default(), Membership { class: 0, stratum: Some(0) });
-        let select = |history: &mut AuditHistory| {
-            history.select_stratum([other, STRATUM].into_iter()).unwrap()
-        };
-        assert_eq!([(); 4].map(|()| select(&mut history)), [other, STRATUM, other, STRATUM]);
-        history.record_recall(STRATUM, 0.4);
-        assert_eq!([(); 2].map(|()| select(&mut history)), [STRATUM; 2]);
-    }
+fn create_audit(search: AuditedSearch, snapshot: SnapshotId) -> Audit {
+    let AuditedSearch { sample, recall, effort_recalls, .. } = search;
+    let miss = effort_recalls.map(|effort_recalls| {
+        let is_unreachable =
+            sample.filter.is_none() && effort_recalls.iter().all(|&it| it < TARGET_RECALL);
+        let result_positions = list_result_positions(sample.truth.get_nearest_rows(PROMISED_K));
+        let signature = QuerySignature { vector: sample.truth.vector.clone(), result_positions };
+        let unreachable_query = is_unreachable.then_some((signature, snapshot));
+        Box::new(Miss { effort_recalls, unreachable_query })
+    });
+    Audit { recall, filter_hash: sample.filter.map(|text| xxh3_64(text.as_bytes())), miss }
 }

@@ -3,23 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout};
-use vlake_catalog::{LearnedClasses, ObjectRef, Operation, Purge, Snapshot};
+use tokio::time::Instant;
+use vlake_catalog::{IndexState, LearnedClasses, ObjectRef, Operation, Purge};
 use vlake_core::{Result, SnapshotId};
-use vlake_index::{
-    CURVE_EFFORTS, FULL_CURVE_QUERY_COUNT, MIN_CURVE_QUERY_COUNT, MeasuredQuery, Membership,
-    PROMISED_K, RecallCurve, TARGET_RECALL, TrafficClasses, compute_min_effort,
-};
-use vlake_table::TestQuery;
+use vlake_index::{Extension, FULL_CURVE_QUERY_COUNT, MIN_CURVE_QUERY_COUNT, Membership};
 
-use super::audit::AuditHistory;
+use super::measured::{MeasuredClasses, Measurement, group_by_filter};
 use super::measurer::Measurer;
 use super::pool::{Pool, PoolEntry};
-use super::sample::{QueryRecalls, Sample};
-use super::stored::{MeasuredClasses, read_classes, write_classes};
-use crate::search::MAX_ROW_GROWTH;
-use crate::search::bursts::Burst;
-use crate::search::traffic::LiveQuery;
+use super::sample::Sample;
+use super::stored::{read_classes, write_classes};
+use crate::search::traffic::{LiveQuery, TrafficReport};
 
 /// The pool has between these many queries, and otherwise takes one part in this many of the engine's memory.
 const POOL_SIZES: (usize, usize) = (2560, 8192);
@@ -30,16 +24,26 @@ const SAMPLE_MEMORY_DIVISOR: usize = 16;
 /// strata and fewer than [`FULL_CURVE_QUERY_COUNT`] outliers. More are another class's queries, which it would delay.
 const POPULAR_SEARCH_COUNTS: [usize; 2] = [8, 2];
 const MAX_POPULAR_QUERIES_PER_STEP: usize = 64;
-/// Of one class. The oldest make room for new ones.
-const MAX_POPULAR_QUERY_COUNT: usize = 512;
-/// Copies of a popular query get this times the effort that found all its neighbors, and at least 1.
-const COPY_EFFORT_FACTOR: f32 = 2.0;
-/// After this long, a generation is published with the curves of the last one. They count as measured on fewer rows by
-/// this factor, so that its searches have twice the effort until it is measured.
-const CARRY_TIMEOUT: Duration = Duration::from_secs(90);
-const UNMEASURED_GROWTH: f64 = 1.07;
-/// How long a learner waits for the publication of a generation on which it has measured its classes.
-const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(60);
+/// An outdated stratum does not wait for a full set of distinct queries if this many searches have not brought one.
+const REPETITIVE_SEARCH_COUNT: usize = 8 * FULL_CURVE_QUERY_COUNT;
+/// A filter is measured by itself if it has one in this many of a stratum's sampled searches.
+const FREQUENT_FILTER_DIVISOR: usize = 8;
+/// Live searches replace only a class that has admitted none for this long.
+const MIN_CLASS_IDLE_DURATION: Duration = Duration::from_secs(300);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum QuerySource {
+    LiveSearches,
+    CalibrateRequest,
+}
+
+/// The entries of the pool that one step measures.
+struct StratumStep {
+    membership: Membership,
+    indexes: Vec<usize>,
+    /// If so, they have one filter that the stratum's samples lack, and do not replace those.
+    adds_filter: bool,
+}
 
 #[derive(Default)]
 pub(super) struct Learner {
@@ -48,45 +52,51 @@ pub(super) struct Learner {
     origin: Option<(ObjectRef, Option<LearnedClasses>)>,
     /// That of the snapshots on which the queries were collected.
     purge: Option<SnapshotId>,
-    pool: Pool,
-    pub audits: AuditHistory,
-    /// The stratum that the last step has enabled.
-    pub enabled_stratum: Option<Membership>,
-    /// The build to which the classes were carried, and when.
-    carried_build: Option<(SnapshotId, Instant)>,
+    pub pool: Pool,
 }
 
 impl Learner {
     pub fn count_pending_queries(&self) -> usize {
-        self.pool.entries.iter().filter(|it| self.count_samples(it.membership) == 0).count()
+        let is_pending = |entry: &&PoolEntry| {
+            entry.membership.is_none_or(|membership| self.measured.find_curve(membership).is_none())
+        };
+        self.pool.entries.iter().filter(is_pending).count()
     }
 
     pub fn estimate_size_bytes(&self) -> usize {
         let pooled = self.pool.entries.iter().map(|entry| &entry.sample);
-        let pool_bytes: usize =
-            pooled.map(|it| size_of_val(&*it.truth.vector) + it.estimate_filter_bytes()).sum();
+        let pool_bytes: usize = pooled
+            .map(|it| {
+                size_of::<PoolEntry>() + size_of_val(&*it.truth.vector) + it.estimate_filter_bytes()
+            })
+            .sum();
         self.measured.estimate_size_bytes() + pool_bytes
     }
 
-    /// The number of queries on which the stratum of `membership` was measured. It is 0 without one.
-    fn count_samples(&self, membership: Option<Membership>) -> usize {
-        let get_count = |Membership { class, stratum }| {
-            Some(self.measured.classes.classes.get(class)?.strata.get(stratum?)?.curve.query_count)
-        };
-        membership.and_then(get_count).unwrap_or(0)
-    }
-
-    /// Whether the stratum is enabled on so few samples that more of them would lower its effort.
-    pub fn lacks_samples(&self, membership: Membership) -> bool {
-        (1..FULL_CURVE_QUERY_COUNT).contains(&self.count_samples(Some(membership)))
-    }
-
-    pub fn awaits_publication(&self, head: &Snapshot) -> bool {
-        let is_awaited = |(build_id, carried_at): (SnapshotId, Instant)| {
-            head.get_build().is_some_and(|build| build.id == build_id)
-                && carried_at.elapsed() < PUBLICATION_TIMEOUT
-        };
-        self.carried_build.is_some_and(is_awaited)
+    /// The rejected queries of `reports`, and the admitted ones that a measurement needs.
+    pub fn select_needed_queries(&self, reports: Vec<TrafficReport>) -> Vec<LiveQuery> {
+        let (mut queries, measured_filters) = (Vec::new(), self.measured.list_measured_filters());
+        for TrafficReport { rejected_queries, admitted_queries, .. } in reports {
+            queries.extend(rejected_queries);
+            for (membership, (_, admitted)) in admitted_queries {
+                let has_new_frequent_filter = |query: &&LiveQuery| {
+                    let same_filter = admitted.iter().filter(|other| other.filter == query.filter);
+                    query.filter.as_deref().is_some_and(|text| {
+                        !measured_filters.contains(&(membership, text))
+                            && FREQUENT_FILTER_DIVISOR * same_filter.count() >= admitted.len()
+                    })
+                };
+                if self.measured.find_curve(membership).is_some() {
+                    match self.measured.count_needed_samples(membership) {
+                        Some(_) => queries.extend(admitted),
+                        None => {
+                            queries.extend(admitted.iter().filter(has_new_frequent_filter).cloned())
+                        }
+                    }
+                }
+            }
+        }
+        queries
     }
 
     pub async fn load_committed_classes(&mut self, measurer: &Measurer) -> Result<()> {
@@ -97,28 +107,38 @@ impl Learner {
         let generation = &measurer.index.generation;
         let origin = Some((generation.model.clone(), generation.calibration.classes.clone()));
         if origin != self.origin {
-            (self.measured, self.origin) = (read_classes(measurer).await?, origin);
-            self.update_pool(measurer, |pool, classes| pool.classify_entries(classes, 0)).await;
+            let measured = read_classes(measurer).await?;
+            self.replace_classes(measurer, measured).await;
+            self.origin = origin;
         }
         Ok(())
+    }
+
+    /// If `measured` are those of a changed index, the queries that were collected for its strata are no longer new.
+    async fn replace_classes(&mut self, measurer: &Measurer, measured: MeasuredClasses) {
+        if measured.index_state != self.measured.index_state {
+            measured.list_measured_strata().into_iter().for_each(|it| self.pool.clear_stratum(it));
+        }
+        self.measured = measured;
+        self.update_pool(measurer, |pool, measured| pool.classify_entries(measured, 0)).await;
     }
 
     /// Runs `update` on the compute pool.
     async fn update_pool<T: Send + 'static>(
         &mut self,
         measurer: &Measurer,
-        update: impl FnOnce(&mut Pool, &mut TrafficClasses) -> T + Send + 'static,
+        update: impl FnOnce(&mut Pool, &mut MeasuredClasses) -> T + Send + 'static,
     ) -> T {
         // If the caller is cancelled meanwhile, the next one loads the classes again.
-        let (origin, mut pool, mut classes) = (
+        let (origin, mut pool, mut measured) = (
             self.origin.take(),
             std::mem::take(&mut self.pool),
-            std::mem::take(&mut self.measured.classes),
+            std::mem::take(&mut self.measured),
         );
         let output;
-        (output, self.pool, self.measured.classes) = measurer
+        (output, self.pool, self.measured) = measurer
             .create_context()
-            .compute(move || (update(&mut pool, &mut classes), pool, classes))
+            .compute(move || (update(&mut pool, &mut measured), pool, measured))
             .await;
         self.origin = origin;
         output
@@ -132,121 +152,160 @@ impl Learner {
         if queries.is_empty() {
             return Ok(());
         }
-        let samples = queries.into_iter().map(Sample::new).collect();
-        let distinct = self
-            .update_pool(measurer, move |pool, classes| pool.count_repetitions(classes, samples))
-            .await;
-        let observed = measurer.observe_samples(distinct).await?;
-        let create_entry = |(sample, observation): (Sample, _)| PoolEntry {
-            sample,
-            observation,
-            membership: None,
-            is_measured_alone: false,
-        };
+        let entries =
+            measurer.observe_samples(queries.into_iter().map(Sample::new).collect()).await?;
         let memory_bytes = measurer.searcher.resources.options.memory_bytes / POOL_MEMORY_DIVISOR;
         let max_count = (memory_bytes
             / (measurer.view.snapshot.get_settings().dimension * size_of::<f32>()))
         .clamp(POOL_SIZES.0, POOL_SIZES.1);
-        let add_entries = move |pool: &mut Pool, classes: &mut TrafficClasses| {
-            let start = pool.entries.len();
-            pool.entries.extend(observed.into_iter().map(create_entry));
-            pool.classify_entries(classes, start);
+        let add_entries = move |pool: &mut Pool, measured: &mut MeasuredClasses| {
+            pool.add_entries(measured, entries);
             pool.evict_entries(max_count, memory_bytes);
         };
         self.update_pool(measurer, add_entries).await;
+        measurer.learning.record_learner_size(self.estimate_size_bytes());
         Ok(())
     }
 
-    /// Measures and commits all classes if rows were added, or else one stratum, or else some popular queries. Returns whether there was anything to do.
-    pub async fn run_step(&mut self, measurer: &Measurer) -> Result<bool> {
-        let generation = &measurer.index.generation;
-        if self.measured.classes.classes.is_empty() {
-            self.measured.row_count = generation.count_encoded_rows();
-        } else if generation.compute_unmeasured_growth() > MAX_ROW_GROWTH {
-            self.measured = self.measure_classes_again(measurer).await?;
+    /// Measures and commits all classes if the index has changed. Returns whether it has.
+    pub async fn measure_changed_index(&mut self, measurer: &Measurer) -> Result<bool> {
+        let (index, change) = (&measurer.index, measurer.index.unmeasured_change);
+        if index.generation.calibration.classes.is_none()
+            || self.measured.classes.classes.is_empty()
+        {
+            self.measured.set_index_state(IndexState::new(&index.snapshot, &index.generation));
+        } else if change.needs_measurement {
+            let measured = self.measure_stored_samples(measurer, change.effort_factor).await?;
+            self.replace_classes(measurer, measured).await;
             self.commit_classes(measurer).await?;
-            self.update_pool(measurer, |pool, classes| pool.classify_entries(classes, 0)).await;
             return Ok(true);
         }
+        Ok(false)
+    }
+
+    /// Measures and commits one stratum, or else some popular queries. Returns whether there was anything to do.
+    pub async fn run_step(&mut self, measurer: &Measurer, source: QuerySource) -> Result<bool> {
         loop {
-            if let Some((membership, indexes)) = self.find_full_stratum(measurer) {
-                let validates_all = self.audits.has_failed(membership.class);
-                let measured = self.measure_entries(measurer, &indexes, validates_all).await?;
-                if measured.len() == indexes.len() {
-                    self.enabled_stratum = Some(membership).filter(|it| !self.lacks_samples(*it));
-                    self.measured.set_stratum(membership, measured);
-                    tracing::info!(
-                        table = measurer.table.handle.get_name(),
-                        ?membership,
-                        "stratum measured"
-                    );
-                    self.commit_classes(measurer).await?;
-                    self.update_pool(measurer, |pool, classes| pool.classify_entries(classes, 0))
-                        .await;
-                }
+            if let Some(step) = self.plan_stratum_step(measurer) {
+                self.measure_stratum(measurer, step, source).await?;
                 return Ok(true);
             }
-            if !self.update_pool(measurer, |pool, classes| pool.extend_classes(classes)).await {
-                return self.measure_popular_queries(measurer).await;
+            let replaceable_index = self.find_replaceable_class(measurer, source);
+            let extend = move |pool: &mut Pool, measured: &mut MeasuredClasses| {
+                pool.extend_classes(measured, replaceable_index)
+            };
+            match self.update_pool(measurer, extend).await {
+                Some(Extension::Class { index, .. }) => {
+                    measurer.learning.inbox.lock().class_used_at.insert(index, Instant::now());
+                    measurer.learning.audits.lock().clear_class(index);
+                }
+                Some(Extension::Stratum) => {}
+                None => return self.measure_popular_queries(measurer).await,
             }
         }
     }
 
-    /// Returns the stratum with the most searches that has enough entries for its first or its full curve, and the indexes of its samples.
-    fn find_full_stratum(&self, measurer: &Measurer) -> Option<(Membership, Vec<usize>)> {
+    /// The class whose last search is the oldest.
+    fn find_replaceable_class(&self, measurer: &Measurer, source: QuerySource) -> Option<usize> {
+        let used_at = &mut measurer.learning.inbox.lock().class_used_at;
+        let indexes = 0..self.measured.classes.classes.len();
+        let times =
+            indexes.map(|index| (*used_at.entry(index).or_insert_with(Instant::now), index));
+        let (time, index) = times.min()?;
+        (source == QuerySource::CalibrateRequest || time.elapsed() >= MIN_CLASS_IDLE_DURATION)
+            .then_some(index)
+    }
+
+    /// Selects the stratum with the most searches that has enough entries for a new curve, or for a further filter.
+    fn plan_stratum_step(&self, measurer: &Measurer) -> Option<StratumStep> {
         let (entries, mut strata) = (&self.pool.entries, BTreeMap::<_, Vec<usize>>::new());
         for (index, entry) in entries.iter().enumerate() {
             if let Some(membership) = entry.membership.filter(|it| it.stratum.is_some()) {
                 strata.entry(membership).or_default().push(index);
             }
         }
-        let max_size_bytes =
-            measurer.searcher.resources.options.memory_bytes / SAMPLE_MEMORY_DIVISOR;
-        let size_bytes = self.measured.estimate_size_bytes();
-        strata.retain(|&membership, indexes| {
-            let samples =
-                indexes.iter().take(FULL_CURVE_QUERY_COUNT).map(|&it| &entries[it].sample);
-            let added_bytes: usize = samples.map(Sample::estimate_size_bytes).sum();
-            let min_count = match self.count_samples(Some(membership)) {
-                0 => MIN_CURVE_QUERY_COUNT,
-                _ => FULL_CURVE_QUERY_COUNT,
-            };
-            indexes.len() >= min_count && size_bytes + added_bytes <= max_size_bytes
-        });
-        // A stratum that is not enabled yet comes first.
-        let get_priority = |(membership, indexes): &(Membership, Vec<usize>)| {
-            let search_counts = indexes.iter().map(|&index| entries[index].sample.search_count);
-            (!self.lacks_samples(*membership), search_counts.sum::<usize>())
+        let free_bytes = (measurer.searcher.resources.options.memory_bytes / SAMPLE_MEMORY_DIVISOR)
+            .saturating_sub(self.measured.estimate_size_bytes());
+        let plan_step = |(membership, mut indexes): (Membership, Vec<usize>)| {
+            let needed_count = self.measured.count_needed_samples(membership);
+            let mut replaced_samples = self.measured.get_samples(membership);
+            if needed_count.is_none() {
+                let get_sample = |index: &usize| &entries[*index].sample;
+                let groups =
+                    group_by_filter(indexes.into_iter(), get_sample, MIN_CURVE_QUERY_COUNT);
+                (indexes, replaced_samples) = (groups.into_values().next()?, &[]);
+            }
+            let search_count: usize =
+                indexes.iter().map(|&it| entries[it].sample.search_count).sum();
+            indexes.truncate(FULL_CURVE_QUERY_COUNT);
+            let added_bytes: usize =
+                indexes.iter().map(|&index| entries[index].sample.estimate_size_bytes()).sum();
+            let replaced_bytes: usize =
+                replaced_samples.iter().map(Sample::estimate_size_bytes).sum();
+            let has_all_queries = self.measured.samples.needed_counts.contains_key(&membership)
+                && indexes.len() >= MIN_CURVE_QUERY_COUNT
+                && search_count >= REPETITIVE_SEARCH_COUNT;
+            let is_possible = (indexes.len() >= needed_count.unwrap_or(0) || has_all_queries)
+                && added_bytes <= free_bytes + replaced_bytes;
+            // A stratum that is not enabled yet comes first.
+            let priority = (self.measured.find_curve(membership).is_none(), search_count);
+            let step = StratumStep { membership, indexes, adds_filter: needed_count.is_none() };
+            is_possible.then_some((priority, step))
         };
-        let (membership, mut indexes) = strata.into_iter().max_by_key(get_priority)?;
-        indexes.truncate(FULL_CURVE_QUERY_COUNT);
-        Some((membership, indexes))
+        strata
+            .into_iter()
+            .filter_map(plan_step)
+            .max_by_key(|(priority, _)| *priority)
+            .map(|it| it.1)
+    }
+
+    async fn measure_stratum(
+        &mut self,
+        measurer: &Measurer,
+        StratumStep { membership, indexes, adds_filter }: StratumStep,
+        source: QuerySource,
+    ) -> Result<()> {
+        let audits = &measurer.learning.audits;
+        let validates_all = audits.lock().has_failed(membership.class);
+        let Some(measurements) = self.measure_entries(measurer, &indexes, validates_all).await?
+        else {
+            return Ok(());
+        };
+        let was_enabled = self.measured.find_curve(membership).is_some();
+        if adds_filter {
+            self.measured.add_filter_samples(membership, measurements);
+        } else {
+            let may_lower_effort = !audits.lock().has_failed_repeatedly(membership);
+            self.measured.set_stratum(membership, measurements, may_lower_effort);
+        }
+        tracing::info!(table = measurer.table.handle.get_name(), ?membership, "stratum measured");
+        self.commit_classes(measurer).await?;
+        if !was_enabled && source == QuerySource::LiveSearches {
+            audits.lock().record_enabling(membership);
+        }
+        self.update_pool(measurer, |pool, measured| pool.classify_entries(measured, 0)).await;
+        Ok(())
     }
 
     /// The entries keep their true neighbors, in case the commit fails. If the index cannot search some of them, this
-    /// removes them all from the pool, and returns fewer samples.
+    /// removes them all from the pool, and returns `None`.
     async fn measure_entries(
         &mut self,
         measurer: &Measurer,
         indexes: &[usize],
         validates_all: bool,
-    ) -> Result<Vec<(Sample, QueryRecalls)>> {
+    ) -> Result<Option<Vec<Measurement>>> {
         let entries = &mut self.pool.entries;
-        let measured = measurer
-            .measure_samples(
-                indexes.iter().map(|&index| entries[index].sample.clone()).collect(),
-                validates_all,
-            )
-            .await?;
-        if measured.len() == indexes.len() {
-            indexes
-                .iter()
-                .zip(&measured)
-                .for_each(|(&index, (sample, _))| entries[index].sample = sample.clone());
-        } else {
+        let samples = indexes.iter().map(|&index| entries[index].sample.clone()).collect();
+        let measurements = measurer.measure_samples(samples, validates_all).await?;
+        if measurements.len() < indexes.len() {
             indexes.iter().rev().for_each(|&index| drop(entries.remove(index)));
+            return Ok(None);
         }
-        Ok(measured)
+        for (&index, (sample, _)) in indexes.iter().zip(&measurements) {
+            entries[index].sample = sample.clone();
+        }
+        Ok(Some(measurements))
     }
 
     async fn measure_popular_queries(&mut self, measurer: &Measurer) -> Result<bool> {
@@ -260,7 +319,7 @@ impl Learner {
             let Some(Membership { class, stratum: None }) = entry.membership else { return false };
             let is_complete = self.measured.classes.classes[class].strata.len() > 1
                 && outlier_counts[class] < FULL_CURVE_QUERY_COUNT;
-            // Near-identical vectors with different filters have different results.
+            // Copies of a vector have different results under different filters.
             entry.sample.search_count >= POPULAR_SEARCH_COUNTS[usize::from(is_complete)]
                 && entry.sample.filter.is_none()
                 && !entry.is_measured_alone
@@ -272,72 +331,16 @@ impl Learner {
             return Ok(false);
         }
         // They are outliers, for which no other sample validates the wide reference.
-        let measured = self.measure_entries(measurer, &indexes, true).await?;
-        if measured.len() == indexes.len() {
-            for (&index, (sample, recalls)) in indexes.iter().zip(measured) {
+        if let Some(measurements) = self.measure_entries(measurer, &indexes, true).await? {
+            for (&index, measurement) in indexes.iter().zip(measurements) {
                 let class =
                     self.pool.entries[index].membership.expect("a popular query has a class").class;
-                self.measured.add_popular_query(class, sample, &recalls);
+                self.measured.add_popular_query(class, measurement, 0.0);
             }
             self.commit_classes(measurer).await?;
             indexes.iter().for_each(|&index| self.pool.entries[index].is_measured_alone = true);
         }
         Ok(true)
-    }
-
-    /// Commits the raised shares of the strata of `bursts`, with what else each burst requires.
-    pub async fn handle_bursts(
-        &mut self,
-        measurer: &Measurer,
-        bursts: BTreeMap<Membership, Burst>,
-    ) -> Result<()> {
-        let mut changed = Vec::new();
-        // A burst in the first stratum only starts audits.
-        let is_outer = |it: &Membership| it.stratum != Some(0) && !self.audits.is_new(*it);
-        for (membership, burst) in bursts.into_iter().filter(|(it, _)| is_outer(it)) {
-            match membership.stratum.filter(|_| burst.is_filter_change) {
-                Some(stratum) => {
-                    let class = &mut self.measured.classes.classes[membership.class];
-                    class.strata[stratum].curve.mark_outdated();
-                    self.pool.entries.retain(|entry| entry.membership != Some(membership));
-                }
-                None => changed.push(membership),
-            }
-        }
-        match changed.is_empty() {
-            true => self.commit_classes(measurer).await,
-            false => self.disable_strata(measurer, &changed, "burst").await,
-        }
-    }
-
-    /// Their queries take the conservative path, until enough of them have been measured again.
-    pub async fn disable_strata(
-        &mut self,
-        measurer: &Measurer,
-        memberships: &[Membership],
-        reason: &'static str,
-    ) -> Result<()> {
-        tracing::warn!(
-            table = measurer.table.handle.get_name(),
-            ?memberships,
-            reason,
-            "strata return to the conservative path"
-        );
-        metrics::counter!("vlake_query_disabled_strata_total", "reason" => reason)
-            .increment(memberships.len() as u64);
-        for &membership in memberships {
-            self.measured.clear_stratum(membership);
-            self.audits.clear_stratum(membership);
-            // They were collected before the stratum changed.
-            if membership.stratum.is_some() {
-                self.pool.entries.retain(|entry| entry.membership != Some(membership));
-            }
-        }
-        self.pool.entries.iter_mut().for_each(|entry| {
-            entry.is_measured_alone &= memberships.iter().all(|it| it.stratum.is_some())
-        });
-        self.commit_classes(measurer).await?;
-        Ok(())
     }
 
     pub async fn commit_classes(&mut self, measurer: &Measurer) -> Result<()> {
@@ -359,103 +362,31 @@ impl Learner {
         Ok(())
     }
 
-    /// Returns the classes with the curves that their samples have on the index of `measurer`.
-    async fn measure_classes_again(&self, measurer: &Measurer) -> Result<MeasuredClasses> {
+    /// Returns the classes with the efforts that their samples need on the index of `measurer`, where those are higher.
+    /// A stratum whose samples are no evidence there gets `effort_factor`.
+    pub async fn measure_stored_samples(
+        &self,
+        measurer: &Measurer,
+        effort_factor: f32,
+    ) -> Result<MeasuredClasses> {
         let schedule = measurer.learning.start_full_measurement();
-        schedule.set_sample_count(self.measured.samples.values().map(Vec::len).sum());
-        let mut current = MeasuredClasses {
-            classes: self.measured.classes.clone(),
-            row_count: measurer.index.generation.count_encoded_rows(),
-            samples: BTreeMap::new(),
-        };
-        for class in &mut current.classes.classes {
-            class.measured_queries.clear();
-            class.strata.iter_mut().for_each(|stratum| stratum.curve = RecallCurve::default());
+        schedule.set_sample_count(self.measured.samples.by_stratum.values().map(Vec::len).sum());
+        let (previous, mut current) = (&self.measured, self.measured.clone());
+        current
+            .set_index_state(IndexState::new(&measurer.index.snapshot, &measurer.index.generation));
+        let measure_samples =
+            |membership| measurer.measure_samples(previous.get_samples(membership).to_vec(), false);
+        for membership in previous.list_measured_strata() {
+            current.update_stratum(membership, measure_samples(membership).await?, effort_factor);
         }
-        for (&membership, samples) in &self.measured.samples {
-            let measured = measurer.measure_samples(samples.clone(), false).await?;
-            match membership.stratum {
-                Some(stratum) if measured.len() >= MIN_CURVE_QUERY_COUNT => {
-                    current.set_stratum(membership, measured);
-                    // The samples of an outer stratum were hard for an earlier model, and some are easy for this one.
-                    if stratum > 0 {
-                        let previous =
-                            &self.measured.classes.classes[membership.class].strata[stratum].curve;
-                        current.classes.classes[membership.class].strata[stratum]
-                            .curve
-                            .limit_to(previous);
-                    }
-                }
-                Some(_) => {}
-                None => measured.into_iter().for_each(|(sample, recalls)| {
-                    current.add_popular_query(membership.class, sample, &recalls)
-                }),
+        for (index, class) in previous.classes.classes.iter().enumerate() {
+            let membership = Membership { class: index, stratum: None };
+            current.clear_stratum(membership);
+            for measurement in measure_samples(membership).await? {
+                let effort = class.popular_queries.find_effort(&measurement.0.truth.vector);
+                current.add_popular_query(index, measurement, effort.unwrap_or(0.0));
             }
         }
         Ok(current)
-    }
-
-    /// Measures all samples on the generation of `build_id`, and stores its classes.
-    pub async fn carry_to_build(
-        &mut self,
-        pending: &Measurer,
-        build_id: SnapshotId,
-    ) -> Result<Option<LearnedClasses>> {
-        if self.measured.classes.classes.is_empty() {
-            return Ok(None);
-        }
-        let measurement = timeout(CARRY_TIMEOUT, self.measure_classes_again(pending)).await;
-        let carried = measurement.ok().and_then(Result::ok).unwrap_or_else(|| {
-            let table = pending.table.handle.get_name();
-            tracing::warn!(table, "query classes are measured after the publication");
-            let row_count =
-                pending.index.generation.count_encoded_rows() as f64 / UNMEASURED_GROWTH;
-            MeasuredClasses { row_count: row_count as u64, ..self.measured.clone() }
-        });
-        let snapshot = &pending.view.snapshot;
-        let classes =
-            write_classes(pending, &carried, |kind| snapshot.create_build_path(build_id, kind))
-                .await?;
-        self.carried_build = Some((build_id, Instant::now()));
-        Ok(Some(classes))
-    }
-}
-
-impl MeasuredClasses {
-    fn set_stratum(&mut self, membership: Membership, measured: Vec<(Sample, QueryRecalls)>) {
-        let (samples, recalls): (Vec<_>, Vec<_>) = measured.into_iter().unzip();
-        let truths = Vec::from_iter(samples.iter().map(|sample| sample.truth.clone()));
-        let min_effort = compute_min_effort(TestQuery::measure_overlap(&truths, PROMISED_K));
-        let stratum = membership.stratum.expect("only a stratum has a curve");
-        self.classes.classes[membership.class].strata[stratum].curve =
-            RecallCurve::new(&recalls, min_effort);
-        self.samples.insert(membership, samples);
-    }
-
-    fn clear_stratum(&mut self, membership: Membership) {
-        self.samples.remove(&membership);
-        let Some(class) = self.classes.classes.get_mut(membership.class) else { return };
-        match membership.stratum {
-            Some(index) => class
-                .strata
-                .get_mut(index)
-                .into_iter()
-                .for_each(|it| it.curve = RecallCurve::default()),
-            None => class.measured_queries.clear(),
-        }
-    }
-
-    /// Does nothing unless the query meets the target from some effort on.
-    fn add_popular_query(&mut self, class: usize, sample: Sample, recalls: &QueryRecalls) {
-        let passing_count =
-            recalls.iter().rev().take_while(|&&recall| recall >= TARGET_RECALL).count();
-        let Some(effort) = CURVE_EFFORTS.get(CURVE_EFFORTS.len() - passing_count) else { return };
-        let vector = sample.truth.vector.clone();
-        let queries = &mut self.classes.classes[class].measured_queries;
-        let samples = self.samples.entry(Membership { class, stratum: None }).or_default();
-        queries.push(MeasuredQuery { vector, effort: (COPY_EFFORT_FACTOR * effort).max(1.0) });
-        samples.push(sample);
-        queries.drain(..queries.len().saturating_sub(MAX_POPULAR_QUERY_COUNT));
-        samples.drain(..samples.len().saturating_sub(MAX_POPULAR_QUERY_COUNT));
     }
 }

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use vlake_core::Result;
-use vlake_index::Observation;
 
-use super::TableLearning;
+use super::learners::TableLearning;
+use super::pool::PoolEntry;
 use super::sample::{MeasureCurve, Observe, QueryRecalls, Sample, Validate};
 use crate::admission::{Context, MeasurementPriority};
 use crate::cache::{IndexView, TableState, View};
@@ -60,18 +60,13 @@ impl Measurer {
     }
 
     /// Drops the samples that this index cannot search.
-    pub async fn observe_samples(
-        &self,
-        samples: Vec<Sample>,
-    ) -> Result<Vec<(Sample, Observation)>> {
+    pub async fn observe_samples(&self, samples: Vec<Sample>) -> Result<Vec<PoolEntry>> {
         let samples = self.retain_searchable_samples(samples);
         let tasks = samples.iter().cloned().map(Observe).collect();
-        let features = self.run_tasks(tasks, true).await?;
-        let create_observation = |(sample, features): (Sample, _)| {
-            let (kind, vector) = (sample.get_kind(), sample.truth.vector.clone());
-            (sample, Observation { kind, vector, features })
-        };
-        Ok(samples.into_iter().zip(features).map(create_observation).collect())
+        let outputs = self.run_tasks(tasks, true).await?;
+        let create_entry =
+            |(sample, (features, positions))| PoolEntry::new(sample, features, positions);
+        Ok(samples.into_iter().zip(outputs).map(create_entry).collect())
     }
 
     /// Returns each sample that this index can search, with its recall at each effort of a curve. With `validates_all`,
@@ -82,22 +77,14 @@ impl Measurer {
         validates_all: bool,
     ) -> Result<Vec<(Sample, QueryRecalls)>> {
         let mut samples = self.retain_searchable_samples(samples);
-        let search_counts = Vec::from_iter(samples.iter().map(|sample| sample.search_count));
         if !validates_all && !has_wide_misses(&samples) {
-            // Those of the audits have had their conservative search.
             let newest = samples.split_off(samples.len().saturating_sub(VALIDATED_SAMPLE_COUNT));
             samples.extend(self.validate_samples(newest).await?);
         }
         if validates_all || has_wide_misses(&samples) {
             samples = self.validate_samples(samples).await?;
         }
-        let tasks = samples.into_iter().map(MeasureCurve).collect();
-        let mut measured = self.run_tasks(tasks, true).await?;
-        // A peer does not return them.
-        for ((sample, _), search_count) in measured.iter_mut().zip(search_counts) {
-            sample.search_count = search_count;
-        }
-        Ok(measured)
+        self.run_tasks(samples.into_iter().map(MeasureCurve).collect(), true).await
     }
 
     async fn validate_samples(&self, samples: Vec<Sample>) -> Result<Vec<Sample>> {

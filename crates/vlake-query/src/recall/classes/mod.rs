@@ -1,11 +1,16 @@
 //! Learns the classes of a table's live traffic, and keeps them true. See journal/search-paths.md.
 //!
-//! Each coordinator reports samples of its searches to the table's calibrating node. There, the `learner` collects the
-//! rejected queries in its `pool`, has the `measurer` find the recall of each `sample` of a stratum, and commits the
-//! result (`stored`). The admitted queries go to the `audit`, which disables a stratum that has changed.
+//! Each coordinator reports samples of its searches to the table's calibrating node, which has its state in `learners`.
+//! There, the `learner` collects queries in its `pool`, has the `measurer` find the recall of each `sample` of a stratum,
+//! derives its effort (`measured`), and commits the result (`stored`). The admitted queries also go to the `audit`, whose
+//! `history` leads to `corrections`.
 
 mod audit;
+mod corrections;
+mod history;
 mod learner;
+mod learners;
+mod measured;
 mod measurer;
 mod pool;
 mod sample;
@@ -13,21 +18,23 @@ mod schedule;
 mod stored;
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future;
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use vlake_api::ClassAudit;
 use vlake_catalog::{Generation, LearnedClasses, Snapshot};
 use vlake_cluster::Service;
 use vlake_core::{Error, Result};
-use vlake_index::Membership;
 
-use self::learner::Learner;
+use self::learner::{Learner, QuerySource};
+pub(super) use self::learners::Learners;
+use self::learners::TableLearning;
+use self::measured::MeasuredClasses;
 use self::measurer::Measurer;
 use self::sample::{MeasureCurve, Observe, Validate};
-use self::schedule::Schedule;
+use self::stored::{copy_classes, read_classes, write_classes};
 use super::RecallMonitor;
 use super::calibration::{call_calibrating_node, select_calibrating_nodes};
 use super::tasks::register_task;
@@ -44,109 +51,47 @@ const MEASURE_CLASSES: LongService<(Origin, Generation), Option<LearnedClasses>>
 /// Returns the number of distinct queries that wait for more of their kind.
 const LEARN_QUERIES: LongService<(Origin, Vec<LiveQuery>), usize> =
     Service::new("query.learn_queries.v1");
+/// Takes a table's uuid, and returns the audits of its classes by their indexes.
+const GET_AUDITS: Service<u128, BTreeMap<usize, ClassAudit>> = Service::new("query.get_audits.v1");
+const GET_AUDITS_TIMEOUT: Duration = Duration::from_millis(250);
 
-/// A node learns for this many tables, whose classes and queries take about one part in this many of the engine's memory.
-/// A table that is evicted loads its classes again.
-const MAX_TABLE_COUNT: usize = 16;
-const MEMORY_DIVISOR: usize = 6;
-/// One step of learning observes at most this many of the reported queries.
+/// One step of learning observes at most this many of the reported queries. Further reports are dropped while it waits.
 const MAX_STEP_QUERY_COUNT: usize = 3072;
-/// Further reports are dropped while a table's learner is busy.
 const MAX_WAITING_REPORT_COUNT: usize = 16;
 /// A burst ends an interval early, but not before this.
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// For this long after an urgent report, measurements have the priority of searches.
 const URGENCY_DURATION: Duration = Duration::from_secs(3);
-
-/// What a calibrating node holds for one table.
-#[derive(Default)]
-struct TableLearning {
-    /// Held during each measurement and commit of the table's classes.
-    learner: tokio::sync::Mutex<Learner>,
-    inbox: Mutex<Inbox>,
-    /// Ends the pause between two audits.
-    burst_handled: tokio::sync::Notify,
-}
-
-#[derive(Default)]
-struct Inbox {
-    reports: Vec<TrafficReport>,
-    /// The latest admitted queries of each stratum.
-    audit_queries: BTreeMap<Membership, Vec<LiveQuery>>,
-    is_learning: bool,
-    is_auditing: bool,
-    urgent_until: Option<Instant>,
-    /// See [`TableLearning::start_full_measurement`].
-    schedule: Weak<Schedule>,
-    used_at: Option<Instant>,
-    /// Of the learner, after its last step.
-    size_bytes: usize,
-}
-
-impl TableLearning {
-    /// Until the result is dropped, all of the learner's work is overdue while the measurement is behind it.
-    fn start_full_measurement(&self) -> Arc<Schedule> {
-        let mut inbox = self.inbox.lock();
-        let schedule = inbox.schedule.upgrade().unwrap_or_else(|| Arc::new(Schedule::start()));
-        inbox.schedule = Arc::downgrade(&schedule);
-        schedule
-    }
-
-    fn record_measured_sample(&self) {
-        self.inbox.lock().schedule.upgrade().inspect(|schedule| schedule.record_sample());
-    }
-
-    fn is_overdue(&self) -> bool {
-        self.inbox.lock().schedule.upgrade().is_some_and(|schedule| schedule.is_overdue())
-    }
-
-    fn is_urgent(&self) -> bool {
-        self.inbox.lock().urgent_until.is_some_and(|end| Instant::now() < end)
-    }
-}
-
-/// By the table's uuid.
-#[derive(Default)]
-pub(super) struct Learners(Mutex<BTreeMap<u128, Arc<TableLearning>>>);
-
-impl Learners {
-    fn get_or_insert(&self, searcher: &Searcher, snapshot: &Snapshot) -> Arc<TableLearning> {
-        let mut tables = self.0.lock();
-        let learning = tables.entry(snapshot.get_uuid()).or_default().clone();
-        learning.inbox.lock().used_at = Some(Instant::now());
-        let size_bytes: usize = tables.values().map(|it| it.inbox.lock().size_bytes).sum();
-        if tables.len() > MAX_TABLE_COUNT
-            || size_bytes > searcher.resources.options.memory_bytes / MEMORY_DIVISOR
-        {
-            let others = tables.iter().filter(|(uuid, _)| **uuid != snapshot.get_uuid());
-            let oldest =
-                others.min_by_key(|(_, it)| it.inbox.lock().used_at).map(|(uuid, _)| *uuid);
-            tables.retain(|uuid, _| Some(*uuid) != oldest);
-        }
-        learning
-    }
-
-    pub fn remove_table(&self, snapshot: &Snapshot) {
-        self.0.lock().remove(&snapshot.get_uuid());
-    }
-}
+/// After this long, which includes any wait for the learner, a generation is published with the curves of the last one.
+const CARRY_TIMEOUT: Duration = Duration::from_secs(90);
+/// On a new generation, for a stratum whose samples are no evidence.
+const NEW_GENERATION_EFFORT_FACTOR: f32 = 1.25;
 
 /// A purge replaces the generation by one without classes: their queries may be the vectors of purged rows.
 fn is_purging(snapshot: &Snapshot) -> bool {
     snapshot.get_purge().is_some_and(|purge| purge.indexed_snapshot.is_none())
 }
 
-/// Has the classes of `head` measured on the pending `generation`.
+/// Has the classes of `head` measured on the pending `generation`. If no node can, the result has them unmeasured, because
+/// a generation without classes has only conservative searches.
 pub(crate) async fn request_class_measurement(
-    peers: &Peers,
+    searcher: &Searcher,
     head: &Snapshot,
     generation: &Generation,
 ) -> Result<Option<LearnedClasses>> {
-    if is_purging(head) || head.get_generation().is_none_or(|it| it.calibration.classes.is_none()) {
-        return Ok(None);
+    let classes = head.get_generation().and_then(|it| it.calibration.classes.as_ref());
+    let Some(classes) = classes.filter(|_| !is_purging(head)) else { return Ok(None) };
+    let request = (Origin::new(head), generation.clone());
+    let result = call_calibrating_node(&searcher.peers, head, &MEASURE_CLASSES, request).await;
+    match (result, head.get_build().filter(|_| !generation.calibration.misses_target())) {
+        (Err(error), Some(build)) => {
+            let table = head.get_table_name();
+            tracing::warn!(table, %error, "query classes are measured after the publication");
+            let create_path = |kind| head.create_build_path(build.id, kind);
+            copy_classes(&**searcher.cache.loader.get_store(), classes, create_path).await.map(Some)
+        }
+        (result, _) => result,
     }
-    call_calibrating_node(peers, head, &MEASURE_CLASSES, (Origin::new(head), generation.clone()))
-        .await
 }
 
 /// Returns when all that `queries` teach is committed. See [`LEARN_QUERIES`].
@@ -156,6 +101,16 @@ pub(crate) async fn request_learning(
     queries: Vec<LiveQuery>,
 ) -> Result<usize> {
     call_calibrating_node(peers, head, &LEARN_QUERIES, (Origin::new(head), queries)).await
+}
+
+/// The result is empty if the table's calibrating node does not answer in time.
+pub(crate) async fn request_audits(peers: &Peers, head: &Snapshot) -> BTreeMap<usize, ClassAudit> {
+    let Some(member) = select_calibrating_nodes(peers, head).into_iter().next() else {
+        return BTreeMap::new();
+    };
+    let table_uuid = head.get_uuid();
+    let call = peers.cluster.call(&member.address, &GET_AUDITS, &table_uuid, GET_AUDITS_TIMEOUT);
+    call.await.unwrap_or_default()
 }
 
 pub(super) fn register_services(monitor: &Arc<RecallMonitor>) {
@@ -170,6 +125,10 @@ pub(super) fn register_services(monitor: &Arc<RecallMonitor>) {
         RecallMonitor::measure_pending_generation,
     );
     peers.register_long_handler(&LEARN_QUERIES, monitor, RecallMonitor::learn_sample_queries);
+    peers.register_handler(&GET_AUDITS, monitor, |monitor, table_uuid| async move {
+        let learning = monitor.learners.find_table(table_uuid);
+        Ok(learning.map(|it| it.audits.lock().summarize_classes()).unwrap_or_default())
+    });
 }
 
 impl RecallMonitor {
@@ -212,25 +171,30 @@ impl RecallMonitor {
         if is_purging(&view.snapshot) {
             return Ok(());
         }
-        let (learning, resources) =
-            (self.learners.get_or_insert(&self.searcher, &view.snapshot), &self.searcher.resources);
+        let learning = self.learners.get_or_insert(&table, &view.snapshot);
+        learning.audits.lock().record_report(&report);
+        self.learners.audit_query_added.notify_one();
+        // A table that only has new queries waits until its learner fits the budget.
+        let needs_step = !report.bursts.is_empty()
+            || view.index.as_ref().is_some_and(|index| index.unmeasured_change.needs_measurement)
+            || learning.is_loaded()
+            || self.learners.evict_other_learners(&learning, false);
         let mut inbox = learning.inbox.lock();
+        let used_classes = report.admitted_queries.keys().map(|it| (it.class, Instant::now()));
+        inbox.class_used_at.extend(used_classes);
         if report.is_urgent {
             inbox.urgent_until = Some(Instant::now() + URGENCY_DURATION);
         }
-        inbox.audit_queries.extend(
-            report.admitted_queries.iter().map(|(key, (_, queries))| (*key, queries.clone())),
-        );
-        if inbox.reports.len() < MAX_WAITING_REPORT_COUNT || !report.bursts.is_empty() {
+        let waiting_count: usize = inbox.reports.iter().map(|it| it.rejected_queries.len()).sum();
+        let has_room =
+            inbox.reports.len() < MAX_WAITING_REPORT_COUNT && waiting_count < MAX_STEP_QUERY_COUNT;
+        if needs_step && (has_room || !report.bursts.is_empty()) {
             inbox.reports.truncate(MAX_WAITING_REPORT_COUNT);
             inbox.reports.push(report);
-        }
-        if !std::mem::replace(&mut inbox.is_learning, true) {
-            resources
-                .spawn_background(self.clone().process_reports(table.clone(), learning.clone()));
-        }
-        if !inbox.audit_queries.is_empty() && !std::mem::replace(&mut inbox.is_auditing, true) {
-            resources.spawn_background(self.clone().run_audits(table, learning.clone()));
+            if !std::mem::replace(&mut inbox.is_learning, true) {
+                let process = self.clone().process_reports(table, learning.clone());
+                self.searcher.resources.spawn_background(process);
+            }
         }
         Ok(())
     }
@@ -255,6 +219,7 @@ impl RecallMonitor {
                 tracing::warn!(table = table.handle.get_name(), %error, "learning of query classes failed");
                 false
             });
+            self.learners.enforce_budget(&learning);
         }
     }
 
@@ -265,33 +230,29 @@ impl RecallMonitor {
         learning: &Arc<TableLearning>,
         reports: Vec<TrafficReport>,
     ) -> Result<bool> {
-        let (mut learner, measurer) = self.lock_learner(table, learning).await?;
-        let Some(measurer) = measurer else { return Ok(false) };
+        let (mut learner, Some(measurer)) = self.lock_learner(table, learning).await? else {
+            return Ok(false);
+        };
         let bursts = learner.record_shares(&reports);
         if !bursts.is_empty() {
             learner.handle_bursts(&measurer, bursts).await?;
-            learning.burst_handled.notify_waiters();
+            self.learners.burst_handled.notify_waiters();
             return Ok(true);
         }
-        let mut queries = Vec::new();
-        for TrafficReport { rejected_queries, admitted_queries, .. } in reports {
-            queries.extend(rejected_queries);
-            for (membership, (_, admitted)) in admitted_queries {
-                queries.extend(admitted.into_iter().filter(|_| learner.lacks_samples(membership)));
-            }
-        }
+        let mut queries = learner.select_needed_queries(reports);
         queries.truncate(MAX_STEP_QUERY_COUNT);
+        // A correction or a publication must not wait for the steps of other tables.
+        drop((learner, measurer));
+        let _permit = self.learners.acquire_step_permit(learning.is_urgent()).await;
+        let (mut learner, Some(measurer)) = self.try_lock_learner(table, learning).await? else {
+            return Ok(false);
+        };
+        let has_changed = learner.measure_changed_index(&measurer).await?;
         learner.add_queries(&measurer, queries).await?;
-        learner.enabled_stratum = None;
-        let has_changed = learner.run_step(&measurer).await?;
-        if let Some(membership) = learner.enabled_stratum {
-            learner.audits.record_enabling(membership);
-        }
-        Ok(has_changed)
+        Ok(has_changed || learner.run_step(&measurer, QuerySource::LiveSearches).await?)
     }
 
-    /// Returns the learner, which has the classes of the head, with a measurer if that head can learn. It waits for the
-    /// publication of a generation on which the classes have been measured, because that would undo a change.
+    /// As [`Self::try_lock_learner`], but waits for the publication of a generation on which the classes have been measured.
     async fn lock_learner<'a>(
         &self,
         table: &Arc<TableState>,
@@ -299,30 +260,63 @@ impl RecallMonitor {
     ) -> Result<(tokio::sync::MutexGuard<'a, Learner>, Option<Measurer>)> {
         const POLL_INTERVAL: Duration = Duration::from_millis(100);
         loop {
-            let (mut learner, head) =
-                (learning.learner.lock().await, table.handle.get_cached_head()?);
-            if learner.awaits_publication(&head) {
-                drop(learner);
-                sleep(POLL_INTERVAL).await;
-                continue;
+            let learner = learning.learner.lock().await;
+            let head = table.handle.get_cached_head()?;
+            if !learning.awaits_publication(&head) {
+                return self.load_learner(table, learning, learner, &head).await;
             }
-            let view = table.get_view(&self.searcher.cache, &head);
-            let can_learn = !is_purging(&head) && table.handle.is_writable().await?;
-            let Some(index) = view.index.clone().filter(|_| can_learn) else {
-                return Ok((learner, None));
-            };
-            let measurer = Measurer {
-                searcher: self.searcher.clone(),
-                learning: learning.clone(),
-                table: table.clone(),
-                view,
-                index,
-            };
-            learner.load_committed_classes(&measurer).await?;
-            learning.inbox.lock().size_bytes = learner.estimate_size_bytes();
-            let is_allowed = measurer.allows_calibrated_path().await?;
-            return Ok((learner, is_allowed.then_some(measurer)));
+            drop(learner);
+            sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Returns the learner, which has the classes of the head, with a measurer if that head can learn. It has none while
+    /// a publication would undo a change.
+    async fn try_lock_learner<'a>(
+        &self,
+        table: &Arc<TableState>,
+        learning: &'a Arc<TableLearning>,
+    ) -> Result<(tokio::sync::MutexGuard<'a, Learner>, Option<Measurer>)> {
+        let learner = learning.learner.lock().await;
+        let head = table.handle.get_cached_head()?;
+        match learning.awaits_publication(&head) {
+            true => Ok((learner, None)),
+            false => self.load_learner(table, learning, learner, &head).await,
+        }
+    }
+
+    async fn load_learner<'a>(
+        &self,
+        table: &Arc<TableState>,
+        learning: &Arc<TableLearning>,
+        mut learner: tokio::sync::MutexGuard<'a, Learner>,
+        head: &Snapshot,
+    ) -> Result<(tokio::sync::MutexGuard<'a, Learner>, Option<Measurer>)> {
+        let Some(measurer) = self.create_measurer(table, learning, head).await? else {
+            return Ok((learner, None));
+        };
+        learner.load_committed_classes(&measurer).await?;
+        learning.record_learner_size(learner.estimate_size_bytes());
+        let is_allowed = measurer.allows_calibrated_path().await?;
+        Ok((learner, is_allowed.then_some(measurer)))
+    }
+
+    /// Returns `None` if `head` has no index, or cannot commit classes.
+    async fn create_measurer(
+        &self,
+        table: &Arc<TableState>,
+        learning: &Arc<TableLearning>,
+        head: &Snapshot,
+    ) -> Result<Option<Measurer>> {
+        let can_learn = !is_purging(head) && table.handle.is_writable().await?;
+        let view = table.get_view(&self.searcher.cache, head);
+        Ok(view.index.clone().filter(|_| can_learn).map(|index| Measurer {
+            searcher: self.searcher.clone(),
+            learning: learning.clone(),
+            table: table.clone(),
+            view,
+            index,
+        }))
     }
 
     async fn learn_sample_queries(
@@ -333,7 +327,7 @@ impl RecallMonitor {
         const MAX_CONFLICT_COUNT: usize = 3;
         let (table, view) = origin.load_head(&self.searcher.cache).await?;
         let (learning, mut queries, mut conflict_count) =
-            (self.learners.get_or_insert(&self.searcher, &view.snapshot), queries, 0);
+            (self.learners.get_or_insert(&table, &view.snapshot), queries, 0);
         drop(view);
         loop {
             let (mut learner, measurer) = self.lock_learner(&table, &learning).await?;
@@ -342,8 +336,16 @@ impl RecallMonitor {
                     "table has no calibrated path now: it lacks a current index, is read-only, or is being purged",
                 )
             })?;
-            learner.add_queries(&measurer, std::mem::take(&mut queries)).await?;
-            match learner.run_step(&measurer).await {
+            let run_step = async {
+                let has_changed = learner.measure_changed_index(&measurer).await?;
+                learner.add_queries(&measurer, std::mem::take(&mut queries)).await?;
+                self.learners.evict_other_learners(&learning, true);
+                Result::<_>::Ok(
+                    has_changed
+                        || learner.run_step(&measurer, QuerySource::CalibrateRequest).await?,
+                )
+            };
+            match run_step.await {
                 Ok(true) => {}
                 Ok(false) => return Ok(learner.count_pending_queries()),
                 Err(error)
@@ -357,26 +359,52 @@ impl RecallMonitor {
         }
     }
 
+    /// Measures all samples on the `generation` of the current build, and stores its classes.
     async fn measure_pending_generation(
         self: Arc<Self>,
         (origin, generation): (Origin, Generation),
     ) -> Result<Option<LearnedClasses>> {
         let (table, view) = origin.load_head(&self.searcher.cache).await?;
-        let learning = self.learners.get_or_insert(&self.searcher, &view.snapshot);
+        let learning = self.learners.get_or_insert(&table, &view.snapshot);
+        drop(view);
         // It includes the wait for a step of the learner.
-        let _measurement = learning.start_full_measurement();
-        let (mut learner, Some(current)) = self.lock_learner(&table, &learning).await? else {
-            return Ok(None);
-        };
-        let snapshot = current.view.snapshot.clone();
+        let (_schedule, deadline) =
+            (learning.start_full_measurement(), Instant::now() + CARRY_TIMEOUT);
+        let mut learner = timeout_at(deadline, learning.learner.lock()).await.ok();
+        let head = table.handle.get_cached_head()?;
+        let current = self.create_measurer(&table, &learning, &head).await?;
+        let Some((current, build)) = current.zip(head.get_build()) else { return Ok(None) };
         let index =
-            Arc::new(IndexView::new(&self.searcher.cache, &snapshot, Arc::new(generation), true));
-        let pending = Measurer { index, ..current };
-        match snapshot.get_build() {
-            Some(build) if pending.allows_calibrated_path().await? => {
-                learner.carry_to_build(&pending, build.id).await
-            }
-            _ => Ok(None),
+            Arc::new(IndexView::new(&self.searcher.cache, &head, Arc::new(generation), true));
+        let pending = Measurer { index, ..current.clone() };
+        if !current.allows_calibrated_path().await? || !pending.allows_calibrated_path().await? {
+            return Ok(None);
         }
+        let effort_factor =
+            NEW_GENERATION_EFFORT_FACTOR * current.index.unmeasured_change.effort_factor;
+        let measure_samples = async {
+            let learner = learner.as_mut()?;
+            learner.load_committed_classes(&current).await.ok()?;
+            learning.record_learner_size(learner.estimate_size_bytes());
+            learner.measure_stored_samples(&pending, effort_factor).await.ok()
+        };
+        let carried = match timeout_at(deadline, measure_samples).await.ok().flatten() {
+            Some(measured) => measured,
+            None => {
+                let table = table.handle.get_name();
+                tracing::warn!(table, "query classes are measured after the publication");
+                MeasuredClasses { index_state: None, ..read_classes(&current).await? }
+            }
+        };
+        if carried.classes.classes.is_empty() {
+            return Ok(None);
+        }
+        let classes =
+            write_classes(&pending, &carried, |kind| head.create_build_path(build.id, kind))
+                .await?;
+        learning.inbox.lock().carried_build = Some((build.id, Instant::now()));
+        drop(learner);
+        self.learners.enforce_budget(&learning);
+        Ok(Some(classes))
     }
 }

@@ -1,16 +1,46 @@
-//! The distinct queries that no stratum with a full set of samples holds.
+//! The distinct queries that a measurement may need.
 
-use vlake_index::{FULL_CURVE_QUERY_COUNT, Membership, Observation, TrafficClasses};
+use std::collections::BTreeSet;
 
+use vlake_index::{Extension, Membership, Observation, SearchFeatures, TrafficClasses};
+
+use super::measured::MeasuredClasses;
 use super::sample::Sample;
+use crate::search::copies::{QuerySignature, ResultPositions};
 
 pub(super) struct PoolEntry {
     pub sample: Sample,
-    pub observation: Observation,
+    observation: Observation,
+    signature: QuerySignature,
     /// Its nearest class, with `stratum` `None` beyond the last one.
     pub membership: Option<Membership>,
     /// Whether it was measured as a popular query.
     pub is_measured_alone: bool,
+}
+
+impl PoolEntry {
+    pub fn new(
+        sample: Sample,
+        features: SearchFeatures,
+        result_positions: ResultPositions,
+    ) -> Self {
+        let (kind, vector) = (sample.get_kind(), sample.truth.vector.clone());
+        Self {
+            sample,
+            signature: QuerySignature { vector: vector.clone(), result_positions },
+            observation: Observation { kind, vector, features },
+            membership: None,
+            is_measured_alone: false,
+        }
+    }
+
+    /// Returns `None` unless `other` repeats this search.
+    fn measure_copy_distance(&self, other: &Self, classes: &TrafficClasses) -> Option<f32> {
+        let is_comparable = self.observation.kind == other.observation.kind;
+        let signature = is_comparable.then_some(&self.signature)?;
+        let distance = signature.measure_copy_distance(&other.signature, classes)?;
+        (self.sample.filter == other.sample.filter).then_some(distance)
+    }
 }
 
 #[derive(Default)]
@@ -20,38 +50,42 @@ pub(super) struct Pool {
 }
 
 impl Pool {
-    /// Counts each of `samples` that repeats an entry or an earlier sample, and returns the others.
-    pub fn count_repetitions(
-        &mut self,
-        classes: &TrafficClasses,
-        samples: Vec<Sample>,
-    ) -> Vec<Sample> {
-        let mut distinct: Vec<Sample> = Vec::new();
-        for sample in samples {
-            let kind = sample.get_kind();
-            let mut known = self.entries.iter_mut().map(|it| &mut it.sample).chain(&mut distinct);
-            match known.find(|other| {
-                other.get_kind() == kind
-                    && classes.are_copies(&other.truth.vector, &sample.truth.vector)
-            }) {
-                Some(known) => known.search_count += 1,
-                None => distinct.push(sample),
+    /// Counts each of `entries` that repeats an earlier one, and adds the others.
+    pub fn add_entries(&mut self, measured: &MeasuredClasses, entries: Vec<PoolEntry>) {
+        let start = self.entries.len();
+        for entry in entries {
+            let copy = self.entries.iter_mut().find_map(|known| {
+                Some((known.measure_copy_distance(&entry, &measured.classes)?, &mut known.sample))
+            });
+            match copy {
+                Some((distance, sample)) => {
+                    sample.search_count += 1;
+                    sample.copy_distance = sample.copy_distance.max(distance);
+                }
+                None => self.entries.push(entry),
             }
         }
-        distinct
+        self.classify_entries(measured, start);
     }
 
-    /// Assigns the entries from `start` on to `classes`, and drops those of strata that have all their samples.
-    pub fn classify_entries(&mut self, classes: &TrafficClasses, start: usize) {
+    /// Assigns the entries from `start` on to the classes, and drops those that their strata do not need.
+    pub fn classify_entries(&mut self, measured: &MeasuredClasses, start: usize) {
         for entry in &mut self.entries[start..] {
-            entry.membership = classes.classify_observation(&entry.observation);
+            entry.membership = measured.classes.classify_observation(&entry.observation);
         }
-        self.entries.retain(|entry| match entry.membership {
-            Some(Membership { class, stratum: Some(stratum) }) => {
-                classes.classes[class].strata[stratum].curve.query_count < FULL_CURVE_QUERY_COUNT
-            }
-            _ => true,
+        let filters = measured.list_measured_filters();
+        self.entries.retain(|entry| {
+            entry.membership.filter(|it| it.stratum.is_some()).is_none_or(|membership| {
+                let filter = entry.sample.filter.as_deref();
+                measured.count_needed_samples(membership).is_some()
+                    || filter.is_some_and(|text| !filters.contains(&(membership, text)))
+            })
         });
+    }
+
+    /// Drops the entries of a stratum that has changed since they were collected.
+    pub fn clear_stratum(&mut self, membership: Membership) {
+        self.entries.retain(|entry| entry.membership != Some(membership));
     }
 
     /// Drops the oldest entries, until at most `max_count` are left, and their filters take at most `max_filter_bytes`.
@@ -64,11 +98,14 @@ impl Pool {
         self.entries.drain(..self.entries.len() - kept.count());
     }
 
-    /// Adds a class or a stratum to `classes` if the entries beyond all strata suffice for one.
-    pub fn extend_classes(&mut self, classes: &mut TrafficClasses) -> bool {
-        let kinds = std::collections::BTreeSet::from_iter(
-            self.entries.iter().map(|it| it.observation.kind),
-        );
+    /// Adds a class or a stratum to `measured` if the entries beyond all strata suffice for one. See
+    /// [`TrafficClasses::extend_to`].
+    pub fn extend_classes(
+        &mut self,
+        measured: &mut MeasuredClasses,
+        replaceable_index: Option<usize>,
+    ) -> Option<Extension> {
+        let kinds = BTreeSet::from_iter(self.entries.iter().map(|it| it.observation.kind));
         for kind in kinds {
             let is_beyond = |entry: &PoolEntry| {
                 entry.observation.kind == kind
@@ -80,16 +117,18 @@ impl Pool {
             let observations = Vec::from_iter(
                 indexes.iter().map(|&index| self.entries[index].observation.clone()),
             );
-            if let Some(mut fitted) = classes.extend_to(&observations) {
-                fitted.sort_unstable();
-                fitted
-                    .into_iter()
-                    .rev()
-                    .for_each(|position| drop(self.entries.remove(indexes[position])));
-                self.classify_entries(classes, 0);
-                return true;
+            let Some(extension) = measured.classes.extend_to(&observations, replaceable_index)
+            else {
+                continue;
+            };
+            if let Extension::Class { index, fitted_indexes } = &extension {
+                measured.clear_class_samples(*index);
+                let positions = BTreeSet::from_iter(fitted_indexes.iter().map(|&it| indexes[it]));
+                positions.into_iter().rev().for_each(|it| drop(self.entries.remove(it)));
             }
+            self.classify_entries(measured, 0);
+            return Some(extension);
         }
-        false
+        None
     }
 }

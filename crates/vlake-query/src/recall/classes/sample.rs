@@ -3,21 +3,23 @@
 //! The neighbors come from a *wide reference*: a search without the conservative checks at many times the usual effort,
 //! whose cost is sublinear. A conservative search, which may read the whole index, validates that for some samples.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use vlake_core::{Error, Neighbor, Result};
+use vlake_core::{Error, FileId, Neighbor, Result};
 use vlake_index::{
-    CURVE_EFFORTS, Membership, PROMISED_K, PROMISED_RECALL, RowOptions, SearchFeatures, SearchKind,
-    StopParameters,
+    CURVE_EFFORTS, EffortRecalls, Membership, PROMISED_K, PROMISED_RECALL, RowOptions,
+    SearchFeatures, SearchKind, StopParameters,
 };
 use vlake_table::{TestQuery, validate_vector};
 
 use crate::recall::evaluator::{Evaluator, WIDE_REFERENCE_EFFORT};
 use crate::recall::tasks::Task;
+use crate::search::copies::{ResultPositions, list_result_positions};
 use crate::search::traffic::LiveQuery;
 use crate::search::{
-    Answer, IndexPlan, MAX_ROW_GROWTH, PathChoice, bind_filter_text, load_calibrated_path,
+    Answer, IndexPlan, MAX_CHANGED_SHARE, PathChoice, bind_filter_text, load_calibrated_path,
     rescore_neighbors, search_index, select_effort,
 };
 
@@ -30,7 +32,26 @@ const COMPLETE_RECALL: f64 = 0.995;
 /// A bound filter takes about this many times the bytes of its text.
 const FILTER_SIZE_FACTOR: usize = 4;
 
-pub(super) type QueryRecalls = [f64; CURVE_EFFORTS.len()];
+/// A *settled* neighbor is in a base run, and was in the table when its query arrived. The others are easier to find than
+/// those of later searches: a search scans deltas whole, and a client may have added the item for which it had searched.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct QueryRecalls {
+    /// Of all neighbors.
+    pub all: EffortRecalls,
+    /// Of the settled ones.
+    pub settled: EffortRecalls,
+    /// Their number, relative to `k`. It is also below 1 if fewer than `k` rows match.
+    pub settled_share: f64,
+}
+
+/// A repetition of a client's search on the calibrated path.
+pub(super) struct AuditedSearch {
+    pub membership: Membership,
+    pub sample: Sample,
+    pub recall: f64,
+    /// Measured only if `recall` is below 1.
+    pub effort_recalls: Option<EffortRecalls>,
+}
 
 /// A live query, with what is known of its true neighbors.
 #[derive(Clone, Serialize, Deserialize)]
@@ -45,13 +66,16 @@ pub(super) struct Sample {
     is_validated: bool,
     /// The share of the neighbors that only the last conservative search has found.
     pub wide_miss_rate: Option<f64>,
-    /// The reported searches for this query and for near-identical ones.
-    #[serde(skip)]
+    /// The reported searches for this query and for its copies.
     pub search_count: usize,
+    /// The highest squared distance of those copies.
+    pub copy_distance: f32,
+    /// See [`LiveQuery::file_id_end`].
+    file_id_end: FileId,
 }
 
 impl Sample {
-    pub fn new(LiveQuery { vector, k, filter }: LiveQuery) -> Self {
+    pub fn new(LiveQuery { vector, k, filter, file_id_end, .. }: LiveQuery) -> Self {
         Self {
             truth: TestQuery::new(vector, false),
             k: k.max(PROMISED_K),
@@ -60,6 +84,8 @@ impl Sample {
             is_validated: false,
             wide_miss_rate: None,
             search_count: 1,
+            copy_distance: 0.0,
+            file_id_end,
         }
     }
 
@@ -78,7 +104,7 @@ impl Sample {
     fn has_neighbors(&self, row_count: u64) -> bool {
         // The spare rows have shown that no nearer one is missing, so some of them must be left.
         self.truth.has_neighbors(self.k + self.count_spare_rows() / 2)
-            && (MIN_ROW_RATIO..=MAX_ROW_GROWTH)
+            && (MIN_ROW_RATIO..=1.0 + MAX_CHANGED_SHARE)
                 .contains(&(row_count as f64 / self.reference_row_count as f64))
     }
 
@@ -92,17 +118,18 @@ impl Sample {
     }
 }
 
-/// Measures the features of its query.
+/// Finds the features and the results of its query.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Observe(pub Sample);
 
 impl Task for Observe {
-    type Output = SearchFeatures;
+    type Output = (SearchFeatures, ResultPositions);
     const SERVICE_NAME: &'static str = "query.observe_sample.v1";
 
-    async fn run(self, evaluator: &Evaluator<'_>) -> Result<SearchFeatures> {
+    async fn run(self, evaluator: &Evaluator<'_>) -> Result<Self::Output> {
         let sample = evaluator.bind_sample(self.0)?;
-        Ok(evaluator.search_trial(&sample, OBSERVATION_EFFORT).await?.features)
+        let answer = evaluator.search_trial(&sample, OBSERVATION_EFFORT).await?;
+        Ok((answer.features, list_result_positions(&answer.neighbors)))
     }
 }
 
@@ -149,11 +176,13 @@ impl Evaluator<'_> {
         }
     }
 
-    /// Searches as a client does. Returns `None` unless that takes the calibrated path.
+    /// Searches as a client does. Returns `None` unless that takes the calibrated path. Only with `is_validated` does
+    /// a conservative search follow the wide reference.
     pub(super) async fn audit_query(
         &self,
         query: LiveQuery,
-    ) -> Result<Option<(Membership, Sample, f64)>> {
+        is_validated: bool,
+    ) -> Result<Option<AuditedSearch>> {
         let path = load_calibrated_path(self.context, self.index, Some(PROMISED_RECALL)).await?;
         let Some((mut sample, path)) = self.bind_sample(Sample::new(query)).ok().zip(path) else {
             return Ok(None);
@@ -161,10 +190,14 @@ impl Evaluator<'_> {
         let plan = self.create_plan(&sample, PathChoice::Auto(path));
         let answer = self.search_sample(&sample, plan).await?;
         let Some(membership) = answer.membership else { return Ok(None) };
-        self.find_true_neighbors(&mut sample, true).await?;
+        self.find_true_neighbors(&mut sample, is_validated).await?;
         let results = self.resolve_results(&mut sample.truth, sample.k, answer.neighbors).await?;
         let recall = self.compute_sample_recall(&sample, &results);
-        Ok(Some((membership, sample, recall)))
+        let effort_recalls = match recall < 1.0 {
+            true => Some(self.measure_curve(&mut sample).await?.all),
+            false => None,
+        };
+        Ok(Some(AuditedSearch { membership, sample, recall, effort_recalls }))
     }
 
     async fn measure_curve(&self, sample: &mut Sample) -> Result<QueryRecalls> {
@@ -179,9 +212,23 @@ impl Evaluator<'_> {
             }
         }
         // A later trial may have found a row that the reference has missed.
-        Ok(std::array::from_fn(|index| {
-            self.compute_sample_recall(sample, &trials[index.min(trials.len() - 1)])
-        }))
+        let get_trial = |index: usize| &trials[index.min(trials.len() - 1)];
+        let all: EffortRecalls =
+            std::array::from_fn(|index| self.compute_sample_recall(sample, get_trial(index)));
+        let base_ends = self.index.generation.bases.iter().map(|base| base.file_id_end);
+        let settled_end = base_ends.fold(sample.file_id_end, FileId::min);
+        let neighbors = sample.truth.get_nearest_rows(sample.k);
+        let settled_rows = Vec::from_iter(neighbors.iter().filter(|it| it.file_id < settled_end));
+        let settled = std::array::from_fn(|index| {
+            let found = BTreeSet::from_iter(get_trial(index).iter().map(|it| (it.file_id, it.row)));
+            let absent = settled_rows.iter().filter(|it| !found.contains(&(it.file_id, it.row)));
+            // A row that ties with an absent one is as good.
+            let missed_count =
+                (absent.count() as f64).min((1.0 - all[index]) * neighbors.len() as f64);
+            1.0 - missed_count / settled_rows.len().max(1) as f64
+        });
+        let settled_share = settled_rows.len() as f64 / sample.k as f64;
+        Ok(QueryRecalls { all, settled, settled_share })
     }
 
     /// Makes the reference searches that `sample` lacks: the wide one, and with `is_validated` the conservative one.

@@ -1,6 +1,5 @@
 //! The two objects of a generation's classes. Searches read only the first.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -9,26 +8,10 @@ use vlake_core::{Error, Result};
 use vlake_index::{
     CLASS_SAMPLES_FORMAT, Membership, PROMISED_RECALL, TrafficClass, TrafficClasses,
 };
-use vlake_storage::is_damaged_or_unreadable;
+use vlake_storage::{Store, is_damaged_or_unreadable};
 
+use super::measured::{MeasuredClasses, StoredSamples};
 use super::measurer::Measurer;
-use super::sample::Sample;
-
-#[derive(Clone, Default)]
-pub(super) struct MeasuredClasses {
-    pub classes: TrafficClasses,
-    /// See [`LearnedClasses::measured_row_count`]. It is 0 until a curve is measured.
-    pub row_count: u64,
-    /// The queries on which each stratum was measured, or newer ones from its audits. Oldest first.
-    pub samples: BTreeMap<Membership, Vec<Sample>>,
-}
-
-impl MeasuredClasses {
-    pub fn estimate_size_bytes(&self) -> usize {
-        let samples = self.samples.values().flatten();
-        self.classes.estimate_size_bytes() + samples.map(Sample::estimate_size_bytes).sum::<usize>()
-    }
-}
 
 /// What is lost or damaged is left out, and is then learned again.
 pub(super) async fn read_classes(measurer: &Measurer) -> Result<MeasuredClasses> {
@@ -40,27 +23,32 @@ pub(super) async fn read_classes(measurer: &Measurer) -> Result<MeasuredClasses>
     };
     let read_samples = async {
         let bytes = index.loader.get_store().get(&stored.samples.path).await?;
-        context
-            .compute(move || {
-                CLASS_SAMPLES_FORMAT.decode::<BTreeMap<Membership, Vec<Sample>>>(&bytes)
-            })
-            .await
+        context.compute(move || decode_samples(&bytes)).await
     };
     let ignore_damage = |error: Error| {
-        if is_damaged_or_unreadable(&error) { Ok(BTreeMap::new()) } else { Err(error) }
+        if is_damaged_or_unreadable(&error) { Ok(StoredSamples::default()) } else { Err(error) }
     };
     let mut samples = read_samples.await.or_else(ignore_damage)?;
-    samples.retain(|Membership { class, stratum }, _| {
-        classes
-            .classes
-            .get(*class)
-            .is_some_and(|class| stratum.is_none_or(|index| index < class.strata.len()))
-    });
+    let exists = |Membership { class, stratum }: &Membership| {
+        let class = classes.classes.get(*class);
+        class.is_some_and(|class| stratum.is_none_or(|index| index < class.strata.len()))
+    };
+    samples.by_stratum.retain(|membership, _| exists(membership));
+    samples.needed_counts.retain(|membership, _| exists(membership));
     Ok(MeasuredClasses {
         classes: TrafficClasses::clone(&classes),
         row_count: stored.measured_row_count,
+        index_state: stored.measured_index,
         samples,
     })
+}
+
+/// Those of version 1 are left out, because they lack their search counts and represent no traffic.
+fn decode_samples(bytes: &[u8]) -> Result<StoredSamples> {
+    match CLASS_SAMPLES_FORMAT.open_any_version(bytes)? {
+        (1, _) => Ok(StoredSamples::default()),
+        (_, payload) => CLASS_SAMPLES_FORMAT.deserialize(payload),
+    }
 }
 
 pub(super) async fn write_classes(
@@ -73,7 +61,8 @@ pub(super) async fn write_classes(
     // For the copy and its encoding.
     let context = measurer.create_context();
     let _buffers = context.reserve_read_buffers(2 * measured.estimate_size_bytes()).await?;
-    let (measured_row_count, measured) = (measured.row_count, measured.clone());
+    let (measured_row_count, measured_index) = (measured.row_count, measured.index_state);
+    let measured = measured.clone();
     let encode =
         move || (measured.classes.encode(), CLASS_SAMPLES_FORMAT.encode(&measured.samples));
     let (classes, samples) = context.compute(encode).await;
@@ -91,7 +80,22 @@ pub(super) async fn write_classes(
         write_object(create_path(ObjectKind::Classes), classes),
         write_object(create_path(ObjectKind::ClassSamples), samples)
     )?;
-    Ok(LearnedClasses { classes, samples, summaries, measured_row_count })
+    Ok(LearnedClasses { classes, samples, summaries, measured_row_count, measured_index })
+}
+
+/// Returns `stored` for another generation, on which they are not measured.
+pub(super) async fn copy_classes(
+    store: &dyn Store,
+    stored: &LearnedClasses,
+    create_path: impl Fn(ObjectKind) -> Arc<str>,
+) -> Result<LearnedClasses> {
+    let copy_object = async |object: &ObjectRef, path: Arc<str>| {
+        store.put(&path, store.get(&object.path).await?).await?;
+        Result::<_>::Ok(ObjectRef { path, size_bytes: object.size_bytes })
+    };
+    let classes = copy_object(&stored.classes, create_path(ObjectKind::Classes)).await?;
+    let samples = copy_object(&stored.samples, create_path(ObjectKind::ClassSamples)).await?;
+    Ok(LearnedClasses { classes, samples, measured_index: None, ..stored.clone() })
 }
 
 /// Returns `None` for a class without an enabled stratum.
