@@ -293,6 +293,8 @@ So most of the growth is needed. These searches were not classified. A client's 
 
 ## The rules of learning as built
 
+[A later decision](representative-recall.md#the-rules) has replaced those on copies, new rows, audits and disabled strata.
+
 A table starts to learn from its live searches when the conservative ones take a quarter of a node's cores, or one of them takes 100 ms. Both are
 estimated from the searches' work. A table that has classes goes on while conservative searches take 0.5% of the cores. Every node sends samples to one query
 node, also of the searches that it refuses. That node measures them and commits the result, so a search has the same answer on every node.

@@ -32,12 +32,17 @@ pub fn get_seeds() -> Range<u64> {
     start.parse().unwrap()..end.parse().unwrap()
 }
 
+/// Also returns the number of rows of its table.
+pub fn create_sampler(distribution: Distribution, seed: u64, scale: usize) -> (Sampler, usize) {
+    let row_count = scale * MAX_ROW_COUNT.min(VALUE_COUNT / distribution.dimension);
+    (Sampler::new(distribution, row_count, seed), row_count)
+}
+
 /// Measures each class of queries on the first generation, with deltas, among deleted rows, and after
 /// a rebuild. The last measurement is that of the delete loop.
 async fn measure_classes(distribution: Distribution, seed: u64, scale: usize) -> Vec<Measurement> {
     println!("seed {seed}: {distribution:?}");
-    let row_count = scale * MAX_ROW_COUNT.min(VALUE_COUNT / distribution.dimension);
-    let mut sampler = Sampler::new(distribution, row_count, seed);
+    let (mut sampler, row_count) = create_sampler(distribution, seed, scale);
     let mut table = TestTable::build(distribution.metric, sampler.draw_rows(row_count)).await;
     let queries = sampler.draw_rows(QUERY_COUNT);
     let mut measurements = Vec::new();

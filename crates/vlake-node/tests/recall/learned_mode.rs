@@ -5,17 +5,28 @@
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use vlake_api::SearchPath;
+use vlake_core::{ErrorKind, Metric};
 use vlake_workload::Vectors;
 use vlake_workload::ndarray::{Axis, concatenate};
 
-use crate::generate_noise;
+use crate::composed::create_sampler;
+use crate::distribution::Distribution;
+use crate::search_paths::create_request;
 use crate::table::TestTable;
+use crate::{Data, QUERY_COUNT, ROW_COUNT, generate_noise};
 
 /// Of each kind. They suffice for two strata at any dimension.
 const SAMPLE_QUERY_COUNT: usize = 2400;
 
 pub fn is_enabled() -> bool {
     std::env::var_os("VLAKE_RECALL_LEARNED").is_some()
+}
+
+/// Whether a test of this file checks the default path for the queries with `label`, as an expected failure. See
+/// journal/bugs/recall/rare-queries-resemble-measured-traffic.md.
+pub fn is_expected_failure(label: &str, metric: Metric) -> bool {
+    [("unnormalized, cross-modal", Metric::Cosine), ("seed 9450, foreign", Metric::Dot)]
+        .contains(&(label, metric))
 }
 
 /// Queries near `rows`, followed by queries with more noise and a common offset.
@@ -32,9 +43,45 @@ pub fn generate_ordinary_queries(rows: &Vectors) -> Vectors {
 }
 
 impl TestTable {
+    pub async fn learn_ordinary_queries(&self, queries: &Vectors) {
+        // An index that misses the recall target has no calibrated path.
+        if let Err(error) = self.node.calibrate_table("t", create_request(queries, 10, None)).await
+        {
+            assert_eq!(error.kind(), ErrorKind::InvalidArgument, "{error}");
+        }
+    }
+
     pub async fn check_default_path(&self, label: &str, queries: &Vectors, k: usize) {
         let label = format!("{label}, default path");
         let measurement = self.measure_path(&label, queries, k, SearchPath::Auto).await;
         assert!(measurement.keeps_promise(), "{measurement}");
     }
+}
+
+async fn check_unmeasured_queries(metric: Metric, rows: Vectors, queries: &Vectors) {
+    let ordinary_queries = generate_ordinary_queries(&rows);
+    let table = TestTable::build_with_default_monitor(metric, rows).await;
+    table.learn_ordinary_queries(&ordinary_queries).await;
+    table.check_default_path("unmeasured queries", queries, 10).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "unmeasured queries, default path")]
+async fn cross_modal_queries_within_a_wide_class_keep_their_recall() {
+    let data = Data::generate(1, ROW_COUNT);
+    let norms = generate_noise(1, (ROW_COUNT, 1)).mapv(|exponent| 10f32.powf(exponent));
+    check_unmeasured_queries(Metric::Cosine, &data.rows * &norms, &data.cross_modal_queries).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "unmeasured queries, default path")]
+async fn foreign_queries_within_a_class_keep_their_recall_under_dot() {
+    const SEED: u64 = 9450;
+    let distribution = Distribution::draw(SEED);
+    let (mut sampler, row_count) = create_sampler(distribution, SEED, 1);
+    let rows = sampler.draw_rows(row_count);
+    // The test of this seed draws these before its foreign queries.
+    sampler.draw_rows(QUERY_COUNT);
+    check_unmeasured_queries(distribution.metric, rows, &sampler.draw_foreign_queries(QUERY_COUNT))
+        .await;
 }

@@ -8,11 +8,11 @@ use std::{env, fmt};
 use arrow_ipc::writer::StreamWriter;
 use tokio::time::{sleep, timeout};
 use vlake_api::{
-    CalibrateRequest, ClassRecallStatus, CreateTableRequest, RowFormat, SearchPath, SearchRequest,
-    SearchStats, TableStatus, TakenPath,
+    ClassRecallStatus, CreateTableRequest, RowFormat, SearchPath, SearchRequest, SearchStats,
+    TableStatus, TakenPath,
 };
 use vlake_cluster::{LocalNetwork, Role};
-use vlake_core::{Environment, ErrorKind, Metric, RowId};
+use vlake_core::{Environment, Metric, RowId};
 use vlake_index::Model;
 use vlake_node::{Node, NodeOptions};
 use vlake_query::QueryOptions;
@@ -158,13 +158,11 @@ impl TestTable {
             table.rebuild().await;
         }
         if is_in_learned_mode && !rows.is_empty() {
-            let queries = learned_mode::generate_ordinary_queries(&rows).mapv(transform);
-            let vectors = queries.outer_iter().map(|query| query.to_vec().into()).collect();
-            let request = CalibrateRequest { vectors, k: 10, filter: None };
-            // An index that misses the recall target has no calibrated path.
-            if let Err(error) = table.node.calibrate_table("t", request).await {
-                assert_eq!(error.kind(), ErrorKind::InvalidArgument, "{error}");
-            }
+            table
+                .learn_ordinary_queries(
+                    &learned_mode::generate_ordinary_queries(&rows).mapv(transform),
+                )
+                .await;
         }
         table
     }
@@ -246,7 +244,7 @@ impl TestTable {
     }
 
     pub async fn measure_recall(&self, label: &str, queries: &Vectors, k: usize) -> Measurement {
-        if self.is_in_learned_mode {
+        if self.is_in_learned_mode && !learned_mode::is_expected_failure(label, self.metric) {
             self.check_default_path(label, queries, k).await;
         }
         self.measure_path(label, queries, k, self.get_tested_path()).await

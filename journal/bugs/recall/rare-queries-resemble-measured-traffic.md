@@ -1,0 +1,34 @@
+# Rare queries that resemble measured traffic have a low recall (open)
+
+**Found by** the project's own tests. The manual had stated it as a limit, and two tests had tolerated it.
+
+**Symptom.** A class admits a query by its vector and by the rows that its search has found. Neither shows rows that it has missed.
+
+| Expected failure | Queries | Recall before any audit |
+| --- | --- | --- |
+| `rare_queries_that_resemble_measured_traffic_keep_their_recall` | Each has ten rows in unrelated clusters that were moved toward it | 0.807 |
+| `cross_modal_queries_within_a_wide_class_keep_their_recall` | An unmeasured modality lies within a class of very noisy queries | 0.936 |
+| `foreign_queries_within_a_class_keep_their_recall_under_dot` | Unmeasured queries on a table whose usual ones need little effort | 0.912 |
+
+Once such queries are frequent, the audits correct the stratum. Until then they lower the table's mean only by their share.
+
+## A second cell, or an index of outliers
+
+This is a throwaway prototype in NumPy: flat k-means cells of 32 rows with exact scores, generated rows of 64 dimensions, the planted rows of the first test, and 400 queries of each kind. Each entry has the scanned rows at which
+ordinary cross-modal queries reach 0.97, the recall of the rare queries there, and the rows at which those reach 0.95.
+
+| Index | 50,000 rows | 400,000 rows |
+| --- | --- | --- |
+| One cell for each row | 6,500 / 0.80 / 20,600 | 16,800 / 0.78 / 104,000 |
+| The second nearest cell too, for the 20% with the largest residuals | 5,600 / 0.80 / 17,800 | 13,100 / 0.78 / 80,800 |
+| For all rows | 7,500 / 0.81 / 25,200 | 16,300 / 0.78 / 127,100 |
+| A second cell whose residual is orthogonal to the first, for those 20% | 5,300 / 0.84 / 13,900 | 11,800 / 0.83 / 46,100 |
+| For all rows | 6,600 / 0.87 / 14,500 | 14,500 / 0.83 / 63,400 |
+| Separate cells for those 20% | 9,000 / 0.87 / 17,000 | 24,200 / 0.81 / 86,800 |
+| A scan of all of the 2% with the largest residuals | 6,800 / 0.82 / 19,700 | 22,200 / 0.82 / 88,700 |
+| Of those 20% | 13,500 / 0.88 / 18,700 | 86,200 / 0.92 / 93,600 |
+
+None reaches 0.95 at the effort of ordinary queries. I had expected the planted rows to have the largest residuals, but a tenth of them are below the 43rd and the 64th percentile, so no list of outliers has them.
+In the best variant, the rare queries need 2.6 and then 3.9 times the rows of the ordinary ones, so that factor grows with the table.
+
+That variant also saved ordinary queries 19 and 30% of their rows, for 20% more entries. It is a lead for speed, and it needs a new index format.
