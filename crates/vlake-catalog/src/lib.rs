@@ -53,7 +53,7 @@ pub use reader::delete_history::DeleteBatch;
 pub use reader::probe::ProbeMark;
 pub use reader::{SnapshotSummary, TableReader};
 pub use snapshot::Snapshot;
-pub use state::aliases::Aliases;
+pub use state::aliases::{Aliases, NameChange};
 pub use state::attributes::{
     AttributeDefinition, MAX_ATTRIBUTE_COUNT, MAX_ATTRIBUTE_VALUE_SIZE_BYTES,
 };

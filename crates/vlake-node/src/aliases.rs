@@ -1,14 +1,14 @@
-//! Aliases, and the rules that keep their names apart from those of tables.
+//! Aliases, and the creations and drops that keep the names of tables apart from them.
 //!
 //! The other methods of [`Node`] take the name of a table, so the server resolves an alias first.
 
 use std::sync::Arc;
 
-use vlake_api::Alias;
+use vlake_api::{Alias, CreateTableRequest, TableStatus};
 use vlake_catalog::{ALIAS_LOG_NAME, Aliases, IdempotencyKey};
-use vlake_core::{Error, ErrorKind, Result};
+use vlake_core::{Deadline, Error, ErrorKind, Result};
 
-use crate::tables::create_key;
+use crate::tables::{create_drop_key, create_key, parse_creation};
 use crate::{Node, run_call};
 
 impl Node {
@@ -21,32 +21,43 @@ impl Node {
         Ok(self.read_aliases().await?.iter().map(describe).collect())
     }
 
-    pub async fn set_alias(
+    /// Points `alias` to `table`, or deletes it. `authorize` must accept the table that it has until then.
+    pub async fn change_alias(
         &self,
         alias: &str,
-        table: &str,
+        table: Option<&str>,
         idempotency_key: Option<String>,
+        authorize: impl Fn(&str) -> Result<()> + Sync,
     ) -> Result<()> {
-        if self.resolve_alias(table).await?.is_some() {
-            let message = format!("table {table:?} is an alias, and an alias cannot name another");
-            return Err(Error::invalid_argument(message));
-        }
-        self.open_snapshot(table, None).await?;
-        match self.open_snapshot(alias, None).await {
-            Err(error) if error.kind() == ErrorKind::TableNotFound => {}
-            Err(error) => return Err(error),
-            Ok(_) => {
-                let message = format!("alias {alias:?} is the name of a table");
-                return Err(Error::new(ErrorKind::TableExists, message));
-            }
-        }
-        let key = create_alias_key(idempotency_key, alias, table);
-        run_call("the commit", self.shared.catalog.set_alias(alias, table, key.as_ref())).await
+        let key = create_alias_key(idempotency_key, alias, table.unwrap_or_default());
+        let change = self.shared.catalog.change_alias(alias, table, key.as_ref(), &authorize);
+        run_call("the change of the alias", Box::pin(change)).await
     }
 
-    pub async fn delete_alias(&self, alias: &str, idempotency_key: Option<String>) -> Result<()> {
-        let key = create_alias_key(idempotency_key, alias, "");
-        run_call("the commit", self.shared.catalog.delete_alias(alias, key.as_ref())).await
+    /// As [`Self::create_table`], and also fails with `TableExists` if an alias has the name.
+    pub async fn create_table_with_reservation(
+        &self,
+        request: CreateTableRequest,
+        idempotency_key: Option<String>,
+    ) -> Result<TableStatus> {
+        let (name, deadline) = (request.name.clone(), Deadline::start_call());
+        let (settings, attributes, key) = parse_creation(request, idempotency_key)?;
+        let catalog = &self.shared.catalog;
+        let commit = catalog.commit_reserved_creation(&name, settings, &attributes, key.as_ref());
+        self.run_creation(Box::pin(commit), deadline).await
+    }
+
+    /// As [`Self::drop_table`], but fails if `name` is an alias, or has one. The error names only an alias for
+    /// which `is_visible` is true.
+    pub async fn drop_table_with_reservation(
+        &self,
+        name: &str,
+        idempotency_key: Option<String>,
+        is_visible: impl Fn(&str) -> bool + Sync,
+    ) -> Result<()> {
+        let key = create_drop_key(idempotency_key);
+        let commit = self.shared.catalog.commit_reserved_drop(name, key.as_ref(), &is_visible);
+        run_call("the drop", Box::pin(commit)).await
     }
 
     /// Whether this node knows a table `name`, which then hides an alias of that name. Sends no request.
@@ -74,46 +85,6 @@ impl Node {
             }
             aliases => Ok(aliases?.get(name).cloned()),
         }
-    }
-
-    /// Fails with `TableExists` if a new table would hide an alias.
-    pub async fn check_table_creation(&self, name: &str) -> Result<()> {
-        if self.read_aliases().await?.contains_key(name) {
-            return Err(Error::new(
-                ErrorKind::TableExists,
-                format!("name {name:?} is that of an alias"),
-            ));
-        }
-        Ok(())
-    }
-
-    /// Fails if `name` is an alias, or if the drop of that table would break the clients of one. The error
-    /// names only an alias for which `is_visible` is true.
-    pub async fn check_table_drop(
-        &self,
-        name: &str,
-        is_visible: impl Fn(&str) -> bool,
-    ) -> Result<()> {
-        let aliases = self.read_aliases().await?;
-        let table_aliases = || aliases.iter().filter(|(_, table)| ***table == *name);
-        let message = if aliases.contains_key(name) && !self.has_open_table(name) {
-            format!(
-                "{name:?} is an alias: delete it with `vlake delete-alias`, or drop its table by name"
-            )
-        } else if let Some((alias, _)) = table_aliases().find(|(alias, _)| is_visible(alias)) {
-            format!(
-                "table {name:?} has the alias {alias:?}: first change that with `vlake set-alias`, or \
-                 delete it with `vlake delete-alias`"
-            )
-        } else if table_aliases().next().is_some() {
-            format!(
-                "table {name:?} has an alias to which this token has no access: first change or delete \
-                 that with a token for all tables"
-            )
-        } else {
-            return Ok(());
-        };
-        Err(Error::invalid_argument(message))
     }
 
     async fn read_aliases(&self) -> Result<Aliases> {

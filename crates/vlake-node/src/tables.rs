@@ -17,25 +17,24 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::{Node, Tasks, resolve_limit, run_call};
 
 impl Node {
+    /// For a store without aliases. The server calls [`Self::create_table_with_reservation`].
     pub async fn create_table(
         &self,
         request: CreateTableRequest,
         idempotency_key: Option<String>,
     ) -> Result<TableStatus> {
-        let content = serde_json::to_string(&request).expect("a request serializes");
-        let key = create_key(idempotency_key, &content);
-        let settings = TableSettings {
-            dimension: request.dimension,
-            metric: request.metric,
-            id_type: request.id_type,
-            id_column: request.id_column,
-            vector_column: request.vector_column,
-            retention_seconds: request.retention_seconds,
-        };
-        let attributes = define_attributes(request.attributes, request.attribute_types)?;
-        let deadline = Deadline::start_call();
+        let (name, deadline) = (request.name.clone(), Deadline::start_call());
+        let (settings, attributes, key) = parse_creation(request, idempotency_key)?;
         let commit =
-            self.shared.catalog.commit_creation(&request.name, settings, &attributes, key.as_ref());
+            self.shared.catalog.commit_creation(&name, settings, &attributes, key.as_ref());
+        self.run_creation(commit, deadline).await
+    }
+
+    pub(crate) async fn run_creation(
+        &self,
+        commit: impl Future<Output = Result<Snapshot>>,
+        deadline: Deadline,
+    ) -> Result<TableStatus> {
         let created = run_call("the creation", commit).await?;
         self.discover_tables();
         Ok(self.describe_table(&created, deadline).await)
@@ -106,8 +105,9 @@ impl Node {
         self.shared.catalog.list_tables().await
     }
 
+    /// For a store without aliases. The server calls [`Self::drop_table_with_reservation`].
     pub async fn drop_table(&self, table: &str, idempotency_key: Option<String>) -> Result<()> {
-        let key = create_key(idempotency_key, "drop");
+        let key = create_drop_key(idempotency_key);
         run_call("the drop", self.shared.catalog.drop_table(table, key.as_ref())).await
     }
 
@@ -235,6 +235,27 @@ impl Node {
             remaining_seconds: progress.remaining_time.map(|time| time.as_secs_f64()),
         })
     }
+}
+
+pub(crate) fn parse_creation(
+    request: CreateTableRequest,
+    idempotency_key: Option<String>,
+) -> Result<(TableSettings, Vec<AttributeDefinition>, Option<IdempotencyKey>)> {
+    let content = serde_json::to_string(&request).expect("a request serializes");
+    let settings = TableSettings {
+        dimension: request.dimension,
+        metric: request.metric,
+        id_type: request.id_type,
+        id_column: request.id_column,
+        vector_column: request.vector_column,
+        retention_seconds: request.retention_seconds,
+    };
+    let attributes = define_attributes(request.attributes, request.attribute_types)?;
+    Ok((settings, attributes, create_key(idempotency_key, &content)))
+}
+
+pub(crate) fn create_drop_key(idempotency_key: Option<String>) -> Option<IdempotencyKey> {
+    create_key(idempotency_key, "drop")
 }
 
 fn define_attributes(

@@ -5,19 +5,37 @@
 
 use std::sync::Arc;
 
-use vlake_core::{Deadline, Error, ErrorKind, Result};
+use futures::future;
+use vlake_core::{Deadline, Error, ErrorKind, Result, SnapshotId};
 
+use crate::log::head::create_table_not_found_error;
+use crate::state::aliases::{LifecycleIntent, NameAction};
 use crate::state::paths::{ALIAS_LOG_NAME, validate_table_name};
-use crate::{Aliases, Catalog, IdempotencyKey, Operation, Table, TableSettings};
+use crate::{Aliases, Catalog, IdempotencyKey, NameChange, Operation, Snapshot, TableSettings};
+
+/// A snapshot of the log of aliases, or `None` if the store had no such log.
+#[derive(Clone)]
+pub(super) struct NameSnapshot(Option<Snapshot>);
+
+impl NameSnapshot {
+    pub fn get_aliases(&self) -> Aliases {
+        self.0.as_ref().map(|head| head.get_state().aliases.clone()).unwrap_or_default()
+    }
+
+    pub fn find_intent(&self, name: &str) -> Option<&LifecycleIntent> {
+        Some(&self.0.as_ref()?.get_state().reserved_names.get(name)?.intent)
+    }
+}
 
 impl Catalog {
     /// Includes every change that returned before the call.
     pub async fn read_aliases(&self) -> Result<Aliases> {
+        Ok(self.read_names().await?.get_aliases())
+    }
+
+    pub(super) async fn read_names(&self) -> Result<NameSnapshot> {
         let read = async { self.open_log(ALIAS_LOG_NAME).await?.get_fresh_head().await };
-        match read.await {
-            Err(error) if error.kind() == ErrorKind::TableNotFound => Ok(Aliases::default()),
-            head => Ok(head?.get_state().aliases.clone()),
-        }
+        Ok(NameSnapshot(ignore_absence(read.await)?))
     }
 
     /// Sends no request, and may be outdated.
@@ -26,45 +44,123 @@ impl Catalog {
         head.get_state().aliases.get(alias).cloned()
     }
 
-    /// Creates or changes `alias`. It does not check the tables.
-    pub async fn set_alias(
+    /// Points `alias` to `table`, or deletes it. `authorize` must accept the table that the alias has at the
+    /// commit. Its error precedes the answer to a repeat of `key`, and all other errors follow that.
+    pub async fn change_alias(
         &self,
         alias: &str,
-        table: &str,
+        table: Option<&str>,
         key: Option<&IdempotencyKey>,
+        authorize: &(dyn Fn(&str) -> Result<()> + Sync),
     ) -> Result<()> {
-        validate_table_name(alias).map_err(|error| error.with_context("alias"))?;
-        let log = match self.open_table(ALIAS_LOG_NAME).await {
-            Err(error) if error.kind() == ErrorKind::TableNotFound => {
-                self.create_alias_log().await?
+        let deadline = Deadline::start_call();
+        loop {
+            let names = self.read_names().await?;
+            let previous_table = names.get_aliases().get(alias).cloned();
+            previous_table.as_deref().map_or(Ok(()), authorize)?;
+            if let (Some(head), Some(key)) = (&names.0, key)
+                && self.insert_table(ALIAS_LOG_NAME).find_receipt(head, key).await?.is_some()
+            {
+                return Ok(());
             }
-            log => log?,
+            if let Some(table) = table {
+                let (table_check, name_check) = future::join(
+                    self.check_alias_table(&names, table, deadline),
+                    self.check_alias_name(&names, alias),
+                )
+                .await;
+                table_check.and(name_check)?;
+            } else if previous_table.is_none() {
+                let message = format!("alias {alias:?} does not exist");
+                return Err(Error::new(ErrorKind::TableNotFound, message));
+            }
+            let action = NameAction::SetAlias { previous_table, table: table.map(Arc::from) };
+            if self.commit_name_change(&names, alias, action, key, deadline).await?.is_some() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Fails unless the table `name` exists, and no drop that has reserved it in `names` can commit.
+    async fn check_alias_table(
+        &self,
+        names: &NameSnapshot,
+        name: &str,
+        deadline: Deadline,
+    ) -> Result<()> {
+        let Some(head) = self.read_settled_head(names, name).await? else {
+            if !names.get_aliases().contains_key(name) {
+                return Err(create_table_not_found_error(name));
+            }
+            let message = format!("table {name:?} is an alias, and an alias cannot name another");
+            return Err(Error::invalid_argument(message));
         };
-        let operation = Operation::SetAlias { alias: alias.to_owned(), table: Some(table.into()) };
-        let head = log.get_fresh_head().await?;
-        log.commit_with_deadline(&head, operation, key, Deadline::start_call()).await.map(drop)
-    }
-
-    /// Fails with `TableNotFound` if `alias` does not exist, unless the call repeats `key`.
-    pub async fn delete_alias(&self, alias: &str, key: Option<&IdempotencyKey>) -> Result<()> {
-        let is_present = self.read_aliases().await?.contains_key(alias);
-        let create_error =
-            || Error::new(ErrorKind::TableNotFound, format!("alias {alias:?} does not exist"));
-        let log = self.find_open_table(ALIAS_LOG_NAME).ok_or_else(create_error)?;
-        let head = log.get_cached_head().map_err(|_| create_error())?;
-        if !is_present {
-            let receipt = log.find_receipt(&head, key.ok_or_else(create_error)?).await?;
-            return receipt.map(drop).ok_or_else(create_error);
+        if names.find_intent(name) == Some(&LifecycleIntent::Drop) {
+            let table = self.insert_table(name);
+            table.commit_with_deadline(&head, Operation::FenceDrops, None, deadline).await?;
         }
-        let operation = Operation::SetAlias { alias: alias.to_owned(), table: None };
-        log.commit_with_deadline(&head, operation, key, Deadline::start_call()).await.map(drop)
+        Ok(())
     }
 
-    async fn create_alias_log(&self) -> Result<Table> {
+    /// Fails if a table has the name `alias`, or can get it by a reservation in `names`.
+    async fn check_alias_name(&self, names: &NameSnapshot, alias: &str) -> Result<()> {
+        validate_table_name(alias).map_err(|error| error.with_context("alias"))?;
+        if self.read_settled_head(names, alias).await?.is_none() {
+            return Ok(());
+        }
+        Err(Error::new(ErrorKind::TableExists, format!("alias {alias:?} is the name of a table")))
+    }
+
+    /// The head of the table `name`, once the creation that has reserved it in `names` has ended.
+    async fn read_settled_head(
+        &self,
+        names: &NameSnapshot,
+        name: &str,
+    ) -> Result<Option<Snapshot>> {
+        if name == ALIAS_LOG_NAME {
+            return Ok(None);
+        }
+        self.complete_creation(names, name).await?;
+        ignore_absence(async { self.open_log(name).await?.get_fresh_head().await }.await)
+    }
+
+    /// Returns the snapshot of the commit, or `None` if it conflicts with a change after `names`.
+    pub(super) async fn commit_name_change(
+        &self,
+        names: &NameSnapshot,
+        name: &str,
+        action: NameAction,
+        key: Option<&IdempotencyKey>,
+        deadline: Deadline,
+    ) -> Result<Option<SnapshotId>> {
+        let (head, checked_snapshot) = match &names.0 {
+            Some(head) => (head.clone(), head.get_id()),
+            None => {
+                let head = Box::pin(self.create_alias_log()).await?;
+                (head.clone(), head.get_created_snapshot())
+            }
+        };
+        let change = NameChange { name: name.to_owned(), checked_snapshot, action };
+        let (log, operation) = (self.insert_table(ALIAS_LOG_NAME), Operation::ChangeName(change));
+        match log.commit_with_deadline(&head, operation, key, deadline).await {
+            Err(error) if error.kind() == ErrorKind::Conflict => Ok(None),
+            result => Ok(Some(result?.snapshot)),
+        }
+    }
+
+    async fn create_alias_log(&self) -> Result<Snapshot> {
         let log = self.insert_table(ALIAS_LOG_NAME);
-        match log.commit_creation(TableSettings::new(1), &[], None).await {
-            Err(error) if error.kind() != ErrorKind::TableExists => Err(error),
-            _ => Ok(log),
+        let creation = self.describe_creation(TableSettings::new(1), &[], None);
+        match log.commit_creation(&creation, None).await {
+            Err(error) if error.kind() == ErrorKind::TableExists => log.get_cached_head(),
+            result => result,
         }
+    }
+}
+
+fn ignore_absence(result: Result<Snapshot>) -> Result<Option<Snapshot>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::TableNotFound => Ok(None),
+        result => result.map(Some),
     }
 }

@@ -1,6 +1,7 @@
 //! The tables of one store.
 
 mod aliases;
+mod reservations;
 mod services;
 mod upgrade;
 
@@ -22,7 +23,9 @@ use crate::log::head::create_table_not_found_error;
 use crate::log::names::{NAME_DIRECTORY, has_log, list_root_names};
 use crate::log::objects::{Objects, REQUEST_CONCURRENCY};
 use crate::reader::polling::PollSchedule;
+use crate::state::aliases::Creation;
 use crate::state::attributes::validate_definitions;
+use crate::state::keys::CommitKey;
 use crate::state::paths;
 use crate::{AttributeDefinition, CatalogOptions, IdempotencyKey, Snapshot, Table, TableSettings};
 
@@ -144,7 +147,8 @@ impl Catalog {
     }
 
     /// Validates `name` and `settings`, and returns the table's first snapshot. A repeat of `key`
-    /// returns the same one, even if that table has been dropped. Fails with `TableExists`.
+    /// returns the same one, even if that table has been dropped. Fails with `TableExists`. It ignores the
+    /// aliases, unlike [`Self::commit_reserved_creation`].
     pub async fn commit_creation(
         &self,
         name: &str,
@@ -152,15 +156,36 @@ impl Catalog {
         attributes: &[AttributeDefinition],
         key: Option<&IdempotencyKey>,
     ) -> Result<Snapshot> {
+        self.check_creation(name, &settings, attributes).await?;
+        let creation = self.describe_creation(settings, attributes, key);
+        let snapshot = self.insert_table(name).commit_creation(&creation, None).await?;
+        self.record_name(name).await;
+        Ok(snapshot)
+    }
+
+    fn describe_creation(
+        &self,
+        settings: TableSettings,
+        attributes: &[AttributeDefinition],
+        key: Option<&IdempotencyKey>,
+    ) -> Creation {
+        let key = CommitKey::new(&self.inner.objects.environment, key);
+        Creation { key, settings, attributes: attributes.to_vec() }
+    }
+
+    async fn check_creation(
+        &self,
+        name: &str,
+        settings: &TableSettings,
+        attributes: &[AttributeDefinition],
+    ) -> Result<()> {
         paths::validate_table_name(name)?;
         settings.validate()?;
-        validate_definitions(attributes, &settings)?;
+        validate_definitions(attributes, settings)?;
         if self.find_open_table(name).is_none_or(|table| table.get_cached_head().is_err()) {
             self.check_foreign_objects(name).await?;
         }
-        let snapshot = self.insert_table(name).commit_creation(settings, attributes, key).await?;
-        self.record_name(name).await;
-        Ok(snapshot)
+        Ok(())
     }
 
     /// Fails if the paths that a new table `name` would manage hold an object, but no log.
@@ -198,8 +223,10 @@ impl Catalog {
         )))
     }
 
+    /// It ignores the aliases, unlike [`Self::commit_reserved_drop`].
     pub async fn drop_table(&self, name: &str, key: Option<&IdempotencyKey>) -> Result<()> {
-        self.open_log(name).await?.commit_drop(key).await
+        let table = self.open_log(name).await?;
+        table.commit_drop(CommitKey::new(table.get_environment(), key), None).await
     }
 
     /// A map lookup if the table is open. Fails with `TableNotFound`.

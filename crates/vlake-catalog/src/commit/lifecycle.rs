@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use futures::future;
+use futures::future::BoxFuture;
 use tokio::time::Instant;
 use vlake_core::envelope::Format;
 use vlake_core::{Error, ErrorKind, Result, SnapshotId};
@@ -16,9 +17,10 @@ use crate::commit::committer::Backoff;
 use crate::commit::helping::contention::{Contender, Intent};
 use crate::log::head::{Head, create_table_not_found_error};
 use crate::log::{Body, LoadedEntry};
+use crate::state::aliases::Creation;
 use crate::state::keys::CommitKey;
 use crate::state::paths;
-use crate::{AttributeDefinition, IdempotencyKey, Snapshot, TableSettings, TableWriter};
+use crate::{Snapshot, TableWriter};
 
 const POINTER_FORMAT: Format = Format { name: "key pointer", magic: *b"VLKP", version: 1 };
 
@@ -29,6 +31,15 @@ pub(crate) struct DroppedTable {
     pub retention: Duration,
 }
 
+/// A condition of a creation or a drop that another log decides. A repeated key is not subject to it.
+pub(crate) trait LifecycleGuard: Send {
+    /// Whether the entry may follow `head`.
+    fn admits_entry(&self, head: &Head) -> bool;
+
+    /// Takes one step towards [`Self::admits_entry`], or refuses the entry.
+    fn request_admission<'a>(&'a mut self, head: &'a Head) -> BoxFuture<'a, Result<()>>;
+}
+
 impl Head {
     /// The last entry that created or dropped a table, or 0.
     pub fn get_lifecycle_snapshot(&self) -> SnapshotId {
@@ -37,12 +48,11 @@ impl Head {
 }
 
 impl TableWriter {
-    /// Returns the table's first snapshot. For a repeat of `key`, that table may be dropped by now.
+    /// Returns the table's first snapshot. For a repeat of its key, that table may be dropped by now.
     pub(crate) async fn commit_creation(
         &self,
-        settings: TableSettings,
-        attributes: &[AttributeDefinition],
-        key: Option<&IdempotencyKey>,
+        Creation { key, settings, attributes }: &Creation,
+        guard: Option<&mut dyn LifecycleGuard>,
     ) -> Result<Snapshot> {
         let uuid = self.get_environment().generate_id();
         let create_body = |head: &Head, key| match head.snapshot {
@@ -50,7 +60,7 @@ impl TableWriter {
                 key,
                 uuid,
                 settings: settings.clone(),
-                attributes: attributes.to_vec(),
+                attributes: attributes.clone(),
                 name: Some(self.get_name().to_owned()),
             }),
             Some(_) => {
@@ -58,7 +68,7 @@ impl TableWriter {
                 Err(Error::new(ErrorKind::TableExists, message))
             }
         };
-        let id = self.commit_lifecycle_entry(key, create_body).await?;
+        let id = self.commit_lifecycle_entry(*key, create_body, guard).await?;
         if let Some(snapshot) = self.inner.head.find_recent(id) {
             return Ok(snapshot);
         }
@@ -66,7 +76,11 @@ impl TableWriter {
         Ok(Snapshot::new(log.load_state(id, None).await?, log.objects.clone()))
     }
 
-    pub(crate) async fn commit_drop(&self, key: Option<&IdempotencyKey>) -> Result<()> {
+    pub(crate) async fn commit_drop(
+        &self,
+        key: CommitKey,
+        guard: Option<&mut dyn LifecycleGuard>,
+    ) -> Result<()> {
         let create_body = |head: &Head, key| {
             let snapshot = head.snapshot.as_ref();
             let snapshot = snapshot.ok_or_else(|| create_table_not_found_error(self.get_name()))?;
@@ -74,16 +88,16 @@ impl TableWriter {
             let created_snapshot = head.get_lifecycle_snapshot();
             Ok(Body::DropTable { key, created_snapshot, retention_seconds })
         };
-        self.commit_lifecycle_entry(key, create_body).await.map(drop)
+        self.commit_lifecycle_entry(key, create_body, guard).await.map(drop)
     }
 
     /// Returns the entry that holds the key.
     async fn commit_lifecycle_entry(
         &self,
-        client_key: Option<&IdempotencyKey>,
+        key: CommitKey,
         create_body: impl Fn(&Head, CommitKey) -> Result<Body>,
+        mut guard: Option<&mut dyn LifecycleGuard>,
     ) -> Result<SnapshotId> {
-        let key = CommitKey::new(self.get_environment(), client_key);
         // Only a call that will put an entry keeps this node's commits waiting.
         let mut put_guard = None;
         let (mut backoff, mut contender) = (Backoff::default(), Contender::default());
@@ -121,6 +135,11 @@ impl TableWriter {
             }
             let body = create_body(&head, key)?;
             check_release(&head)?;
+            if let Some(guard) = guard.as_mut().filter(|guard| !guard.admits_entry(&head)) {
+                put_guard = None;
+                guard.request_admission(&head).await?;
+                continue;
+            }
             if put_guard.is_none() {
                 put_guard = Some(self.committer.put_lock.lock().await);
                 continue;

@@ -247,6 +247,8 @@ fn apply_operation(state: &mut State, operation: &Operation) -> Result<()> {
         Operation::SetAlias { alias, table } => {
             crate::state::aliases::apply_alias(&mut state.aliases, alias, table.as_ref())?
         }
+        Operation::ChangeName(change) => state.change_name(change)?,
+        Operation::FenceDrops => state.drop_fence = state.id,
         Operation::RequestRebuild => state.is_rebuild_requested = true,
         Operation::RequestPurge => state.request_purge(),
         Operation::UpdateSettings { retention_seconds, attributes } => {

@@ -127,6 +127,8 @@ impl Command {
                 | Operation::BeginFold { .. }
                 | Operation::RequestRebuild
                 | Operation::SetAlias { .. }
+                | Operation::ChangeName(_)
+                | Operation::FenceDrops
                 | Operation::UpdateSettings { .. }
                 | Operation::TruncateIdRuns { .. }
                 | Operation::BeginBuild { .. }

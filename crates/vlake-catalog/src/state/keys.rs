@@ -35,6 +35,11 @@ impl Key {
         Self(xxh3_128_with_seed(&key.0, 20).to_be_bytes())
     }
 
+    /// Its record has the latest snapshot that reserved `name` for a creation or a drop.
+    pub fn for_reserved_name(name: &str) -> Self {
+        Self(xxh3_128_with_seed(name.as_bytes(), 30).to_be_bytes())
+    }
+
     /// It has a record if the write was acknowledged with its commit, before it was visible.
     pub fn for_acknowledged_write(first_file_id: FileId) -> Self {
         Self(xxh3_128_with_seed(&first_file_id.to_le_bytes(), 3).to_be_bytes())

@@ -175,6 +175,12 @@ pub(crate) struct State {
     /// Empty, except in the table [`crate::ALIAS_LOG_NAME`].
     #[serde(default, skip_serializing_if = "std::collections::BTreeMap::is_empty")]
     pub aliases: crate::Aliases,
+    /// As `aliases`. The names whose creation or drop may be in flight.
+    #[serde(default, deserialize_with = "crate::state::collections::deserialize_map")]
+    pub reserved_names: imbl::OrdMap<String, Arc<aliases::NameReservation>>,
+    /// The snapshot of the last [`crate::Operation::FenceDrops`], or 0.
+    #[serde(default)]
+    pub drop_fence: SnapshotId,
 
     /// The keys up to `checkpoint.snapshot`, oldest run first.
     pub key_runs: Arc<Vec<KeyRun>>,
@@ -235,6 +241,8 @@ impl State {
             is_rebuild_requested: false,
             build_failure: None,
             aliases: Arc::default(),
+            reserved_names: imbl::OrdMap::new(),
+            drop_fence: 0,
             key_runs: Arc::default(),
             recent_keys: imbl::OrdMap::new(),
         }

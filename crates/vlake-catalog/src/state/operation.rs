@@ -172,7 +172,7 @@ pub enum Operation {
     /// Only in entries of format version 4, whose lock covered the table.
     LockRows { owner: u64, timeout_ms: u32, expired_snapshot: Option<SnapshotId> },
 
-    /// Points `alias` to `table`, or deletes it. Only for the table [`crate::ALIAS_LOG_NAME`].
+    /// Points `alias` to `table`, or deletes it. Only entries of format version 4 have it.
     SetAlias { alias: String, table: Option<Arc<str>> },
 
     /// Adds a row lock behind the others, or renews that of its owner.
@@ -183,6 +183,12 @@ pub enum Operation {
 
     /// Precedes the rewrites of a purge. No later `ReplaceFiles` adds a copy of a row that is deleted now.
     BeginPurge,
+
+    /// Changes an alias, or the reservation of a table's name. Only for the table [`crate::ALIAS_LOG_NAME`].
+    ChangeName(crate::NameChange),
+
+    /// Makes each drop that has read an earlier snapshot reserve the table's name again.
+    FenceDrops,
 }
 
 impl Operation {
@@ -221,6 +227,8 @@ impl Operation {
             Self::ReleaseRowLocks { .. } => "release_row_locks",
             Self::BeginPurge => "begin_purge",
             Self::SetAlias { .. } => "set_alias",
+            Self::ChangeName(change) => change.get_name(),
+            Self::FenceDrops => "fence_drops",
             Self::RequestPurge => "request_purge",
             Self::ResolveTombstones { .. } => "resolve_tombstones",
             Self::ReplaceColumns { .. } => "replace_columns",

@@ -27,13 +27,9 @@ impl Resolver<'_> {
         if self.node.has_open_table(self.name) {
             return Ok(None);
         }
-        match Box::pin(self.node.resolve_alias(self.name)).await? {
-            Some(table) if !self.grant.allows_table(&table) => {
-                let reason = format_args!("has no access to the table of alias {:?}", self.name);
-                Err(self.grant.create_error(reason))
-            }
-            target => Ok(target),
-        }
+        let target = Box::pin(self.node.resolve_alias(self.name)).await?;
+        target.iter().try_for_each(|table| check_alias_table(self.grant, self.name, table))?;
+        Ok(target)
     }
 
     /// The target that the alias probably has.
@@ -95,6 +91,14 @@ impl Resolver<'_> {
         }
         Ok(Some(self.resolve_name().await?).filter(|fresh_target| fresh_target != target))
     }
+}
+
+/// Fails unless `grant` allows `table`, to which `alias` points. The error does not name the table.
+pub fn check_alias_table(grant: &Grant, alias: &str, table: &str) -> Result<()> {
+    if grant.allows_table(table) {
+        return Ok(());
+    }
+    Err(grant.create_error(format_args!("has no access to the table of alias {alias:?}")))
 }
 
 fn is_not_found(result: &Result<Response>) -> bool {

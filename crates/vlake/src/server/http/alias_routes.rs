@@ -12,7 +12,7 @@ use vlake_api::*;
 use vlake_core::Result;
 
 use super::Services;
-use super::alias_resolution::Resolver;
+use super::alias_resolution::check_alias_table;
 use super::extract::{EmptyBody, IdempotencyKey, JsonBody, PathParameters, TokenGrant};
 use super::request_log::BodyTable;
 use super::response::ApiResult;
@@ -56,8 +56,7 @@ async fn set_alias(
     let body_table = BodyTable::new(&table);
     let change = async {
         grant.check_table(&table)?;
-        check_current_table(&services, &grant, &alias).await?;
-        services.node.set_alias(&alias, &table, key).await?;
+        change_alias(&services, &grant, (&alias, Some(&table)), key).await?;
         Ok(Json(Alias { alias, table }))
     };
     (Extension(body_table), change.await)
@@ -75,13 +74,17 @@ async fn delete_alias(
     IdempotencyKey(key): IdempotencyKey,
     _: EmptyBody,
 ) -> ApiResult<Json<Value>> {
-    check_current_table(&services, &grant, &alias).await?;
-    services.node.delete_alias(&alias, key).await?;
+    change_alias(&services, &grant, (&alias, None), key).await?;
     Ok(Json(json!({})))
 }
 
 /// A token that changed the alias of a foreign table would get the rows that are written through it.
-async fn check_current_table(services: &Services, grant: &Grant, alias: &str) -> Result<()> {
-    let resolver = Resolver { node: &services.node, grant, name: alias, is_read: false };
-    resolver.resolve_name().await.map(drop)
+async fn change_alias(
+    services: &Services,
+    grant: &Grant,
+    (alias, table): (&str, Option<&str>),
+    key: Option<String>,
+) -> Result<()> {
+    let authorize = |current_table: &str| check_alias_table(grant, alias, current_table);
+    services.node.change_alias(alias, table, key, authorize).await
 }

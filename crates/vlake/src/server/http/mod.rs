@@ -244,14 +244,10 @@ impl Api {
         };
         match resolver {
             // The drop of an alias must not reach its table.
-            Some(Resolver { name, .. })
-                if call.name.is_empty() && parts.method == Method::DELETE =>
-            {
-                Box::pin(node.check_table_drop(name, |alias| grant.allows_table(alias))).await?;
-                Box::pin(dispatch(None)).await
+            Some(resolver) if !(call.name.is_empty() && parts.method == Method::DELETE) => {
+                resolver.run_call(alias_target, is_speculative, dispatch).await
             }
-            Some(resolver) => resolver.run_call(alias_target, is_speculative, dispatch).await,
-            None => Box::pin(dispatch(None)).await,
+            _ => Box::pin(dispatch(None)).await,
         }
     }
 

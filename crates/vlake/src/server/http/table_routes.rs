@@ -43,8 +43,8 @@ async fn create_table(
     let body_table = BodyTable::new(&request.name);
     let creation = async {
         grant.check_table(&request.name)?;
-        services.node.check_table_creation(&request.name).await?;
-        Ok((StatusCode::CREATED, Json(services.node.create_table(request, key).await?)))
+        let status = services.node.create_table_with_reservation(request, key).await?;
+        Ok((StatusCode::CREATED, Json(status)))
     };
     (Extension(body_table), creation.await)
 }
@@ -96,9 +96,10 @@ async fn drop_table(
     services: Context,
     TableName(table): TableName,
     IdempotencyKey(key): IdempotencyKey,
+    grant: TokenGrant,
     _: EmptyBody,
 ) -> ApiResult<Json<Value>> {
-    services.node.drop_table(&table, key).await?;
+    services.node.drop_table_with_reservation(&table, key, |it| grant.allows_table(it)).await?;
     Ok(Json(json!({})))
 }
 
