@@ -13,7 +13,7 @@ None of the rejected options was built.
 | An alias that hides a table of its name | Clients of a table could move without a new name. But then every search of every table must probe the aliases. |
 | **One hidden table whose state has the map** | Chosen. It takes one change type and one field. |
 
-The price is that names are checked across two logs, so a race can create a table and an alias with one name. The table then wins.
+The price is that names span two logs. At first a race could create a table and an alias with one name, which [reservations](table-names.md) now prevent.
 
 A search runs on the cached table of its alias while the probe of the aliases runs, and again if that finds a change. For a name that is not a cached alias, the aliases are read only
 after the call has found no table. Other calls resolve the name first, because a write cannot be taken back.
@@ -27,11 +27,8 @@ is an old snapshot of the other table, with deleted rows. So responses name thei
 
 ## The stored form
 
-The aliases of a store are the map `aliases`, from an alias to a table's name, in the state of the table `_aliases`. The first alias creates that table, with
+The aliases of a store are the map `aliases`, from an alias to a table's name, in the state of the table `_aliases`. The first table or alias creates that table, with
 dimension 1. It has no rows, no listing has it, and only an activation can name it. Its log, checkpoints, activation and GC are those of any table, and no backup
 has it. Other states omit the field.
 
-The change `SetAlias { alias, table }` sets an entry, or removes it if `table` is nil. It is rejected if the map would exceed 10,000 entries. Its idempotency key
-is the alias, a slash and the client's key. A node checks
-against the tables' logs before it commits, so concurrent calls can create a table and an alias with one name, or drop the table of a new alias. A node that
-has opened the table ignores the alias.
+[The format](../docs/format/catalog.md#aliases) has its changes.

@@ -52,3 +52,47 @@ def test_call_of_several_requests_stays_on_its_table(
         }[call]()
         assert rows.num_rows == expected_count and min(rows["id"].to_pylist()) >= 0
         assert table.get_status().name == "new"
+
+
+def create_tables(lake: vlake.Connection, **settings: Any) -> vlake.Table:
+    """Return the alias `media` of the table `old`. It and `new` each have two rows."""
+    lake.create_table("old", 1).append({"id": [1, 2], "vector": [[1.0], [-1.0]]})
+    ids = ["a", "b"] if settings else [3, 4]
+    lake.create_table("new", 1, **settings).append({"id": ids, "vector": [[1.0], [-1.0]]})
+    lake.set_alias("media", "old")
+    return lake.open_table("media")
+
+
+def test_cursor_and_snapshot_stay_with_their_table(tmp_path: Path) -> None:
+    with vlake.connect(tmp_path) as lake:
+        table = create_tables(lake)
+        metadata = table.search([1.0], k=1, cursor="start").schema.metadata
+        lake.set_alias("media", "new")
+        snapshot = int(metadata[b"snapshot"])
+        assert table.get([1, 3], snapshot=snapshot)["id"].to_pylist() == [1]
+        assert table.search([1.0], k=1)["id"].to_pylist() == [3]
+        assert table.search([1.0], k=1, cursor=metadata[b"next_cursor"])["id"].to_pylist() == [2]
+        # A cursor gives no access to a table that the alias has not had for this object.
+        with pytest.raises(vlake.InvalidArgumentError, match="another table"):
+            lake.open_table("media").search([1.0], k=1, cursor=metadata[b"next_cursor"])
+
+
+@pytest.mark.parametrize("call", ["search", "get"])
+def test_results_have_the_id_type_of_their_table(tmp_path: Path, call: str) -> None:
+    with vlake.connect(tmp_path) as lake:
+        table = create_tables(lake, id_type="string")
+        lake.set_alias("media", "new")
+        rows = table.search([1.0], k=1) if call == "search" else table.get(["a"])
+        assert rows["id"].to_pylist() == ["a"]
+
+
+def test_open_table_follows_its_name_to_a_later_table(tmp_path: Path) -> None:
+    with vlake.connect(tmp_path) as lake:
+        table = lake.create_table("media", 1)
+        lake.drop_table("media")
+        lake.create_table("media", 1)
+        assert table.append({"id": [1], "vector": [[1.0]]}).row_count == 1
+        lake.drop_table("media")
+        create_tables(lake)
+        table.delete([1])
+        assert lake.open_table("old").count_rows() == 1

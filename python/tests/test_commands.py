@@ -5,7 +5,7 @@ import json
 import re
 import subprocess
 import threading
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager, nullcontext, suppress
 from datetime import datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import urlsplit
@@ -633,3 +633,123 @@ def test_add_files_infers_a_string_from_dates_and_other_partitions(create_table,
     assert table.get_status().attribute_types == {"day": "string"}
     assert table.get([0, 1, 2], columns=["day"])["day"].to_pylist() == days
     assert table.search([1.0], filter=f"day = '{days[2]}'")["id"].to_pylist() == [2]
+
+
+def lose_first_response(call, change_state):
+    """Return a function for `run_proxy`. It calls `change_state` in place of the first response."""
+    requests = []
+
+    def forward(url, request):
+        response = send_request(url, request)
+        if not request[1].partition("?")[0].endswith(call) or requests:
+            return response
+        requests.append(request)
+        change_state()
+        return 502, b""
+
+    return forward
+
+
+@pytest.mark.parametrize("client", ["delete", "update", "python"])
+@pytest.mark.parametrize("is_alias", [True, False])
+def test_retry_reaches_no_other_table(create_table, url, client, is_alias):
+    tables, lake = [create_table(1), create_table(1)], vlake.connect(url)
+    for table in tables:
+        table.append([{"id": 1, "vector": [1.0]}])
+    name = f"{tables[0].name}_alias" if is_alias else tables[0].name
+    if is_alias:
+        lake.set_alias(name, tables[0].name)
+
+    def move_name():
+        if not is_alias:
+            lake.drop_table(name)
+        lake.set_alias(name, tables[1].name)
+
+    snapshot = tables[1].get_status().snapshot
+    forward = lose_first_response("update" if client == "update" else "delete", move_name)
+    with run_proxy(url, None, forward=forward) as (proxy_url, _):
+        if client == "python":
+            with nullcontext() if is_alias else pytest.raises(vlake.TableNotFoundError):
+                vlake.connect(proxy_url).open_table(name).delete(filter="id = 1")
+        else:
+            command = [BINARY, client, name, "--filter", "id = 1", "--url", proxy_url]
+            command += ["--values", '{"year": 1}'] * (client == "update")
+            result = subprocess.run(command, capture_output=True, text=True, check=False)
+            assert result.returncode == (0 if is_alias else 1), result.stderr
+    assert tables[1].get_status().snapshot == snapshot
+
+
+@pytest.mark.parametrize("client", ["command", "python"])
+def test_refusal_after_an_unanswered_attempt_is_no_definite_failure(create_table, url, client):
+    table, requests = create_table(1), []
+
+    def withhold_first_delete(url, request):
+        if not request[1].partition("?")[0].endswith("delete") or requests:
+            return send_request(url, request)
+        requests.append(request)
+        return 502, b""
+
+    with run_proxy(url, None, forward=withhold_first_delete) as (proxy_url, _):
+        if client == "python":
+            with pytest.raises(vlake.NoResponseError, match="may still commit"):
+                vlake.connect(proxy_url).open_table(table.name).delete(filter="year = 1")
+        else:
+            command = [BINARY, "delete", table.name, "--filter", "year = 1", "--url", proxy_url]
+            result = subprocess.run(command, capture_output=True, text=True, check=False)
+            assert (result.returncode, "may still commit" in result.stderr) == (3, True)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="journal/bugs/commits/attempt-commits-after-its-repeat-was-refused.md"
+)
+def test_delayed_attempt_does_not_commit_after_its_repeat_was_refused(create_table, url):
+    table = create_table(1)
+    request = ("POST", f"/v1/tables/{table.name}/delete", '{"filter": "year = 1"}')
+    request += ({"Idempotency-Key": "delete"},)
+    repeat_status, _ = send_request(url, request)
+    table.set_attributes(["year"])
+    table.append([{"id": 1, "vector": [1.0], "year": 1}])
+    send_request(url, request)
+    assert (repeat_status, list_ids(table)) == (400, [1])
+
+
+@pytest.mark.parametrize("client", ["command", "python"])
+def test_directory_does_not_register_a_file_that_was_compacted_since_its_listing(
+    create_table, url, store, client
+):
+    table = create_table(1)
+    directory, compacted_path = f"{table.name}_raw", f"{table.name}_compacted.parquet"
+    for path in [f"{directory}/1.parquet", compacted_path]:
+        write_row(store / path, 1)
+
+    def compact_after_listing(url, request):
+        response = send_request(url, request)
+        if request[1].startswith("/v1/store/files") and not list_ids(table):
+            table.add_files(directory)
+            table.add_files(compacted_path, remove=f"{directory}/1.parquet")
+        return response
+
+    with run_proxy(url, None, forward=compact_after_listing) as (proxy_url, _):
+        if client == "python":
+            with pytest.raises(vlake.InvalidArgumentError, match="list the directory again"):
+                vlake.connect(proxy_url).open_table(table.name).add_files(directory)
+        else:
+            result = run_command(proxy_url, "add-files", table.name, directory)
+            assert "list the directory again" in result.stderr
+    assert list_ids(table) == [1]
+
+
+@pytest.mark.parametrize("directories", [("run=1", "run=2"), ("a/shard=1", "b/shard=1")])
+def test_rerun_with_other_partition_columns_repeats_no_row(
+    create_table, url, tmp_path, directories
+):
+    table = create_table(1)
+    for directory in directories:
+        for row_id in range(2):
+            write_row(tmp_path / directory / f"{row_id}.parquet", row_id)
+    # It turns the column `shard` into strings.
+    write_row(tmp_path / "b/shard=late/2.parquet", 2)
+    first_path, second_path = (tmp_path / it.partition("/")[0] for it in directories)
+    stop_ingest(url, table, first_path, 1)
+    result = run_command(url, "ingest", table.name, second_path)
+    assert (list_ids(table), "has changed since" in result.stderr) == ([0], True)

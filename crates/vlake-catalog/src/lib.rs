@@ -53,6 +53,7 @@ pub use reader::delete_history::DeleteBatch;
 pub use reader::probe::ProbeMark;
 pub use reader::{SnapshotSummary, TableReader};
 pub use snapshot::Snapshot;
+pub use snapshot::binding::bind_table;
 pub use state::aliases::{Aliases, NameChange};
 pub use state::attributes::{
     AttributeDefinition, MAX_ATTRIBUTE_COUNT, MAX_ATTRIBUTE_VALUE_SIZE_BYTES,

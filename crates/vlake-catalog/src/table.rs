@@ -2,6 +2,7 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::FutureExt;
 use tokio::sync::Mutex;
@@ -10,7 +11,7 @@ use vlake_core::Result;
 
 use crate::gc::Collector;
 use crate::log::objects::Objects;
-use crate::{GcReport, TableReader, TableWriter, VerifyReport, VerifyScope};
+use crate::{GcReport, Snapshot, TableReader, TableWriter, VerifyReport, VerifyScope};
 
 /// The log of one table name, across drops. Cheap to clone. Calls fail with `TableNotFound` while
 /// the table is dropped; a table created again has another uuid.
@@ -24,6 +25,8 @@ struct TableParts {
     collector: Mutex<Collector>,
     /// A verification replays the retained log, so only one runs at a time.
     verify_lock: Mutex<()>,
+    /// The low bits of the uuid of the last table that was found to own its name, or 0.
+    name_owner: AtomicU64,
 }
 
 impl Deref for Table {
@@ -38,8 +41,18 @@ impl Table {
     pub(crate) fn new(name: &str, objects: Arc<Objects>, cluster: Option<Cluster>) -> Self {
         let reader = TableReader::new(name, objects, cluster);
         let writer = TableWriter::new(reader, |writer| writer.wait_for_upgrade().boxed());
-        let (collector, verify_lock) = Default::default();
-        Self(Arc::new(TableParts { writer, collector, verify_lock }))
+        let (collector, verify_lock, name_owner) = Default::default();
+        Self(Arc::new(TableParts { writer, collector, verify_lock, name_owner }))
+    }
+
+    /// Whether the table of the cached head is known to own its name. No alias can get that while it exists.
+    pub(crate) fn owns_name(&self) -> bool {
+        let owner = self.0.name_owner.load(Ordering::Relaxed);
+        self.get_cached_head().is_ok_and(|head| head.get_uuid() as u64 == owner)
+    }
+
+    pub(crate) fn record_name_owner(&self, head: &Snapshot) {
+        self.0.name_owner.store(head.get_uuid() as u64, Ordering::Relaxed);
     }
 
     /// Runs one round of expiry, fence and deletion.

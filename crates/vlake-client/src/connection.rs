@@ -1,8 +1,8 @@
 //! Sends requests to one node, with authentication and retries.
 
-use std::collections::BTreeMap;
 use std::pin::Pin;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,12 +11,13 @@ use futures::future::{MaybeDone, maybe_done, select_all};
 use reqwest::header::RETRY_AFTER;
 use reqwest::redirect::Policy;
 use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use tokio::time::{Instant, sleep, timeout};
 use vlake_api::{
     ErrorBody, ErrorCode, ErrorResponse, IDEMPOTENCY_KEY_HEADER, RESOLVED_TABLE_HEADER,
 };
 
+use crate::pinned_tables::{PinnedTables, TableIdentity, split_table_path};
 use crate::{ClientError, Result, UploadWindow};
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
@@ -53,8 +54,7 @@ pub(crate) struct Connection {
     /// Whether a stalled attempt stays open beside its repeat.
     keeps_stalled_attempts: bool,
     upload_window: Arc<UploadWindow>,
-    /// The table that has served the first call through each alias.
-    pub pinned_aliases: Option<Arc<Mutex<BTreeMap<String, String>>>>,
+    pub pinned_tables: Option<Arc<PinnedTables>>,
 }
 
 impl Connection {
@@ -87,19 +87,12 @@ impl Connection {
             stall_timeout,
             keeps_stalled_attempts: false,
             upload_window: Arc::default(),
-            pinned_aliases: None,
+            pinned_tables: None,
         })
     }
 
     /// Each of `segments` is percent-encoded.
     pub fn create_request(&self, method: Method, segments: &[&str]) -> RequestBuilder {
-        let aliases = self.pinned_aliases.as_ref().map(|it| it.lock().expect("no holder panics"));
-        let mut segments = segments.to_vec();
-        if let (["v1", "tables", name, ..], Some(aliases)) = (&mut segments[..], &aliases)
-            && let Some(table) = aliases.get(*name)
-        {
-            *name = table;
-        }
         let mut url = self.url.clone();
         url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(segments);
         let request = self.http.request(method, url);
@@ -115,7 +108,8 @@ impl Connection {
 
     /// For a call that reports its work: only its first attempt can report it.
     pub async fn run_job<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T> {
-        Self { keeps_stalled_attempts: true, ..self.clone() }.write(request, None).await
+        let connection = Self { keeps_stalled_attempts: true, ..self.clone() };
+        connection.fetch_json(self.attach_key(request, None)).await
     }
 
     pub async fn write<T: DeserializeOwned>(
@@ -123,7 +117,7 @@ impl Connection {
         request: RequestBuilder,
         idempotency_key: Option<&str>,
     ) -> Result<T> {
-        self.fetch_json(self.attach_key(request, idempotency_key)).await
+        self.write_in_window(request, idempotency_key, &UploadWindow::default()).await
     }
 
     /// As [`Self::write`], for a body of rows.
@@ -132,8 +126,48 @@ impl Connection {
         request: RequestBuilder,
         idempotency_key: Option<&str>,
     ) -> Result<T> {
-        let request = self.attach_key(request, idempotency_key);
-        Ok(serde_json::from_slice(&self.fetch_in_window(request, &self.upload_window).await?)?)
+        self.write_in_window(request, idempotency_key, &self.upload_window).await
+    }
+
+    async fn write_in_window<T: DeserializeOwned>(
+        &self,
+        request: RequestBuilder,
+        idempotency_key: Option<&str>,
+        window: &UploadWindow,
+    ) -> Result<T> {
+        let request = self.attach_key(self.resolve_table(request).await?, idempotency_key);
+        let has_unanswered_attempt = AtomicBool::new(false);
+        match self.fetch_in_window(request, window, &has_unanswered_attempt).await {
+            Err(refusal @ ClientError::Api { status: 400 | 413, .. })
+                if has_unanswered_attempt.load(Ordering::Relaxed) =>
+            {
+                Err(ClientError::UnansweredAttempt(Box::new(refusal)))
+            }
+            result => Ok(serde_json::from_slice(&result?)?),
+        }
+    }
+
+    /// Pins the table of a write before its first attempt, because an alias may change before the next.
+    async fn resolve_table(&self, request: RequestBuilder) -> Result<RequestBuilder> {
+        let Some(pinned_tables) = &self.pinned_tables else { return Ok(request) };
+        let (http, request) = request.build_split();
+        let request = request?;
+        if let Some((_, name, _)) = split_table_path(request.url())
+            && pinned_tables.find_table(name).is_none_or(|table| table.uuid.is_none())
+        {
+            self.fetch_status::<IgnoredAny>(name).await?;
+        }
+        Ok(RequestBuilder::from_parts(http, request))
+    }
+
+    /// Reads the status of `table`, and pins its identity.
+    pub async fn fetch_status<T: DeserializeOwned>(&self, table: &str) -> Result<T> {
+        let content =
+            self.fetch(self.create_request(Method::GET, &["v1", "tables", table])).await?;
+        if let Some(pinned_tables) = &self.pinned_tables {
+            pinned_tables.pin_table(table, serde_json::from_slice(&content)?);
+        }
+        Ok(serde_json::from_slice(&content)?)
     }
 
     /// A write that may be retried gets a random idempotency key if the caller gave none.
@@ -149,14 +183,16 @@ impl Connection {
     }
 
     pub async fn fetch(&self, request: RequestBuilder) -> Result<Bytes> {
-        self.fetch_in_window(request, &UploadWindow::default()).await
+        self.fetch_in_window(request, &UploadWindow::default(), &AtomicBool::new(false)).await
     }
 
     async fn fetch_in_window(
         &self,
         request: RequestBuilder,
         window: &UploadWindow,
+        has_unanswered_attempt: &AtomicBool,
     ) -> Result<Bytes> {
+        let request = self.redirect_request(request)?;
         let mut deadline = Instant::now() + self.retry_timeout;
         let mut backoff = INITIAL_BACKOFF;
         while Instant::now() < deadline
@@ -165,7 +201,11 @@ impl Connection {
             let queued_at = Instant::now();
             let attempt = async {
                 deadline += queued_at.elapsed();
-                self.run_attempt(attempt).await
+                let result = self.run_attempt(attempt, has_unanswered_attempt).await;
+                if result.as_ref().is_err_and(ClientError::may_be_in_flight) {
+                    has_unanswered_attempt.store(true, Ordering::Relaxed);
+                }
+                result
             };
             let delay = match window.run_attempt(attempt).await {
                 Err(ClientError::Api { retry_after: Some(delay), .. }) => delay.max(backoff),
@@ -175,12 +215,24 @@ impl Connection {
             sleep(delay).await;
             backoff = MAX_BACKOFF.min(backoff * 2);
         }
-        self.run_attempt(request).await
+        self.run_attempt(request, has_unanswered_attempt).await
+    }
+
+    fn redirect_request(&self, request: RequestBuilder) -> Result<RequestBuilder> {
+        let Some(pinned_tables) = &self.pinned_tables else { return Ok(request) };
+        let (http, request) = request.build_split();
+        let mut request = request?;
+        pinned_tables.redirect_request(&mut request);
+        Ok(RequestBuilder::from_parts(http, request))
     }
 
     /// Behind a load balancer the probe may reach another node, so its success does not show that the
     /// request is in progress.
-    async fn run_attempt(&self, request: RequestBuilder) -> Result<Bytes> {
+    async fn run_attempt(
+        &self,
+        request: RequestBuilder,
+        has_unanswered_attempt: &AtomicBool,
+    ) -> Result<Bytes> {
         let Some(mut stall_timeout) = self.stall_timeout else {
             return self.fetch_once(request).await;
         };
@@ -196,6 +248,7 @@ impl Connection {
                 let results = attempts.iter_mut().filter_map(|it| it.as_mut().take_output());
                 return results.reduce(Result::or).expect("an attempt has ended");
             }
+            has_unanswered_attempt.store(true, Ordering::Relaxed);
             if !self.keeps_stalled_attempts {
                 attempts.clear();
             }
@@ -227,10 +280,9 @@ impl Connection {
 
     fn pin_alias(&self, response: &Response) -> Option<()> {
         let table = response.headers().get(RESOLVED_TABLE_HEADER)?.to_str().ok()?;
-        // The characters of a valid name need no encoding.
-        let alias = response.url().path().split_once("/v1/tables/")?.1.split('/').next()?;
-        let mut aliases = self.pinned_aliases.as_ref()?.lock().expect("no holder panics");
-        aliases.entry(alias.to_owned()).or_insert_with(|| table.to_owned());
+        let (_, alias, _) = split_table_path(response.url())?;
+        let table = TableIdentity { name: table.to_owned(), uuid: None };
+        self.pinned_tables.as_ref()?.pin_table(alias, table);
         Some(())
     }
 }

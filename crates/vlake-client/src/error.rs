@@ -10,6 +10,9 @@ pub enum ClientError {
     /// No complete response arrived. A write may or may not have been applied.
     #[error(transparent)]
     Transport(#[from] reqwest::Error),
+    /// The repeat of a write was refused, but an earlier attempt has had no response.
+    #[error("an attempt without a response may still commit, although its repeat was refused")]
+    UnansweredAttempt(#[source] Box<Self>),
     #[error("url {url:?} is not an http:// or https:// URL")]
     InvalidUrl { url: String },
     #[error("the response is not the expected JSON")]
@@ -30,7 +33,18 @@ impl ClientError {
         match self {
             Self::Api { status, .. } => matches!(status, 429 | 502..=504),
             Self::Transport(error) => !error.is_builder(),
+            Self::UnansweredAttempt(_) => true,
             Self::InvalidUrl { .. } | Self::InvalidResponse(_) => false,
+        }
+    }
+
+    /// Whether the request may have been sent, and no node has answered it.
+    pub(crate) fn may_be_in_flight(&self) -> bool {
+        match self {
+            // A proxy has answered.
+            Self::Api { status, code, .. } => *status >= 502 && *code == ErrorCode::Internal,
+            Self::Transport(error) => !(error.is_builder() || error.is_connect()),
+            _ => false,
         }
     }
 }

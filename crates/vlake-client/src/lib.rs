@@ -16,6 +16,7 @@
 mod connection;
 mod error;
 mod load;
+mod pinned_tables;
 mod window;
 
 use bytes::Bytes;
@@ -66,10 +67,10 @@ impl Client {
         Self { write_parameters, ..self.clone() }
     }
 
-    /// A client for one job of several calls. After its first call through an alias, it keeps to the table that
-    /// has served that call.
+    /// A client for one job of several calls. All calls on a name, and all attempts of a write, reach the table that
+    /// had that name or alias at first. They fail once that table is dropped.
     pub fn with_pinned_aliases(mut self) -> Self {
-        self.connection.pinned_aliases = Some(Default::default());
+        self.connection.pinned_tables = Some(Default::default());
         self
     }
 
@@ -118,8 +119,11 @@ impl Client {
     }
 
     pub async fn drop_table(&self, table: &str) -> Result<()> {
-        let request = self.connection.create_request(Method::DELETE, &["v1", "tables", table]);
-        self.connection.write::<IgnoredAny>(request, None).await.map(drop)
+        // A drop must not reach the table of an alias.
+        let mut connection = self.connection.clone();
+        connection.pinned_tables = None;
+        let request = connection.create_request(Method::DELETE, &["v1", "tables", table]);
+        connection.write::<IgnoredAny>(request, None).await.map(drop)
     }
 
     pub async fn set_alias(&self, alias: &str, table: &str) -> Result<Alias> {
@@ -139,7 +143,7 @@ impl Client {
     }
 
     pub async fn get_table_status(&self, table: &str) -> Result<TableStatus> {
-        self.connection.fetch_json(self.create_get(&["v1", "tables", table])).await
+        self.connection.fetch_status(table).await
     }
 
     pub async fn append(

@@ -178,18 +178,15 @@ impl IndexGate {
     ) -> Result<SnapshotId> {
         let is_awaited =
             |it: &PendingWrite| it.file_ids.start < seen.get_next_file_id() && is_selected(it);
-        let list_writes = |head: &Snapshot| -> Vec<PendingWrite> {
-            head.get_pending_writes().iter().filter(|it| is_awaited(it)).cloned().collect()
-        };
         let is_flushed = |head: &Snapshot| !head.get_pending_writes().iter().any(is_awaited);
         tokio::select! {
             biased;
             head = wait_for_head(table, seen, is_flushed) => return Ok(head?.get_id()),
             () = self.wait_for_stall(seen, true) => {}
         }
-        let writes = stream::iter(list_writes(&get_head(table, seen)?));
+        let file_ids = get_head(table, seen)?.get_pending_writes().plan_releases(is_awaited);
         let releases =
-            writes.map(|write| table.release_write(seen, write.file_ids.start, Deadline::NONE));
+            stream::iter(file_ids).map(|id| table.release_write(seen, id, Deadline::NONE));
         releases.buffer_unordered(REQUEST_CONCURRENCY).try_collect::<()>().await?;
         Ok(get_head(table, seen)?.get_id())
     }

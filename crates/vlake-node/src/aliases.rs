@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use vlake_api::{Alias, CreateTableRequest, TableStatus};
-use vlake_catalog::{ALIAS_LOG_NAME, Aliases, IdempotencyKey};
+use vlake_catalog::{ALIAS_LOG_NAME, IdempotencyKey};
 use vlake_core::{Deadline, Error, ErrorKind, Result};
 
 use crate::tables::{create_drop_key, create_key, parse_creation};
@@ -18,7 +18,8 @@ impl Node {
             alias: alias.clone(),
             table: table.to_string(),
         };
-        Ok(self.read_aliases().await?.iter().map(describe).collect())
+        let aliases = run_call("reading the aliases", self.shared.catalog.read_aliases()).await?;
+        Ok(aliases.iter().map(describe).collect())
     }
 
     /// Points `alias` to `table`, or deletes it. `authorize` must accept the table that it has until then.
@@ -60,10 +61,19 @@ impl Node {
         run_call("the drop", Box::pin(commit)).await
     }
 
-    /// Whether this node knows a table `name`, which then hides an alias of that name. Sends no request.
-    pub fn has_open_table(&self, name: &str) -> bool {
-        let table = self.shared.catalog.find_open_table(name);
-        name != ALIAS_LOG_NAME && table.is_some_and(|table| table.get_cached_head().is_ok())
+    /// Fails if the store has a table that the alias `name` hides.
+    pub async fn check_alias_hides_no_table(&self, name: &str) -> Result<()> {
+        match self.open_snapshot(name, None).await {
+            Err(error) if error.kind() == ErrorKind::TableNotFound => Ok(()),
+            Err(error) => Err(error),
+            Ok(_) => {
+                let message = format!(
+                    "{name:?} is an alias, which hides the table of that name: first delete it with \
+                     `vlake delete-alias`"
+                );
+                Err(Error::new(ErrorKind::TableExists, message))
+            }
+        }
     }
 
     /// Returns the table of the alias `name` after every change that returned before the call, or `None` if
@@ -75,20 +85,13 @@ impl Node {
                 format!("table {name:?} does not exist"),
             ));
         }
-        if self.has_open_table(name) {
-            return Ok(None);
-        }
-        match self.read_aliases().await {
+        match run_call("reading the aliases", self.shared.catalog.resolve_alias(name)).await {
             // A damaged log of aliases must not make the tables unusable.
             Err(error) if error.is_damage() && self.open_snapshot(name, None).await.is_ok() => {
                 Ok(None)
             }
-            aliases => Ok(aliases?.get(name).cloned()),
+            target => target,
         }
-    }
-
-    async fn read_aliases(&self) -> Result<Aliases> {
-        run_call("reading the aliases", self.shared.catalog.read_aliases()).await
     }
 }
 

@@ -300,6 +300,7 @@ impl Node {
         let open = async {
             let table = self.shared.catalog.open_table(table).await?;
             let head = table.get_fresh_head().await?;
+            head.check_binding()?;
             let snapshot = match id {
                 Some(id) => {
                     table.check_snapshot_age(id).await?;

@@ -24,6 +24,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy)]
 struct Cursor {
+    /// Between two parts, an alias may change, or another table may get the name.
+    table_uuid: u128,
     /// The purge erases the rows that are deleted in this snapshot.
     snapshot: SnapshotId,
     /// The end of that snapshot's files.
@@ -33,12 +35,13 @@ struct Cursor {
 
 impl Cursor {
     fn parse(text: &str) -> Result<Self> {
-        let mut fields = text.splitn(3, '-');
+        let mut fields = text.splitn(4, '-');
         let mut parse_fields = || {
             let snapshot = fields.next()?.parse().ok()?;
             let (file_id_end, next_file_id) =
                 (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
-            Some(Self { snapshot, file_id_end, next_file_id })
+            let table_uuid = u128::from_str_radix(fields.next()?, 16).ok()?;
+            Some(Self { table_uuid, snapshot, file_id_end, next_file_id })
         };
         parse_fields().ok_or_else(|| {
             Error::invalid_argument(format!(
@@ -48,7 +51,8 @@ impl Cursor {
     }
 
     fn format(self) -> String {
-        format!("{}-{}-{}", self.snapshot, self.file_id_end, self.next_file_id)
+        let Self { table_uuid, snapshot, file_id_end, next_file_id } = self;
+        format!("{snapshot}-{file_id_end}-{next_file_id}-{table_uuid:032x}")
     }
 
     /// No file that vlake wrote passes `may_have_deleted_rows` of the result, so its parts rewrite nothing.
@@ -113,7 +117,7 @@ impl Node {
     ) -> Result<PurgeResponse> {
         loop {
             let (table, head) = self.open_snapshot(name, None).await?;
-            if !(head.get_created_snapshot()..=head.get_id()).contains(&start_snapshot) {
+            if head.get_uuid() != cursor.table_uuid || head.get_id() < start_snapshot {
                 return Err(create_drop_error(name));
             }
             match Box::pin(self.purge_part(&table, &head, *cursor, request)).await {
@@ -190,7 +194,12 @@ impl Node {
         self.shared.index_gate.flush_writes(&table, &head).await?;
         // A released write has new file ids.
         let file_id_end = table.get_cached_head()?.get_next_file_id();
-        Ok(Cursor { snapshot: head.get_id(), file_id_end, next_file_id: 0 })
+        Ok(Cursor {
+            table_uuid: head.get_uuid(),
+            snapshot: head.get_id(),
+            file_id_end,
+            next_file_id: 0,
+        })
     }
 
     /// Also returns the cursor at the end of the part.
@@ -279,5 +288,10 @@ impl Node {
 }
 
 fn create_drop_error(name: &str) -> Error {
-    Error::new(ErrorKind::TableNotFound, format!("table {name:?} was dropped during the purge"))
+    Error::new(
+        ErrorKind::TableNotFound,
+        format!(
+            "the table of the purge is not {name:?}: it was dropped during the purge, or its alias has changed"
+        ),
+    )
 }

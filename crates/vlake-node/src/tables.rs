@@ -11,7 +11,7 @@ use vlake_catalog::{
     AttributeDefinition, Calibration, ClassRecall, Generation, IdempotencyKey, Operation, Receipt,
     Snapshot, SnapshotSummary, Table, TableSettings,
 };
-use vlake_core::{Deadline, Error, ErrorKind, Result};
+use vlake_core::{Deadline, Error, ErrorKind, Result, SnapshotId};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Node, Tasks, resolve_limit, run_call};
@@ -27,7 +27,7 @@ impl Node {
         let (settings, attributes, key) = parse_creation(request, idempotency_key)?;
         let commit =
             self.shared.catalog.commit_creation(&name, settings, &attributes, key.as_ref());
-        self.run_creation(commit, deadline).await
+        self.run_creation(Box::pin(commit), deadline).await
     }
 
     pub(crate) async fn run_creation(
@@ -40,7 +40,7 @@ impl Node {
         Ok(self.describe_table(&created, deadline).await)
     }
 
-    /// Answers with the snapshot that made the change, as long as that is retained.
+    /// Answers with the snapshot that made the change, and a repeat with the first answer.
     pub async fn update_table(
         &self,
         table: &str,
@@ -48,7 +48,7 @@ impl Node {
         idempotency_key: Option<String>,
     ) -> Result<TableStatus> {
         let content = serde_json::to_string(&request).expect("a request serializes");
-        let key = create_key(idempotency_key, &content);
+        let key = create_key(idempotency_key.clone(), &content);
         if request == UpdateTableRequest::default() {
             return Err(Error::invalid_argument("retention_seconds or attributes is required"));
         }
@@ -68,11 +68,30 @@ impl Node {
             }
             result => result?,
         };
-        let snapshot = match table.get_snapshot(receipt.snapshot).await {
+        self.describe_commit(&table, receipt.snapshot, idempotency_key.as_deref(), deadline).await
+    }
+
+    /// The status in snapshot `id`, which a call with `idempotency_key` has committed. A snapshot can expire
+    /// before a key, so the first answer is stored.
+    pub async fn describe_commit(
+        &self,
+        table: &Table,
+        id: SnapshotId,
+        idempotency_key: Option<&str>,
+        deadline: Deadline,
+    ) -> Result<TableStatus> {
+        let snapshot = match table.get_snapshot(id).await {
             Err(error) if error.kind() == ErrorKind::SnapshotExpired => table.get_cached_head()?,
             snapshot => snapshot?,
         };
-        Ok(self.describe_table(&snapshot, deadline).await)
+        let status = self.describe_table(&snapshot, deadline).await;
+        let Some(key) = idempotency_key else { return Ok(status) };
+        let text = serde_json::to_string(&status).expect("a status serializes");
+        let text = run_call("storing the response", table.store_response(key, id, text)).await;
+        // The change is saved, so no failure may look like a refusal.
+        let explain = |error| Error::unavailable("cannot store the response").with_source(error);
+        serde_json::from_str(&text.map_err(explain)?)
+            .map_err(|error| Error::internal("the stored response is no status").with_source(error))
     }
 
     /// Makes a backup or a copy writable. Runs to its end even if the caller gives up.

@@ -52,6 +52,18 @@ impl Cursor {
         }
     }
 
+    /// A cursor ends with `.` and the uuid of its table, unless the head of that was unreadable.
+    fn parse_with_table(text: &str) -> Result<(Self, Option<u128>)> {
+        match text.split_once('.').map(|(start, uuid)| (start, u128::from_str_radix(uuid, 16))) {
+            Some((start, Ok(uuid))) => Ok((Self::parse(start)?, Some(uuid))),
+            _ => Ok((Self::parse(text)?, None)),
+        }
+    }
+
+    fn format_with_table(self, uuid: Option<u128>) -> String {
+        uuid.map_or_else(|| self.format(), |uuid| format!("{}.{uuid:032x}", self.format()))
+    }
+
     fn format(self) -> String {
         match self {
             Self::Catalog => "start".to_owned(),
@@ -85,21 +97,27 @@ impl Node {
 
     /// As [`Self::verify_table`], but only one part if `request` has a cursor.
     pub async fn verify_part(&self, table: &str, request: VerifyRequest) -> Result<VerifyResponse> {
-        let cursor = request.cursor.as_deref().map(Cursor::parse).transpose()?;
+        let (cursor, uuid) =
+            request.cursor.as_deref().map(Cursor::parse_with_table).transpose()?.unzip();
         let table = self.shared.catalog.open_log(table).await?;
         let (response, damaged_paths) = Default::default();
         let memory = self.shared.verify_budget.clone();
         let stall_monitor = StallMonitor::new(self.shared.store.clone());
         let verification =
             Verification { node: self, table, response, damaged_paths, memory, stall_monitor };
-        verification.run(cursor).await.map_err(|error| explain_expiry(error, None))
+        verification.run(cursor, uuid.flatten()).await.map_err(|error| explain_expiry(error, None))
     }
 }
 
 impl Verification<'_> {
-    async fn run(mut self, first_cursor: Option<Cursor>) -> Result<VerifyResponse> {
+    async fn run(
+        mut self,
+        first_cursor: Option<Cursor>,
+        uuid: Option<u128>,
+    ) -> Result<VerifyResponse> {
         let mut next_cursor = first_cursor.or(Some(Cursor::Catalog));
-        let mut seen = self.table.get_fresh_head().await.ok().map(|head| head.get_uuid());
+        let head_uuid = self.table.get_fresh_head().await.ok().map(|head| head.get_uuid());
+        let mut seen = uuid.or(head_uuid);
         while let Some(cursor) = next_cursor {
             next_cursor = match cursor {
                 Cursor::Catalog => self.check_catalog().await?,
@@ -128,7 +146,8 @@ impl Verification<'_> {
             check_uuid(&self.table.get_cached_head()?, uuid)?;
         }
         self.response.problems.truncate(MAX_PROBLEM_COUNT);
-        self.response.next_cursor = first_cursor.and(next_cursor).map(Cursor::format);
+        self.response.next_cursor =
+            first_cursor.and(next_cursor).map(|it| it.format_with_table(seen));
         Ok(self.response)
     }
 
@@ -324,7 +343,10 @@ impl Verification<'_> {
 
 fn check_uuid(head: &Snapshot, uuid: u128) -> Result<()> {
     if head.get_uuid() != uuid {
-        let message = format!("table {:?} was dropped during verify", head.get_table_name());
+        let message = format!(
+            "the verified table is not {:?}: it was dropped during verify, or its alias has changed",
+            head.get_table_name()
+        );
         return Err(Error::new(ErrorKind::TableNotFound, message));
     }
     Ok(())

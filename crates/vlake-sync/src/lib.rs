@@ -140,7 +140,15 @@ impl Synchronizer {
             let source = Some(SourceChange { expected, ..SourceChange::default() });
             let change = FileChange { source, ..FileChange::default() };
             match self.node.change_files(table, change, options.clone()).await {
-                Ok(_) => return self.node.get_table_status(table).await,
+                Ok(response) => {
+                    let handle = self.node.get_catalog().open_table(table).await?;
+                    let (key, deadline) =
+                        (options.idempotency_key.as_deref(), Deadline::start_call());
+                    return self
+                        .node
+                        .describe_commit(&handle, response.snapshot, key, deadline)
+                        .await;
+                }
                 Err(error) if error.kind() == ErrorKind::Conflict => {}
                 Err(error) => return Err(error),
             }

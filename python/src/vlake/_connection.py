@@ -8,8 +8,8 @@ from typing import Literal
 from vlake._errors import InvalidArgumentError
 from vlake._event_loop import run_blocking
 from vlake._local_node import LocalNode
-from vlake._records import parse_status
-from vlake._table import Table, describe_attributes, get_table_path
+from vlake._table import Table, describe_attributes
+from vlake._table_binding import TableHistory, get_table_path
 from vlake._transport import Transport, encode_json
 
 _URL_SCHEMES = ("http://", "https://")
@@ -96,15 +96,15 @@ class Connection:
             "retention_seconds": retention_seconds,
         } | describe_attributes(attributes, attribute_types)
         response = self._transport.write("/v1/tables", encode_json(request))
-        return Table(self._transport, parse_status(response), self)
+        return Table(self._transport, TableHistory(name, response), self)
 
     def open_table(self, name: str) -> Table:
         """Return an existing table, or raise `TableNotFoundError`.
 
         If `name` is an alias, each call reaches the table that the alias has then.
         """
-        status = parse_status(self._transport.read(get_table_path(name)))
-        return Table(self._transport, status, self, name)
+        status = self._transport.read(get_table_path(name))
+        return Table(self._transport, TableHistory(name, status), self)
 
     def set_alias(self, alias: str, table: str) -> None:
         """Create `alias`, or point it to another table in one atomic step."""

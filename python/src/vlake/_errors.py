@@ -5,6 +5,10 @@ class VlakeError(Exception):
     """A failed call. `code` is the error code of the HTTP API."""
 
     code = "internal"
+    # Whether an earlier attempt of the request may have been applied.
+    follows_failed_attempt = False
+    # Whether such an attempt has had no response, and so may also be applied later.
+    follows_unanswered_attempt = False
 
 
 class InvalidArgumentError(VlakeError, ValueError):

@@ -21,7 +21,13 @@ from vlake._arguments import (
     encode_vector,
 )
 from vlake._arrow import Rows, convert_rows
-from vlake._errors import InvalidArgumentError, StaleMetadataError, TooLargeError, VlakeError
+from vlake._errors import (
+    InvalidArgumentError,
+    NoResponseError,
+    StaleMetadataError,
+    TooLargeError,
+    VlakeError,
+)
 from vlake._event_loop import Parameters, Result, run_blocking, sleep
 from vlake._records import (
     BackupResult,
@@ -45,6 +51,7 @@ from vlake._sync import (
     is_source_absent,
     sync_table,
 )
+from vlake._table_binding import BoundTransport, TableHistory, TableIdentity, parse_cursor
 from vlake._transport import Transport, encode_json
 from vlake._update import encode_update
 from vlake._writes import TableWriter
@@ -55,6 +62,8 @@ _MAX_BATCH_RESULT_COUNT_WITH_COLUMNS = 4000
 _MAX_GET_ID_COUNT = 10_000
 _MAX_POLL_INTERVAL_SECONDS = 1.0
 
+_FIELD_TYPES = {"distance": pa.float64(), "file": pa.string(), "row": pa.int64()}
+
 _LOGGER = logging.getLogger("vlake")
 
 
@@ -63,23 +72,39 @@ def describe_attributes(names: Sequence[str], types: Mapping[str, str] | None) -
     return {"attributes": convert_list("attributes", names), "attribute_types": dict(types or {})}
 
 
-def get_table_path(name: str, resource: str = "tables") -> str:
-    """Return the URL path of a table or an alias."""
-    if not name.strip("."):
-        raise InvalidArgumentError(f"table name {name!r} is not valid")
-    return f"/v1/{resource}/{quote(name, safe='')}"
-
-
 def _on_one_table(
     method: Callable[Concatenate["Table", Parameters], Result],
 ) -> Callable[Concatenate["Table", Parameters], Result]:
-    """For a method with several requests or retries, between which an alias may change."""
+    """For a method that may write. It resolves an alias before its first request."""
 
     @functools.wraps(method)
     def run_method(
         table: "Table", /, *args: Parameters.args, **kwargs: Parameters.kwargs
     ) -> Result:
-        return method(table._resolve_alias(), *args, **kwargs)
+        try:
+            return method(table._bind_call(resolves_alias=True), *args, **kwargs)
+        except (InvalidArgumentError, TooLargeError) as error:
+            if not error.follows_unanswered_attempt:
+                raise
+            raise NoResponseError(
+                f"an attempt without a response may still commit, although its repeat was "
+                f"refused: {error}"
+            ) from error
+
+    return run_method
+
+
+def _on_table_of_snapshot(
+    method: Callable[Concatenate["Table", Parameters], Result],
+) -> Callable[Concatenate["Table", Parameters], Result]:
+    """For a read. One with a `snapshot` or a `cursor` goes to the table that has returned it."""
+
+    @functools.wraps(method)
+    def run_method(
+        table: "Table", /, *args: Parameters.args, **kwargs: Parameters.kwargs
+    ) -> Result:
+        identity = table._history.find_table(kwargs.get("snapshot"), kwargs.get("cursor"))
+        return method(table._bind_call(identity), *args, **kwargs)
 
     return run_method
 
@@ -92,25 +117,42 @@ class Table:
     safe to repeat from another process.
     """
 
-    def __init__(
-        self, transport: Transport, status: TableStatus, owner: object, name: str | None = None
-    ) -> None:
-        self.name = name or status.name
-        self._is_alias = self.name != status.name
+    def __init__(self, transport: Transport, history: TableHistory, owner: object) -> None:
+        self.name = history.name
+        self._history = history
         self._transport = transport
-        self._path = get_table_path(self.name)
-        self._dimension = status.dimension
-        self._id_column = status.id_column
-        self._vector_column = status.vector_column
-        self._id_type = pa.string() if status.id_type == "string" else pa.int64()
+        self._path = history.path
         # A local node stops when its connection is no longer referenced.
         self._owner = owner
 
     def __repr__(self) -> str:
         return f"vlake.Table({self.name!r})"
 
-    def _resolve_alias(self) -> "Table":
-        return Table(self._transport, self.get_status(), self._owner) if self._is_alias else self
+    @property
+    def _identity(self) -> TableIdentity:
+        """The table of a bound call, which its first response can change."""
+        transport = self._transport
+        return transport.table if isinstance(transport, BoundTransport) else self._history.latest
+
+    def _bind_call(
+        self, identity: TableIdentity | None = None, *, resolves_alias: bool = False
+    ) -> "Table":
+        """Return a table whose requests all reach one table."""
+        if isinstance(self._transport, BoundTransport):
+            return self
+        transport = BoundTransport(self._transport, self._history, identity)
+        if resolves_alias and transport.table.name != self.name:
+            transport.resolve_table()
+        return Table(transport, self._history, self._owner)
+
+    def _get_field_types(self, names: Sequence[str], include_vectors: bool) -> dict[str, Any]:
+        """Return the types of a result's leading columns: the id, `names` and the vector."""
+        identity = self._identity
+        types: dict[str, Any] = {"id": pa.string() if identity.id_type == "string" else pa.int64()}
+        types |= {name: _FIELD_TYPES[name] for name in names}
+        if include_vectors:
+            types["vector"] = pa.list_(pa.float32(), identity.dimension)
+        return types
 
     def __getstate__(self) -> dict[str, Any]:
         return self.__dict__ | {"_owner": None}
@@ -170,6 +212,7 @@ class Table:
         response = writer.add_files(added, removed, allow_field_ids, idempotency_key)
         return parse_record(WriteResult, response)
 
+    @_on_one_table
     def flush(self) -> WriteResult:
         """Wait until the rows of all deferred writes are visible."""
         return parse_record(WriteResult, TableWriter(self._transport, self._path).flush())
@@ -179,6 +222,7 @@ class Table:
         loads = self._transport.read(f"{self._path}/loads")["loads"]
         return [parse_record(LoadStatus, load) for load in loads]
 
+    @_on_one_table
     def abort_load(self, key: str) -> None:
         """End the load `key`, so that none of its parts commits later. Its committed rows stay."""
         self._transport.write(f"{self._path}/loads/{quote(key, safe='')}", method="DELETE")
@@ -284,6 +328,7 @@ class Table:
                     yield result
             sleep(interval_seconds)
 
+    @_on_one_table
     def detach_source(self) -> TableStatus:
         """Stop following a lake table. The table keeps its rows, and accepts writes again."""
         return parse_status(self._transport.write(f"{self._path}/sync", method="DELETE"))
@@ -305,6 +350,7 @@ class Table:
         request = {"filter": filter} if ids is None else {"ids": convert_list("ids", ids)}
         return self._change_rows("delete", encode_json(request), dry_run, idempotency_key)
 
+    @_on_one_table
     def update(
         self,
         rows: Rows | None = None,
@@ -319,9 +365,8 @@ class Table:
         Each of up to 100,000 `rows` has an id and its new values, in any form that `append` takes.
         Otherwise the rows that match `filter` get `values`. `None` clears a value.
         """
-        body = run_blocking(
-            encode_update, rows, filter, values, self._id_column, self._vector_column
-        )
+        id_column, vector_column = self._identity.id_column, self._identity.vector_column
+        body = run_blocking(encode_update, rows, filter, values, id_column, vector_column)
         return self._change_rows("update", body, dry_run, idempotency_key)
 
     @_on_one_table
@@ -329,6 +374,7 @@ class Table:
         path = f"{self._path}/{call}{'?dry_run=true' if dry_run else ''}"
         return parse_record(WriteResult, self._transport.write(path, body, idempotency_key=key))
 
+    @_on_table_of_snapshot
     def search(
         self,
         vectors: npt.ArrayLike | None = None,
@@ -374,20 +420,19 @@ class Table:
         request |= {"snapshot": snapshot} | ({} if filter is None else {"filter": filter})
         request |= {"search_path": search_path, "recall_target": recall_target}
         options = {"max_distance": max_distance, "group_by": group_by, "group_size": group_size}
-        options["cursor"] = cursor.decode() if isinstance(cursor, bytes) else cursor
+        options["cursor"] = parse_cursor(cursor) if isinstance(cursor, str | bytes) else cursor
         request |= {name: value for name, value in options.items() if value is not None}
-        field_types: dict[str, Any] = {"id": self._id_type, "distance": pa.float64()}
-        field_types |= {"file": pa.string(), "row": pa.int64()}
         if include_vectors:
             request |= {"include_vectors": True, "vector_encoding": "base64"}
-            field_types["vector"] = pa.list_(pa.float32(), self._dimension)
         matrix = None if vectors is None else convert_queries(vectors)
         row_counts = None
         if ids is None and (matrix is None or matrix.ndim == 1):
             id = convert_scalar(id)
             request |= {"id": id} if matrix is None else {"vector": encode_vector(matrix)}
-            responses = [self._transport.read(f"{self._path}/search", request)]
-            rows = responses[0]["results"]
+            response = self._transport.read(f"{self._path}/search", request)
+            if next_cursor := response.get("next_cursor"):
+                response["next_cursor"] = self._history.format_cursor(self._identity, next_cursor)
+            responses, rows = [response], response["results"]
         else:
             if cursor is not None:
                 raise InvalidArgumentError("cursor needs a single vector or id")
@@ -401,6 +446,7 @@ class Table:
             responses = self._read_batches("search-batch", request, name, batch_size)
             results = [rows for response in responses for rows in response["results"]]
             rows, row_counts = [row for rows in results for row in rows], list(map(len, results))
+        field_types = self._get_field_types(["distance", "file", "row"], include_vectors)
         return convert_results(
             rows, field_types, columns=columns, responses=responses, row_counts=row_counts
         )
@@ -421,6 +467,7 @@ class Table:
         classes = [parse_class_recall(item) for item in response["classes"]]
         return CalibrationResult(response["snapshot"], classes, response["pending_query_count"])
 
+    @_on_table_of_snapshot
     def get(
         self,
         ids: Iterable[int] | Iterable[str],
@@ -443,9 +490,7 @@ class Table:
             "vector_encoding": "base64",
         }
         responses = self._read_batches("get", request, "ids", _MAX_GET_ID_COUNT)
-        field_types: dict[str, Any] = {"id": self._id_type, "file": pa.string(), "row": pa.int64()}
-        if include_vectors:
-            field_types["vector"] = pa.list_(pa.float32(), self._dimension)
+        field_types = self._get_field_types(["file", "row"], include_vectors)
         return convert_results(
             [row for response in responses for row in response["rows"]],
             field_types,
@@ -453,12 +498,13 @@ class Table:
             responses=responses,
         )
 
+    @_on_table_of_snapshot
     def count_rows(self, filter: str | None = None, *, snapshot: int | None = None) -> int:
         """Return the exact number of live rows that match `filter`, or of all live rows."""
         request = {"filter": filter, "snapshot": snapshot}
         return int(self._transport.read(f"{self._path}/count", request)["row_count"])
 
-    @_on_one_table
+    @_on_table_of_snapshot
     def scan(
         self,
         filter: str | None = None,
@@ -482,14 +528,11 @@ class Table:
     ) -> list[Any]:
         """Send the list `request[list_name]` in one or more batches, which read one snapshot."""
         items, responses, start = request[list_name], list[Any](), 0
-        table = self
         while start < len(items) or not responses:
             batch = items[start : start + batch_size]
-            if len(batch) < len(items):
-                table = table._resolve_alias()
             try:
                 response = self._transport.read(
-                    f"{table._path}/{call}", request | {list_name: batch}
+                    f"{self._path}/{call}", request | {list_name: batch}
                 )
             except TooLargeError:
                 # The rows exceed the node's memory.
@@ -504,8 +547,12 @@ class Table:
 
     def get_status(self) -> TableStatus:
         """Return the settings and the state of the newest snapshot."""
-        return parse_status(self._transport.read(self._path))
+        status = self._transport.read(self._path)
+        if not isinstance(self._transport, BoundTransport):
+            self._history.record_snapshot(self._history.record_status(status), status)
+        return parse_status(status)
 
+    @_on_one_table
     def set_retention(self, retention_seconds: int) -> TableStatus:
         """Change how long a snapshot stays readable after the commit that superseded it."""
         body = encode_json({"retention_seconds": retention_seconds})
@@ -562,6 +609,7 @@ class Table:
             status["completed_snapshot"],
         )
 
+    @_on_one_table
     def set_attributes(
         self, attributes: Sequence[str], attribute_types: Mapping[str, str] | None = None
     ) -> TableStatus:
@@ -631,5 +679,7 @@ class Table:
         self, call: str, rows: Rows, flags: dict[str, bool], key: str | None
     ) -> WriteResult:
         writer = TableWriter(self._transport, self._path, **flags)
-        table = run_blocking(convert_rows, rows, self._vector_column)
-        return parse_record(WriteResult, writer.write_rows(call, table, self._id_column, key))
+        table = run_blocking(convert_rows, rows, self._identity.vector_column)
+        return parse_record(
+            WriteResult, writer.write_rows(call, table, self._identity.id_column, key)
+        )

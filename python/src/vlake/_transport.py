@@ -8,6 +8,7 @@ import json
 import math
 import os
 import random
+import socket
 import ssl
 import time
 import uuid
@@ -35,6 +36,8 @@ MAX_BODY_SIZE_BYTES = 256 << 20
 _ARROW_STREAM_TYPE = "application/vnd.apache.arrow.stream"
 _ARROW_STREAM_END = b"\xff\xff\xff\xff\0\0\0\0"
 _RETRYABLE_STATUSES = frozenset({429, 502, 503, 504})
+# After these, no byte of the request was sent.
+_CONNECT_ERRORS = (ConnectionRefusedError, socket.gaierror)
 # A substring search after this mapping is several times as fast as a regular expression.
 _NUMERALS_TO_ZEROS = bytes.maketrans(b"-123456789", b"0" * 10)
 _LONG_INTEGER = b"0" * 20
@@ -186,6 +189,7 @@ class Transport:
         deadline = math.inf
         backoff_seconds = _MIN_BACKOFF_SECONDS
         error_type = UnavailableError
+        has_failed_attempt = has_unanswered_attempt = False
         is_upload = path.partition("?")[0].endswith(("/append", "/upsert"))
 
         def send_request(node: _Node, queued_at: float) -> tuple[int, bytes]:
@@ -213,10 +217,16 @@ class Transport:
                     else:
                         failure = _parse_error(status, content)
                         if status not in _RETRYABLE_STATUSES:
+                            if "Idempotency-Key" in headers:
+                                failure.follows_failed_attempt = has_failed_attempt
+                                failure.follows_unanswered_attempt = has_unanswered_attempt
                             raise failure
                 # Only a node's own error response shows that the attempt has ended.
-                if getattr(failure, "code", None) not in ("unavailable", "overloaded"):
+                code = getattr(failure, "code", None)
+                if code not in ("unavailable", "overloaded"):
                     error_type = NoResponseError
+                    has_unanswered_attempt |= not isinstance(failure, _CONNECT_ERRORS)
+                has_failed_attempt |= has_unanswered_attempt or code == "unavailable"
                 node.avoided_until = time.monotonic() + _AVOIDANCE_SECONDS
             # `retry_timeout` begins when all nodes have failed once.
             deadline = min(deadline, time.monotonic() + self.retry_timeout)

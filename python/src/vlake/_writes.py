@@ -132,7 +132,9 @@ class TableWriter:
         responses = [self.flush()]
         self._seen_snapshot = responses[0]["snapshot"]
         sizes = {}
-        for file in (file for path in paths for file in self._list_store(path)):
+        # The path of the calls may have an alias.
+        table = self._transport.read(self._path)["name"]
+        for file in (file for path in paths for file in self._list_store(table, path)):
             if file["registration"] == "changed":
                 raise InvalidArgumentError(
                     f"file {file['path']!r} has changed since its registration: add it to remove, "
@@ -231,8 +233,8 @@ class TableWriter:
         )
         return f"{self._path}/{call}?{query}".removesuffix("?")
 
-    def _list_store(self, prefix: str) -> Iterator[Response]:
-        query = {"prefix": prefix, "table": unquote(self._path.rpartition("/")[2])}
+    def _list_store(self, table: str, prefix: str) -> Iterator[Response]:
+        query = {"prefix": prefix, "table": table}
         while True:
             page = self._transport.read(f"/v1/store/files?{urlencode(query)}")
             if not page["files"]:

@@ -105,8 +105,11 @@ class VlakeVectorStore(VectorStore):
 
     def get_by_ids(self, ids: Sequence[str], /) -> list[Document]:
         """Return the documents with `ids`. An id without a document is left out."""
-        if self.table._id_type != pa.string():
-            ids = [it for it in convert_list("ids", ids) if _is_int64(it)]
+        ids = convert_list("ids", ids)
+        integer_ids = [it for it in ids if _is_int64(it)]
+        # The table of an alias, and so the type of the ids, may have changed since the last call.
+        if len(integer_ids) < len(ids) and self.table.get_status().id_type != "string":
+            ids = integer_ids
         return self._convert_rows(self.table.get(ids, columns=["*"], include_vectors=False))
 
     def similarity_search(self, query: str, k: int = 4, **kwargs: Any) -> list[Document]:
@@ -171,7 +174,7 @@ class VlakeVectorStore(VectorStore):
                 for name, value in row.items()
                 if name not in _RESULT_FIELDS and value is not None
             }
-            columns.pop(self.table._id_column, None)
+            columns.pop(self.table._identity.id_column, None)
             if self._text_column not in columns:
                 raise InvalidArgumentError(
                     f"row {row['id']!r} has no value in text_column {self._text_column!r}; "

@@ -38,6 +38,26 @@ impl Catalog {
         Ok(NameSnapshot(ignore_absence(read.await)?))
     }
 
+    /// Whether this node knows a table that owns `name`. Sends no request, and may miss the table's drop.
+    pub fn is_table_name(&self, name: &str) -> bool {
+        self.find_open_table(name).is_some_and(|table| table.owns_name())
+    }
+
+    /// Returns the table of the alias `name` after every change that returned before the call, or `None` if
+    /// `name` is no alias. An alias hides a table that was copied into the store under its name.
+    pub async fn resolve_alias(&self, name: &str) -> Result<Option<Arc<str>>> {
+        let table = self.find_open_table(name);
+        let open_table = table.and_then(|table| Some((table.get_cached_head().ok()?, table)));
+        let target = self.read_aliases().await?.get(name).cloned();
+        let Some((head, table)) = open_table else { return Ok(target) };
+        // Concurrent calls of format version 4 could give an active table the name of an alias.
+        if target.is_some() && !(table.is_active().await? && table.get_fresh_head().await.is_ok()) {
+            return Ok(target);
+        }
+        table.record_name_owner(&head);
+        Ok(None)
+    }
+
     /// Sends no request, and may be outdated.
     pub fn find_cached_alias(&self, alias: &str) -> Option<Arc<str>> {
         let head = self.find_open_table(ALIAS_LOG_NAME)?.get_cached_head().ok()?;

@@ -154,6 +154,7 @@ impl Catalog {
         let request = Request::Create(&creation);
         let mut guard = ReservationGuard::new((self, &table), request, names, deadline);
         let result = table.commit_creation(&creation, Some(&mut guard)).await;
+        result.iter().for_each(|created| table.record_name_owner(created));
         let record = future::OptionFuture::from(result.is_ok().then(|| self.record_name(name)));
         future::join(record, guard.release_name()).await;
         result

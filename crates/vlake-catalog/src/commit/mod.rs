@@ -11,6 +11,7 @@ mod helping;
 pub(crate) mod lifecycle;
 pub(crate) mod open_writes;
 pub(crate) mod plan;
+mod responses;
 pub(crate) mod row_lock;
 pub(crate) mod submit;
 pub(crate) mod waiters;

@@ -23,7 +23,9 @@ use crate::log::objects::REQUEST_CONCURRENCY;
 use crate::state::State;
 use crate::state::command::{Change, Command};
 use crate::state::keys::CommitKey;
-use crate::{FileSet, Operation, PendingWrite, Receipt, Snapshot, TableWriter};
+use crate::{
+    FileSet, Operation, PendingWrite, Receipt, RowOrigins, RowPosition, Snapshot, TableWriter,
+};
 
 pub(crate) const LIST_OPEN_WRITES: Service<String, Vec<OpenWrite>> =
     Service::new("catalog.open_writes.v1");
@@ -167,10 +169,11 @@ impl TableWriter {
             {
                 file_ids = &file_ids & &self.find_abandoned_writes(head.get_state(), timeout).await;
             }
-            let releases: Vec<_> = file_ids
-                .into_iter()
-                .map(|id| self.commit_release(seen, id, deadline, Some(schedule)))
-                .collect();
+            let releases: Vec<_> = (pending
+                .plan_releases(|it| file_ids.contains(&it.file_ids.start)))
+            .into_iter()
+            .map(|id| self.commit_release(seen, id, deadline, Some(schedule)))
+            .collect();
             stream::iter(releases).buffer_unordered(REQUEST_CONCURRENCY).boxed().try_collect().await
         }
         .boxed()
@@ -210,9 +213,13 @@ impl TableWriter {
             for range in file_ids.iterate_ranges() {
                 files.extend(head.get_files(range).await.map_err(explain)?);
             }
-            // The new rows of a replacement stay before those written after its acknowledgement.
             for (file_id, file) in file_ids.iterate_ranges().flatten().zip(&mut files) {
-                if let Some(origins) = file
+                // The rows of a part stay before those of later parts, and the new rows of a replacement
+                // before those written after its acknowledgement.
+                if write.load_file_id.is_some() {
+                    let origins = RowOrigins::from_start(RowPosition::at_file(file_id));
+                    file.origins = Some(std::sync::Arc::new(origins));
+                } else if let Some(origins) = file
                     .origins
                     .as_mut()
                     .filter(|_| !is_ordered_by_visibility(write, head.get_state()))

@@ -81,6 +81,7 @@ impl TableWriter {
         deadline: Deadline,
         schedule: Option<Schedule>,
     ) -> Result<Receipt> {
+        seen.check_binding()?;
         if !matches!(change, Change::Upgrade(_) | Change::RaiseFormatVersion { .. }) {
             self.ensure_writable().await?;
         }

@@ -21,6 +21,8 @@ use crate::{Snapshot, TableReader};
 
 /// S3 truncates timestamps to seconds, so an age can appear longer than it is by up to this much.
 const TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(1);
+/// The same for a store whose timestamps have fractions of a second: a file system's clock advances in ticks.
+const FINE_TIMESTAMP_RESOLUTION: Duration = Duration::from_millis(10);
 
 /// Expiry may be late by 3 s or 1% of the retention. The resolution takes up to 2 s of that.
 const MIN_MARKER_DELAY: Duration = Duration::from_millis(500);
@@ -198,6 +200,18 @@ impl TableReader {
             }
         }
         Ok(paths)
+    }
+
+    /// Whether the store's clock shows that the table of `head` was created after `instant`.
+    pub async fn is_created_after(&self, head: &crate::Snapshot, instant: Instant) -> Result<bool> {
+        let (log, elapsed) = (&self.inner.log, instant.elapsed());
+        let read_creation = log.get_write_time(head.get_created_snapshot());
+        let (clock, created_at) = futures::try_join!(log.objects.read_clock(), read_creation)?;
+        let resolution = match clock.modified_at.subsec_nanos() {
+            0 => TIMESTAMP_RESOLUTION,
+            _ => FINE_TIMESTAMP_RESOLUTION,
+        };
+        Ok(clock.modified_at + resolution < created_at + elapsed)
     }
 
     /// Reads the store's time and the markers, and marks `head` if it has no marker.

@@ -1,6 +1,7 @@
 //! The public view of a table's state.
 
 mod attributes;
+pub(crate) mod binding;
 mod loads;
 mod rows;
 

@@ -404,8 +404,8 @@ fn release_write(state: &mut State, first_file_id: FileId, files: &[DataFile]) -
     let writes = Vec::from_iter(state.pending.iterate_prerequisites(write).cloned());
     let count_files = |it: &PendingWrite| if it.is_deferred { it.file_ids.len() } else { 0 };
     let file_count: usize = writes.iter().map(count_files).sum();
-    // The first files are those of the parts that have become visible since the release was planned.
-    let mut files = files.iter().skip(files.len().saturating_sub(file_count)).cloned();
+    require!(files.len() == file_count, "files are not the {file_count} that are pending");
+    let mut files = files.iter().cloned();
     for write in writes {
         let write_files = Vec::from_iter(files.by_ref().take(count_files(&write)));
         release_single_write(state, write, &write_files)?;
@@ -428,8 +428,8 @@ fn release_single_write(state: &mut State, write: PendingWrite, files: &[DataFil
     // GC deletes a file index once its first id is covered.
     let mut files: Vec<_> =
         files.iter().map(|file| DataFile { index: None, ..file.clone() }).collect();
-    if write.is_acknowledged && !state.is_entry_before(3) || write.load_file_id.is_some() {
-        // Its rows stay before those that were written after its acknowledgement, or in later parts.
+    if write.is_acknowledged && !state.is_entry_before(3) {
+        // Its rows stay before those that were written after its acknowledgement.
         for (file_id, file) in write.file_ids.clone().zip(&mut files) {
             let start = RowPosition::at_file(file_id);
             file.origins.get_or_insert_with(|| Arc::new(RowOrigins::from_start(start)));

@@ -11,6 +11,7 @@
 //! rows, and an upsert adds its own tombstones then. An append that is acknowledged with its commit
 //! is ordered by that commit instead, so later tombstones hide its rows. See journal/bulk-load.md.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -111,6 +112,17 @@ impl PendingWrites {
         };
         let earlier_writes = self.iter().take_while(is_earlier);
         earlier_writes.filter(|it| it.load_file_id == write.load_file_id).chain([write])
+    }
+
+    /// The first file ids of the writes whose releases make all selected writes visible, in file order.
+    pub fn plan_releases(&self, is_selected: impl Fn(&PendingWrite) -> bool) -> Vec<FileId> {
+        let mut loads = BTreeSet::new();
+        let writes = self.writes.iter().rev().filter(|write| is_selected(write));
+        let last_parts =
+            writes.filter(|write| write.load_file_id.is_none_or(|id| loads.insert(id)));
+        let mut file_ids = Vec::from_iter(last_parts.map(|write| write.file_ids.start));
+        file_ids.reverse();
+        file_ids
     }
 
     /// The earliest route on which the next part of a load does not overtake the pending ones.

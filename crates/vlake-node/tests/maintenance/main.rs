@@ -11,6 +11,7 @@ mod load_races;
 mod loads;
 mod log_damage;
 mod memory;
+mod names;
 mod purge;
 mod repair;
 mod row_changes;

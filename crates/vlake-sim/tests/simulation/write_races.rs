@@ -13,6 +13,29 @@ fn writer_that_pauses_while_its_table_is_dropped_and_created_again_commits_nothi
     run_scenario(
         |_| {},
         async |simulation| {
+            let trap = pause_after_request(simulation, match_put("/data/", ".parquet"));
+            let writer = simulation.get_machine(1);
+            let recreate = async {
+                trap.wait_for_hit().await?;
+                simulation.recreate_table(|| simulation.get_machine(0)).await;
+                writer.resume();
+                anyhow::Ok(())
+            };
+            let write = writer.write_once(Write::Append(simulation.generate_rows(200..210)));
+            let (outcome, recreation) = futures::join!(write, recreate);
+            recreation?;
+            assert_eq!(outcome.unwrap_err().kind(), ErrorKind::TableNotFound);
+            assert_eq!(writer.search(Query::default()).await?.results, []);
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn writer_that_pauses_after_its_probe_finds_its_table_dropped() {
+    run_scenario(
+        |_| {},
+        async |simulation| {
             let (trap, hold) = hold_request(simulation, match_put("/data/", ".parquet"));
             let writer = simulation.get_machine(1);
             let recreate = async {

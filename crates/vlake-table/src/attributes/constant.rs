@@ -54,6 +54,10 @@ pub struct ConstantColumn {
 }
 
 impl ConstantColumn {
+    pub fn get_name(&self) -> &str {
+        &self.name
+    }
+
     pub(crate) fn parse_number(&self) -> Option<i128> {
         match Constant::Text(self.text.clone()?, false).convert(self.value_type, &mut Vec::new())? {
             Value::Number(number) => Some(number),

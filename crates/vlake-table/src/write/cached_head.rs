@@ -38,6 +38,7 @@ impl Writer {
         else {
             return run_steps(None, write, options).await;
         };
+        let arrived_at = tokio::time::Instant::now();
         let (cached_id, cached_uuid) = (cached_head.get_id(), cached_head.get_uuid());
         // The probe starts now, so that a table which is created during the write does not get it.
         let mut probe = pin!(future::maybe_done(table.get_fresh_head()));
@@ -77,9 +78,13 @@ impl Writer {
         }
         let head = head?;
         if head.get_id() == cached_id {
-            result
-        } else {
-            run_steps(Some(head), write, options).await
+            return result;
         }
+        // A pause may have delayed the probe. Otherwise the node had only missed the drop.
+        if head.get_uuid() != cached_uuid && table.is_created_after(&head, arrived_at).await? {
+            let message = format!("table {:?} was dropped during the write", table.get_name());
+            return Err(Error::new(ErrorKind::TableNotFound, message));
+        }
+        run_steps(Some(head), write, options).await
     }
 }

@@ -336,11 +336,12 @@ impl Input {
         Ok(InputSummary { attribute_types: types.into_map(), ..summary })
     }
 
-    /// Hashes the first row of each file that has one, which does not depend on the size of the batches.
+    /// Hashes the first row of each file that has one. The hash depends neither on the size of the batches,
+    /// nor on the directory of the file or on the other files, which decide its partition columns.
     async fn hash_first_rows(&self, file_row_counts: &[u64]) -> Result<Vec<u64>> {
         let (mut next_ids, mut files) = (self.ids.clone(), Vec::new());
         for (file, row_count) in self.files.iter().zip(file_row_counts).filter(|it| *it.1 > 0) {
-            files.push((file.clone(), next_ids.clone()));
+            files.push((file.clone().remove_partitions(&self.rules), next_ids.clone()));
             if file.format == FileFormat::Npy
                 || next_ids.find_requested_id().is_some() && file.lacks_ids(&self.rules)?
             {

@@ -121,6 +121,12 @@ impl InputFile {
         Some(path.canonicalize().ok()?.display().to_string())
     }
 
+    /// The file without its partition columns, except one that holds its ids.
+    pub fn remove_partitions(mut self, rules: &InputRules) -> Self {
+        self.constants.retain(|column| column.get_name() == rules.settings.id_column);
+        self
+    }
+
     /// Whether `--first-id` would number the file's rows.
     pub fn lacks_ids(&self, rules: &InputRules) -> Result<bool> {
         if self.format != FileFormat::Parquet {

@@ -213,3 +213,73 @@ async fn client_of_a_command_keeps_to_the_first_table_of_an_alias() {
     }
     tokio::task::block_in_place(|| drop((server, _peer)));
 }
+
+#[test]
+fn call_with_a_uuid_reaches_no_other_table() {
+    let (server, peer) = start_nodes();
+    let uuid = peer.get("/v1/tables/v1").expect_status(200)["uuid"].as_str().unwrap().to_owned();
+    let rows = json!({"rows": [{"id": 3, "vector": [1]}]});
+    let calls = [
+        ("append", rows),
+        ("delete", json!({"ids": [2]})),
+        ("delete", json!({"filter": "id = 2"})),
+        ("update", json!({"filter": "id = 2", "values": {"year": 1}})),
+        ("search", json!({"vector": [1]})),
+        ("count", json!({})),
+        ("flush", json!({})),
+    ];
+    let send_calls = |node: &Server, name: &str| {
+        calls.each_ref().map(|(call, body)| {
+            let request = node.create_request(Method::POST, &format!("/v1/tables/{name}/{call}"));
+            send_request(request.header("vlake-table-uuid", &uuid).json(body)).status
+        })
+    };
+    set_alias(&server, "t", "v1").expect_status(200);
+    assert_eq!(send_calls(&peer, "t"), [200; 7]);
+    set_alias(&server, "t", "v2").expect_status(200);
+    assert_eq!(send_calls(&peer, "t"), [404; 7]);
+    send_delete(&server, "/v1/tables/v1").expect_status(200);
+    let created =
+        server.post("/v1/tables", json!({"name": "v1", "dimension": 1})).expect_status(201);
+    assert_eq!([send_calls(&peer, "v1"), send_calls(&server, "v1")], [[404; 7]; 2]);
+    assert_eq!(server.get("/v1/tables/v1").body["snapshot"], created["snapshot"]);
+    assert_eq!(server.post("/v1/tables/v2/count", json!({})).body["row_count"], 1);
+}
+
+#[test]
+fn copy_of_a_store_creates_and_drops_tables_before_its_aliases_are_activated() {
+    let (server, _peer) = start_nodes();
+    set_alias(&server, "t", "v1").expect_status(200);
+    let copy = Server::start(&[]);
+    let mut command = std::process::Command::new("cp");
+    command.arg("-r").arg(server.get_directory().join("store/_aliases"));
+    assert!(command.arg(copy.get_directory().join("store")).status().unwrap().success());
+    copy.post("/v1/tables", json!({"name": "t", "dimension": 1})).expect_status(409);
+    copy.post("/v1/tables", json!({"name": "new", "dimension": 1})).expect_status(201);
+    send_delete(&copy, "/v1/tables/new").expect_status(200);
+}
+
+#[test]
+fn alias_hides_a_restored_table_of_its_name() {
+    let origin = Server::start(&[]);
+    origin.create_table(1);
+    origin
+        .post("/v1/tables/t/append", json!({"rows": [{"id": 9, "vector": [1]}]}))
+        .expect_status(200);
+    let (server, _peer) = start_nodes();
+    set_alias(&server, "t", "v1").expect_status(200);
+    let mut command = std::process::Command::new("cp");
+    command.arg("-r").arg(origin.get_directory().join("store/t"));
+    assert!(command.arg(server.get_directory().join("store")).status().unwrap().success());
+    let new_node = server.start_peer(&["--standalone"]);
+    for node in [&server, &new_node] {
+        // The listing opens the copy.
+        node.get("/v1/tables").expect_status(200);
+        assert_eq!(node.search_ids(json!({"vector": [1]})), [1]);
+        assert_eq!(node.get_status()["name"], "v1");
+    }
+    expect_failure(server.run_command("activate t"), 1, &["delete-alias"]);
+    server.run_json_command("delete-alias t");
+    server.run_json_command("activate t");
+    assert_eq!(new_node.search_ids(json!({"vector": [1]})), [9]);
+}

@@ -22,14 +22,18 @@ pub struct Resolver<'a> {
 }
 
 impl Resolver<'_> {
-    /// Sends no request for a table that the node has open. A token needs both the alias and its table.
+    /// Sends no request for a table that the node has served before. A token needs both the alias and its table.
     pub async fn resolve_name(&self) -> Result<Target> {
-        if self.node.has_open_table(self.name) {
+        if self.is_table_name() {
             return Ok(None);
         }
         let target = Box::pin(self.node.resolve_alias(self.name)).await?;
         target.iter().try_for_each(|table| check_alias_table(self.grant, self.name, table))?;
         Ok(target)
+    }
+
+    pub fn is_table_name(&self) -> bool {
+        self.node.get_catalog().is_table_name(self.name)
     }
 
     /// The target that the alias probably has.

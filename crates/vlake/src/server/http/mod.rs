@@ -19,6 +19,7 @@ mod response;
 mod routes;
 mod row_stream;
 mod search;
+mod table_binding;
 mod table_routes;
 mod tokens;
 mod write_routes;
@@ -62,6 +63,7 @@ pub use self::listener::{Listener, load_tls_acceptor};
 use self::request_log::{RequestLog, RequestRecord};
 use self::response::ApiError;
 pub use self::row_stream::MEMORY_PER_SLOW_READER_BYTES;
+use self::table_binding::TableBinding;
 pub use self::tokens::Tokens;
 use self::tokens::{Access, Grant};
 use super::injection::Injector;
@@ -191,7 +193,12 @@ impl Api {
                 Some(resolver) => resolver.resolve_name().await?,
                 None => None,
             };
-            let is_speculative = is_search && alias_target.is_some();
+            let is_speculative = is_search
+                && (alias_target.is_some()
+                    || resolver.as_ref().is_some_and(|it| !it.is_table_name()));
+            if let (Some(name), Some(_), "activate") = (table_name, &alias_target, call.name) {
+                Box::pin(node.check_alias_hides_no_table(name)).await?;
+            }
             self.admit_request(parts, &body, kind).await?;
             Ok::<_, Error>((grant, resolver, is_speculative))
         };
@@ -234,13 +241,19 @@ impl Api {
                 *alias_target = resolver.resolve_name().await?;
             }
             let table = alias_target.as_deref().or(table_name);
-            let result = Box::pin(self.dispatch_request(parts, table, grant, content)).await;
+            let result = Box::pin(self.dispatch_request(parts, call, table, grant, content)).await;
             return check_result(alias_target, result).await;
         }
         let content = &content;
         let dispatch = move |target: Target| async move {
-            self.dispatch_request(parts, target.as_deref().or(table_name), grant, content.clone())
-                .await
+            self.dispatch_request(
+                parts,
+                call,
+                target.as_deref().or(table_name),
+                grant,
+                content.clone(),
+            )
+            .await
         };
         match resolver {
             // The drop of an alias must not reach its table.
@@ -253,6 +266,28 @@ impl Api {
 
     /// Runs the handler of an authorized request on `table`.
     async fn dispatch_request(
+        &self,
+        parts: &Parts,
+        call: &Call<'_>,
+        table: Option<&str>,
+        grant: &Arc<Grant>,
+        content: Bytes,
+    ) -> Result<Response> {
+        let catalog = self.services.node.get_catalog();
+        let binding =
+            table.map_or(Ok(None), |it| TableBinding::from_request(parts, catalog, it))?;
+        if let Some(binding) = binding.as_ref().filter(|_| call.access != Access::Read) {
+            let handler = Box::pin(self.run_handler(parts, table, grant, content));
+            return Box::pin(binding.run_write(handler)).await;
+        }
+        let result = self.run_handler(parts, table, grant, content).await;
+        if let Some(binding) = binding {
+            binding.check_after_read().await?;
+        }
+        result
+    }
+
+    async fn run_handler(
         &self,
         parts: &Parts,
         table: Option<&str>,
@@ -269,8 +304,8 @@ impl Api {
         if content.len() > MAX_STRING_SIZE_BYTES
             && CallKind::classify_request(parts) != CallKind::Rows
         {
-            let content = content.clone();
-            let check = move || check_string_sizes(&content);
+            let (content, call) = (content.clone(), Call::classify_request(parts).name.to_owned());
+            let check = move || check_string_sizes(&content, &call);
             self.services.compute.run(Priority::Foreground, check).await?;
         }
         let mut request = Request::from_parts(parts.clone(), Body::from(content));
