@@ -54,6 +54,7 @@ pub use reader::probe::ProbeMark;
 pub use reader::{SnapshotSummary, TableReader};
 pub use snapshot::Snapshot;
 pub use snapshot::binding::bind_table;
+pub use snapshot::row_order::RowOrder;
 pub use state::aliases::{Aliases, NameChange};
 pub use state::attributes::{
     AttributeDefinition, MAX_ATTRIBUTE_COUNT, MAX_ATTRIBUTE_VALUE_SIZE_BYTES,

@@ -3,6 +3,7 @@
 mod attributes;
 pub(crate) mod binding;
 mod loads;
+pub(crate) mod row_order;
 mod rows;
 
 use std::fmt;

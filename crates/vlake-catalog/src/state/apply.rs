@@ -350,7 +350,9 @@ fn apply_write(state: &mut State, write: Write<'_>) -> Result<()> {
     if is_registration && files.iter().any(|file| file.partition_values.is_none()) {
         state.attributes.check_notations(|name| state.columns.is_text_partition(name))?;
     }
-    let is_acknowledged = limits.is_some_and(|limits| limits.is_acknowledged);
+    // A part cannot take effect with its commit while an earlier one awaits its visibility.
+    let is_acknowledged = limits.is_some_and(|limits| limits.is_acknowledged)
+        && state.pending.find_last_part(load_file_id).is_none_or(|part| part.is_acknowledged);
     if let Some(replacement) = replacement {
         replacement.delete_added_rows(state, file_ids.start);
         replacement.carry_deletes(state, file_ids.start);
@@ -384,8 +386,10 @@ fn apply_write(state: &mut State, write: Write<'_>) -> Result<()> {
 
 /// Makes the pending writes that satisfy `predicate` take effect, in file order.
 fn reveal_writes(state: &mut State, predicate: impl Fn(&PendingWrite) -> bool) {
+    let later_files = state.pending.list_later_files();
     for (write, invisible_files) in state.pending.remove_writes(predicate) {
         state.record_write();
+        state.record_late_write(&write, &later_files);
         add_tombstones(state, write.replaced_ids.as_ref(), invisible_files);
         state.row_count += write.row_count;
         write.replacement.inspect(|replacement| replacement.take_effect(state));

@@ -40,6 +40,11 @@ impl Key {
         Self(xxh3_128_with_seed(name.as_bytes(), 30).to_be_bytes())
     }
 
+    /// Its record has the rank of a file that has become visible after later ones.
+    pub fn for_late_file(file_id: FileId) -> Self {
+        Self(xxh3_128_with_seed(&file_id.to_le_bytes(), 31).to_be_bytes())
+    }
+
     /// It has a record if the write was acknowledged with its commit, before it was visible.
     pub fn for_acknowledged_write(first_file_id: FileId) -> Self {
         Self(xxh3_128_with_seed(&first_file_id.to_le_bytes(), 3).to_be_bytes())

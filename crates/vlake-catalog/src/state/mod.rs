@@ -15,6 +15,7 @@ pub(crate) mod file_tags;
 mod id_filter;
 pub(crate) mod id_runs;
 pub(crate) mod keys;
+mod late_files;
 pub(crate) mod loads;
 pub(crate) mod operation;
 pub(crate) mod origins;
@@ -122,6 +123,8 @@ pub(crate) struct State {
     pub id_runs: IdRuns,
     pub files_with_skipped_rows: Arc<RoaringBitmap>,
     pub pending: PendingWrites,
+    #[serde(default)]
+    pub late_files: late_files::LateFiles,
     pub removals: Removals,
     pub new_rows: NewRows,
     #[serde(default)]
@@ -214,6 +217,7 @@ impl State {
             id_runs: IdRuns::default(),
             files_with_skipped_rows: Arc::default(),
             pending: PendingWrites::default(),
+            late_files: Default::default(),
             removals: Removals::default(),
             new_rows: NewRows::default(),
             row_lock: None,

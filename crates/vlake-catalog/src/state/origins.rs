@@ -31,7 +31,7 @@ impl RowOrigins {
 }
 
 impl DataFile {
-    /// Of two rows with one id, the one with the greater origin is the later one.
+    /// Of two rows with one id, the one whose origin has the greater [`crate::RowOrder`] rank is the later one.
     pub fn find_origin(&self, position: RowPosition) -> RowPosition {
         let row = position.row;
         let Some(origins) = &self.origins else { return position };

@@ -125,10 +125,13 @@ impl PendingWrites {
         file_ids
     }
 
+    pub(crate) fn find_last_part(&self, load_file_id: Option<FileId>) -> Option<&PendingWrite> {
+        load_file_id.and_then(|id| self.writes.iter().rev().find(|it| it.load_file_id == Some(id)))
+    }
+
     /// The earliest route on which the next part of a load does not overtake the pending ones.
     pub(crate) fn route_next_part(&self, load_file_id: Option<FileId>) -> WriteRoute {
-        let find_last_part = |id| self.writes.iter().rev().find(|it| it.load_file_id == Some(id));
-        match load_file_id.and_then(find_last_part) {
+        match self.find_last_part(load_file_id) {
             None => WriteRoute::Direct,
             Some(part) if part.is_deferred => WriteRoute::Deferred,
             Some(_) => WriteRoute::Queued,

@@ -7,6 +7,7 @@ use futures::FutureExt;
 use futures::future::{self, join_all};
 use parking_lot::Mutex;
 use rand::RngExt;
+use serde_json::json;
 use tokio::time::sleep;
 use vlake_api::{
     FinishLoadRequest, GetRequest, LoadState, LoadStatus, OpenLoadRequest, RowFormat, WriteResponse,
@@ -208,7 +209,7 @@ async fn assert_parts_become_visible_in_order(is_first_deferred: bool, is_releas
         assert!(id < response.snapshot || row_count >= 1000, "snapshot {id} lacks the first part");
     }
     node.node.flush_writes(TABLE).await.unwrap();
-    let request = serde_json::from_value::<GetRequest>(serde_json::json!({"ids": [0]})).unwrap();
+    let request = serde_json::from_value::<GetRequest>(json!({"ids": [0]})).unwrap();
     let rows = node.node.get_rows(TABLE, request).await.unwrap().rows;
     let files = node.node.list_files(TABLE, Default::default()).await.unwrap().files;
     let count_rows = |path: &str| files.iter().find(|it| *it.path == *path).unwrap().row_count;
@@ -226,6 +227,52 @@ async fn parts_become_visible_in_order_with_a_generation() {
 async fn parts_become_visible_in_order_with_a_release() {
     assert_parts_become_visible_in_order(true, true).await;
     assert_parts_become_visible_in_order(false, true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn pending_rows_stay_after_an_upsert_that_has_overtaken_them() {
+    let store = TestStore::new();
+    let mut options = create_options("node-2:1", &Role::ALL);
+    options.indexer.max_uncovered_value_count = 8 * 100;
+    let node = store.start_node_with_options(options, 2).await;
+    node.create_table(TABLE).await;
+    node.create_table("scratch").await;
+    for path in ["bulk.parquet", "compacted.parquet"] {
+        node.write_export(path, 0..1000).await;
+    }
+    sleep(Duration::from_secs(1)).await;
+    store.0.set_fault_hook(|request| {
+        request
+            .path
+            .contains("/builds/")
+            .then(|| Fault::Hold(sleep(Duration::from_secs(2)).boxed()))
+    });
+    let upsert = async {
+        while node.get_status().await.pending_row_count == 0 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        let rows = json!({"rows": [{"id": 7, "vector": create_vector(7), "email": "upsert"}]});
+        node.node.upsert(TABLE, RowFormat::Json, rows.to_string().into(), None).await.unwrap();
+    };
+    future::join(node.change_files(&["bulk.parquet"], &[]), upsert).await;
+    store.0.clear_fault_hook();
+    let assert_order = async |step: &str| {
+        let request = serde_json::from_value(json!({"ids": [7], "columns": ["email"]})).unwrap();
+        let rows = node.node.get_rows(TABLE, request).await.unwrap().rows;
+        let emails =
+            rows.into_iter().map(|row| row.columns.unwrap().parse().unwrap()["email"].take());
+        assert_eq!(Vec::from_iter(emails), ["upsert", &format_email(7)], "after the {step}");
+    };
+    assert_order("registration").await;
+    for id in 2000..2300 {
+        node.delete_rows(id..id + 1).await;
+    }
+    assert_order("checkpoint").await;
+    node.change_files(&["compacted.parquet"], &["bulk.parquet"]).await;
+    assert_order("compaction").await;
+    let request = serde_json::from_value(json!({"rows": [{"id": 7, "year": 1}]})).unwrap();
+    node.node.update_rows(TABLE, request, Default::default()).await.unwrap();
+    assert_order("update").await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -104,8 +104,10 @@ async fn sort_by_origin(view: &View, rows: &mut [(usize, RowPosition)]) -> Resul
         Ok(rows.into_iter().map(|row| file.find_origin(RowPosition { file_id, row })).collect())
     };
     let origins = read_rows(view, positions.clone(), find_origins).await?;
-    let origins: BTreeMap<_, RowPosition> = positions.into_iter().zip(origins).collect();
-    rows.sort_by_key(|(index, it)| (*index, origins.get(&(it.file_id, it.row))));
+    let order = Box::pin(view.snapshot.read_row_order(origins.clone())).await?;
+    let ranks = origins.into_iter().map(|origin| order.get_rank(origin));
+    let ranks: BTreeMap<_, _> = positions.into_iter().zip(ranks).collect();
+    rows.sort_by_key(|(index, it)| (*index, ranks.get(&(it.file_id, it.row))));
     Ok(())
 }
 

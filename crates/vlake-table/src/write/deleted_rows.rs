@@ -80,7 +80,7 @@ impl Writer {
             lost_files: BTreeMap::new(),
             ambiguous_ids: IdFilter::default(),
             ambiguous_hashes: Some(Vec::new()),
-            origin_files,
+            origin_files: head.widen_origin_files(origin_files),
             partition_count,
         };
         let mut sides = comparison.read_sides().await?;

@@ -55,7 +55,8 @@ impl Writer {
         };
         let mut parts =
             stream::iter(rows).map(split).buffered(CONCURRENT_FILE_COUNT).try_concat().await?;
-        parts.sort_by_key(|part| part.start);
+        let order = head.read_row_order(Vec::from_iter(parts.iter().map(|it| it.start))).await?;
+        parts.sort_by_key(|part| order.get_rank(part.start));
         let delayed_rows = self.find_delayed_rows(head, &parts).await?;
         let mut later_parts = Vec::new();
         for rows in delayed_rows.chunk_by(|left, right| (left.0, left.1) == (right.0, right.1)) {
@@ -100,7 +101,8 @@ impl Writer {
         };
         let reads = stream::iter(0..parts.len()).map(read_rows).buffered(CONCURRENT_FILE_COUNT);
         let mut rows = reads.try_concat().await?;
-        rows.sort_unstable();
+        let order = head.read_row_order(Vec::from_iter(rows.iter().map(|it| it.1))).await?;
+        rows.sort_unstable_by_key(|&(key, origin, row)| (key, order.get_rank(origin), row));
         let mut delayed_rows = Vec::new();
         for rows in rows.chunk_by(|left, right| left.0 == right.0) {
             let mut pass = 0;
