@@ -61,6 +61,12 @@ impl Node {
         run_call("the drop", Box::pin(commit)).await
     }
 
+    /// Fails if a dropped table with the name of `alias` has committed `idempotency_key`.
+    pub async fn check_alias_key(&self, alias: &str, idempotency_key: &str) -> Result<()> {
+        let check = self.shared.catalog.check_alias_key(alias, idempotency_key);
+        run_call("finding the key", Box::pin(check)).await
+    }
+
     /// Fails if the store has a table that the alias `name` hides.
     pub async fn check_alias_hides_no_table(&self, name: &str) -> Result<()> {
         match self.open_snapshot(name, None).await {

@@ -1,13 +1,13 @@
-# A rerun of `ingest` repeated rows if a partition column differed
+# A rerun of `ingest` repeated rows if a partition column or a generated id differed
 
 **Found by** an independent tester (a model).
 
-**Symptom.** After a killed run, a rerun on another machine exited with 0, and the committed rows were there twice. Its copy lay below `attempt=2`, or had a new partition that turned a column into strings.
+**Symptom.** After a killed run, a rerun on another machine exited with 0, and the committed rows were there twice. Its copy lay below `attempt=2`, or had a new partition that turned a column into strings. With `--first-id`, a new file that sorted first had the same effect.
 
-**Cause.** Each fingerprint included the partition columns, which depend on the path and on the other files.
+**Cause.** Each fingerprint included the partition columns and the generated ids, which depend on the path and on the other files.
 
 **Fix.** The fingerprint of a file's first row leaves them out. So the rerun overlaps the stopped load, and is refused.
 
-**Test.** `test_rerun_with_other_partition_columns_repeats_no_row`.
+**Test.** `test_rerun_with_other_partition_columns_repeats_no_row` and `killed_ingest_is_not_repeated_from_a_copy_whose_ids_have_shifted`.
 
-**Cost.** Files of two partitions that begin with the same id, vector and values now count as one file, as they did without partitions. A key loads both.
+**Cost.** Two files that begin with the same stored row now count as one file, whatever their partitions and generated ids. A key loads both.

@@ -58,6 +58,29 @@ impl Catalog {
         Ok(None)
     }
 
+    /// For a write through `alias`, which this node has resolved. Fails with `IdempotencyKeyReused` if a
+    /// dropped table of that name has committed `key`.
+    pub async fn check_alias_key(&self, alias: &str, key: &str) -> Result<()> {
+        let head = self.find_open_table(ALIAS_LOG_NAME).and_then(|log| log.get_cached_head().ok());
+        let Some(drop_id) = head.and_then(|it| it.get_state().alias_drop_ids.get(alias).copied())
+        else {
+            return Ok(());
+        };
+        let key = IdempotencyKey { key: key.to_owned(), content_hash: 0 };
+        let check = async {
+            self.open_log(alias).await?.check_keys_up_to(drop_id, drop_id, &(&key).into()).await
+        };
+        match check.await {
+            // A copy of the store may lack the dropped table, or be unable to read the ages of its keys.
+            Err(error)
+                if matches!(error.kind(), ErrorKind::TableNotFound | ErrorKind::TableInactive) =>
+            {
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
     /// Sends no request, and may be outdated.
     pub fn find_cached_alias(&self, alias: &str) -> Option<Arc<str>> {
         let head = self.find_open_table(ALIAS_LOG_NAME)?.get_cached_head().ok()?;
@@ -94,7 +117,10 @@ impl Catalog {
                 let message = format!("alias {alias:?} does not exist");
                 return Err(Error::new(ErrorKind::TableNotFound, message));
             }
-            let action = NameAction::SetAlias { previous_table, table: table.map(Arc::from) };
+            let log = self.find_open_table(alias).filter(|_| table.is_some());
+            let drop_id = log.map(|log| log.inner.head.get_id()).filter(|id| *id > 0);
+            let table = table.map(Arc::from);
+            let action = NameAction::SetAlias { previous_table, table, drop_id };
             if self.commit_name_change(&names, alias, action, key, deadline).await?.is_some() {
                 return Ok(());
             }

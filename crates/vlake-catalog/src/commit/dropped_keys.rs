@@ -139,11 +139,22 @@ impl TableWriter {
         if created_snapshot == 1 {
             return Ok(());
         }
-        let mut dropped = self.committer.dropped_keys.lock().await;
         if head.get_state().watermarks.oldest_key_snapshot > created_snapshot {
-            *dropped = DroppedKeys::default();
+            *self.committer.dropped_keys.lock().await = DroppedKeys::default();
             return Ok(());
         }
+        self.check_keys_up_to(created_snapshot - 1, head.get_id(), key).await
+    }
+
+    /// As [`Self::check_dropped_keys`], for the table that entry `drop_id` has dropped and the earlier ones.
+    pub(crate) async fn check_keys_up_to(
+        &self,
+        drop_id: SnapshotId,
+        head: SnapshotId,
+        key: &CommitKey,
+    ) -> Result<()> {
+        let (mut dropped, created_snapshot) =
+            (self.committer.dropped_keys.lock().await, drop_id + 1);
         let horizon = match dropped.horizon {
             Some(horizon) => horizon,
             None => *dropped.horizon.insert(self.find_key_horizon(head).await?),
@@ -227,8 +238,8 @@ impl TableWriter {
     }
 
     /// The newest snapshot whose keys have expired, or 0.
-    async fn find_key_horizon(&self, head: &Snapshot) -> Result<SnapshotId> {
-        let ages = self.read_ages(head.get_id()).await?;
+    async fn find_key_horizon(&self, head: SnapshotId) -> Result<SnapshotId> {
+        let ages = self.read_ages(head).await?;
         self.find_snapshot_older_than(&ages, self.get_options().key_retention, 0).await
     }
 }

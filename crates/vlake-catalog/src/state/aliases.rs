@@ -31,7 +31,12 @@ pub struct NameChange {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum NameAction {
     /// Points the alias from `previous_table` to `table`, and ends the reservations of it and of `table`.
-    SetAlias { previous_table: Option<Arc<str>>, table: Option<Arc<str>> },
+    SetAlias {
+        previous_table: Option<Arc<str>>,
+        table: Option<Arc<str>>,
+        /// The entry that has dropped the last table with the alias's name.
+        drop_id: Option<SnapshotId>,
+    },
     /// Replaces the name's reservation. A creation requires that no alias has the name, and a drop that none
     /// points to it.
     Reserve(LifecycleIntent),
@@ -76,7 +81,7 @@ impl State {
     pub(crate) fn change_name(&mut self, change: &NameChange) -> Result<()> {
         let NameChange { name, checked_snapshot, action } = change;
         match action {
-            NameAction::SetAlias { previous_table, table } => {
+            NameAction::SetAlias { previous_table, table, drop_id } => {
                 let current_table = self.aliases.get(name);
                 require!(current_table == previous_table.as_ref(), "alias {name:?} has changed");
                 for name in table.iter().flat_map(|table| [name.as_str(), table]) {
@@ -84,6 +89,8 @@ impl State {
                     self.reserved_names.remove(name);
                 }
                 apply_alias(&mut self.aliases, name, table.as_ref())?;
+                self.alias_drop_ids.remove(name);
+                self.alias_drop_ids.extend(drop_id.map(|id| (name.clone(), id)));
             }
             NameAction::Reserve(intent) => {
                 self.check_not_reserved_after(name, *checked_snapshot)?;

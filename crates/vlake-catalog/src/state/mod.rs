@@ -181,6 +181,9 @@ pub(crate) struct State {
     /// As `aliases`. The names whose creation or drop may be in flight.
     #[serde(default, deserialize_with = "crate::state::collections::deserialize_map")]
     pub reserved_names: imbl::OrdMap<String, Arc<aliases::NameReservation>>,
+    /// As `aliases`. For each one that has the name of a dropped table, the entry of that drop.
+    #[serde(default, deserialize_with = "crate::state::collections::deserialize_map")]
+    pub alias_drop_ids: imbl::OrdMap<String, SnapshotId>,
     /// The snapshot of the last [`crate::Operation::FenceDrops`], or 0.
     #[serde(default)]
     pub drop_fence: SnapshotId,
@@ -246,6 +249,7 @@ impl State {
             build_failure: None,
             aliases: Arc::default(),
             reserved_names: imbl::OrdMap::new(),
+            alias_drop_ids: imbl::OrdMap::new(),
             drop_fence: 0,
             key_runs: Arc::default(),
             recent_keys: imbl::OrdMap::new(),

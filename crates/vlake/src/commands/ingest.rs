@@ -336,19 +336,14 @@ impl Input {
         Ok(InputSummary { attribute_types: types.into_map(), ..summary })
     }
 
-    /// Hashes the first row of each file that has one. The hash depends neither on the size of the batches,
-    /// nor on the directory of the file or on the other files, which decide its partition columns.
+    /// Hashes the first row of each file that has one. The hash has only what the file stores: its partition
+    /// columns and its generated ids depend on its directory and on the other files.
     async fn hash_first_rows(&self, file_row_counts: &[u64]) -> Result<Vec<u64>> {
-        let (mut next_ids, mut files) = (self.ids.clone(), Vec::new());
-        for (file, row_count) in self.files.iter().zip(file_row_counts).filter(|it| *it.1 > 0) {
-            files.push((file.clone().remove_partitions(&self.rules), next_ids.clone()));
-            if file.format == FileFormat::Npy
-                || next_ids.find_requested_id().is_some() && file.lacks_ids(&self.rules)?
-            {
-                next_ids.skip_ids(*row_count);
-            }
-        }
-        let hash_row = |(file, mut ids): (InputFile, IdSource)| {
+        let files = self.files.iter().zip(file_row_counts).filter(|it| *it.1 > 0);
+        let files = files.map(|(file, _)| file.clone().remove_partitions(&self.rules));
+        let hash_row = |file: InputFile| {
+            let is_requested = self.ids.find_requested_id().is_some();
+            let mut ids = IdSource::Consecutive { next_id: 0, is_requested };
             let rules = self.rules.clone();
             spawn_blocking(move || {
                 let first_row = file.read_batches(&rules, &mut ids, 1).and_then(|mut batches| {

@@ -283,3 +283,21 @@ fn alias_hides_a_restored_table_of_its_name() {
     server.run_json_command("activate t");
     assert_eq!(new_node.search_ids(json!({"vector": [1]})), [9]);
 }
+
+#[test]
+fn keyed_repeat_does_not_reach_the_alias_that_has_replaced_its_table() {
+    let (server, peer) = start_nodes();
+    let append = |node: &Server, key: &str| {
+        let request = node.create_request(Method::POST, "/v1/tables/v1/append");
+        let rows = json!({"rows": [{"id": 3, "vector": [1]}]});
+        send_request(request.header("idempotency-key", key).json(&rows))
+    };
+    append(&server, "used").expect_status(200);
+    send_delete(&server, "/v1/tables/v1").expect_status(200);
+    set_alias(&server, "v1", "v2").expect_status(200);
+    for node in [&server, &peer] {
+        append(node, "used").expect_error(409, "idempotency_key_reused", "dropped");
+        append(node, "unused").expect_status(200);
+    }
+    assert_eq!(server.post("/v1/tables/v2/count", json!({})).body["row_count"], 2);
+}

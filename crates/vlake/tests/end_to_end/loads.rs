@@ -89,6 +89,17 @@ fn killed_ingest_does_not_resume_by_itself_after_a_delete() {
 }
 
 #[test]
+fn killed_ingest_is_not_repeated_from_a_copy_whose_ids_have_shifted() {
+    let server = start_server_with_matrix();
+    kill_ingest(&server, &format!("{SLOW_INGEST} --first-id 0"));
+    let directory = server.get_directory();
+    fs::rename(directory.join("rows.npy"), directory.join("copy.npy")).unwrap();
+    write_array(&directory.join("added.npy"), &Array2::<f32>::ones((1, 4))).unwrap();
+    let output = server.run_command("ingest t added.npy copy.npy --first-id 0");
+    expect_failure(output, 1, &["has changed since"]);
+}
+
+#[test]
 fn killed_upsert_resumes_by_itself_only_without_a_delete() {
     let line = format!("{SLOW_INGEST} --upsert");
     let server = start_server_with_matrix();

@@ -274,6 +274,13 @@ impl Api {
         content: Bytes,
     ) -> Result<Response> {
         let catalog = self.services.node.get_catalog();
+        if call.access != Access::Read
+            && let Some(alias) = call.get_table().filter(|name| table != Some(*name))
+            && let Some(Ok(key)) =
+                parts.headers.get(IDEMPOTENCY_KEY_HEADER).map(|it| str::from_utf8(it.as_bytes()))
+        {
+            Box::pin(self.services.node.check_alias_key(alias, key)).await?;
+        }
         let binding =
             table.map_or(Ok(None), |it| TableBinding::from_request(parts, catalog, it))?;
         if let Some(binding) = binding.as_ref().filter(|_| call.access != Access::Read) {
