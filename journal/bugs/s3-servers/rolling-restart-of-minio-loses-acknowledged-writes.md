@@ -1,4 +1,4 @@
-# A rolling restart of MinIO lost acknowledged writes
+# A rolling restart of MinIO lost acknowledged writes (open in one case)
 
 **Found by** an independent tester of histories (a model).
 
@@ -25,14 +25,18 @@ after its upload has started. So either the writer finds that upload, or the put
 In 548 races on one MinIO with four drives, an abort beside a completion left either the whole new object or the earlier state.
 The abort takes one more request for each commit, in the background, and needs `s3:ListBucketMultipartUploads`.
 
-**What no client can prevent.** In both cases MinIO stores a put-if-absent over an existing object, which breaks an [assumption](../../../docs/guarantees.md#assumptions).
-A node that has read the replaced entry gives `data_loss`, and so does every node if that entry has a successor.
+**Third fix.** The abort ran after the acknowledgment, so a writer that died in between left the late completion. An earlier version of this entry called that unavoidable, because another node acknowledges
+a repeat from the entry. That was wrong: that node can abort the uploads too. The writer now does so before it acknowledges, and every other node before it uses the entry, [beside the request that makes it durable](../../minio-durability.md).
 
-- A late completion is not stopped if the entry's writer dies or loses the store between its put and the abort. An acknowledgment that waited for the abort would not help,
-  because a repeat of the write on another node is acknowledged from the entry.
-- No request shows the entry between the failure of the drives and the moment at which MinIO counts them as offline. A node that has not read the entry, and that no peer
-  has told, then gets the same responses as if the entry had never been written. In that case it must commit, so no rule of a client can prevent this.
+**Open.** No request shows an entry between the failure of its drives and the moment at which MinIO counts them as offline. A node that has not read the entry, and that no peer has told, then
+gets the same responses as if the entry had never been written, and in that case it must commit. A node that has read the replaced entry gives `data_loss`, and so does every node if that entry has a successor.
+
+| Attempt | Why it fails |
+| --- | --- |
+| A second object before the acknowledgment | It is written during the same outage, so the same drives hold it and hide it |
+| A marker after the first server's return | Nothing tells a node of that return, and the writer may be gone by then |
+| No acknowledgment while a server is missing | The S3 API does not show which drives took a write, and one failed server would stop all writes |
 
 **Tests.** `minio_entry_whose_drives_are_offline_is_neither_absent_nor_replaced`, `node_does_not_answer_before_an_entry_that_a_peer_has_announced` and
-`minio_completes_no_upload_of_a_key_after_their_abort`. On a mock of MinIO, `put_that_is_delayed_over_two_outages_replaces_no_entry` passes, and
-`entry_that_is_replaced_before_the_server_notices_an_outage_is_reported_by_its_writer` and `entry_that_a_delayed_put_replaces_is_reported_if_it_has_a_successor` check the detection.
+`minio_completes_no_upload_of_a_key_after_their_abort`. On a mock of MinIO, `put_that_is_delayed_over_two_outages_replaces_no_entry` and `delayed_put_replaces_no_entry_whose_writer_died_before_its_abort` pass.
+`commit_before_the_server_notices_a_second_outage_replaces_no_entry` is expected to fail, and two further tests check the detection.
