@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tempfile::TempDir;
 use vlake_core::{Environment, ErrorKind};
-use vlake_storage::{CloudOptions, Part, Store, Upload, open_store};
+use vlake_storage::{CloudOptions, Part, Store, Upload, add_sources, open_store};
 
 fn open_directory(directory: &TempDir) -> Arc<dyn Store> {
     open_store(directory.path().to_str().unwrap(), &CloudOptions::default()).unwrap()
@@ -130,4 +130,18 @@ fn unusable_location_is_named() {
         assert_eq!(error.kind(), ErrorKind::InvalidArgument);
         assert!(error.to_string().contains(&format!("{location:?}")), "{error}");
     }
+}
+
+#[tokio::test]
+async fn file_in_a_source_directory_is_synced() {
+    let ([directory, source], options) =
+        ([(); 2].map(|()| TempDir::new().unwrap()), CloudOptions::default());
+    let (location, source) = (directory.path().to_str().unwrap(), source.path().to_str().unwrap());
+    let store = open_store(location, &options).unwrap();
+    let store = add_sources(store, location, &[source.to_owned()], &options).unwrap();
+    let path = format!("{source}/rows.parquet");
+    // Only a call that reaches the file system can tell.
+    assert_eq!(store.sync(&path).await.unwrap_err().kind(), ErrorKind::ObjectNotFound);
+    fs::write(&path, "rows").unwrap();
+    store.sync(&path).await.unwrap();
 }

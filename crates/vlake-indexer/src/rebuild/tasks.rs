@@ -191,7 +191,10 @@ impl<'a, T: Output> StepRunner<'a, T> {
                         true => MAX_POLL_INTERVAL,
                         false => poll_interval.mul_f64(POLL_GROWTH_FACTOR).min(MAX_POLL_INTERVAL),
                     };
-                    next_poll = Instant::now() + poll_interval.max(2 * started_at.elapsed());
+                    // Only the listings of a large step burden a slow store. A small one would mostly wait for them.
+                    let is_large = self.step.task_count >= MIN_DIVIDED_TASK_COUNT;
+                    let min_interval = started_at.elapsed().mul_f64(if is_large { 2.0 } else { 0.25 });
+                    next_poll = Instant::now() + poll_interval.max(min_interval);
                 }
                 Some(resources) = OptionFuture::from(reservation.as_mut()) => {
                     (reservation, next_start) = (None, Instant::now());

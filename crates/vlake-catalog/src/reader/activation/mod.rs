@@ -162,9 +162,8 @@ impl TableReader {
         }
     }
 
-    /// It sorts after the other objects of the table, so a copy in the order of the paths writes it last.
     fn format_token_path(&self) -> String {
-        format!("{}/write-token", self.get_name())
+        crate::state::paths::format_token_path(self.get_name())
     }
 
     pub(crate) fn format_record_directory(&self) -> String {
