@@ -5,9 +5,9 @@
 //!
 //! The tables from before version 4 have no activation. A node activates those that are no backups, and
 //! that are in the store's first list, which may be that of version 4. A table that is copied in later is not
-//! in that list, and one that is restored later has a record already.
+//! in that list, and one that is restored later no longer has the stamp of its first entry.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -25,6 +25,7 @@ use crate::legacy::FIRST_TAGGED_VERSION;
 use crate::log::names::{has_log, list_root_names};
 use crate::log::objects::{Objects, REQUEST_CONCURRENCY};
 use crate::reader::activation::put_or_read;
+use crate::reader::activation::stamp::Stamp;
 use crate::state::paths;
 
 /// No table's name starts with an underscore.
@@ -40,6 +41,18 @@ pub(crate) struct UpgradeList {
     pub table_names: BTreeSet<String>,
     /// False for a location to which only backups have written.
     has_earlier_node_run: bool,
+    /// By table, from [`read_log_stamp`]. The first list has none, because version 4 reads it too.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    log_stamps: BTreeMap<String, Stamp>,
+}
+
+/// The stamp of the first entry of table `name` that exists. A restore changes it, and a commit or the
+/// repair of another object does not.
+async fn read_log_stamp(store: &dyn Store, name: &str) -> Result<Option<Stamp>> {
+    match Stamp::read(store, &paths::format_entry_path(name, 1)).await? {
+        None => Stamp::read(store, &paths::format_entry_path(name, 2)).await,
+        stamp => Ok(stamp),
+    }
 }
 
 impl UpgradeList {
@@ -60,15 +73,30 @@ impl UpgradeList {
         }
         objects.earlier_nodes.check_stopped().await?;
         let names = stream::iter(list_root_names(store).await?.0);
-        let find_log =
-            |name: String| async move { Ok(has_log(store, &name).await?.then_some(name)) };
-        let names = names.map(find_log).buffered(REQUEST_CONCURRENCY).boxed();
-        let names: Result<Vec<_>> = names.try_collect().await;
-        let table_names = names?.into_iter().flatten().collect();
-        let list = Self { table_names, has_earlier_node_run: has_earlier_node_run(store).await? };
-        let content = LIST_FORMAT.encode_tagged(&list);
-        put_or_read(store, FIRST_LIST_PATH, content.clone()).await?;
+        let find_log = |name: String| async move {
+            if !has_log(store, &name).await? {
+                return Ok(None);
+            }
+            Ok(read_log_stamp(store, &name).await?.map(|stamp| (name, stamp)))
+        };
+        let stamps = names.map(find_log).buffered(REQUEST_CONCURRENCY).boxed();
+        let stamps: Result<Vec<_>> = stamps.try_collect().await;
+        let log_stamps = BTreeMap::from_iter(stamps?.into_iter().flatten());
+        let list = Self {
+            table_names: log_stamps.keys().cloned().collect(),
+            has_earlier_node_run: has_earlier_node_run(store).await?,
+            log_stamps: BTreeMap::new(),
+        };
+        put_or_read(store, FIRST_LIST_PATH, LIST_FORMAT.encode_tagged(&list)).await?;
+        let content = LIST_FORMAT.encode_tagged(&Self { log_stamps, ..list });
         Self::decode(LIST_PATH, &put_or_read(store, LIST_PATH, content).await?)
+    }
+
+    /// Whether table `name` still has the log that the latest list has found, or that list is yet to be written.
+    async fn has_listed_log(store: &dyn Store, name: &str) -> Result<bool> {
+        let Some(list) = Self::read(store, LIST_PATH).await? else { return Ok(true) };
+        let stamps = list.log_stamps.get(name).zip(read_log_stamp(store, name).await?);
+        Ok(stamps.is_some_and(|(listed, current)| listed.matches_token(&current)))
     }
 }
 
@@ -125,7 +153,9 @@ impl TableWriter {
         }
         // Until the list exists, an earlier node is live.
         let Some(list) = UpgradeList::read(store, FIRST_LIST_PATH).await? else { return Ok(true) };
-        if !list.table_names.contains(self.get_name()) {
+        if !list.table_names.contains(self.get_name())
+            || !UpgradeList::has_listed_log(store, self.get_name()).await?
+        {
             return Ok(false);
         }
         // The release of format version 2 wrote backups without a record, and copied no markers. They

@@ -123,6 +123,24 @@ impl Replica {
             }
             result => result?,
         };
+        self.empty_other_namespaces(head).await?;
         log.delete_bundles(head.get_id()).await
+    }
+
+    /// An interrupted backup of another table of this name leaves its objects. No such backup can commit, now
+    /// that the replica has the table of `head`.
+    async fn empty_other_namespaces(&self, head: &Snapshot) -> Result<()> {
+        let (log, table) = (&self.table.inner.log, self.table.get_name());
+        let mut created_snapshots: BTreeSet<SnapshotId> = BTreeSet::new();
+        for parent in ["data", "objects"] {
+            let directories = log.list_numbered_directories(format!("{table}/{parent}")).await?;
+            let names = directories.iter().filter_map(|path| path.rsplit('/').next());
+            created_snapshots.extend(names.filter_map(|name| name.parse::<SnapshotId>().ok()));
+        }
+        created_snapshots.remove(&head.get_created_snapshot());
+        for created_snapshot in created_snapshots {
+            self.table.empty_namespace(paths::Namespace { table, created_snapshot }).await?;
+        }
+        Ok(())
     }
 }

@@ -303,7 +303,7 @@ impl TableWriter {
         Ok(deleted_count)
     }
 
-    async fn empty_namespace(&self, namespace: Namespace<'_>) -> Result<u64> {
+    pub(crate) async fn empty_namespace(&self, namespace: Namespace<'_>) -> Result<u64> {
         let mut deleted_count = 0;
         for directory in [namespace.get_object_directory(), namespace.get_data_directory()] {
             let mut pages = self.inner.log.objects.store.list(&directory).try_chunks(1024);

@@ -248,6 +248,26 @@ async fn upgrade_waits_for_a_missing_data_file() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn table_that_is_restored_after_a_failed_upgrade_is_not_activated_automatically() {
+    let original = copy_fixture("format-3-c75ed3f", "store").await;
+    let store = copy_fixture("format-3-c75ed3f", "store").await;
+    for path in list_table_paths(&store).await.into_iter().filter(|it| it.ends_with(".parquet")) {
+        store.delete(&path).await.unwrap();
+    }
+    let node = start_node(store.clone(), &Role::ALL).await;
+    commit_change(&node).await.unwrap_err();
+    node.stop().await;
+    drop(node);
+    sleep(Duration::from_secs(5)).await;
+    for path in list_table_paths(&store).await {
+        store.delete(&path).await.unwrap();
+    }
+    copy_table(&original, &store).await;
+    let node = start_node(store.clone(), &Role::ALL).await;
+    assert_inactive(&node, &store).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn upgrade_that_stops_after_any_write_is_completed_by_the_next_node() {
     for write_count in 0.. {
         let store = copy_fixture("format-2", "store").await;

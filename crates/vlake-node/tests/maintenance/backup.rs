@@ -216,6 +216,20 @@ async fn backup_of_a_restored_table_deletes_the_objects_of_the_lost_history() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn backup_deletes_the_objects_of_an_interrupted_backup_of_a_dropped_table() {
+    let (source, copy) = (TestNode::start(&WRITER_ROLES).await, TestStore::new());
+    source.append_rows(0..1).await;
+    interrupt_backup(&source, &copy, "/log/".to_owned()).await;
+    assert!(!copy.find_value(format_email(0).as_bytes()).await.is_empty());
+    source.node.drop_table(TABLE, None).await.unwrap();
+    source.create_table(TABLE).await;
+    source.append_rows(1..2).await;
+    source.back_up(&copy).await.unwrap();
+    assert_eq!(copy.find_value(format_email(0).as_bytes()).await, [""; 0]);
+    copy.assert_restores(&source.read_history().await.unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn interrupted_backup_whose_bundles_are_absent_is_completed_by_them_or_by_a_backup() {
     let (source, first_copy) = (TestNode::start(&WRITER_ROLES).await, TestStore::new());
     source.append_rows(0..1).await;

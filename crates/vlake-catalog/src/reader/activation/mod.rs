@@ -17,7 +17,7 @@
 //! the store again at any time, and change its stamp. So such a token has the stamp of another object,
 //! `TABLE/write-token-HASH`, which is created by put-if-absent.
 
-mod stamp;
+pub(crate) mod stamp;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 

@@ -12,7 +12,7 @@ const FORMAT: Format = Format { name: "activation record", magic: *b"VLAR", vers
 
 /// The content of an activation record.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Stamp {
+pub(crate) struct Stamp {
     modified_at: Duration,
     version_tag: u64,
     /// See [`Store::read_creation_time`].
