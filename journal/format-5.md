@@ -17,7 +17,8 @@ The envelope of each entry and catalog object has version 5, so a node of versio
 `Snapshot::needs_upgrade` had two meanings: that the table is read-only, and that its columns are unverified. The second is now `needs_catalog_rewrite`.
 
 `verify` restores a file chunk only if its records encode to the checksums of the path table. [Version 4 noted](format-4.md#limits) that a new field would end that.
-`legacy/format_v4.rs` freezes the record, and drops later fields when it encodes one.
+`legacy/format_v4.rs` freezes the record, and drops later fields when it encodes one. Its first form reused the type set of version 3, which has one byte where version 4 has two.
+The fixture has no column with such a set, so only a review found that.
 
 Active tables are upgraded in the background from a second list, `_active/_upgrade-5`. The first list decides which tables without an activation get one, so it cannot be
 extended: a copy that arrived after it would become writable. Opening all tables at each start, in place of a list, would cost a Python process a request for each table, forever.
@@ -55,3 +56,8 @@ its writes get 503 meanwhile. A node that stops cleanly deletes its traces, and 
 `format-4` came from a commit before the release. `format-4-6ef9239c` has the same tables, written by the released binary.
 
 `merged-partitions` has a table with `tenant=1234` and `tenant=01234`: registered by 081f52b, the same after its upgrade by 6ef9239c, and ingested by 081f52b.
+
+## Test with the released binaries
+
+`benchmarks/check_upgrade.py --rows 20000` ran once from 6ef9239c and once from c75ed3f to a development build, with searches and writes throughout. No search failed, every answer was right,
+and the phases with both releases and after them had a recall of at least 0.997. Afterwards each old release refused the table, and named format version 5.

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::format_v3::{ObjectRef, PartitionValue, RowOrigins, TypeSet};
+use super::format_v3::{ObjectRef, PartitionValue, RowOrigins};
 use crate::{ArrowType, Extensions};
 
 #[derive(Deserialize, Serialize)]
@@ -26,8 +26,8 @@ pub struct DataFile {
 struct Column {
     name: String,
     is_text_partition: bool,
-    natural_types: TypeSet,
-    convertible_types: TypeSet,
+    natural_types: u16,
+    convertible_types: u16,
     time_zone: Option<String>,
     arrow_type: ArrowType,
     extensions: Extensions,

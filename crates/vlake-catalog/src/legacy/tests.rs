@@ -126,3 +126,19 @@ fn every_value_of_an_earlier_version_converts_to_the_current_types() {
     convert_random_values::<PathTable>();
     convert_random_values::<KeyChunk>();
 }
+
+/// Fails if a record of version 4 no longer encodes to its bytes after it was read as the current type.
+#[test]
+fn file_record_of_version_4_keeps_its_bytes() {
+    use serde::Deserialize;
+    let rng = RefCell::new(Xoshiro256PlusPlus::seed_from_u64(1));
+    for _ in 0..100 {
+        let content =
+            tagged::serialize(&format_v4::DataFile::deserialize(Generator(&rng)).unwrap());
+        let mut files = [tagged::deserialize::<DataFile>("file record", &content).unwrap()];
+        assert_eq!(encode_records(4, &files), Some(content));
+        // The set of all types does not fit the byte that version 3 had for it.
+        files[0].new_columns = Some(vec![crate::Column::new("a".into())]);
+        assert!(encode_records(4, &files).is_some());
+    }
+}
