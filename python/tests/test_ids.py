@@ -88,3 +88,18 @@ def test_ids_file_with_json_is_refused(create_table, url, tmp_path, text, is_ref
     result = run_delete(url, table, "--ids-file", path)
     assert (result.returncode, "JSON" in result.stderr) == (int(is_refused), is_refused)
     assert table.get(["a", "b"]).num_rows == 2 * is_refused
+
+
+@pytest.mark.parametrize("id_column", ["id", "key"])
+def test_id_column_among_the_columns_is_a_string_too(create_table, url, id_column):
+    table, row_id = create_table(1, id_column=id_column), LARGE_IDS[1]
+    table.append([{id_column: int(row_id), "vector": [1.0], "parent": int(row_id)}])
+    requests = {"get": {"ids": [row_id]}, "scan": {}, "search": {"vector": [1]}}
+    for call, request in (requests | {"search-batch": {"vectors": [[1]]}}).items():
+        body = json.dumps(request | {"columns": ["*"]}).encode()
+        path, headers = f"{url}/v1/tables/{table.name}/{call}", {"Vlake-Id-Format": "string"}
+        with urlopen(Request(path, body, headers)) as response:
+            answer = json.load(response)
+        [row] = answer.get("rows") or answer["results"]
+        [row] = row if call == "search-batch" else [row]
+        assert row["columns"] == {id_column: row_id, "parent": int(row_id)}

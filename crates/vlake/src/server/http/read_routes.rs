@@ -21,7 +21,9 @@ use super::extract::{JsonBody, Parameters, ResponseIdFormat, TableName};
 use super::response::ApiResult;
 use super::routes::{Context, Errors, IdFormatHeader, TablePath};
 use super::row_stream::stream_rows;
-use super::search::{answer_search, attach_stats, encode_response, measure_elapsed_ms};
+use super::search::{
+    IdFormatter, answer_search, attach_stats, encode_response, measure_elapsed_ms,
+};
 
 pub fn create_router() -> OpenApiRouter<Arc<Services>> {
     OpenApiRouter::new()
@@ -50,7 +52,8 @@ async fn get_rows(
         services.node.get_first_row_page(&table, request).await?;
     let rows = (std::mem::take(&mut answer.rows), reservations);
     let create_answer = |rows| GetResponse { rows, ..answer };
-    Ok(send_found_rows(services.0, create_answer, rows, found_rows, id_format))
+    let formatter = IdFormatter::new(&services.node, &table, id_format).await?;
+    Ok(send_found_rows(services.0, create_answer, rows, found_rows, formatter))
 }
 
 /// Counts the live rows that match a filter.
@@ -93,7 +96,8 @@ async fn scan_rows(
         services.node.scan_rows(&table, &request).await?;
     let rows = (std::mem::take(&mut response.rows), reservations);
     let create_answer = |rows| ScanResponse { rows, ..response };
-    Ok(send_found_rows(services.0, create_answer, rows, found_rows, id_format))
+    let formatter = IdFormatter::new(&services.node, &table, id_format).await?;
+    Ok(send_found_rows(services.0, create_answer, rows, found_rows, formatter))
 }
 
 /// `rows` are the first of `found_rows`, and `reservations` have their memory.
@@ -102,9 +106,9 @@ fn send_found_rows<Answer: Serialize + Send + 'static>(
     create_answer: impl FnOnce(Vec<Row>) -> Answer,
     (mut rows, reservations): (Vec<Row>, Vec<Reservation>),
     found_rows: FoundRows,
-    id_format: IdFormat,
+    formatter: IdFormatter,
 ) -> Response {
-    id_format.format_ids(rows.iter_mut().map(|row| &mut row.id));
+    rows.iter_mut().for_each(|row| formatter.format_row(&mut row.id, &mut row.columns));
     let values = rows.iter().filter_map(|row| row.columns.as_ref());
     let has_large_values =
         values.map(|it| it.get_text().len()).sum::<usize>() > SMALL_BODY_SIZE_BYTES;
@@ -114,10 +118,10 @@ fn send_found_rows<Answer: Serialize + Send + 'static>(
     }
     let (envelope, found_rows) = (create_answer(Vec::new()), Arc::new(found_rows));
     let read_page = move |indexes| {
-        let found_rows = found_rows.clone();
+        let (found_rows, formatter) = (found_rows.clone(), formatter.clone());
         async move {
             let mut rows = found_rows.read_rows(indexes).await?;
-            id_format.format_ids(rows.iter_mut().map(|row| &mut row.id));
+            rows.iter_mut().for_each(|row| formatter.format_row(&mut row.id, &mut row.columns));
             Ok(rows)
         }
         .boxed()
@@ -155,7 +159,12 @@ async fn search_batch(
     let started_at = tokio::time::Instant::now();
     let mut answer = services.node.search_batch(&table, request).await?;
     answer.stats.elapsed_ms = measure_elapsed_ms(started_at);
-    id_format.format_ids(answer.results.iter_mut().flatten().map(|result| &mut result.id));
+    let formatter = IdFormatter::new(&services.node, &table, id_format).await?;
+    answer
+        .results
+        .iter_mut()
+        .flatten()
+        .for_each(|it| formatter.format_row(&mut it.id, &mut it.columns));
     let stats = answer.stats.clone();
     Ok(attach_stats(encode_response(answer, |answer| &answer.results), stats))
 }

@@ -2,6 +2,8 @@
 //!
 //! `journal/http-overhead.md` has the measurements.
 
+mod id_formatter;
+
 use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
@@ -16,6 +18,7 @@ use vlake_node::Node;
 
 use super::extract::parse_json;
 use super::numbers;
+pub use id_formatter::IdFormatter;
 
 pub const ROUTE: &str = "POST /v1/tables/{table}/search";
 /// A result without its path and its columns is usually smaller.
@@ -50,7 +53,8 @@ pub async fn answer_search(
     let started_at = Instant::now();
     let mut answer = node.search(table, request).await?;
     answer.stats.elapsed_ms = measure_elapsed_ms(started_at);
-    id_format.format_ids(answer.results.iter_mut().map(|result| &mut result.id));
+    let formatter = IdFormatter::new(node, table, id_format).await?;
+    answer.results.iter_mut().for_each(|it| formatter.format_row(&mut it.id, &mut it.columns));
     let stats = answer.stats.clone();
     Ok(attach_stats(encode_response(answer, |answer| std::slice::from_ref(&answer.results)), stats))
 }
