@@ -21,6 +21,7 @@ import vlake
 
 ARROW_STREAM = "application/vnd.apache.arrow.stream"
 DAY_SECONDS = 86_400
+PARIS_TIME = datetime.timezone(datetime.timedelta(minutes=9, seconds=21))
 # From the year 1 to the year 9999.
 MIN_SECONDS, MAX_SECONDS = -62_135_510_400, 253_402_214_399
 TEXTS = ["", "cafe", "06", "2024-01-01", "Infinity", "o'neil", 'a"\\\n', "ΚΑΙΡΟΣ", "🔞"]
@@ -297,6 +298,7 @@ def test_update_does_not_round_a_wider_attribute_to_its_files_type(create_table,
         (pa.array(["a"]), [b"cafe"]),
         (pa.array([b"a"]), ["cafe"]),
         (pa.array([[b"a"]]), [["cafe"]]),
+        (pa.array([1], pa.bool8()), pa.array([300])),
         (pa.array([b"a"]), pa.array([pa.MonthDayNano([0, 3, 0])])),
         tuple(pa.array(pd.period_range("2030-01-05", periods=1, freq=it)) for it in "MD"),
     ],
@@ -324,6 +326,10 @@ def test_python_update_refuses_a_value_that_would_get_another_meaning(
         (pa.array([[0.5]], pa.list_(pa.float32())), [0.1]),
         (pa.array([[("a", 1)]], pa.map_(pa.string(), pa.int8())), [("b", 300)]),
         (pa.array([0], pa.bool8()), True),
+        (
+            pa.array([0], pa.timestamp("us", "UTC")),
+            datetime.datetime(1900, 1, 1, tzinfo=PARIS_TIME),
+        ),
     ],
 )
 def test_python_update_widens_a_column_and_keeps_the_other_rows(create_table, old_values, value):
@@ -376,7 +382,8 @@ def test_update_of_a_date64_column_keeps_dates(create_table, store):
     table, days = create_table(2), [datetime.date(2024, 1, day) for day in (1, 2)]
     write_rows(table, store, create_rows([0, 1], day=pa.array(days, pa.date64())), "pyarrow")
     table.update([{"id": 0, "day": days[1]}])
-    assert table.get([0, 1], columns=["day"])["day"].to_pylist() == [days[1]] * 2
+    table.update(pd.DataFrame({"id": [1], "day": pd.to_datetime([days[0]]).as_unit("ns")}))
+    assert table.get([1, 0], columns=["day"])["day"].to_pylist() == days
 
 
 def test_partition_type_is_decided_over_all_files_also_after_an_update(create_table, store):
@@ -478,7 +485,7 @@ def test_invalid_column_type_gets_400(create_table, url, description):
     request = {"rows": [{"id": 0, "value": None}], "column_types": {"value": description}}
     with pytest.raises(HTTPError, match="400") as error:
         send_request(url, table, "update", request)
-    assert b"column_types" in error.value.read()
+    assert (b"262144 bytes" if type(description) is list else b"valid type") in error.value.read()
 
 
 def test_arrow_page_of_null_tensors_has_a_bounded_size(tmp_path):
@@ -490,3 +497,47 @@ def test_arrow_page_of_null_tensors_has_a_bounded_size(tmp_path):
         request = {"columns": ["patches"], "limit": 10_000}
         assert 0 < send_request(url, table, "scan", request, ARROW_STREAM).nbytes < 32 << 20
         assert sum(batch.num_rows for batch in table.scan(columns=["patches"])) == 2001
+
+
+def test_update_of_a_value_above_the_memory_for_writes_gets_413(tmp_path):
+    with run_node(tmp_path, "--memory-limit", "512MiB") as (_, url), vlake.connect(url) as lake:
+        table = lake.create_table("items", 2)
+        table.append(create_rows([0], numbers=[[1]]))
+        with pytest.raises(HTTPError, match="413"):
+            send_request(url, table, "update", {"rows": [{"id": 0, "numbers": [1] * 8_000_000}]})
+        assert table.update([{"id": 0, "numbers": [1] * 100_000}]).row_count == 1
+
+
+def test_update_keeps_the_text_of_an_enum_column(create_table, store):
+    table = create_table(2)
+    path = store / f"{table.name}.parquet"
+    # DuckDB and PyArrow write no ENUM, so the two Thrift annotations of STRING are replaced.
+    pq.write_table(create_rows([0, 1], code=["FR", "DE"]), path, store_schema=False)
+    path.write_bytes(path.read_bytes().replace(b"code%\x00L\x1c", b"code%\x08LL"))
+    assert pq.read_metadata(path).schema.column(2).converted_type == "ENUM"
+    table.add_files(path.name)
+    table.update([{"id": 0, "code": "DE"}])
+    assert table.scan(columns=["code"]).read_all()["code"].to_pylist() == ["DE", "DE"]
+
+
+def test_update_refuses_another_case_of_an_attribute(create_table):
+    table = create_table(2, attributes=["regions"])
+    table.append(create_rows([0], regions=[["DE"]]))
+    with pytest.raises(vlake.InvalidArgumentError, match=r'"Regions".*"regions"'):
+        table.update(filter="true", values={"Regions": []})
+
+
+def test_equal_values_of_a_float32_attribute_are_one_group(create_table):
+    table, ratings = create_table(2, attributes=["rating"], metric="l2"), [4.1, 0.0, -2.3, np.inf]
+    # Each group exceeds the first pass, so the later ones must exclude both of its roundings.
+    for index, rating in enumerate(ratings):
+        for offset, data_type in enumerate([pa.float32(), pa.float64()]):
+            ids = range(200 * index + offset, 200 * (index + 1), 2)
+            table.append(create_rows(ids, rating=pa.array([rating] * 100, data_type)))
+    found = table.search([1.0, 0.0], 4, group_by="rating", group_size=2)
+    assert found["id"].to_pylist() == [0, 1, 200, 201, 400, 401, 600, 601]
+    ids, cursor = [], "start"
+    for _ in ratings:
+        page = table.search([1.0, 0.0], 1, group_by="rating", cursor=cursor)
+        ids, cursor = ids + page["id"].to_pylist(), page.schema.metadata.get(b"next_cursor")
+    assert ids == [0, 200, 400, 600]

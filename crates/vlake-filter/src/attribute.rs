@@ -1,6 +1,7 @@
 //! The types of attributes, and their values.
 
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 
 use chrono::format::{Parsed, StrftimeItems, parse};
@@ -169,6 +170,26 @@ pub fn encode_float(value: f64) -> i128 {
 pub fn decode_float(number: i128) -> f64 {
     let magnitude = f64::from_bits(number.unsigned_abs() as u64);
     if number < 0 { -magnitude } else { magnitude }
+}
+
+/// The encoded float32 that is nearest to the encoded float `number`, or `number` if that exceeds the range of
+/// float32. It preserves the order.
+pub fn round_to_float32(number: i128) -> i128 {
+    let nearest = decode_float(number) as f32;
+    if nearest.is_finite() { encode_float(nearest.into()) } else { number }
+}
+
+/// The encoded floats that [`round_to_float32`] maps to `rounded`.
+pub(crate) fn find_rounded_range(rounded: i128) -> Range<i128> {
+    let find_first_above = |limit: i128| {
+        let (mut low, mut high) = (encode_float(f64::NEG_INFINITY), encode_float(f64::NAN) + 1);
+        while low < high {
+            let middle = low + (high - low) / 2;
+            if round_to_float32(middle) > limit { high = middle } else { low = middle + 1 }
+        }
+        low
+    };
+    find_first_above(rounded.saturating_sub(1))..find_first_above(rounded)
 }
 
 /// Returns the nanoseconds since 1970 of an ISO 8601 date with an optional time and offset. A time

@@ -15,7 +15,7 @@ mod sql;
 
 pub use attribute::{
     Attribute, AttributeId, AttributeType, ID_ATTRIBUTE, NANOS_PER_DAY, TypeSet, Value,
-    decode_float, encode_float, parse_timestamp,
+    decode_float, encode_float, parse_timestamp, round_to_float32,
 };
 pub use batch::{
     AttributeBatch, BatchBuilder, Column, ColumnBuilder, List, ScatteredRows, encode_row, read_row,

@@ -22,6 +22,7 @@ from vlake._values import convert_values, is_missing
 _FRACTION_DIGIT_COUNTS = {"s": 0, "ms": 3, "us": 6, "ns": 9}
 # These strings are also the JSON of bytes or of a float.
 _AMBIGUOUS_TEXT_PATTERN = re.compile(r"([0-9a-fA-F]{2})*|-?Infinity")
+_MINUTE = datetime.timedelta(minutes=1)
 _LIST_TYPES = (pa.ListType, pa.LargeListType, pa.FixedSizeListType)
 
 
@@ -270,6 +271,9 @@ def _convert_value(value: Any) -> Any:
             return _convert_value(value.item())
         case float() if math.isinf(value):
             return "Infinity" if value > 0 else "-Infinity"
+        case datetime.datetime() if (value.utcoffset() or _MINUTE) % _MINUTE:
+            # An offset in ISO 8601 has no seconds, which local mean times have.
+            return value.astimezone(datetime.timezone.utc).isoformat()
         case datetime.date() | datetime.time():
             return value.isoformat()
         case datetime.timedelta():

@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::attribute::find_rounded_range;
 use crate::{
     AttributeBatch, AttributeId, AttributeType, Column, ID_ATTRIBUTE, NANOS_PER_DAY, Value,
     encode_float,
@@ -127,15 +128,20 @@ impl Predicate {
     }
 
     /// Matches the rows whose value is among `values` if `expected`, and otherwise all other rows. Unlike in SQL, a
-    /// null is a value. The `values` are distinct, and ascend.
+    /// null is a value. The `values` are distinct, and ascend. With `is_float32`, a number stands for all that
+    /// [round](crate::round_to_float32) to it.
     pub fn compare_with_values(
         attribute_id: AttributeId,
+        is_float32: bool,
         values: &[Value<'_>],
         expected: bool,
     ) -> Self {
         let (mut numbers, mut strings) = (Vec::new(), Vec::new());
         for value in values {
             match *value {
+                Value::Number(number) if is_float32 => {
+                    numbers.extend(Some(find_rounded_range(number)).filter(|it| !it.is_empty()))
+                }
                 Value::Number(number) => numbers.push(number..number.saturating_add(1)),
                 Value::String(text) => strings.push(text.into()..format!("{text}\0").into()),
                 Value::Null | Value::List(_) => {}

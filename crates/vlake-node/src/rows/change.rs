@@ -80,7 +80,9 @@ impl Node {
     ) -> Result<UpdateResponse> {
         let content_hash = xxh3_128(&serde_json::to_vec(&request).expect("a request serializes"));
         let has_filter = request.filter.is_some();
-        let create_target = move |head: &Snapshot| RowTarget::from_update(head, request);
+        let max_row_bytes = self.shared.write_budget.get_capacity_bytes();
+        let create_target =
+            move |head: &Snapshot| RowTarget::from_update(head, request, max_row_bytes);
         let (snapshot, summary) =
             Box::pin(self.change_rows(table, content_hash, create_target, options)).await?;
         let filter_snapshot = has_filter.then_some(summary.checked_snapshot);

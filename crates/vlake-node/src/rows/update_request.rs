@@ -33,9 +33,14 @@ pub(super) struct UpdatesById {
 type Members = Vec<(String, Option<Box<str>>)>;
 
 impl RowTarget {
-    pub fn from_update(head: &Snapshot, request: UpdateRequest) -> Result<Self> {
+    /// `max_row_bytes` is the memory that the values of one row may take.
+    pub fn from_update(
+        head: &Snapshot,
+        request: UpdateRequest,
+        max_row_bytes: usize,
+    ) -> Result<Self> {
         let column_types = ColumnTypes::parse(request.column_types.as_ref())?;
-        column_types.check_values(head, &request)?;
+        column_types.check_values(head, &request, max_row_bytes)?;
         match request {
             UpdateRequest { rows: Some(rows), filter: None, values: None, .. } => {
                 UpdatesById::parse(head, &rows, column_types).map(Self::Ids)

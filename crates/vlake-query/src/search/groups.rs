@@ -11,7 +11,10 @@ use serde::{Deserialize, Serialize};
 use vlake_api::MAX_K;
 use vlake_catalog::Snapshot;
 use vlake_core::{Error, Neighbor, Result, RowIdRef};
-use vlake_filter::{Attribute, AttributeId, ID_ATTRIBUTE, Predicate, Value, read_row};
+use vlake_filter::{
+    Attribute, AttributeId, AttributeType, ID_ATTRIBUTE, Predicate, Value, read_row,
+    round_to_float32,
+};
 use vlake_table::Selection;
 
 use super::criteria::{Criteria, SearchSpec, is_absent_attribute, list_filter_attributes};
@@ -54,6 +57,8 @@ type Groups = BTreeMap<GroupKey, Group>;
 /// A request's grouping on one snapshot.
 pub(super) struct GroupPlan {
     attribute_id: AttributeId,
+    /// Its files may store one value with 32 or with 64 bits, so a key is the nearest float32.
+    is_float32: bool,
     /// That of the request, whose `k` counts groups.
     spec: SearchSpec,
     group_size: usize,
@@ -74,7 +79,8 @@ impl GroupPlan {
     ) -> Result<Option<Self>> {
         let Some(grouping) = &criteria.options.grouping else { return Ok(None) };
         let snapshot = &view.snapshot;
-        let attribute_id = find_group_attribute(snapshot, &grouping.attribute_name)?.id;
+        let Attribute { id: attribute_id, value_type, .. } =
+            find_group_attribute(snapshot, &grouping.attribute_name)?;
         // The cost of reading all data files hardly depends on the number of results.
         let is_exact = criteria.is_exact || !snapshot.is_attribute_indexed(attribute_id);
         // The rows that an index search finds depend on its `k`, so free memory must not change that.
@@ -84,6 +90,7 @@ impl GroupPlan {
         };
         Ok(Some(Self {
             attribute_id,
+            is_float32: value_type == Some(AttributeType::Float32),
             spec: spec.clone(),
             group_size: grouping.size,
             returned_keys: returned_keys.to_vec(),
@@ -112,7 +119,12 @@ impl GroupPlan {
         let (mut spec, mut filter) =
             (self.spec.clone(), self.spec.selection.get_filter().map(|it| Predicate::clone(it)));
         if !values.is_empty() {
-            let condition = Predicate::compare_with_values(self.attribute_id, &values, is_included);
+            let condition = Predicate::compare_with_values(
+                self.attribute_id,
+                self.is_float32,
+                &values,
+                is_included,
+            );
             filter =
                 Some(Predicate::combine(true, filter.into_iter().chain([condition]).collect()));
             // No class has measured such filters.
@@ -210,6 +222,7 @@ impl GroupPlan {
             (_, None) => return Err(Error::internal("a row to be grouped lacks its attributes")),
         };
         Ok(match value {
+            Value::Number(number) if self.is_float32 => GroupKey::Number(round_to_float32(number)),
             Value::Number(number) => GroupKey::Number(number),
             Value::String(text) => GroupKey::String(text.into()),
             Value::Null | Value::List(_) => GroupKey::Null,

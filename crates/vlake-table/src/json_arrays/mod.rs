@@ -31,11 +31,23 @@ use scalars::{
 /// For the nulls of one array of a client's values. A null takes the memory of a whole fixed-size list.
 const MAX_NULL_SIZE_BYTES: usize = 16 << 20;
 
+/// Of an element of a list or an object: its parsed forms, its value in an array, and its levels in Parquet.
+const ELEMENT_SIZE_BYTES: usize = 80;
+
 /// The JSON text of each value, or `None` for null.
 pub(crate) type JsonValues<'a> = [Option<&'a str>];
 
 pub(crate) fn get_json_text(value: &RawValue) -> Option<&str> {
     Some(value.get()).filter(|text| *text != "null")
+}
+
+/// An upper bound on the memory that the elements of the JSON value `text` take while it is stored.
+pub(crate) fn estimate_element_bytes(text: &str) -> usize {
+    let is_element_start = |byte: &u8| matches!(byte, b',' | b'[' | b'{');
+    match text.starts_with(['[', '{']) {
+        true => ELEMENT_SIZE_BYTES * text.bytes().filter(is_element_start).count(),
+        false => 0,
+    }
 }
 
 /// Which numbers a float16 or a float32 holds.

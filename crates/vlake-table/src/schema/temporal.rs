@@ -115,8 +115,8 @@ pub(crate) fn parse_timestamp(text: &str) -> Option<i128> {
 
 /// The nanoseconds of a date, or of a timestamp at midnight without an offset.
 pub(crate) fn parse_date(text: &str) -> Option<i128> {
-    let date = text.strip_suffix("T00:00:00").unwrap_or(text);
-    parse_timestamp(date).filter(|_| !date.contains(':'))
+    let time = text.split_once(['T', ' ']).map_or("", |(_, time)| time);
+    parse_timestamp(text).filter(|_| time.bytes().all(|byte| b"0:.".contains(&byte)))
 }
 
 /// The nanoseconds of `HH:MM` or `HH:MM:SS`, whose seconds may have a fraction.

@@ -1,6 +1,7 @@
 //! The `column_types` of an update, and the check of its values before any row is read.
 
 use std::collections::{BTreeMap, HashMap};
+use std::mem::take;
 use std::sync::Arc;
 
 use arrow_schema::{Field, Schema};
@@ -8,17 +9,24 @@ use parquet::arrow::ArrowSchemaConverter;
 use serde_json::{Value, json};
 use vlake_api::{ColumnValues, MAX_COLUMN_COUNT, UpdateRequest};
 use vlake_catalog::Snapshot;
-use vlake_core::{Error, Result};
+use vlake_core::{Error, ErrorKind, Result};
+use vlake_filter::Attribute;
 
 use super::new_column::NewColumn;
 use crate::descriptions::{map_leaves, measure_null_bytes, parse_field};
 use crate::errors::catch_decoder_panic;
-use crate::json_arrays::parse_members;
+use crate::json_arrays::{estimate_element_bytes, parse_members};
 
 /// The parsed form takes up to 90 times as much.
 const MAX_SIZE_BYTES: usize = 256 << 10;
 /// Of a row that is null in all requested types.
 const MAX_NULL_ROW_SIZE_BYTES: usize = 64 << 20;
+/// The values are checked in chunks of about this memory.
+const CHUNK_SIZE_BYTES: usize = 1 << 20;
+
+/// The JSON text of each column's values that are not null, each with its row.
+type CellsByColumn<'a> = BTreeMap<String, Vec<(usize, &'a str)>>;
+type Members<'a> = Vec<(String, Option<&'a str>)>;
 
 /// A description, and the field that it describes.
 pub(super) struct RequestedType {
@@ -63,24 +71,73 @@ impl ColumnTypes {
     }
 
     /// Fails with the row, the column and the value if `request` has a value that its column in `head` cannot
-    /// take. The caller checks the structure of the request.
-    pub fn check_values(&self, head: &Snapshot, request: &UpdateRequest) -> Result<()> {
-        let mut cells_by_column = BTreeMap::<String, Vec<(usize, &str)>>::new();
+    /// take, or a row that needs more than `max_row_bytes`. The caller checks the structure of the request.
+    pub fn check_values(
+        &self,
+        head: &Snapshot,
+        request: &UpdateRequest,
+        max_row_bytes: usize,
+    ) -> Result<()> {
+        let add_context = |(row, error): (usize, Error)| match request.rows {
+            Some(_) => error.with_context(format_args!("row {row}")),
+            None => error.with_context("values"),
+        };
+        let (mut cells_by_column, mut chunk_size_bytes) = (CellsByColumn::new(), 0);
         for (row, object) in request.rows.iter().flatten().chain(&request.values).enumerate() {
-            for (name, text) in parse_members(object.get_text()).unwrap_or_default() {
+            let members = parse_row(object.get_text(), max_row_bytes);
+            let (members, size_bytes) = members.map_err(|error| add_context((row, error)))?;
+            for (name, text) in members {
+                check_name(head, &name).map_err(|error| add_context((row, error)))?;
                 if name != head.get_settings().id_column && head.get_columns().has_column(&name) {
                     cells_by_column.entry(name).or_default().extend(text.map(|it| (row, it)));
                 }
             }
+            chunk_size_bytes += size_bytes;
+            if chunk_size_bytes > CHUNK_SIZE_BYTES {
+                self.check_cells(head, take(&mut cells_by_column)).map_err(add_context)?;
+                chunk_size_bytes = 0;
+            }
         }
-        for (name, cells) in cells_by_column {
-            let column = NewColumn::new(head, &name, self.get_type(&name));
-            column.check_values(&cells).map_err(|(row, error)| match request.rows {
-                Some(_) => error.with_context(format_args!("row {row}")),
-                None => error.with_context("values"),
-            })?;
-        }
-        Ok(())
+        self.check_cells(head, cells_by_column).map_err(add_context)
+    }
+
+    fn check_cells(
+        &self,
+        head: &Snapshot,
+        cells_by_column: CellsByColumn<'_>,
+    ) -> Result<(), (usize, Error)> {
+        cells_by_column.iter().try_for_each(|(name, cells)| {
+            NewColumn::new(head, name, self.get_type(name)).check_values(cells)
+        })
+    }
+}
+
+/// Returns the members of the object `text`, and an estimate of the memory that storing them takes.
+fn parse_row(text: &str, max_size_bytes: usize) -> Result<(Members<'_>, usize)> {
+    let members = parse_members(text).unwrap_or_default();
+    let element_bytes =
+        members.iter().filter_map(|it| it.1).map(estimate_element_bytes).sum::<usize>();
+    let size_bytes = text.len() + element_bytes;
+    if size_bytes > max_size_bytes {
+        let message = format!(
+            "its values need {size_bytes} bytes of memory, and this node's --memory-limit leaves \
+             {max_size_bytes} for writes"
+        );
+        return Err(Error::new(ErrorKind::TooLarge, message));
+    }
+    Ok((members, size_bytes))
+}
+
+/// A filter ignores the case of a name, so it would not see a new column that differs from an attribute only in that.
+fn check_name(head: &Snapshot, name: &str) -> Result<()> {
+    let is_new = head.get_columns().is_complete() && !head.get_columns().has_column(name);
+    let is_similar = |attribute: &&Attribute| is_new && attribute.name.eq_ignore_ascii_case(name);
+    match head.get_attributes().iter().find(is_similar) {
+        None => Ok(()),
+        Some(attribute) => Err(Error::invalid_argument(format!(
+            "column {name:?} does not exist, and differs only in case from the attribute {:?}: use that name",
+            attribute.name
+        ))),
     }
 }
 

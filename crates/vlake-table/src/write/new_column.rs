@@ -191,7 +191,9 @@ impl<'a> NewColumn<'a> {
         };
         let has_common_type = |other: &Value| {
             let fitted = self.summary.and_then(|it| fit_description(other.clone(), it));
-            fitted.as_ref() == Some(other) && find_common_description(description, other).is_some()
+            let common = find_common_description(description, other);
+            fitted.as_ref() == Some(other)
+                && common.is_some_and(|it| count_extensions(&it) == count_extensions(description))
         };
         let build_wider = |unit| {
             let mut wider = map_leaves(description, &|leaf| widen_leaf(leaf, unit));
@@ -238,6 +240,11 @@ impl<'a> NewColumn<'a> {
         let array = ArrayBuilder { float_rule, accepts_nan }.build_array(&field, values)?;
         Some((field, array))
     }
+}
+
+/// At any depth.
+fn count_extensions(description: &Value) -> usize {
+    description.to_string().matches(r#""extension":"#).count()
 }
 
 /// The elements of a list, the fields of a struct, or the key and the value of a map.

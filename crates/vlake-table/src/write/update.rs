@@ -16,7 +16,7 @@ use super::prepare::{PreparedRows, remove_known_columns};
 use super::updated_file::{NewValues, UpdatedRows, encode_updated_rows, group_parts};
 use super::{ColumnTypes, Writer};
 use crate::errors::{catch_decoder_panic, convert_input_error};
-use crate::json_arrays::parse_members;
+use crate::json_arrays::{estimate_element_bytes, parse_members};
 use crate::read::{OpenFile, Source, StoredRows};
 use crate::{AttributeColumns, ColumnBudgets, ColumnRead, InputRules};
 
@@ -166,8 +166,11 @@ impl Staging<'_> {
                     && let Some(row) = rows.next()
                 {
                     let values = self.get_values(file_id, row).iter().flatten();
+                    let measure = |text: &str| {
+                        text.len() + estimate_element_bytes(text) / DECODED_SIZE_FACTOR
+                    };
                     batch.size_bytes +=
-                        row_size_bytes + values.map(|text| text.len()).sum::<usize>();
+                        row_size_bytes + values.map(|text| measure(text)).sum::<usize>();
                     part.insert(row);
                 }
                 batch.sources.push(SourceRows { file_id, file: file.clone(), rows: part });
