@@ -541,3 +541,13 @@ def test_equal_values_of_a_float32_attribute_are_one_group(create_table):
         page = table.search([1.0, 0.0], 1, group_by="rating", cursor=cursor)
         ids, cursor = ids + page["id"].to_pylist(), page.schema.metadata.get(b"next_cursor")
     assert ids == [0, 200, 400, 600]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the summary of a column only grows")
+def test_scan_type_recovers_after_a_value_is_corrected(create_table):
+    table = create_table(2)
+    table.append(create_rows([0, 1], title=["Harbour", "Forest"]))
+    for title in [1984, "1984"]:
+        table.update([{"id": 0, "title": title}])
+    table.purge()
+    assert table.scan(columns=["title"]).schema.field("title").type == pa.string()
