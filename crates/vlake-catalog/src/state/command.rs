@@ -12,6 +12,7 @@ use crate::state::{ObjectUse, Watermarks};
 use crate::{DataFile, Operation, RemovedFile};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a command holds its change in an `Arc`")]
 pub(crate) enum Change {
     Operation(Operation),
     /// Expires snapshots, moves the fence and forgets keys. A lower value changes nothing.
