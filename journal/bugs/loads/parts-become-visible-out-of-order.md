@@ -12,6 +12,6 @@
 
 **Rejected.** A flush in `finish` alone repairs its answer, but searches still see a later part first. Releasing the earlier parts one commit at a time would take minutes for a deferred load of 1,000 parts.
 
-**A wrong guess.** At first `apply` added the origins, and took the last of a release's files if earlier parts had become visible meanwhile. But `verify` rebuilds a lost chunk of the file list from the log alone, and could then not derive the records. So a release states its exact files with their origins, and a flush releases only the last part of each load.
+**A wrong guess.** At first `apply` added the origins, and took the last of a release's files if earlier parts had become visible meanwhile. But `verify` rebuilds a lost chunk of the file list from the log alone, and could then not derive the records. So a release states its exact files with their origins, and a flush releases only the last part of each load. `records_of_parts_that_were_released_together_are_restored_from_the_log` checks that.
 
 **Cost.** A small part waits as long as its large predecessor, which can be a rebuild. The load as a whole waited for that before.

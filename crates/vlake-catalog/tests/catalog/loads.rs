@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use vlake_catalog::{
-    CatalogOptions, LoadChange, LoadInput, LoadPart, MAX_OPEN_LOAD_COUNT, Operation,
+    BacklogLimits, CatalogOptions, LoadChange, LoadInput, LoadPart, MAX_OPEN_LOAD_COUNT, Operation,
 };
+use vlake_core::Deadline;
 use vlake_core::ErrorKind::{self, Conflict, InvalidArgument, LoadConflict, PartOutOfOrder};
+use vlake_storage::Store;
 
 use crate::harness::*;
 
@@ -85,6 +87,31 @@ async fn consecutive_parts_share_a_log_entry() {
     for receipt in join_all(parts.into_iter().map(|part| node.table.commit(&head, part))).await {
         assert_eq!(receipt.unwrap().snapshot, head.get_id() + 1);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_of_parts_that_were_released_together_are_restored_from_the_log() {
+    let fixture = Fixture::new().await;
+    let node = fixture.start_node().await;
+    let epoch = begin_load(&node, "job", 4).await;
+    for first_row in 0..4 {
+        let append = node.stage_append(&[first_row as i64]).await.with_limits(BacklogLimits::ZERO);
+        node.commit(append.with_load_part(LoadPart { epoch, first_row })).await.unwrap();
+    }
+    node.table.release_write(&node.get_head().await, 3, Deadline::NONE).await.unwrap();
+    assert_eq!(node.get_head().await.get_row_count(), 4);
+    for _ in 0..3 {
+        node.force_checkpoint(&fixture.options).await;
+    }
+    let expected = node.get_head().await.get_files(0..8).await.unwrap();
+    let paths = fixture.list_paths(".files").await;
+    assert_eq!(paths.len(), 2);
+    for path in &paths {
+        fixture.store.delete(path).await.unwrap();
+    }
+    fixture.start_node().await.table.verify().await.unwrap();
+    let head = fixture.start_node().await.get_head().await;
+    assert_eq!(head.get_files(0..8).await.unwrap(), expected);
 }
 
 #[tokio::test(start_paused = true)]
