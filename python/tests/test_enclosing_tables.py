@@ -58,12 +58,12 @@ def run_proxy(prefix, statuses):
             server.shutdown()
 
 
-def add_partition(monkeypatch, store, statuses):
+def add_partition(monkeypatch, store, statuses, prefix=None):
     name = str(uuid.uuid4())
     location, options = f"s3://lake/{name}", S3_VARIABLES | {"AWS_ALLOW_HTTP": "true"}
     rows = create_rows([1], day=lambda id: id)
     write_deltalake(location, rows, partition_by="day", storage_options=options)
-    with run_proxy(f"{name}/_delta_log", statuses) as endpoint:
+    with run_proxy(prefix or f"{name}/_delta_log", statuses) as endpoint:
         for variable, value in (S3_VARIABLES | {"AWS_ENDPOINT_URL": endpoint}).items():
             monkeypatch.setenv(variable, value)
         with (
@@ -89,3 +89,14 @@ def test_lost_response_of_a_listing_on_minio_fails_no_call(monkeypatch, tmp_path
 
 def test_denied_listing_on_minio_does_not_stop_the_registration(monkeypatch, tmp_path):
     assert add_partition(monkeypatch, tmp_path, [403] * 100).row_count == 1
+
+
+@pytest.mark.parametrize("status", [400, 401])
+def test_listing_on_minio_that_could_not_run_fails_the_registration(monkeypatch, tmp_path, status):
+    with pytest.raises(vlake.UnavailableError, match="_delta_log"):
+        add_partition(monkeypatch, tmp_path, [status] * 100)
+
+
+def test_denied_listing_of_another_directory_on_minio_hides_no_table(monkeypatch, tmp_path):
+    with pytest.raises(vlake.InvalidArgumentError, match="is a Delta Lake table"):
+        add_partition(monkeypatch, tmp_path, [403] * 100, prefix="prefix=_delta_log")

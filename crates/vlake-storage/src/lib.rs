@@ -32,6 +32,7 @@ pub use open::{
     check_put_if_absent, find_relative_path, open_store, resolve_location, split_bucket_url,
 };
 pub use request::{Request, RequestKind, RequestTotals};
+pub use s3::errors::is_access_denied;
 pub use sources::{add_sources, split_source_path};
 pub use stall::StallMonitor;
 pub use store::{

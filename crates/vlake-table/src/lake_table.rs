@@ -2,14 +2,16 @@
 //! only their metadata tells which files and rows are current.
 
 use std::collections::BTreeSet;
-use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::{fmt, io};
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use parquet::schema::types::{BasicTypeInfo, SchemaDescriptor};
 use vlake_core::{Deadline, Environment, Error, ErrorKind, Result};
-use vlake_storage::{CloudOptions, LimitedStore, Store, open_store, split_source_path};
+use vlake_storage::{
+    CloudOptions, LimitedStore, Store, is_access_denied, open_store, split_source_path,
+};
 
 /// The directories of a table that hold its metadata.
 const METADATA_DIRECTORIES: [&str; 3] = ["_delta_log", ".hoodie", "metadata"];
@@ -80,15 +82,10 @@ impl Root {
             Self::Prefix { key_prefix, .. } if key_prefix.is_empty() => Ok(()),
             Self::Prefix { bucket_url, bucket, key_prefix } => {
                 let probe = async {
-                    match reject_table_files(&**bucket, std::slice::from_ref(key_prefix)).await {
-                        // The keys of a node need not allow a listing outside its prefixes. A passing
-                        // failure does not get here, because the store repeats it beyond the deadline.
-                        Err(error) if error.kind() == ErrorKind::Unavailable => {
-                            tracing::debug!(bucket_url, %error, "cannot look for a lake table");
-                            Ok(())
-                        }
-                        result => result.map_err(|error| error.with_context(bucket_url)),
-                    }
+                    let paths = std::slice::from_ref(key_prefix);
+                    // The keys of a node need not allow a listing outside its prefixes.
+                    let result = probe_directories(&**bucket, paths, is_access_denied).await;
+                    result.map_err(|error| error.with_context(bucket_url))
                 };
                 Deadline::start_call().run_operation("listing", probe).await
             }
@@ -130,13 +127,33 @@ pub fn reject_local_table_files(paths: &[PathBuf]) -> Result<()> {
     let roots: BTreeSet<&Path> = paths.iter().flat_map(|path| path.ancestors().skip(1)).collect();
     for directory in roots.iter().flat_map(|root| METADATA_DIRECTORIES.map(|name| root.join(name)))
     {
-        let entries = directory.read_dir().into_iter().flatten().flatten();
-        let entries = entries.filter(|it| !it.file_name().as_encoded_bytes().starts_with(b"."));
-        for entry in entries.take(MAX_METADATA_NAME_COUNT) {
-            reject_metadata_file(&entry.path().to_string_lossy())?;
-        }
+        let paths = list_metadata_paths(&directory).map_err(|error| {
+            let message = format!("cannot list {directory:?} to look for a lake table");
+            Error::unavailable(message).with_source(error)
+        })?;
+        paths.iter().try_for_each(|path| reject_metadata_file(&path.to_string_lossy()))?;
     }
     Ok(())
+}
+
+/// Empty if `directory` does not exist, or the process may not list it.
+fn list_metadata_paths(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    use io::ErrorKind::{InvalidFilename, NotADirectory, NotFound, PermissionDenied};
+    let is_hidden = |it: &std::fs::DirEntry| it.file_name().as_encoded_bytes().starts_with(b".");
+    match directory.read_dir() {
+        Err(error)
+            if matches!(
+                error.kind(),
+                InvalidFilename | NotADirectory | NotFound | PermissionDenied
+            ) =>
+        {
+            Ok(Vec::new())
+        }
+        entries => {
+            let entries = entries?.filter(|entry| !entry.as_ref().is_ok_and(is_hidden));
+            entries.take(MAX_METADATA_NAME_COUNT).map(|entry| Ok(entry?.path())).collect()
+        }
+    }
 }
 
 /// Fails if `path` is that of a table's metadata file.
@@ -200,6 +217,15 @@ fn is_iceberg_metadata_name(name: &str) -> bool {
 /// Fails if a directory above one of `paths` is the root of a table. Each directory is probed once,
 /// and its own files are not listed.
 pub async fn reject_table_files(store: &dyn Store, paths: &[String]) -> Result<()> {
+    probe_directories(store, paths, |_| false).await
+}
+
+/// Skips only the directories whose listing fails with an error that `is_ignored`.
+async fn probe_directories(
+    store: &dyn Store,
+    paths: &[String],
+    is_ignored: fn(&Error) -> bool,
+) -> Result<()> {
     let mut prefixes = BTreeSet::new();
     for path in paths {
         prefixes.extend(split_source_path(path).is_none().then_some(""));
@@ -208,9 +234,9 @@ pub async fn reject_table_files(store: &dyn Store, paths: &[String]) -> Result<(
     let probe_directory = |directory: String| async move {
         // The store rejects a directory above a source, and a path that is too long to exist.
         let is_valid = |object: &Result<_>| {
-            future::ready(
-                !object.as_ref().is_err_and(|error| error.kind() == ErrorKind::InvalidArgument),
-            )
+            future::ready(!object.as_ref().is_err_and(|error| {
+                error.kind() == ErrorKind::InvalidArgument || is_ignored(error)
+            }))
         };
         for start in [None, Some(format!("{directory}/{MANIFEST_LIST_PREFIX}"))] {
             let objects = store.list_after(&directory, start.as_deref()).take_while(is_valid);

@@ -6,7 +6,26 @@ use object_store::RetryError;
 use object_store::client::{HttpError, HttpErrorKind};
 use vlake_core::{Error, Result};
 
+use super::credentials::CredentialFailure;
 use crate::limiter::TransientFailure;
+
+/// The codes of status 403 with which S3 refuses the credentials themselves, and not the request.
+const AUTHENTICATION_CODES: [&str; 5] = [
+    "ExpiredToken",
+    "InvalidAccessKeyId",
+    "InvalidTokenId",
+    "RequestTimeTooSkewed",
+    "SignatureDoesNotMatch",
+];
+
+/// Whether S3 or Azure has refused a request because the node's credentials do not permit it.
+pub fn is_access_denied(error: &Error) -> bool {
+    error.get_source::<object_store::Error>().is_some_and(|error| {
+        get_status(error) == Some(403)
+            && find_source::<CredentialFailure>(error).is_none()
+            && !AUTHENTICATION_CODES.iter().any(|code| has_code(error, code))
+    })
+}
 
 /// Only S3's own error code proves that a key is absent. Status 404 also stands for a missing
 /// bucket, and comes from proxies.
