@@ -8,6 +8,7 @@ mod options;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -18,6 +19,7 @@ use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{GetOptions, ListResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use tokio::time::sleep;
 use vlake_core::{Error, Result};
 
 use self::multipart::AzureMultipart;
@@ -35,6 +37,8 @@ use crate::{
 
 const ENCODED_CHARACTERS: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'.').remove(b'_');
+const INITIAL_PAGE_BACKOFF: Duration = Duration::from_millis(25);
+const MAX_PAGE_BACKOFF: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct AzureStore {
@@ -76,32 +80,49 @@ impl AzureStore {
         })
     }
 
+    /// The server may skip the blobs up to `start_key`. A page that fails is repeated from its marker,
+    /// because the next attempt of the call would begin with the first page.
     async fn list_pages(
         &self,
         prefix: &str,
         delimiter: Option<&'static str>,
+        start_key: Option<String>,
     ) -> Result<Vec<ListResult>> {
         validate_prefix(prefix)?;
         let key_prefix = format!("{}{}", self.key_prefix, format_directory(prefix));
-        let (mut pages, mut page_token) = (Vec::new(), None);
-        while pages.is_empty() || page_token.is_some() {
-            let delimiter = delimiter.map(Into::into);
-            let options = PaginatedListOptions { delimiter, page_token, ..Default::default() };
-            let page = self.client.list_paginated(Some(&key_prefix), options).await;
-            let page = page.map_err(|error| convert_error(prefix, error))?;
-            pages.push(page.result);
-            page_token = page.page_token;
+        let mut options = PaginatedListOptions {
+            delimiter: delimiter.map(Into::into),
+            offset: start_key,
+            ..Default::default()
+        };
+        let (mut pages, mut backoff) = (Vec::new(), INITIAL_PAGE_BACKOFF);
+        while pages.is_empty() || options.page_token.is_some() {
+            match self.client.list_paginated(Some(&key_prefix), options.clone()).await {
+                Ok(page) => {
+                    pages.push(page.result);
+                    (options.page_token, backoff) = (page.page_token, INITIAL_PAGE_BACKOFF);
+                }
+                Err(error)
+                    if is_transient(&error) && !pages.is_empty() && backoff <= MAX_PAGE_BACKOFF =>
+                {
+                    sleep(backoff).await;
+                    backoff *= 2;
+                }
+                Err(error) => return Err(convert_error(prefix, error)),
+            }
         }
         Ok(pages)
     }
 
     /// An account with a hierarchical namespace does not list in byte order, so this reads all pages and sorts them.
     async fn list_objects(self, prefix: String, after: String) -> Result<Vec<ObjectMetadata>> {
+        let start_key =
+            find_start_path(&prefix, &after).map(|it| format!("{}{it}", self.key_prefix));
         let select_object = |object: ObjectMeta| {
             let path = object.location.as_ref().strip_prefix(&*self.key_prefix)?;
             (*path > *after && validate_path(path).is_ok()).then(|| convert_metadata(path, &object))
         };
-        let pages = self.list_pages(&prefix, None).await?.into_iter();
+        let pages = self.list_pages(&prefix, None, start_key).await?.into_iter();
         let mut objects = Vec::from_iter(pages.flat_map(|it| it.objects).filter_map(select_object));
         objects.sort_unstable_by(|left, right| left.path.cmp(&right.path));
         Ok(objects)
@@ -115,6 +136,8 @@ impl AzureStore {
         let encoded_key = utf8_percent_encode(key.as_ref(), ENCODED_CHARACTERS);
         *request.method_mut() = "DELETE".parse()?;
         *request.uri_mut() = format!("{}/{encoded_key}", self.container_url).parse()?;
+        // Otherwise a blob that has a snapshot gets 409, and the snapshot would keep purged rows.
+        request.headers_mut().insert("x-ms-delete-snapshots", "include".parse()?);
         let credential = self.client.credentials().get_credential().await?;
         AzureAuthorizer::new(&credential, &self.account).try_authorize(&mut request)?;
         Ok(request)
@@ -241,7 +264,7 @@ impl Store for AzureStore {
     }
 
     async fn list_directories(&self, prefix: &str) -> Result<Vec<String>> {
-        let pages = self.list_pages(prefix, Some("/")).await?;
+        let pages = self.list_pages(prefix, Some("/"), None).await?;
         let names = pages.iter().flat_map(|page| &page.common_prefixes).filter_map(Path::filename);
         Ok(names.map(String::from).collect())
     }
@@ -249,6 +272,14 @@ impl Store for AzureStore {
     fn with_class(self: Arc<Self>, _class: StoreClass) -> Arc<dyn Store> {
         self
     }
+}
+
+/// A path that precedes every path above `after`, both in byte order and in a hierarchical namespace,
+/// where the slash is the lowest character. `None` unless `after` is directly below `prefix`.
+fn find_start_path<'a>(prefix: &str, after: &'a str) -> Option<&'a str> {
+    let name = after.strip_prefix(&format_directory(prefix)).filter(|name| !name.contains('/'))?;
+    let suffix = name.trim_start_matches(|it: char| it.is_ascii_alphanumeric());
+    after.strip_suffix(suffix).filter(|_| suffix.len() < name.len())
 }
 
 fn ignore_absent_blob<T>(path: &str, result: object_store::Result<T>) -> Result<Option<T>> {
