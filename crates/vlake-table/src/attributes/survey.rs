@@ -14,7 +14,7 @@ use super::constant::{Constant, list_constants};
 use super::convert::{convert_value, find_natural_type, find_unfit_types};
 use super::sizes::{AttributeSizes, ColumnSizes};
 use crate::page::{Dictionary, Page, PageHeader, PageKind};
-use crate::schema::{FileSchema, Leaf, LeafType, Shape, decode_number};
+use crate::schema::{FileSchema, Leaf, LeafType, Shape, decode_number, list_overridden_names};
 
 /// What a decoded value takes besides its text: its entry, and its share of a column builder.
 const VALUE_OVERHEAD_BYTES: usize = 32;
@@ -28,6 +28,7 @@ pub(crate) struct FileSurvey {
     leaves: BTreeMap<usize, LeafSurvey>,
     /// As in [`FileSchema::aliases`].
     aliases: Vec<(String, usize)>,
+    has_field_ids: bool,
 }
 
 struct LeafSurvey {
@@ -100,7 +101,12 @@ impl FileSurvey {
             ..create_typed_column(name, AttributeType::Integer, None)
         };
         columns.extend(schema.range_indexes.iter().map(|index| create_index_column(&index.name)));
-        Self { columns, leaves, aliases: schema.aliases.clone() }
+        Self {
+            columns,
+            leaves,
+            aliases: schema.aliases.clone(),
+            has_field_ids: schema.has_field_ids,
+        }
     }
 
     /// For a file whose pages are not read: takes each column to convert to its declared type only.
@@ -150,6 +156,11 @@ impl FileSurvey {
     /// Returns the file's columns, with its partition columns.
     pub fn finish(mut self, file: &DataFile) -> (Vec<Column>, AttributeSizes) {
         let mut sizes = AttributeSizes::default();
+        let overridden_names =
+            list_overridden_names(self.has_field_ids, file.partition_values.as_deref());
+        let is_stored = |column: &Column| !overridden_names.iter().any(|it| **it == *column.name);
+        self.leaves.retain(|_, survey| is_stored(&self.columns[survey.column_index]));
+        self.aliases.retain(|(_, index)| is_stored(&self.columns[*index]));
         for survey in self.leaves.into_values() {
             let column = &mut self.columns[survey.column_index];
             let partition_columns = (survey.partition_types.iterate_widest_first())
@@ -182,6 +193,7 @@ impl FileSurvey {
         for (alias, index) in self.aliases {
             self.columns.push(Column { name: alias.into(), ..self.columns[index].clone() });
         }
+        self.columns.retain(is_stored);
         for (name, constant) in list_constants(&file.path, file.partition_values.as_deref()) {
             if self.columns.iter().any(|column| *column.name == name) {
                 continue;

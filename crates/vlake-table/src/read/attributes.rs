@@ -112,7 +112,8 @@ impl AttributeFile {
                 tail.find_neighbor(&file.layout.footer).expect("the tail holds the footer");
             let metadata = decode_footer(&footer.verify()?)?;
             let schema = FileSchema::for_committed_file(metadata.file_metadata())
-                .rename_fields(file.layout.get_field_names());
+                .rename_fields(file.layout.get_field_names())
+                .override_columns(file.partition_values.as_deref());
             let partitions = list_constants(&file.path, file.partition_values.as_deref());
             let find_source = |attribute: &Attribute| {
                 Some((attribute.id, AttributeSource::find(&schema, &partitions, attribute)?))

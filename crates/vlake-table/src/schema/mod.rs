@@ -19,6 +19,7 @@ use std::sync::Arc;
 use parquet::basic::{ConvertedType, LogicalType, Repetition};
 use parquet::file::metadata::FileMetaData;
 use parquet::schema::types::{SchemaDescriptor, Type};
+use vlake_catalog::PartitionValue;
 use vlake_core::Result;
 
 use crate::page::{MaxLevels, PhysicalFormat};
@@ -48,6 +49,20 @@ pub(crate) struct FileSchema {
     /// The stored name of each renamed column, with its index in `columns`. Format version 2 had only
     /// these names, so the settings and the clients of a table may use them.
     pub aliases: Vec<(String, usize)>,
+    /// Whether a column has a field id, as in the files of Iceberg's own writers.
+    pub has_field_ids: bool,
+    /// The names that [`Self::find_column`] does not find.
+    overridden_names: Vec<String>,
+}
+
+/// The columns whose value is in `partition_values` even if the file stores them. Delta takes a partition
+/// value from its log, and Iceberg does so for a file without field ids.
+pub(crate) fn list_overridden_names(
+    has_field_ids: bool,
+    partition_values: Option<&[(String, PartitionValue)]>,
+) -> Vec<String> {
+    let values = partition_values.filter(|_| !has_field_ids).unwrap_or_default();
+    values.iter().map(|(name, _)| name.clone()).collect()
 }
 
 #[derive(Clone, Copy)]
@@ -110,7 +125,18 @@ impl FileSchema {
         let columns: Vec<_> = fields.map(build_column).collect();
         hints.range_indexes.retain(|index| columns.iter().all(|(name, _)| *name != index.name));
         let (leaves, range_indexes) = (builder.leaves, hints.range_indexes);
-        Self { columns, leaves, range_indexes, aliases: Vec::new() }
+        let mut infos = descriptor.root_schema().get_fields().iter().map(|it| it.get_basic_info());
+        let has_field_ids = infos.any(|info| info.has_id() && info.id() >= 0);
+        let (aliases, overridden_names) = (Vec::new(), Vec::new());
+        Self { columns, leaves, range_indexes, aliases, has_field_ids, overridden_names }
+    }
+
+    /// Hides the stored columns of [`list_overridden_names`].
+    pub fn override_columns(self, partition_values: Option<&[(String, PartitionValue)]>) -> Self {
+        Self {
+            overridden_names: list_overridden_names(self.has_field_ids, partition_values),
+            ..self
+        }
     }
 
     /// Applies [`crate::FieldNames`].
@@ -134,7 +160,8 @@ impl FileSchema {
     pub fn find_column(&self, name: &str) -> Option<&Node> {
         let index = self.columns.iter().position(|(other, _)| other == name);
         let index = index.or_else(|| self.resolve_alias(name))?;
-        Some(&self.columns[index].1)
+        let (name, node) = &self.columns[index];
+        (!self.overridden_names.contains(name)).then_some(node)
     }
 
     /// Returns the index in `columns` if `name` is one of `aliases`.

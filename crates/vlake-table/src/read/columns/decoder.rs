@@ -1,7 +1,9 @@
 //! The read of some rows and columns of one file, as steps that do no I/O.
 
+use std::ops::Range;
+
 use vlake_api::ColumnValues;
-use vlake_core::{Error, Result};
+use vlake_core::Result;
 use vlake_filter::{ColumnBuilder, ID_ATTRIBUTE, Value};
 
 use super::ColumnRead;
@@ -9,7 +11,7 @@ use super::assemble::Assembler;
 use super::entries::LeafEntries;
 use super::extensions::describe_extension;
 use super::leaves::LeafDecoder;
-use super::memory::Charge;
+use super::memory::{Charge, ChargedVec};
 use crate::attributes::{AttributeSource, find_natural_type, list_constants};
 use crate::dataset::find_partition_value;
 use crate::inspect::{FOOTER_EXPANSION_FACTOR, decode_footer};
@@ -24,6 +26,8 @@ const MAX_FLOAT_TEXT_SIZE_BYTES: usize = 24;
 
 /// Where a requested column gets its values in this file.
 enum Origin {
+    /// The requested column with this index is the same stored column.
+    OtherColumn(usize),
     Stored(Node),
     /// The caller reads it.
     Vector,
@@ -44,6 +48,25 @@ pub(super) struct FileDecoder {
     charge: Charge,
 }
 
+/// The entries of a leaf have one encoding and one cursor. So of a column and its stored name, only one is
+/// decoded: the attribute, or else the column. Returns its index if `column_index` is that of the other.
+fn find_source_column(
+    read: &ColumnRead,
+    schema: &FileSchema,
+    column_index: usize,
+) -> Option<usize> {
+    let column = &read.columns[column_index];
+    if column.writer.is_some() || read.vector_index == Some(column_index) {
+        return None;
+    }
+    let find_index = |name: &str| read.columns.iter().position(|other| other.name == name);
+    if let Some(index) = schema.resolve_alias(&column.name) {
+        return find_index(&schema.columns[index].0);
+    }
+    let (alias, _) = schema.aliases.iter().find(|it| schema.columns[it.1].0 == column.name)?;
+    find_index(alias).filter(|index| read.columns[*index].writer.is_some())
+}
+
 impl FileDecoder {
     pub fn new(
         read: ColumnRead,
@@ -54,21 +77,16 @@ impl FileDecoder {
         let mut charge = read.account.create_charge(FOOTER_EXPANSION_FACTOR * footer.len())?;
         let metadata = decode_footer(footer)?;
         let schema = FileSchema::for_committed_file(metadata.file_metadata())
-            .rename_fields(file.layout.get_field_names());
+            .rename_fields(file.layout.get_field_names())
+            .override_columns(file.partition_values.as_deref());
         let partitions = list_constants(&file.path, file.partition_values.as_deref());
         let mut leaves = LeafDecoder::new(read.account.clone(), positions);
         let (mut origins, mut extension_types) = (Vec::new(), Vec::new());
         for (column_index, column) in read.columns.iter().enumerate() {
-            // The entries of a leaf have one encoding and one cursor.
-            if let Some(index) = schema.resolve_alias(&column.name)
-                && let (name, _) = &schema.columns[index]
-                && let Some(other) = read.columns.iter().find(|other| other.name == *name)
-                && (column.writer.is_none() || other.writer.is_none())
-            {
-                return Err(Error::invalid_argument(format!(
-                    "columns has {name:?} and its stored name {:?}; request only one of them",
-                    column.name
-                )));
+            if let Some(index) = find_source_column(&read, &schema, column_index) {
+                origins.push(Origin::OtherColumn(index));
+                extension_types.push(None);
+                continue;
             }
             let source = (column.writer.as_ref().filter(|it| it.attribute.id != ID_ATTRIBUTE))
                 .and_then(|writer| AttributeSource::find(&schema, &partitions, &writer.attribute));
@@ -139,11 +157,16 @@ impl FileDecoder {
             attribute_columns.push(Some(builder.finish()));
         }
         let mut has_values = vec![false; origins.len()];
+        let shared_indexes = Vec::from_iter(origins.iter().filter_map(|origin| match origin {
+            Origin::OtherColumn(index) => Some(*index),
+            _ => None,
+        }));
         let mut assembler = Assembler::new(&leaves.leaves);
         let mut texts = Vec::with_capacity(leaves.positions.len());
         for (row, &position) in leaves.positions.iter().enumerate() {
             assembler.start_row();
-            texts.push(read.write_object(|index, text| match &origins[index] {
+            let mut write_value = |index: usize, text: &mut ChargedVec<u8>| match &origins[index] {
+                Origin::OtherColumn(_) => unreachable!("a source column has its own origin"),
                 Origin::Stored(node) => {
                     let start = text.values.len();
                     assembler.write_value(node, text)?;
@@ -165,6 +188,22 @@ impl FileDecoder {
                     has_values[index] |= !matches!(value, Value::Null);
                     read.columns[index].write_attribute(value, text)
                 }
+            };
+            // The index of each column of `shared_indexes` that the row has so far, and its text.
+            let mut shared_values: Vec<(usize, Range<usize>)> = Vec::new();
+            texts.push(read.write_object(|index, text| {
+                let index =
+                    if let Origin::OtherColumn(other) = origins[index] { other } else { index };
+                if let Some((_, range)) = shared_values.iter().find(|(other, _)| *other == index) {
+                    let value = text.values[range.clone()].to_vec();
+                    return text.extend(&value);
+                }
+                let start = text.values.len();
+                write_value(index, text)?;
+                if shared_indexes.contains(&index) {
+                    shared_values.push((index, start..text.values.len()));
+                }
+                Ok(())
             })?);
         }
         for (index, description) in extension_types.into_iter().enumerate() {

@@ -22,7 +22,7 @@ pub(crate) struct StoredRows {
     pub metadata: FileMetaData,
     /// Has the leaves of all columns but the omitted ones. The one that [`measure_vector_value`] accepts has only text.
     pub decoder: LeafDecoder,
-    /// The typed columns that the file has without storing them: the partitions of a lake table, and range indexes.
+    /// The typed columns that the file has without a stored value that counts: the partitions of a lake table, and range indexes.
     pub implicit_columns: Vec<String>,
     /// Those of the file's path. Their type is decided over all files, so a copy keeps their text.
     pub hive_partitions: Vec<Partition>,
@@ -124,9 +124,12 @@ impl StoredRows {
                  lake table has renamed: upsert those rows",
             ));
         }
-        let schema = FileSchema::for_committed_file(metadata.file_metadata());
+        let schema = FileSchema::for_committed_file(metadata.file_metadata())
+            .override_columns(file.partition_values.as_deref());
         let (descriptor, mut vector_leaf) = (metadata.file_metadata().schema_descr(), None);
-        for (_, node) in schema.columns.iter().filter(|(name, _)| !omitted_columns.contains(name)) {
+        let is_copied =
+            |name: &String| !omitted_columns.contains(name) && schema.find_column(name).is_some();
+        for (_, node) in schema.columns.iter().filter(|(name, _)| is_copied(name)) {
             for index in node.leaves.clone() {
                 let leaf = Leaf { leaf_type: LeafType::PlainBytes, ..schema.leaves[index] };
                 if measure_vector_value(&descriptor.column(index), vector_column).is_some() {
