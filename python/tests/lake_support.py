@@ -174,11 +174,11 @@ def count_rows(table):
     return table.get_status().row_count
 
 
-def run_named_command(lake, message):
-    """Run the command at the end of the `message` of a refusal."""
+def run_named_command(lake, message, *credentials):
+    """Run the command at the end of the `message` of a refusal, with a catalog's `credentials`."""
     program, *arguments = shlex.split(message.rpartition(", run: ")[2])
     assert (program, "--replace-source" in arguments) == ("vlake", True), message
-    result = lake.run_command(*arguments)
+    result = lake.run_command(*arguments, *credentials)
     assert result.returncode == 0, result.stderr
 
 

@@ -109,10 +109,10 @@ def create_delete_file(data_file, suffix, data, **fields):
     path = Path(data_file.file_path.removeprefix("file://")).with_name(f"{uuid.uuid4()}.{suffix}")
     path.write_bytes(data)
     defaults = {"content": DataFileContent.POSITION_DELETES, "file_format": FileFormat(suffix)}
+    defaults["partition"] = data_file.partition
     return DataFile.from_args(
         _table_format_version=3,
         file_path=f"file://{path}",
-        partition=data_file.partition,
         record_count=1,
         file_size_in_bytes=len(data),
         **defaults | fields,
@@ -155,8 +155,8 @@ def add_iceberg_deletion_vectors(table, ids):
     commit_iceberg_deletes(table, delete_files)
 
 
-def add_iceberg_equality_deletes(table, ids):
+def add_iceberg_equality_deletes(table, ids, **fields):
     file = next(iter(table.scan().plan_files())).file
-    fields = {"content": DataFileContent.EQUALITY_DELETES, "equality_ids": [1]}
+    fields |= {"content": DataFileContent.EQUALITY_DELETES, "equality_ids": [1]}
     delete_file = create_delete_file(file, "parquet", encode_parquet({"id": ids}), **fields)
     commit_iceberg_deletes(table, [delete_file])

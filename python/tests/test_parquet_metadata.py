@@ -309,3 +309,20 @@ def test_json_append_keeps_the_digits_that_the_usual_type_lacks(node):
         assert [row["columns"] for row in json.load(response)["rows"]] == rows
     table.set_attributes(["a"], {"a": "float64"})
     assert table.search([1, 0], filter="a = 0.1")["id"].to_pylist() == [0]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=vlake.InvalidArgumentError, reason="the decoder refuses the whole footer"
+)
+def test_annotation_that_does_not_apply_to_its_physical_type_is_ignored(store, create_table):
+    rows = pa.table({"id": [1], "vector": [[1.0, 0.0]], "at": pa.array([bytes(12)], pa.binary(12))})
+    buffer = io.BytesIO()
+    pq.write_table(rows, buffer, store_schema=False)
+    # The `logicalType` of the schema element becomes TIMESTAMP, in UTC and in nanoseconds.
+    name_field, annotation = b"\x18\x02at", bytes.fromhex("6c8c111c3c00000000")
+    content = buffer.getvalue().replace(name_field + b"\0", name_field + annotation + b"\0", 1)
+    footer_size_bytes = int.from_bytes(content[-8:-4], "little") + len(annotation)
+    path = store / "wide_timestamp.parquet"
+    path.write_bytes(content[:-8] + footer_size_bytes.to_bytes(4, "little") + b"PAR1")
+    assert pq.read_metadata(path).schema.column(2).logical_type.type == "TIMESTAMP"
+    assert create_table(2).add_files([path.name]).row_count == 1

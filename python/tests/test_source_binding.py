@@ -151,10 +151,12 @@ def test_command_follower_exits_at_a_response_of_another_table(lake, catalog, ta
         arguments = ["--iceberg", f"{url}/tables/items", "--catalog-credential", "vlake:secret"]
         command = lake.format_command("sync", "items", *arguments, "--follow")
         result = subprocess.run(command, capture_output=True, text=True, timeout=60)
-    assert result.returncode == 1
-    assert_equal_rows(table, create_rows([1]))
-    run_named_command(lake, result.stderr)
-    assert_equal_rows(table, create_rows([7]))
+        assert result.returncode == 1
+        assert_equal_rows(table, create_rows([1]))
+        assert "secret" not in result.stderr
+        other_source.append(create_rows([8]))
+        run_named_command(lake, result.stderr, *arguments[2:])
+    assert_equal_rows(table, create_rows([7, 8]))
 
 
 def test_python_follower_ends_when_another_table_gets_the_name(catalog, table):
@@ -347,3 +349,66 @@ def test_stale_response_does_not_restore_unseen_commits_without_a_replacement(ca
     with suppress(vlake.StaleMetadataError):
         table.sync(iceberg=abandoned_response)
     assert_equal_rows(table, create_rows([0]))
+
+
+@pytest.mark.parametrize("client", ["command", "python"])
+@pytest.mark.parametrize("commit_count", [1, 3])
+def test_replacement_keeps_a_commit_after_the_response_of_the_catalog(
+    lake, catalog, table, client, commit_count
+):
+    source = create_source(catalog, "items", create_rows([0]))
+    restored_location = source.metadata_location
+    append_rows(source, [1])
+    table.sync(iceberg=source)
+    abandoned_response = record_response(source)
+    source, row_ids = restore_source(catalog, restored_location), list(range(2, 2 + commit_count))
+    response = record_response(source)
+
+    def load_table(*_):
+        response.metadata_location = source.metadata_location
+        append_rows(source, [row_ids.pop()] if row_ids else [])
+        return response
+
+    if client == "python":
+        response.refresh = load_table
+        table.sync(iceberg=response, replace_source=True)
+    else:
+        with serve_rest_catalog(Mock(load_table=load_table)) as url:
+            arguments = ["--iceberg", f"{url}/tables/items", "--catalog-credential", "vlake:secret"]
+            result = lake.run_command("sync", "items", *arguments, "--replace-source")
+        assert result.returncode == 0, result.stderr
+    append_rows(source, [10])
+    table.sync(iceberg=source)
+    assert_equal_rows(table, source.scan().to_arrow())
+    assert_refused(table, vlake.StaleMetadataError, iceberg=abandoned_response)
+
+
+def test_rollback_is_synced_after_its_metadata_files_are_deleted(catalog, table):
+    source = create_source(catalog, "items", create_rows([0]), properties=dict(NO_OLD_FILES))
+    snapshot_id = source.current_snapshot().snapshot_id
+    append_rows(source, [1])
+    table.sync(iceberg=source)
+    stale_response = record_response(source)
+    stale_path = Path(source.metadata_location.removeprefix("file://"))
+    stale_content = stale_path.read_bytes()
+    source.manage_snapshots().rollback_to_snapshot(snapshot_id).commit()
+    for owner in ["a", "b"]:
+        source.transaction().set_properties(owner=owner).commit_transaction()
+    table.sync(iceberg=source)
+    assert_equal_rows(table, create_rows([0]))
+    stale_path.write_bytes(stale_content)
+    assert_refused(table, vlake.StaleMetadataError, iceberg=stale_response)
+
+
+def test_sync_catches_up_with_a_cleaned_source_after_a_replacement(catalog, table):
+    source = create_source(catalog, "items", create_rows([0]), properties=dict(NO_OLD_FILES))
+    restored_location = source.metadata_location
+    append_rows(source, [1])
+    table.sync(iceberg=source)
+    source = restore_source(catalog, restored_location)
+    table.sync(iceberg=source, replace_source=True)
+    append_rows(source, range(2, 8))
+    old_ids = [snapshot.snapshot_id for snapshot in source.snapshots()[:-1]]
+    source.maintenance.expire_snapshots().by_ids(old_ids).commit()
+    table.sync(iceberg=source)
+    assert_equal_rows(table, source.scan().to_arrow())

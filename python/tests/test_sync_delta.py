@@ -607,3 +607,42 @@ def test_rewrite_of_files_with_different_types_gives_a_column_its_type(lake):
     write_price(3, 20, directory, mode="overwrite")
     table.sync(delta=directory)
     assert table.get([3], columns=["price"])["price"].to_pylist() == [price]
+
+
+@pytest.mark.parametrize("commit_count", [1, 3])
+def test_restored_log_that_has_grown_again_needs_a_replacement(lake, tmp_path, commit_count):
+    table = lake.create_table(f"branched{commit_count}")
+    directory = lake.warehouse / table.name
+    write_deltalake(directory, create_rows([1, 2, 3]))
+    shutil.copytree(directory, tmp_path / "backup")
+    DeltaTable(directory).delete("id = 2")
+    table.sync(delta=directory)
+    shutil.rmtree(directory / "_delta_log")
+    shutil.copytree(tmp_path / "backup/_delta_log", directory / "_delta_log")
+    for row_id in range(4, 4 + commit_count):
+        write_deltalake(directory, create_rows([row_id]), mode="append")
+    replace_after_refusal(lake, table, vlake.StaleMetadataError, delta=directory)
+    assert_equal_rows(table, read_delta(directory)[1])
+
+
+@pytest.mark.parametrize(
+    ("name", "stored_values"), [("renamed", ["a", None]), ("retyped", [1.5, 2.5])]
+)
+def test_partition_value_overrides_a_stored_column(lake, name, stored_values):
+    table = lake.connection.create_table(name, DIMENSION, metric="l2", attributes=["tenant"])
+    directory, rows = lake.warehouse / name, create_rows([1, 2], tenant=lambda _: "b")
+    write_deltalake(directory, rows[:0], partition_by=["tenant"])
+    path = directory / "converted.parquet"
+    pq.write_table(create_rows([1, 2]).append_column("tenant", pa.array(stored_values)), path)
+    action = {"path": path.name, "size": path.stat().st_size, "modificationTime": 0}
+    action |= {"partitionValues": {"tenant": "b"}, "dataChange": True}
+    commit_delta_actions(directory, [{"add": action}])
+    table.sync(delta=directory)
+    for _ in range(2):
+        assert_equal_rows(table, rows)
+        assert search_rows(table, filter="tenant = 'b'") == [{"id": 1}, {"id": 2}]
+        table.request_rebuild(wait=True)
+    table.detach_source()
+    table.update(filter="id = 1", values={"title": "new"})
+    table.set_attributes([])
+    assert table.scan(columns=["tenant"]).read_all()["tenant"].to_pylist() == ["b", "b"]

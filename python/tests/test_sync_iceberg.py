@@ -13,6 +13,7 @@ from unittest.mock import Mock
 from urllib.request import urlopen
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 from conftest import run_node, wait_until
@@ -319,7 +320,7 @@ def test_table_that_is_registered_again_from_an_earlier_file_needs_a_replacement
             source.delete("id = 0")
         message = sync_through_catalog()
         assert_equal_rows(table, create_rows([0, 2, 3]))
-        run_named_command(lake, message)
+        run_named_command(lake, message, *arguments[2:])
         assert sync_through_catalog() == ""
         assert_equal_rows(table, create_rows([1] if has_newer_commit else [0, 1]))
 
@@ -751,8 +752,9 @@ def test_table_may_use_the_stored_names_that_format_version_2_exposed(lake, cata
             condition = f""" "{name}" = 'text' """
             assert search_rows(table, ["a_x20b", *attributes], filter=condition) == expected
         table.request_rebuild(wait=True)
-    with pytest.raises(vlake.InvalidArgumentError, match="request only one of them"):
-        search_rows(table, ["a b", "a_x20b"])
+    expected = [{"id": id, "a b": [id], "a_x20b": [id]} for id in range(6)]
+    for columns in [["a b", "a_x20b"], ["a_x20b", "a b"]]:
+        assert search_rows(table, columns) == expected
 
 
 def test_imported_file_has_the_escaped_names_of_its_columns(lake, catalog):
@@ -906,3 +908,55 @@ def test_key_with_an_empty_segment_on_minio_is_refused_by_its_name(monkeypatch, 
         import_file(source, "s3://lake/iceberg/segments//a.parquet", 1000)
         with pytest.raises(vlake.InvalidArgumentError, match="segments//a.parquet"):
             lake.create_table("items").sync(iceberg=source)
+
+
+@pytest.mark.parametrize("attributes", [[], ["content-type"], ["content_x2Dtype"]])
+def test_all_columns_include_both_names_of_an_escaped_column(lake, catalog, attributes):
+    name = f"all{len(''.join(attributes))}"
+    table = lake.connection.create_table(name, DIMENSION, attributes=attributes)
+    rows = create_rows([1, 2], **{"content-type": lambda id: f"type {id}"})
+    table.sync(iceberg=create_source(catalog, name, rows))
+    for result in [table.get([1, 2], columns=["*"]), table.scan(columns=["*"]).read_all()]:
+        for column in ["content-type", "content_x2Dtype"]:
+            assert result[column].to_pylist() == ["type 1", "type 2"]
+
+
+def test_equality_delete_applies_only_to_its_partition(lake, catalog):
+    table = lake.create_table("partitioned_deletes")
+    rows = create_rows([1, 2], tenant=lambda id: f"tenant {id}")
+    source = catalog.create_table("media.partitioned_deletes", rows.schema)
+    source.update_spec().add_identity("tenant").commit()
+    source.append(rows)
+    tenant = next(iter(source.scan().plan_files())).file.partition[0]
+    add_iceberg_equality_deletes(source, [7])
+    with pytest.raises(vlake.InvalidArgumentError, match="equality deletes"):
+        table.sync(iceberg=source)
+    # This table is what a compaction of that partition leaves.
+    other_source = catalog.create_table("media.other_partition", rows.schema)
+    other_source.update_spec().add_identity("tenant").commit()
+    other_rows = rows.filter(pc.field("tenant") != tenant)
+    other_source.append(other_rows)
+    add_iceberg_equality_deletes(other_source, [7], partition=Record(tenant))
+    table.sync(iceberg=other_source)
+    assert_equal_rows(table, other_rows)
+
+
+def test_empty_key_metadata_is_no_encryption(lake, catalog):
+    table, rows = lake.create_table("empty_key"), create_rows([1, 2])
+    source = catalog.create_table("media.empty_key", rows.schema)
+    path = lake.warehouse / "empty_key.parquet"
+    pq.write_table(rows.cast(source.schema().as_arrow()), path)
+    file = DataFile.from_args(
+        content=DataFileContent.DATA,
+        file_path=path.as_uri(),
+        file_format=FileFormat.PARQUET,
+        partition=Record(),
+        record_count=len(rows),
+        file_size_in_bytes=path.stat().st_size,
+        key_metadata=b"",
+    )
+    file.spec_id = source.spec().spec_id
+    with source.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
+        append.append_data_file(file)
+    table.sync(iceberg=source)
+    assert_equal_rows(table, rows)

@@ -1,6 +1,7 @@
 """Following a Delta or an Iceberg table."""
 
 import os
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, Protocol
 
@@ -15,6 +16,12 @@ from vlake._transport import Transport, encode_json
 
 # How often a failed sync is repeated because the catalog has a newer version.
 _MAX_FAILURE_COUNT = 3
+_MAX_REPLACEMENT_COUNT = 10
+_COUNT_FIELDS = ("added_file_count", "removed_file_count", "deleted_row_count")
+# The node's command names one metadata file, and so abandons each commit after that.
+_REPLACEMENT_ADVICE = (
+    ", call sync with replace_source=True. If the source has had no commit since, run: vlake sync "
+)
 
 
 class CatalogTable(Protocol):
@@ -83,16 +90,39 @@ def sync_table(
 
     if iceberg is None or isinstance(iceberg, str | os.PathLike):
         return send_request(_format_location(iceberg))
-    location = _load_metadata_location(iceberg)
-    for _ in range(_MAX_FAILURE_COUNT):
+    for _ in range(_MAX_REPLACEMENT_COUNT):
+        location, response = _sync_newest_version(iceberg, send_request)
+        if not request["replace_source"] or _load_metadata_location(iceberg) == location:
+            return response
+        # The replacement has abandoned a commit that a writer made after the catalog's response,
+        # unless a plain sync accepts it.
+        request |= {"replace_source": False, "expected_epoch": None}
         try:
-            return send_request(location)
-        except (InvalidArgumentError, SourceMismatchError, StaleMetadataError):
+            _, later = _sync_newest_version(iceberg, send_request)
+        except StaleMetadataError as error:
+            failure = error
+            request |= {"replace_source": True, "expected_epoch": response["source"]["epoch"]}
+        else:
+            totals = {name: response[name] + later[name] for name in _COUNT_FIELDS}
+            return later | totals | {"is_changed": response["is_changed"] or later["is_changed"]}
+    raise failure
+
+
+def _sync_newest_version(
+    source: CatalogTable, send_request: Callable[[str], Any]
+) -> tuple[str, Any]:
+    """Return the metadata location that was synced, and the response."""
+    location, failure_count = _load_metadata_location(source), 0
+    while True:
+        try:
+            return location, send_request(location)
+        except (InvalidArgumentError, SourceMismatchError, StaleMetadataError) as error:
             # Once the catalog has a newer version, this one is stale and its files may be deleted.
-            failed_location, location = location, _load_metadata_location(iceberg)
-            if location == failed_location:
+            failed_location, location = location, _load_metadata_location(source)
+            failure_count += 1
+            if location == failed_location or failure_count > _MAX_FAILURE_COUNT:
+                error.args = (str(error).replace(", run: vlake sync ", _REPLACEMENT_ADVICE),)
                 raise
-    return send_request(location)
 
 
 def is_source_absent(error: Exception) -> bool:

@@ -42,6 +42,12 @@ pub struct SourceBinding {
     pub last_snapshot_id: Option<i64>,
     /// The commits that a replacement has rolled back. Their descendants are refused too.
     pub abandoned_commit_ids: Vec<u64>,
+    /// The highest sequence number that an abandoned commit can have, if that is known.
+    #[serde(default)]
+    pub max_abandoned_sequence_number: Option<i64>,
+    /// The hash of the last entry of the Iceberg `snapshot-log`, which orders commits that add no snapshot.
+    #[serde(default)]
+    pub snapshot_log_hash: Option<u64>,
 }
 
 /// A compare-and-swap. `None` is a table that follows no source.
@@ -80,14 +86,16 @@ impl SourceBinding {
 
     /// Fails with `SourceMismatch` if `new` is of another source, and with `StaleMetadata` unless it is the
     /// synced commit or a later one. Its nearest known ancestor decides. Without one its sequence number
-    /// does, unless there is an abandoned branch, whose numbers may be the higher ones.
+    /// does, which must also exceed those of the abandoned commits.
     pub fn check_successor(&self, new: &Self, ancestor_ids: &[u64]) -> Result<()> {
         if !self.is_same_source(new) {
             let message = format!("the source is {new}, but the table follows {self}");
             return Err(Error::new(ErrorKind::SourceMismatch, message));
         }
         let mut commit_ids = new.commit_id.iter().chain(ancestor_ids).copied();
-        let has_higher_number = self.abandoned_commit_ids.is_empty()
+        let is_above_abandoned =
+            self.max_abandoned_sequence_number.is_some_and(|it| new.sequence_number > Some(it));
+        let has_higher_number = (self.abandoned_commit_ids.is_empty() || is_above_abandoned)
             && self.sequence_number.is_some()
             && new.sequence_number > self.sequence_number;
         let problem = match commit_ids.find(|commit_id| self.is_known_commit(*commit_id)) {

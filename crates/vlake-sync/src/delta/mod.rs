@@ -119,20 +119,49 @@ impl<'a> DeltaTable<'a> {
 
     /// Two commits of one job have the same size, and S3 gives their times in seconds. Their content differs.
     fn describe_commit(&self, version: Version) -> Result<Option<String>> {
-        let (reader, path) =
-            (&self.engine.reader, format!("{}/{version:020}.json", self.get_log_directory()));
-        let Some(object) = reader.head(&path)? else { return Ok(None) };
-        let head_end = object.size_bytes.min(COMMIT_SAMPLE_SIZE_BYTES);
-        let tail_start = head_end.max(object.size_bytes.saturating_sub(COMMIT_SAMPLE_SIZE_BYTES));
-        let requests =
-            [0..head_end, tail_start..object.size_bytes].map(|it| (path.clone(), Some(it)));
-        let samples = match reader.read_ahead(requests.into()).collect::<Result<Vec<_>>>() {
-            // The commit was deleted or replaced meanwhile.
-            Err(error) if error.is_damage() => return Ok(None),
-            samples => samples?.concat(),
-        };
+        let path = self.format_commit_path(version);
+        let Some(object) = self.engine.reader.head(&path)? else { return Ok(None) };
         let (size_bytes, modified_at) = (object.size_bytes, object.modified_at.as_nanos());
-        Ok(Some(format!("{size_bytes} {modified_at} {:x}", compute_hash(&samples))))
+        let hash = self.hash_commit(&path, size_bytes)?;
+        Ok(hash.map(|hash| format!("{size_bytes} {modified_at} {hash}")))
+    }
+
+    fn format_commit_path(&self, version: Version) -> String {
+        format!("{}/{version:020}.json", self.get_log_directory())
+    }
+
+    /// Of the first `size_bytes` of the commit. `None` if it was deleted or replaced meanwhile.
+    fn hash_commit(&self, path: &str, size_bytes: u64) -> Result<Option<String>> {
+        let head_end = size_bytes.min(COMMIT_SAMPLE_SIZE_BYTES);
+        let tail_start = head_end.max(size_bytes.saturating_sub(COMMIT_SAMPLE_SIZE_BYTES));
+        let requests = [0..head_end, tail_start..size_bytes].map(|it| (path.to_owned(), Some(it)));
+        match self.engine.reader.read_ahead(requests.into()).collect::<Result<Vec<_>>>() {
+            Err(error) if error.is_damage() => Ok(None),
+            samples => Ok(Some(format!("{:x}", compute_hash(&samples?.concat())))),
+        }
+    }
+
+    /// Fails if the log has another commit under the synced version number. A copy of the log changes only
+    /// the commit's time, and a commit that was synced while it was being copied has grown since.
+    fn reject_other_branch(&self) -> Result<()> {
+        let previous = self.base.version.as_ref().filter(|it| it.binding.is_some());
+        let Some(previous) = previous.filter(|_| self.base.new_epoch.is_none()) else {
+            return Ok(());
+        };
+        let fields = Vec::from_iter(split_fingerprint(previous).1.split(' '));
+        let [size_bytes, _, hash] = fields[..] else { return Ok(()) };
+        let (Ok(version), Ok(size_bytes)) = (previous.version.parse(), size_bytes.parse()) else {
+            return Ok(());
+        };
+        let path = self.format_commit_path(version);
+        let Some(object) = self.engine.reader.head(&path)? else { return Ok(()) };
+        if object.size_bytes < size_bytes
+            || self.hash_commit(&path, size_bytes)?.is_some_and(|actual| actual != hash)
+        {
+            let message = format!("version {version} of the source differs from the synced one");
+            return Err(self.base.explain_refusal(&Error::new(ErrorKind::StaleMetadata, message)));
+        }
+        Ok(())
     }
 
     fn list_changes(&self, base_version: Version) -> Result<Option<Listing>> {
@@ -189,6 +218,7 @@ impl<'a> DeltaTable<'a> {
         let configuration = snapshot.table_configuration();
         let binding = create_binding(configuration.metadata().id(), &self.name, snapshot.version());
         let binding = Some(self.base.bind_version(binding, &[])?);
+        self.reject_other_branch()?;
         if configuration.column_mapping_mode() != ColumnMappingMode::None {
             return Err(Error::invalid_argument(format!(
                 "Delta table {:?} uses column mapping (delta.columnMapping.mode), which vlake does not \

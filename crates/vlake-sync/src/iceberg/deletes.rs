@@ -1,7 +1,8 @@
 //! Applies position delete files (format version 2) and deletion vectors (version 3) to data files.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
+use apache_avro::types::Value;
 use arrow_array::cast::AsArray;
 use arrow_array::types::Int64Type;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -11,24 +12,54 @@ use roaring::RoaringTreemap;
 use vlake_core::{Error, Result};
 
 use super::LiveFile;
-use super::manifests::Entry;
+use super::manifests::{Entry, Manifest};
+use crate::listing::compute_hash;
 use crate::parquet_file::ParquetFile;
 use crate::reader::{CONCURRENT_READ_COUNT, LakeReader};
 
 const DELETION_VECTOR_MAGIC: [u8; 4] = [0xd1, 0xd3, 0x39, 0x64];
 
-/// Reads only the delete files that can apply to one of `files`.
+/// Equal for the files of one partition. It leaves out the values that writers encode in several ways.
+/// `None` if the partition spec may be unpartitioned, which it also is with only `void` transforms.
+pub(super) fn hash_partition(manifest: &Manifest, entry: &Entry) -> Option<u64> {
+    let normalize_value = |value: &Value| match value {
+        Value::Null => "null".to_owned(),
+        Value::Boolean(value) => value.to_string(),
+        Value::Int(number) | Value::Date(number) => number.to_string(),
+        Value::Long(number)
+        | Value::TimeMicros(number)
+        | Value::TimestampMicros(number)
+        | Value::LocalTimestampMicros(number)
+        | Value::TimestampNanos(number)
+        | Value::LocalTimestampNanos(number) => number.to_string(),
+        Value::String(text) => text.clone(),
+        _ => String::new(),
+    };
+    let values = Vec::from_iter(entry.partition.iter().map(normalize_value));
+    let is_partitioned = entry.partition.iter().any(|value| *value != Value::Null);
+    is_partitioned.then(|| compute_hash(&(manifest.partition_spec_id, values)))
+}
+
+/// Reads only the delete files that can apply to one of `files`. Each has its [`hash_partition`].
 pub(super) fn apply_deletes(
     reader: &LakeReader,
-    deletes: &[Entry],
+    deletes: &[(Entry, Option<u64>)],
     files: &mut BTreeMap<String, LiveFile>,
 ) -> Result<()> {
     let Some(oldest_number) = files.values().map(|file| file.sequence_number).min() else {
         return Ok(());
     };
     let (mut vectors, mut position_files) = (Vec::new(), Vec::new());
-    for delete in deletes {
+    let mut oldest_numbers = HashMap::new();
+    for file in files.values() {
+        let number = oldest_numbers.entry(file.partition_hash).or_insert(file.sequence_number);
+        *number = file.sequence_number.min(*number);
+    }
+    for (delete, partition_hash) in deletes {
         let data_number = match &delete.referenced_location {
+            None if delete.has_equality_deletes && partition_hash.is_some() => {
+                oldest_numbers.get(partition_hash).copied()
+            }
             None => Some(oldest_number),
             Some(location) => files.get(location).map(|file| file.sequence_number),
         };
@@ -42,7 +73,7 @@ pub(super) fn apply_deletes(
             _ if is_equality_delete => {
                 return Err(Error::invalid_argument(format!(
                     "Iceberg file {:?} holds equality deletes, which vlake does not support; compact the \
-                     table (rewrite_data_files), or write it with position deletes or copy-on-write",
+                     table (rewrite_data_files with remove-dangling-deletes), or write it with position deletes or copy-on-write",
                     delete.location
                 )));
             }

@@ -38,6 +38,15 @@ pub(crate) struct Commit {
     /// The oldest entry first.
     metadata_log: Option<Vec<LogEntry>>,
     pub snapshots: Option<Vec<SnapshotKey>>,
+    /// Each change of the current snapshot, the oldest first.
+    pub snapshot_log: Option<Vec<SnapshotLogEntry>>,
+}
+
+#[derive(Clone, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) struct SnapshotLogEntry {
+    snapshot_id: i64,
+    timestamp_ms: i64,
 }
 
 #[derive(Clone, Deserialize)]
@@ -72,6 +81,18 @@ impl Commit {
         Some(self.find_snapshot_id(binding.sequence_number?)? == binding.last_snapshot_id?)
     }
 
+    /// From the last entry backwards. The time is only compared for equality.
+    fn hash_snapshot_log(&self) -> impl Iterator<Item = u64> {
+        let entries = self.snapshot_log.iter().flatten().rev();
+        entries.map(|entry| compute_hash(&(entry.snapshot_id, entry.timestamp_ms)))
+    }
+
+    /// Whether it has changed the current snapshot after the last change that `binding` knows.
+    fn extends_snapshot_log(&self, binding: &SourceBinding) -> bool {
+        let index = self.hash_snapshot_log().position(|it| Some(it) == binding.snapshot_log_hash);
+        index.is_some_and(|index| index > 0)
+    }
+
     /// From the parent backwards.
     fn iterate_log(&self) -> impl Iterator<Item = &LogEntry> {
         self.metadata_log.iter().flatten().rev()
@@ -99,6 +120,7 @@ pub(super) fn bind_commit(
         metadata_path: Some(reader.resolve_path(location)?),
         sequence_number: Some(commit.last_sequence_number),
         last_snapshot_id: commit.find_snapshot_id(commit.last_sequence_number),
+        snapshot_log_hash: commit.hash_snapshot_log().next(),
         ..source
     };
     let Some(current) = base.binding.as_ref().filter(|current| current.is_same_source(&new)) else {
@@ -110,9 +132,14 @@ pub(super) fn bind_commit(
     let ancestor_ids = find_ancestors(reader, base, current, commit_id, commit)?;
     let is_successor = !is_forked && current.check_successor(&new, &ancestor_ids).is_ok();
     new.abandoned_commit_ids = current.abandoned_commit_ids.clone();
-    let mut later_ids = match base.new_epoch {
+    new.max_abandoned_sequence_number = current.max_abandoned_sequence_number;
+    // A binding of an earlier release lacks the hash, and an unchanged source needs no commit.
+    if current.commit_id == Some(commit_id) {
+        new.snapshot_log_hash = current.snapshot_log_hash;
+    }
+    let (mut later_ids, max_sequence_number) = match base.new_epoch {
         Some(_) => list_later_commits(reader, location, commit)?,
-        None => Vec::new(),
+        None => (Vec::new(), None),
     };
     if base.new_epoch.is_some() && !(is_successor && later_ids.is_empty()) {
         let kept_ids = [&[commit_id][..], &ancestor_ids].concat();
@@ -124,6 +151,9 @@ pub(super) fn bind_commit(
         later_ids.retain(|id| seen_ids.insert(*id));
         later_ids.truncate(MAX_ABANDONED_COMMIT_COUNT);
         new.abandoned_commit_ids = later_ids;
+        let known_number = current.sequence_number.max(current.max_abandoned_sequence_number);
+        new.max_abandoned_sequence_number =
+            max_sequence_number.and(max_sequence_number.max(known_number));
         new.last_snapshot_id.take_if(|_| !new.abandoned_commit_ids.is_empty());
     } else if is_forked {
         let message = "the source's version is on another branch than the synced one";
@@ -158,7 +188,16 @@ fn find_ancestors(
         && has_last_snapshot != Some(false)
         && order.is_some_and(Ordering::is_ne);
     let max_read_count = if is_ordered { 0 } else { MAX_READ_COUNT };
-    list_ancestors(reader, commit, max_read_count, |id| current.commit_id == Some(id))
+    let mut ancestor_ids =
+        list_ancestors(reader, commit, max_read_count, |id| current.commit_id == Some(id))?;
+    // A rollback adds no snapshot, and the metadata files before it may be deleted.
+    if has_last_snapshot == Some(true)
+        && commit.extends_snapshot_log(current)
+        && ancestor_ids.last() != current.commit_id.as_ref()
+    {
+        ancestor_ids.extend(current.commit_id);
+    }
+    Ok(ancestor_ids)
 }
 
 /// The commits that are abandoned once the commit and the ancestors in `kept_ids` replace `current`.
@@ -182,10 +221,16 @@ fn list_abandoned_commits(
 
 /// The commits beside `location` that would pass for successors of `commit`, the oldest first. A replacement
 /// states that the source is at `commit`, so it abandons them, even if no sync has seen them.
-fn list_later_commits(reader: &LakeReader, location: &str, commit: &Commit) -> Result<Vec<u64>> {
+/// Also returns the highest sequence number in that directory, unless the node may not list it.
+fn list_later_commits(
+    reader: &LakeReader,
+    location: &str,
+    commit: &Commit,
+) -> Result<(Vec<u64>, Option<i64>)> {
     let commit_id = compute_commit_id(location, commit.last_updated_ms);
-    let mut commit_ids = Vec::new();
-    for other_location in list_sibling_files(reader, location)? {
+    let (mut commit_ids, locations) = (Vec::new(), list_sibling_files(reader, location)?);
+    let mut max_sequence_number = locations.first().map(|_| commit.last_sequence_number);
+    for other_location in locations {
         let name = get_file_name(&other_location);
         if !commit.has_ancestor(name)
             && let Some(other) = read_commit(reader, &other_location)?
@@ -196,9 +241,10 @@ fn list_later_commits(reader: &LakeReader, location: &str, commit: &Commit) -> R
                 }))
         {
             commit_ids.insert(0, compute_commit_id(name, other.last_updated_ms));
+            max_sequence_number = max_sequence_number.max(Some(other.last_sequence_number));
         }
     }
-    Ok(commit_ids)
+    Ok((commit_ids, max_sequence_number))
 }
 
 /// The locations of the newest metadata files in the directory of `location`, the newest first. It is empty if

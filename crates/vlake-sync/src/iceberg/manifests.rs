@@ -73,6 +73,11 @@ impl<'a> Record<'a> {
         Some(unwrap_union(value)).filter(|value| **value != Value::Null)
     }
 
+    /// iceberg-rust has written zero bytes in place of null.
+    fn get_key_metadata(self) -> Option<&'a Value> {
+        self.get_value("key_metadata").filter(|value| **value != Value::Bytes(Vec::new()))
+    }
+
     fn get_integer(self, name: &str) -> Option<i64> {
         convert_integer(self.get_value(name)?)
     }
@@ -94,7 +99,7 @@ pub(super) fn read_manifest_list(reader: &LakeReader, location: &str) -> Result<
         let require_integer = |name| require_field(record.get_integer(name), &subject, name);
         let location =
             require_field(record.get_string("manifest_path"), &subject, "manifest_path")?;
-        reject_encryption(record.get_value("key_metadata"), &location)?;
+        reject_encryption(record.get_key_metadata(), &location)?;
         reader.keep_memory(2 * (size_of::<Manifest>() + location.len()))?;
         let count_entries = |status| {
             let names = [format!("{status}_files_count"), format!("{status}_data_files_count")];
@@ -140,7 +145,7 @@ impl Manifest {
             let file = require_field(record.get_record("data_file"), &subject, "data_file")?;
             let require_string = |name| require_field(file.get_string(name), &subject, name);
             let location = require_string("file_path")?;
-            reject_encryption(file.get_value("key_metadata"), &location)?;
+            reject_encryption(file.get_key_metadata(), &location)?;
             let size_bytes = file.get_integer("file_size_in_bytes");
             let partition = file.get_record("partition").map_or(&[][..], |record| record.0);
             visit(Entry {

@@ -9,7 +9,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use vlake_core::Result;
 
-use super::lineage::{Commit, SnapshotKey};
+use super::lineage::{Commit, SnapshotKey, SnapshotLogEntry};
 use super::table_metadata::TableMetadata;
 use crate::locations::format_directory;
 use crate::reader::{LakeReader, attach_reservation, create_absent_source_error};
@@ -19,7 +19,7 @@ const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 const EXPANSION_FACTOR: usize = 8;
 const DECOMPRESSION_STEP_BYTES: u64 = 64 << 10;
 const METADATA_SUFFIXES: [&str; 3] = [".gz.metadata.json", ".metadata.json.gz", ".metadata.json"];
-/// These fields grow with the number of snapshots, and a sync reads none of them.
+/// These fields grow with the number of snapshots, so no JSON tree is built of them.
 const UNUSED_FIELDS: [&str; 4] = ["snapshot-log", "refs", "statistics", "partition-statistics"];
 
 pub(super) struct MetadataFile {
@@ -126,6 +126,7 @@ struct UsedFields<'a> {
     snapshots: Vec<&'a RawValue>,
     /// Of all snapshots.
     snapshot_keys: Vec<SnapshotKey>,
+    snapshot_log: Option<Vec<SnapshotLogEntry>>,
     other_fields: BTreeMap<String, &'a RawValue>,
 }
 
@@ -143,8 +144,9 @@ impl<'a> UsedFields<'a> {
             }
             snapshot_keys.push(key);
         }
+        let snapshot_log = serde_json::from_str(get_text("snapshot-log")).unwrap_or_default();
         fields.retain(|name, _| name != "snapshots" && !UNUSED_FIELDS.contains(&name.as_str()));
-        Ok(Self { snapshots, snapshot_keys, other_fields: fields })
+        Ok(Self { snapshots, snapshot_keys, snapshot_log, other_fields: fields })
     }
 
     fn count_bytes(&self) -> usize {
@@ -156,6 +158,7 @@ impl<'a> UsedFields<'a> {
         metadata["snapshots"] = serde_json::to_value(&self.snapshots)?;
         let mut commit = Commit::deserialize(&metadata)?;
         commit.snapshots = Some(self.snapshot_keys);
+        commit.snapshot_log = self.snapshot_log;
         Ok((TableMetadata::parse_json(metadata)?, commit))
     }
 }

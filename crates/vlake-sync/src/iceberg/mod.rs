@@ -21,7 +21,7 @@ use vlake_core::{Error, Result};
 use vlake_table::PartitionValue;
 
 pub(crate) use self::columns::ColumnNames;
-use self::deletes::apply_deletes;
+use self::deletes::{apply_deletes, hash_partition};
 use self::manifests::{
     Entry, Manifest, convert_partition_value, read_manifest_list, reject_encryption,
 };
@@ -51,6 +51,7 @@ fn parse_state(version: &SourceVersion) -> Option<State> {
 struct LiveFile {
     file: SourceFile,
     sequence_number: i64,
+    partition_hash: Option<u64>,
 }
 
 /// Returns `None` if `base` has the version at `location`.
@@ -103,9 +104,10 @@ pub(crate) fn list_version(
         None => (table.list_data_files(&data_manifests)?, None),
     };
     let mut deletes = Vec::new();
-    table.visit_entries(&delete_manifests, |_, entry| {
+    table.visit_entries(&delete_manifests, |manifest, entry| {
         reader.keep_memory(size_of::<Entry>() + 2 * entry.location.len())?;
-        deletes.push(Entry { partition: Vec::new(), ..entry });
+        let partition_hash = hash_partition(manifest, &entry);
+        deletes.push((Entry { partition: Vec::new(), ..entry }, partition_hash));
         Ok(())
     })?;
     apply_deletes(reader, &deletes, &mut files)?;
@@ -168,10 +170,11 @@ impl IcebergTable<'_> {
                 ..SourceFile::default()
             };
             self.reader.keep_memory(file.estimate_size_bytes(&entry.location))?;
+            let partition_hash = hash_partition(manifest, &entry);
             // A file that is listed twice has its rows once. Fewer deletes apply to its newer entry.
             let Entry { location, sequence_number, .. } = entry;
             if files.get(&location).is_none_or(|other| other.sequence_number < sequence_number) {
-                files.insert(location, LiveFile { file, sequence_number });
+                files.insert(location, LiveFile { file, sequence_number, partition_hash });
             }
             Ok(())
         })?;

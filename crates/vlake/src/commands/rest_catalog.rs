@@ -11,6 +11,8 @@ use vlake_client::{ClientError, ErrorCode};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
+const DEFAULT_SCOPE: &str = "catalog";
+
 #[derive(Args)]
 #[command(next_help_heading = "Iceberg REST catalog")]
 pub struct CatalogArguments {
@@ -29,7 +31,7 @@ pub struct CatalogArguments {
     #[arg(long, value_name = "URL")]
     catalog_oauth_url: Option<String>,
     /// The OAuth2 scope
-    #[arg(long, default_value = "catalog", value_name = "SCOPE")]
+    #[arg(long, default_value = DEFAULT_SCOPE, value_name = "SCOPE")]
     catalog_scope: String,
 }
 
@@ -42,6 +44,17 @@ pub struct CatalogTable {
 }
 
 impl CatalogTable {
+    /// The arguments of `sync` that name this table, without its credentials.
+    pub fn list_public_arguments(&self) -> Vec<&str> {
+        let CatalogArguments { catalog_oauth_url, catalog_scope, .. } = &self.arguments;
+        let mut words = vec!["--iceberg", &self.display_url];
+        words.extend(catalog_oauth_url.iter().flat_map(|url| ["--catalog-oauth-url", url]));
+        if catalog_scope != DEFAULT_SCOPE {
+            words.extend(["--catalog-scope", catalog_scope]);
+        }
+        words
+    }
+
     /// Returns `None` unless `location` is an HTTP URL.
     pub fn open(location: &str, arguments: CatalogArguments) -> Result<Option<Self>> {
         if !location.starts_with("http://") && !location.starts_with("https://") {

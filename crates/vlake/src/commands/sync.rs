@@ -14,6 +14,8 @@ use super::rest_catalog::{CatalogArguments, CatalogTable};
 
 /// How often a failed sync is repeated because the catalog has a newer version.
 const MAX_FAILURE_COUNT: usize = 3;
+/// How often a replacement is repeated because it has abandoned a commit that the catalog names after it.
+const MAX_REPLACEMENT_COUNT: usize = 10;
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("source").required(true)))]
@@ -66,7 +68,15 @@ impl Command for Sync {
             SyncRequest { delta, iceberg, skip_null_vectors, replace_source, ..Default::default() };
         let (mut printed_source, mut printed_warning) = (None, None);
         loop {
-            match sync_newest_version(client, &table, &mut request, catalog.as_mut()).await {
+            let result = match &mut catalog {
+                Some(catalog) if replace_source => {
+                    replace_from_catalog(client, &table, &mut request, catalog).await
+                }
+                catalog => {
+                    sync_newest_version(client, &table, &mut request, catalog.as_mut()).await
+                }
+            };
+            match result.map_err(|error| name_catalog(error, &table, &request, catalog.as_ref())) {
                 // Another follower, or an attempt whose response was lost, may have made the change.
                 Ok(response)
                     if response.is_changed || printed_source.as_ref() != Some(&response.source) =>
@@ -89,6 +99,67 @@ impl Command for Sync {
             sleep(self.interval_seconds).await;
         }
     }
+}
+
+/// A replacement abandons the commits after its metadata file, also one that a writer has made since the
+/// catalog's response. So it is complete only once a plain sync accepts the catalog's next response.
+async fn replace_from_catalog(
+    client: &Client,
+    table: &str,
+    request: &mut SyncRequest,
+    catalog: &mut CatalogTable,
+) -> Result<SyncResponse> {
+    let mut replacement_count = 0;
+    loop {
+        let response = sync_newest_version(client, table, request, Some(catalog)).await?;
+        replacement_count += 1;
+        let location = Some(catalog.fetch_metadata_location().await?);
+        if location == request.iceberg {
+            return Ok(response);
+        }
+        let mut plain_request =
+            SyncRequest { replace_source: false, expected_epoch: None, ..request.clone() };
+        match sync_newest_version(client, table, &mut plain_request, Some(catalog)).await {
+            Ok(later) => {
+                return Ok(SyncResponse {
+                    is_changed: response.is_changed || later.is_changed,
+                    added_file_count: response.added_file_count + later.added_file_count,
+                    removed_file_count: response.removed_file_count + later.removed_file_count,
+                    deleted_row_count: response.deleted_row_count + later.deleted_row_count,
+                    ..later
+                });
+            }
+            Err(error)
+                if should_wait(&error, false) && replacement_count < MAX_REPLACEMENT_COUNT =>
+            {
+                request.expected_epoch = Some(response.source.epoch)
+            }
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+/// The node's refusal ends with a command that names one metadata file, and so would abandon each later
+/// commit. This names the catalog in its place.
+fn name_catalog(
+    mut error: anyhow::Error,
+    table: &str,
+    request: &SyncRequest,
+    catalog: Option<&CatalogTable>,
+) -> anyhow::Error {
+    if let Some(catalog) = catalog
+        && let Some(ClientError::Api { message, .. }) = error.downcast_mut()
+        && let Some((cause, _)) = message.rsplit_once(", run: vlake sync ")
+    {
+        let mut words = vec!["vlake", "sync", table];
+        words.extend(catalog.list_public_arguments());
+        words.push("--replace-source");
+        words.extend(request.skip_null_vectors.then_some("--skip-null-vectors"));
+        let command = shlex::try_join(words).expect("an argument has no nul byte");
+        *message =
+            format!("{cause}, with the catalog's credentials in the environment, run: {command}");
+    }
+    error
 }
 
 /// By `request.seen_snapshot` the node recognizes a table that was detached or dropped while the command ran.
