@@ -8,6 +8,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Prometheus cannot scrape {{ $labels.instance }}."
+      # A pod that cannot be scheduled leaves service discovery, and so has no series `up`.
+      - alert: VlakeRoleMissing
+        expr: >-
+          absent(vlake_node_role{job="vlake", role="query"})
+          or absent(vlake_node_role{job="vlake", role="ingest"})
+          or absent(vlake_node_role{job="vlake", role="index"})
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node has the role {{ $labels.role }}."
       - alert: VlakeNodeDegraded
         expr: vlake_node_degraded == 1
         for: 15m
@@ -42,8 +52,9 @@ groups:
           summary: "Searches get 429 for lack of {{ $labels.reason }}. Add query nodes."
       - alert: VlakeRecallLow
         expr: >-
-          avg by (job, table) (vlake_query_measured_recall) < 0.95
-          or min by (job, table) (vlake_query_audited_recall) < 0.95
+          (avg by (job, table) (vlake_query_measured_recall) < 0.95
+          or min by (job, table) (vlake_query_audited_recall) < 0.95)
+          unless max by (job, table) (vlake_table_exists) == 0
         for: 1h
         labels: {severity: warning}
         annotations:

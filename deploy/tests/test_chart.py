@@ -175,3 +175,10 @@ def test_image_and_chart_have_the_versions_of_the_workspace() -> None:
     versions = dict(re.findall('^(version|rust-version) = "(.*)"', manifest, re.M))
     assert f"FROM rust:{versions['rust-version']}-" in DOCKERFILE
     assert yaml.safe_load((CHART / "Chart.yaml").read_text())["appVersion"] == versions["version"]
+
+
+def test_pod_labels_are_strings() -> None:
+    objects = render_chart(VALUES | {"podLabels.use": "true", "podLabels.tier": 1})
+    stateful_set = next(it for it in objects if it["kind"] == "StatefulSet")
+    labels = stateful_set["spec"]["template"]["metadata"]["labels"]
+    assert (labels["use"], labels["tier"]) == ("true", "1")

@@ -98,6 +98,11 @@ def test_each_alert_fires_only_in_its_situation(tmp_path: Path) -> None:
     counter, ratio_base = ("0x200", "0+60x200"), ("0+600x200",) * 2
     situations = {
         "VlakeNodeDown": {"up{}": ("1x200", "0x200")},
+        "VlakeRoleMissing": {
+            'vlake_node_role{role="query",}': ("1x200", "1x200"),
+            'vlake_node_role{role="ingest",}': ("1x200", "1x200"),
+            'vlake_node_role{role="index",}': ("1x200", "1x10 stale"),
+        },
         "VlakeNodeDegraded": {"vlake_node_degraded{}": ("0x200", "1x200")},
         "VlakeMembersUnreachable": {"vlake_cluster_unreachable_members{}": ("0x200", "2x200")},
         "VlakeServerErrors": {
@@ -114,6 +119,8 @@ def test_each_alert_fires_only_in_its_situation(tmp_path: Path) -> None:
         "VlakeRecallLow": {
             "vlake_query_measured_recall{}": ("0.99x200", "0.99x200"),
             CLASS_METRIC + "{}": ("0.97x200", "0.9x200"),
+            'vlake_query_measured_recall{table="dropped",}': ("0.5x200", "0.5x200"),
+            'vlake_table_exists{table="dropped",}': ("1x10 0x190", "1x10 0x190"),
         },
         "VlakeIndexLagging": {"vlake_table_index_lag_seconds{}": ("5x200", "60x200")},
         "VlakeIndexingFails": {"vlake_indexer_failures_total{}": counter},

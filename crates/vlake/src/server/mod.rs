@@ -180,6 +180,9 @@ async fn start_services(
         if *standalone { Arc::new(MemoryStore::new()) } else { startup_store };
     let transport = TcpTransport::new(environment.clone(), &*secret_store, peer_socket).await?;
 
+    for role in roles {
+        metrics::gauge!("vlake_node_role", "role" => format!("{role:?}").to_lowercase()).set(1.0);
+    }
     let mut options = NodeOptions::new(address, roles, limits.memory_bytes);
     if arguments.small_thresholds {
         options = options.with_small_thresholds();
@@ -207,9 +210,13 @@ async fn start_services(
         options.disk_cache = Some(DiskCache::open(directory, arguments.cache_size.0)?);
     }
     let disk_cache = options.disk_cache.clone();
+    let first_generation_row_count = options.indexer.first_generation_row_count;
     let node =
         Node::start(environment, Arc::new(store.clone()), Arc::new(transport), options).await?;
-    tokio::spawn(table_metrics::report_all_tables(node.get_catalog().clone()));
+    tokio::spawn(table_metrics::report_all_tables(
+        node.get_catalog().clone(),
+        first_generation_row_count,
+    ));
     let cluster = node.get_cluster().clone();
     health::start_health_monitor(cluster.clone(), disk_cache.clone(), limits.thread_count);
     let injector = Injector {

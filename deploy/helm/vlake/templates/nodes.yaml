@@ -5,6 +5,10 @@
 {{- $groups = append $groups (dict "name" "query" "zone" (toString .) "roles" "query,ingest" "replicas" $.Values.query.replicasPerZone "values" $.Values.query) }}
 {{- end }}
 {{- $scheme := ternary "HTTP" "HTTPS" (empty .Values.tlsSecret) }}
+{{- $podLabels := dict }}
+{{- range $label, $value := .Values.podLabels }}
+{{- $_ := set $podLabels $label (kindIs "string" $value | ternary $value (toJson $value)) }}
+{{- end }}
 {{- range $group := $groups }}
 {{- $name := list $.Release.Name .name .zone | compact | join "-" | lower }}
 {{- $labels := dict "app.kubernetes.io/name" "vlake" "app.kubernetes.io/instance" $.Release.Name "app.kubernetes.io/component" .name "vlake/group" $name }}
@@ -22,7 +26,7 @@ spec:
     matchLabels: {{ toJson $labels }}
   template:
     metadata:
-      labels: {{ merge (dict) $labels $.Values.podLabels | toJson }}
+      labels: {{ merge (dict) $labels $podLabels | toJson }}
     spec:
       # The variables of a Service named vlake would begin with VLAKE_, as those of the flags do.
       enableServiceLinks: false
