@@ -1,5 +1,10 @@
 """`VlakeVectorStore` passes LangChain's standard tests, and filters on attributes."""
 
+import asyncio
+import threading
+from typing import Any
+
+import numpy as np
 import pytest
 from conftest import CreateTable
 from langchain_core.documents import Document
@@ -88,3 +93,85 @@ def test_retrievers_apply_thresholds_and_diversity(create_table: CreateTable, me
     for search_type, arguments, expected in cases:
         retriever = store.as_retriever(search_type=search_type, search_kwargs=arguments)
         assert list_ids(retriever.invoke("1 0")) == expected
+
+
+@pytest.mark.parametrize("filter", [{"tenant": "a"}, "TENANT IN ('a', 'c') AND id >= 0"])
+def test_filter_is_refused_until_earlier_documents_have_its_attribute(
+    create_table: CreateTable, filter: Any
+) -> None:
+    table = create_table(2)
+    store = VlakeVectorStore(table, LiteralEmbeddings())
+    metadatas = [{"tenant": "a", "page": 1}, {"tenant": "b"}, {}]
+    # The second round must not rely on the checks of the first.
+    for _ in range(2):
+        table.set_attributes([])
+        store.add_texts(["1 0", "0.8 0.6", "0 1"], metadatas, ids=["1", "2", "3"])
+        table.set_attributes(["tenant"])
+        store.add_texts(["0.6 0.8"], [{"tenant": "a"}], ids=["4"])
+        with pytest.raises(vlake.InvalidArgumentError, match="fill_attributes"):
+            store.similarity_search("1 0", filter=filter)
+        with pytest.raises(vlake.InvalidArgumentError, match="fill_attributes"):
+            store.delete(filter=filter)
+        assert list_ids(store.similarity_search("1 0", filter="id = 3")) == ["3"]
+        store.fill_attributes()
+        assert [it.metadata for it in store.get_by_ids(["1", "2", "3"])] == metadatas
+        assert list_ids(store.similarity_search("1 0", filter=filter)) == ["1", "4"]
+        store.delete(filter=filter)
+        assert list_ids(store.similarity_search("1 0")) == ["2", "3"]
+
+
+def test_attribute_may_have_the_name_of_a_result_field(create_table: CreateTable) -> None:
+    metadata = {"distance": 12, "vector": "v", "columns.x": 1, "file": "f", "empty": None}
+    table = create_table(2, vector_column="embedding", attributes=list(metadata))
+    store = VlakeVectorStore(table, LiteralEmbeddings())
+    ids = store.add_texts(["1 0"], [metadata])
+    search_results = store.similarity_search("1 0") + store.max_marginal_relevance_search("1 0")
+    assert [it.metadata for it in store.get_by_ids(ids) + search_results] == [metadata] * 3
+
+
+def test_each_argument_is_applied_or_refused(create_table: CreateTable) -> None:
+    store = VlakeVectorStore(create_table(2), LiteralEmbeddings())
+    ids = store.add_texts(["1 0", "0 1", "-1 0"], batch_size=2)
+    for search_type in ["similarity", "mmr"]:
+        arguments = {"score_threshold": 0.9}
+        retriever = store.as_retriever(search_type=search_type, search_kwargs=arguments)
+        assert list_ids(retriever.invoke("1 0")) == ids[:1]
+    with pytest.raises(vlake.InvalidArgumentError, match="namespace"):
+        store.add_texts(["1 0"], namespace="a")
+    with pytest.raises(vlake.InvalidArgumentError, match="either ids or filter"):
+        store.delete([], filter="id > 0")
+
+
+@pytest.mark.parametrize("id_type", ["int64", "string"])
+def test_repeat_with_a_key_has_the_same_ids(create_table: CreateTable, id_type: str) -> None:
+    store = VlakeVectorStore(create_table(2, id_type=id_type), LiteralEmbeddings())
+    first_ids, second_ids = (store.add_texts(["1 0"] * 2, idempotency_key="a") for _ in range(2))
+    assert first_ids == second_ids
+    store.add_texts(["1 0"], idempotency_key="b")
+    assert store.table.count_rows() == 3
+
+
+def test_metadata_column_may_have_structs_beside_json(create_table: CreateTable) -> None:
+    table = create_table(2)
+    table.append([{"id": 1, "vector": [1.0, 0.0], "text": "1 0", "metadata": {"page": 1}}])
+    store = VlakeVectorStore(table, LiteralEmbeddings())
+    store.add_texts(["0 1"], [{"page": np.int64(2)}], ids=["2"])
+    expected = [Document("1 0", id="1", metadata={"page": 1})]
+    expected.append(Document("0 1", id="2", metadata={"page": 2}))
+    assert store.similarity_search("1 0") == expected
+
+
+def test_relevance_search_sends_no_request_on_the_event_loop(
+    create_table: CreateTable, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    store = VlakeVectorStore(create_table(2), LiteralEmbeddings())
+    store.add_texts(["1 0"])
+    get_status, threads = store.table.get_status, set()
+
+    def record_thread() -> vlake.TableStatus:
+        threads.add(threading.current_thread())
+        return get_status()
+
+    monkeypatch.setattr(store.table, "get_status", record_thread)
+    assert len(asyncio.run(store.asimilarity_search_with_relevance_scores("1 0"))) == 1
+    assert threading.current_thread() not in threads

@@ -1,9 +1,10 @@
 """A LangChain vector store. It needs the extra `vlake[langchain]`."""
 
+import hashlib
+import itertools
 import json
 import re
 import secrets
-import uuid
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 
@@ -11,14 +12,26 @@ import numpy as np
 import pyarrow as pa
 from langchain_core.documents import Document
 from langchain_core.embeddings import Embeddings
+from langchain_core.runnables.config import run_in_executor
 from langchain_core.vectorstores import VectorStore
 from langchain_core.vectorstores.utils import maximal_marginal_relevance
 
 from vlake._arguments import convert_list
+from vlake._documents import (
+    ROW_FIELDS,
+    decode_columns,
+    decode_metadata,
+    encode_metadata,
+    format_filter,
+    list_filter_names,
+    scan_unmoved_metadata,
+)
 from vlake._errors import InvalidArgumentError
+from vlake._records import TableStatus
 from vlake._table import Table
 
-_RESULT_FIELDS = ("id", "distance", "file", "row", "vector")
+_UPDATE_ROW_COUNT = 1000
+_ID_SIZE_BYTES = 16
 
 
 class VlakeVectorStore(VectorStore):
@@ -28,7 +41,8 @@ class VlakeVectorStore(VectorStore):
     JSON in `metadata_column`. A document that is read also has the row's other columns as metadata.
 
     Searches take the keyword arguments of `Table.search`. Their `filter` is a SQL condition, or a
-    dict of attributes and the values that they must have.
+    dict of attributes and the values that they must have. `score_threshold` is the least relevance
+    score.
     """
 
     def __init__(
@@ -39,10 +53,16 @@ class VlakeVectorStore(VectorStore):
         text_column: str = "text",
         metadata_column: str = "metadata",
     ) -> None:
+        if not isinstance(table, Table):
+            raise InvalidArgumentError(
+                f"table is a {type(table).__name__}, but must be a Table of vlake.connect"
+            )
         self.table = table
         self._embedding = embedding
         self._text_column = text_column
         self._metadata_column = metadata_column
+        # The table and the name of each attribute that no document has in `metadata_column`.
+        self._checked_attributes: set[tuple[object, str]] = set()
 
     @property
     def embeddings(self) -> Embeddings:
@@ -70,37 +90,72 @@ class VlakeVectorStore(VectorStore):
         metadatas: list[dict[str, Any]] | None = None,
         *,
         ids: Sequence[str | None] | None = None,
+        idempotency_key: str | None = None,
+        batch_size: int | None = None,
         **kwargs: Any,
     ) -> list[str]:
-        """Upsert `texts`, and return their ids. A text without an id gets a random one."""
+        """Upsert `texts`, and return their ids. They are embedded `batch_size` at a time.
+
+        A text without an id gets a random one, or one that is derived from `idempotency_key`.
+        """
+        if kwargs:
+            raise InvalidArgumentError(f"add_texts does not take the arguments {list(kwargs)}")
+        if batch_size is not None and batch_size < 1:
+            raise InvalidArgumentError(f"batch_size {batch_size} is not positive")
         texts = list(texts)
-        metadatas, ids = metadatas or [{}] * len(texts), ids or [None] * len(texts)
+        metadatas = [metadata or {} for metadata in metadatas or [{}] * len(texts)]
+        ids = ([] if ids is None else convert_list("ids", ids)) or [None] * len(texts)
         if not len(texts) == len(metadatas) == len(ids):
             raise InvalidArgumentError(
                 f"texts has {len(texts)} elements, metadatas {len(metadatas)} and ids {len(ids)}"
             )
         if not texts:
             return []
-        status = self.table.get_status()
-        row_ids = [_convert_id(it, status.id_type) for it in ids]
-        vectors, rows = self._embedding.embed_documents(texts), {}
-        attributes = set(status.attributes) - {self._text_column, self._metadata_column}
+        status, rows = self._read_status(), {}
+        row_ids = [
+            _generate_id(status.id_type, idempotency_key, index, text)
+            if document_id is None
+            else _convert_id(document_id, status.id_type)
+            for index, (document_id, text) in enumerate(zip(ids, texts, strict=True))
+        ]
+        batch_size = batch_size or len(texts)
+        batches = (texts[start : start + batch_size] for start in range(0, len(texts), batch_size))
+        vectors = [vector for batch in batches for vector in self._embedding.embed_documents(batch)]
+        # A key may have become an attribute while the texts were embedded.
+        attributes = self._list_attributes(self._read_status())
         for row_id, text, metadata, vector in zip(row_ids, texts, metadatas, vectors, strict=True):
-            others = {key: value for key, value in metadata.items() if key not in attributes}
+            columns = {key: metadata[key] for key in attributes if metadata.get(key) is not None}
+            others = {key: value for key, value in metadata.items() if key not in columns}
             # Of several documents with one id, the last stays.
-            rows[row_id] = {key: metadata[key] for key in metadata if key not in others} | {
+            rows[row_id] = columns | {
                 status.id_column: row_id,
                 status.vector_column: vector,
                 self._text_column: text,
-                self._metadata_column: _encode_metadata(others),
+                self._metadata_column: encode_metadata(others),
             }
-        self.table.upsert(list(rows.values()), idempotency_key=kwargs.get("idempotency_key"))
+        self.table.upsert(list(rows.values()), idempotency_key=idempotency_key)
         return list(map(str, row_ids))
+
+    def fill_attributes(self) -> None:
+        """Move the metadata keys that have become attributes from the JSON to their columns.
+
+        No other writer may change the metadata of those documents meanwhile.
+        """
+        status, column = self._read_status(), self._metadata_column
+        for name in self._list_attributes(status):
+            rows = (
+                {status.id_column: row_id, name: metadata.pop(name)}
+                | {column: encode_metadata(metadata)}
+                for row_id, metadata in scan_unmoved_metadata(self.table, column, name)
+            )
+            while batch := list(itertools.islice(rows, _UPDATE_ROW_COUNT)):
+                self.table.update(batch)
 
     def delete(self, ids: list[str] | None = None, **kwargs: Any) -> bool:
         """Delete the documents with `ids`, or those that match the keyword argument `filter`."""
-        if ids is None or len(ids) > 0:
-            self.table.delete(ids, filter=_format_filter(kwargs.pop("filter", None)), **kwargs)
+        filter = self._check_filter(kwargs.pop("filter", None), uses_cache=False)
+        if ids is None or len(ids) > 0 or filter is not None:
+            self.table.delete(ids, filter=filter, **kwargs)
         return True
 
     def get_by_ids(self, ids: Sequence[str], /) -> list[Document]:
@@ -110,7 +165,9 @@ class VlakeVectorStore(VectorStore):
         # The table of an alias, and so the type of the ids, may have changed since the last call.
         if len(integer_ids) < len(ids) and self.table.get_status().id_type != "string":
             ids = integer_ids
-        return self._convert_rows(self.table.get(ids, columns=["*"], include_vectors=False))
+        return self._convert_rows(
+            self.table.get(ids, columns=["*"], include_vectors=False), ROW_FIELDS
+        )
 
     def similarity_search(self, query: str, k: int = 4, **kwargs: Any) -> list[Document]:
         """Return the `k` documents that are nearest to `query`."""
@@ -120,15 +177,15 @@ class VlakeVectorStore(VectorStore):
         self, embedding: list[float], k: int = 4, **kwargs: Any
     ) -> list[Document]:
         """Return the `k` documents that are nearest to `embedding`."""
-        return self._convert_rows(self._search_rows(embedding, k, **kwargs))
+        return self._search_documents(embedding, k, **kwargs)[1]
 
     def similarity_search_with_score(
         self, query: str, k: int = 4, **kwargs: Any
     ) -> list[tuple[Document, float]]:
         """As `similarity_search`, with the distance of each document."""
-        rows = self._search_rows(self._embedding.embed_query(query), k, **kwargs)
+        rows, documents = self._search_documents(self._embedding.embed_query(query), k, **kwargs)
         distances: list[Any] = rows["distance"].to_pylist()
-        return list(zip(self._convert_rows(rows), distances, strict=True))
+        return list(zip(documents, distances, strict=True))
 
     def max_marginal_relevance_search(
         self, query: str, k: int = 4, fetch_k: int = 20, lambda_mult: float = 0.5, **kwargs: Any
@@ -148,9 +205,9 @@ class VlakeVectorStore(VectorStore):
         **kwargs: Any,
     ) -> list[Document]:
         """Return `k` diverse documents of the `fetch_k` that are nearest to `embedding`."""
-        rows = self._search_rows(embedding, max(k, fetch_k), include_vectors=True, **kwargs)
+        options = kwargs | {"include_vectors": True}
+        rows, documents = self._search_documents(embedding, max(k, fetch_k), **options)
         vectors: list[Any] = rows["vector"].to_pylist()
-        documents = self._convert_rows(rows)
         indexes = maximal_marginal_relevance(np.array(embedding), vectors, lambda_mult, k)
         return [documents[index] for index in indexes]
 
@@ -160,37 +217,84 @@ class VlakeVectorStore(VectorStore):
         offset, factor = metrics[self.table.get_status().metric]
         return lambda distance: min(max(offset - factor * distance, 0.0), 1.0)
 
-    def _search_rows(self, vector: list[float], k: int, **kwargs: Any) -> pa.Table:
-        filter = _format_filter(kwargs.pop("filter", None))
-        # LangChain passes this on after it has noted it.
-        kwargs.pop("score_threshold", None)
-        return self.table.search(vector, k, filter=filter, columns=["*"], **kwargs)
+    async def _asimilarity_search_with_relevance_scores(
+        self, query: str, k: int = 4, **kwargs: Any
+    ) -> list[tuple[Document, float]]:
+        """The base class calls `_select_relevance_score_fn`, which blocks, on the event loop."""
+        search = self._similarity_search_with_relevance_scores
+        return await run_in_executor(None, search, query, k, **kwargs)
 
-    def _convert_rows(self, rows: pa.Table) -> list[Document]:
-        documents = []
-        for row in rows.to_pylist():
-            columns = {
-                name.removeprefix("columns."): value
-                for name, value in row.items()
-                if name not in _RESULT_FIELDS and value is not None
-            }
+    def _read_status(self) -> TableStatus:
+        status = self.table.get_status()
+        # Documents get a key in their JSON while it is no attribute.
+        self._checked_attributes &= {(self.table._identity, name) for name in status.attributes}
+        return status
+
+    def _list_attributes(self, status: TableStatus) -> list[str]:
+        columns = (self._text_column, self._metadata_column)
+        return [name for name in status.attributes if name not in columns]
+
+    def _check_filter(
+        self, filter: str | Mapping[str, Any] | None, *, uses_cache: bool
+    ) -> str | None:
+        """Return `filter` as SQL. Raise if a document has one of its keys only in the JSON."""
+        condition = format_filter(filter)
+        if not isinstance(condition, str):
+            return condition
+        names = list_filter_names(condition)
+        for name in self._list_attributes(self._read_status()):
+            key = (self.table._identity, name)
+            if name.casefold() not in names or (uses_cache and key in self._checked_attributes):
+                continue
+            for row_id, _ in scan_unmoved_metadata(self.table, self._metadata_column, name):
+                self._checked_attributes.discard(key)
+                raise InvalidArgumentError(
+                    f"filter would miss document {row_id!r}, which was added before its metadata "
+                    f"key {name!r} became an attribute: call fill_attributes() of this store"
+                )
+            self._checked_attributes.add(key)
+        return condition
+
+    def _search_documents(
+        self, vector: list[float], k: int, *, score_threshold: float | None = None, **kwargs: Any
+    ) -> tuple[pa.Table, list[Document]]:
+        filter = self._check_filter(kwargs.pop("filter", None), uses_cache=True)
+        rows = self.table.search(vector, k, filter=filter, columns=["*"], **kwargs)
+        if score_threshold is not None:
+            distances: list[Any] = rows["distance"].to_pylist()
+            scores = map(self._select_relevance_score_fn(), distances)
+            rows = rows.filter(pa.array([score >= score_threshold for score in scores], pa.bool_()))
+        fields = [*ROW_FIELDS, "distance", *(["vector"] if kwargs.get("include_vectors") else [])]
+        return rows, self._convert_rows(rows, fields)
+
+    def _convert_rows(self, rows: pa.Table, fields: Sequence[str]) -> list[Document]:
+        documents, row_ids = [], rows["id"].to_pylist()
+        for row_id, columns in zip(row_ids, decode_columns(rows, fields), strict=True):
             columns.pop(self.table._identity.id_column, None)
             if self._text_column not in columns:
                 raise InvalidArgumentError(
-                    f"row {row['id']!r} has no value in text_column {self._text_column!r}; "
+                    f"row {row_id!r} has no value in text_column {self._text_column!r}; "
                     f"its columns are {list(columns)}"
                 )
             text, metadata = columns.pop(self._text_column), columns.pop(self._metadata_column, {})
-            metadata = json.loads(metadata) if isinstance(metadata, str) else metadata
-            documents.append(Document(text, id=str(row["id"]), metadata=metadata | columns))
+            metadata = decode_metadata(metadata, self._metadata_column) | columns
+            documents.append(Document(text, id=str(row_id), metadata=metadata))
         return documents
 
 
-def _convert_id(document_id: str | None, id_type: str) -> str | int:
+def _generate_id(id_type: str, idempotency_key: str | None, index: int, text: str) -> str | int:
+    """A repeat of a call with `idempotency_key` must send the same rows."""
+    if idempotency_key is None:
+        bits = secrets.token_bytes(_ID_SIZE_BYTES)
+    else:
+        content = json.dumps([idempotency_key, index, text]).encode()
+        bits = hashlib.blake2b(content, digest_size=_ID_SIZE_BYTES).digest()
+    return bits.hex() if id_type == "string" else int.from_bytes(bits[:8], "big") >> 1
+
+
+def _convert_id(document_id: str, id_type: str) -> str | int:
     if id_type == "string":
-        return uuid.uuid4().hex if document_id is None else document_id
-    if document_id is None:
-        return secrets.randbits(63)
+        return document_id
     if not _is_int64(document_id):
         raise InvalidArgumentError(
             f'id {document_id!r} is not a plain int64: create the table with id_type="string"'
@@ -202,32 +306,3 @@ def _is_int64(document_id: str) -> bool:
     """`int` would also take "007", and give two documents one id."""
     is_decimal = re.fullmatch("0|-?[1-9][0-9]{0,18}", str(document_id)) is not None
     return is_decimal and -(1 << 63) <= int(document_id) < 1 << 63
-
-
-def _encode_metadata(metadata: Mapping[str, Any]) -> str:
-    try:
-        return json.dumps(metadata, ensure_ascii=False)
-    except TypeError as error:
-        raise InvalidArgumentError(
-            f"metadata that is no attribute must be JSON: {error}"
-        ) from error
-
-
-def _format_filter(filter: str | Mapping[str, Any] | None) -> str | None:
-    if not isinstance(filter, Mapping):
-        return filter
-    conditions = []
-    for name, value in filter.items():
-        if value is None:
-            test = "IS NULL"
-        elif isinstance(value, str):
-            test = "= '" + value.replace("'", "''") + "'"
-        elif isinstance(value, int | float):
-            test = f"= {json.dumps(value)}"
-        else:
-            raise InvalidArgumentError(
-                f"filter has {value!r} for {name!r}, but a dict takes strings, numbers, booleans "
-                "and None: pass a SQL condition"
-            )
-        conditions.append('"' + name.replace('"', '""') + f'" {test}')
-    return " AND ".join(conditions) or None

@@ -1,0 +1,107 @@
+"""The metadata of LangChain's documents in the columns of a table."""
+
+import json
+import re
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+
+from vlake._errors import InvalidArgumentError
+from vlake._table import Table
+
+ROW_FIELDS = ("id", "file", "row")
+
+# A string, a quoted name or a word.
+_FILTER_TOKEN_PATTERN = re.compile(r"""'[^']*'|"((?:[^"]|"")*)"|(\w+)""")
+
+
+def decode_columns(rows: pa.Table | pa.RecordBatch, fields: Sequence[str]) -> list[dict[str, Any]]:
+    """Return the values of each row that are not null, without the result's own `fields`."""
+    decoded: list[dict[str, Any]] = [{} for _ in range(rows.num_rows)]
+    arrays: list[Any] = list(rows.columns)
+    for name, column in zip(rows.schema.names, arrays, strict=True):
+        if name in fields:
+            continue
+        # Only a column with the name of one of `fields` has got this prefix.
+        key = name.removeprefix("columns.") if name.removeprefix("columns.") in fields else name
+        is_json = getattr(column.type, "extension_name", None) == "arrow.json"
+        values: list[Any] = column.to_pylist()
+        for columns, value in zip(decoded, values, strict=True):
+            if value is not None:
+                columns[key] = json.loads(value) if is_json else value
+    return decoded
+
+
+def decode_metadata(value: Any, column_name: str) -> dict[str, Any]:
+    """Return the keys of a metadata column's `value`. One that is no object is a key by itself."""
+    try:
+        metadata = json.loads(value) if isinstance(value, str) else value
+    except ValueError:
+        metadata = value
+    if metadata is None:
+        return {}
+    return metadata if isinstance(metadata, dict) else {column_name: value}
+
+
+def encode_metadata(metadata: Mapping[str, Any]) -> str:
+    """Return the value of the metadata column."""
+
+    def convert_value(value: object) -> Any:
+        if isinstance(value, np.bool_ | np.integer | np.floating):
+            return value.item()
+        raise TypeError(f"{value!r} has the type {type(value).__name__}")
+
+    try:
+        return json.dumps(metadata, ensure_ascii=False, default=convert_value)
+    except TypeError as error:
+        raise InvalidArgumentError(
+            f"metadata that is no attribute must be JSON: {error}"
+        ) from error
+
+
+def scan_unmoved_metadata(
+    table: Table, metadata_column: str, attribute: str
+) -> Iterator[tuple[Any, dict[str, Any]]]:
+    """Yield the id and the metadata of each row that has `attribute` only in `metadata_column`."""
+    filter = format_filter({attribute: None})
+    first_rows = table.scan(filter, columns=["*"], include_vectors=False, limit=1).read_all()
+    names = {metadata_column, f"columns.{metadata_column}"} - set(ROW_FIELDS)
+    if first_rows.num_rows == 0 or names.isdisjoint(first_rows.schema.names):
+        return
+    for batch in table.scan(filter, columns=[metadata_column], include_vectors=False):
+        rows = decode_columns(batch, ROW_FIELDS)
+        for row_id, columns in zip(batch["id"].to_pylist(), rows, strict=True):
+            metadata = decode_metadata(columns.get(metadata_column), metadata_column)
+            if metadata.get(attribute) is not None:
+                yield row_id, metadata
+
+
+def list_filter_names(filter: str) -> set[str]:
+    """Return the names and keywords of the SQL condition `filter`, with their case folded."""
+    tokens = _FILTER_TOKEN_PATTERN.findall(filter)
+    return {(quoted.replace('""', '"') or word).casefold() for quoted, word in tokens}
+
+
+def format_filter(filter: str | Mapping[str, Any] | None) -> str | None:
+    """Return `filter` as a SQL condition."""
+    if not isinstance(filter, Mapping):
+        return filter
+    conditions = []
+    for name, given_value in filter.items():
+        is_numpy = isinstance(given_value, np.bool_ | np.integer | np.floating)
+        value = given_value.item() if is_numpy else given_value
+        if value is None:
+            test = "IS NULL"
+        elif isinstance(value, str):
+            test = "= '" + value.replace("'", "''") + "'"
+        elif isinstance(value, int | float):
+            test = f"= {json.dumps(value)}"
+        else:
+            raise InvalidArgumentError(
+                f"filter has {value!r} for {name!r}, but a dict takes strings, numbers, booleans "
+                "and None: pass a SQL condition"
+            )
+        conditions.append('"' + name.replace('"', '""') + f'" {test}')
+    return " AND ".join(conditions) or None
