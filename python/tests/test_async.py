@@ -144,3 +144,20 @@ def test_follow_yields_each_version(tmp_path: Path) -> None:
                 assert (await anext(results)).source.version == "1"
 
     asyncio.run(run_calls())
+
+
+def test_calls_that_wait_for_a_silent_node_go_to_the_next_after_one_timeout(url: str) -> None:
+    writers: list[asyncio.StreamWriter] = []
+
+    async def run_calls() -> None:
+        server = await asyncio.start_server(lambda _, it: writers.append(it), "127.0.0.1", 0)
+        silent_url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        connection = await vlake.connect_async([silent_url, url], timeout=10)
+        await asyncio.gather(*(connection.list_tables() for _ in range(600)))
+        server.close()
+        for writer in writers:
+            writer.close()
+
+    asyncio.run(run_calls())
+    # Half of the calls begin with the silent node, and it gets only the first 64 of them.
+    assert 0 < len(writers) <= 64

@@ -1,6 +1,7 @@
 """Local nodes, tokens, retries and failover."""
 
 import dataclasses
+import gc
 import json
 import multiprocessing
 import signal
@@ -258,3 +259,13 @@ def test_tls_certificate_is_verified(tmp_path: Path, monkeypatch: pytest.MonkeyP
             vlake.connect(url).list_tables()
         monkeypatch.setenv("SSL_CERT_FILE", str(certificate))
         assert vlake.connect(url).list_tables() == []
+
+
+def test_reader_of_a_scan_keeps_its_local_node_running(tmp_path: Path) -> None:
+    rows = {"id": np.arange(25_000), "vector": np.ones((25_000, 2), np.float32)}
+    table = vlake.connect(tmp_path, retry_timeout=0).create_table("media", 2)
+    table.append(rows)
+    reader = table.scan()
+    del table
+    gc.collect()
+    assert reader.read_all().num_rows == 25_000

@@ -51,7 +51,7 @@ class Connection:
 
     def __init__(self, transport: Transport, local_node: LocalNode | None) -> None:
         self._transport = transport
-        self._local_node = local_node
+        self._local_node = transport.local_node = local_node
 
     def __reduce__(self) -> tuple[object, ...]:
         return Connection, (self._transport, None)

@@ -6,6 +6,7 @@ This uses `http.client` directly: urllib3 on top of it doubles the CPU time of a
 import asyncio
 import contextlib
 import http.client
+import math
 import selectors
 import ssl
 import time
@@ -75,6 +76,7 @@ class ConnectionPool:
         self._timeout = timeout
         self._tls_context = ssl.create_default_context() if self._url.scheme == "https" else None
         self._idle_connections: list[http.client.HTTPConnection] = []
+        self._answered_at = self._stalled_at = -math.inf
         self._task_permits: tuple[asyncio.AbstractEventLoop, asyncio.Semaphore] | None = None
 
     def __del__(self) -> None:
@@ -91,21 +93,40 @@ class ConnectionPool:
         path: str,
         body: Any,
         headers: dict[str, str],
-        stalled_attempts: StalledAttempts | None = None,
+        stalled_attempts: StalledAttempts | None,
+        queued_at: float,
     ) -> tuple[int, bytes]:
-        """Return the status and the body of the response. The request may be sent twice."""
+        """Return the status and the body of the response. The request may be sent twice.
+
+        `queued_at` is the monotonic time at which the caller selected this node.
+        """
         request = (method, path, body, headers, stalled_attempts)
         if not is_on_event_loop():
-            return self._send_on_any_connection(*request)
+            return self._send_unless_stalled(queued_at, *request)
         loop = asyncio.get_running_loop()
         if self._task_permits is None or self._task_permits[0] is not loop:
             self._task_permits = loop, asyncio.Semaphore(_MAX_TASK_CONNECTION_COUNT)
         permits = self._task_permits[1]
         wait_for(permits.acquire())
         try:
-            return self._send_on_any_connection(*request)
+            return self._send_unless_stalled(queued_at, *request)
         finally:
             permits.release()
+
+    def _send_unless_stalled(self, queued_at: float, *request: Any) -> tuple[int, bytes]:
+        """Once the node has been silent during an attempt, the calls that wait for it fail."""
+        if self._stalled_at > queued_at:
+            raise TimeoutError("timed out while the call waited for its turn")
+        started_at = time.monotonic()
+        try:
+            response = self._send_on_any_connection(*request)
+        except TimeoutError:
+            # A node may answer requests shortly after one that it never answers, and then stop.
+            if self._answered_at < (started_at + time.monotonic()) / 2:
+                self._stalled_at = time.monotonic()
+            raise
+        self._answered_at = time.monotonic()
+        return response
 
     def _send_on_any_connection(self, *request: Any) -> tuple[int, bytes]:
         try:

@@ -13,9 +13,11 @@ import numpy as np
 import pyarrow as pa
 
 from vlake._errors import InvalidArgumentError
+from vlake._event_loop import is_on_event_loop, run_blocking
 from vlake._values import is_same_value
 
 _UNITS_PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
+_MAX_EVENT_LOOP_ROW_COUNT = 5000
 _SECONDS_PER_DAY = 86_400
 _MAX_DECIMAL128_PRECISION = 38
 _TIMESTAMP_PATTERN = re.compile(r"([+-]?\d+-\d\d-\d\d)T([\d:.]+)(?:Z|([+-])(\d\d:\d\d))?")
@@ -30,6 +32,12 @@ def convert_results(
     row_counts: Sequence[int] | None = None,
 ) -> pa.Table:
     """Return the fields and `columns` of `rows`. `row_counts` has the rows of each query."""
+    if len(rows) > _MAX_EVENT_LOOP_ROW_COUNT and is_on_event_loop():
+        return run_blocking(
+            lambda: convert_results(
+                rows, field_types, columns=columns, responses=responses, row_counts=row_counts
+            )
+        )
     arrays: dict[str, Any] = {}
     if row_counts is not None:
         arrays["query_index"] = pa.array(np.repeat(np.arange(len(row_counts)), row_counts))

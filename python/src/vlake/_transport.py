@@ -95,6 +95,8 @@ class Transport:
         self._headers = {"Authorization": f"Bearer {token.strip()}"} if token else {}
         self._call_numbers = itertools.count(random.SystemRandom().randrange(len(urls)))
         self._is_closed = False
+        # A local node stops once nothing refers to it, and a scan's reader has only the transport.
+        self.local_node: object = None
         self._open_nodes()
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -195,7 +197,7 @@ class Transport:
         def send_request(node: _Node, queued_at: float) -> tuple[int, bytes]:
             nonlocal deadline
             deadline += time.monotonic() - queued_at
-            return node.pool.send_request(method, path, body, headers, stalled_attempts)
+            return node.pool.send_request(method, path, body, headers, stalled_attempts, queued_at)
 
         while True:
             for node in self._order_nodes():
