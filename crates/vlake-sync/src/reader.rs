@@ -1,6 +1,7 @@
 //! Blocking reads of a lake table's metadata, through the node's store and within its memory budget.
 //! The libraries of the formats run on a blocking thread, and reach no storage but this.
 
+use std::io::{self, Read};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -17,6 +18,7 @@ use crate::StoreLocation;
 pub(crate) const CONCURRENT_READ_COUNT: usize = 16;
 /// Memory that is kept is reserved in steps of this size.
 const RESERVATION_STEP_BYTES: usize = 64 << 10;
+const DECOMPRESSION_STEP_BYTES: u64 = 64 << 10;
 
 pub(crate) type PathCheck = Arc<dyn Fn(&str) -> Result<()> + Send + Sync>;
 
@@ -114,6 +116,26 @@ impl LakeReader {
             let message = "other writes hold the memory that the source's metadata needs";
             Error::overloaded(Resource::Memory, message)
         })
+    }
+
+    /// Reads `decoder` to its end, and reserves `memory_factor` times the output while that grows.
+    pub fn inflate(
+        &self,
+        mut decoder: impl Read,
+        memory_factor: usize,
+        convert_error: impl Fn(io::Error) -> Error,
+    ) -> Result<Bytes> {
+        let (mut content, mut reservation) = (Vec::new(), self.reserve_memory(0)?);
+        while (decoder.by_ref().take(DECOMPRESSION_STEP_BYTES))
+            .read_to_end(&mut content)
+            .map_err(&convert_error)?
+            > 0
+        {
+            // One reservation of the whole size tells a file that is too large from a busy node.
+            drop(reservation);
+            reservation = self.reserve_memory(memory_factor * content.len())?;
+        }
+        Ok(attach_reservation(content.into(), reservation))
     }
 
     /// Reserves `size_bytes` until the last clone of this reader is dropped.

@@ -22,6 +22,8 @@ use tokio::sync::Notify;
 
 const HEADER_SIZE_BYTES: usize = 12;
 const READ_SIZE_BYTES: usize = 64 << 10;
+/// A larger payload gets its memory as its bytes arrive, because the declared size can be wrong.
+const MAX_INITIAL_CAPACITY_BYTES: usize = 16 << 20;
 /// A sender waits while this much is queued.
 const MAX_QUEUE_SIZE_BYTES: usize = 1 << 20;
 /// Of one system call: a header and a payload for each frame.
@@ -214,14 +216,36 @@ async fn read_frames(
             }
         }
         let (size_bytes, call_id) = (buffer.get_u32_le() as usize, buffer.get_u64_le());
-        let (mut payload, buffered_size) =
-            (Vec::with_capacity(size_bytes), size_bytes.min(buffer.len()));
+        let (mut payload, buffered_size) = (
+            Vec::with_capacity(size_bytes.min(MAX_INITIAL_CAPACITY_BYTES)),
+            size_bytes.min(buffer.len()),
+        );
         payload.extend_from_slice(&buffer[..buffered_size]);
         buffer.advance(buffered_size);
-        payload.resize(size_bytes, 0);
-        if buffered_size < size_bytes {
-            reader.read_exact(&mut payload[buffered_size..]).await?;
+        while let missing_size @ 1.. = size_bytes - payload.len() {
+            if payload.len() == payload.capacity() {
+                payload.reserve_exact(missing_size.min(payload.len()));
+            }
+            if (&mut reader).take(missing_size as u64).read_buf(&mut payload).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
         }
         deliver(Frame { call_id, payload: payload.into() });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn payload_grows_with_the_bytes_that_arrive() {
+        let payload = Vec::from_iter((0..2 * MAX_INITIAL_CAPACITY_BYTES + 1).map(|it| it as u8));
+        let encode_header = |size: u32| [&size.to_le_bytes()[..], &[0; 8]].concat();
+        let headers = [payload.len() as u32, u32::MAX].map(encode_header);
+        let (content, mut payloads) = ([&headers[0][..], &payload, &headers[1]].concat(), vec![]);
+        let result = read_frames(&content[..], |frame| payloads.push(frame.payload)).await;
+        assert_eq!(result.unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
+        assert!(payloads == [payload]);
     }
 }

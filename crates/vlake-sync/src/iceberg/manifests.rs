@@ -1,27 +1,17 @@
 //! Reads manifest lists and manifests one Avro record at a time.
 //! The statistics of a whole manifest can be larger than memory, and a sync needs none of them.
 
-use std::io::Read;
-
 use apache_avro::types::Value;
-use apache_avro::validator::{RecordFieldNameValidator, set_record_field_name_validator};
-use apache_avro::{AvroResult, Schema, from_avro_datum, to_avro_datum};
-use itertools::Itertools;
+use bytes::Bytes;
 use vlake_core::{Error, Result};
 use vlake_table::PartitionValue;
 
+use super::avro::visit_avro_records;
 use super::schema::{PrimitiveType, Type};
 use crate::reader::LakeReader;
 
 const DELETED_STATUS: i64 = 2;
 const EQUALITY_DELETES_CONTENT: i64 = 2;
-const MAGIC_SIZE_BYTES: usize = 4;
-const SYNC_MARKER_SIZE_BYTES: usize = 16;
-/// The most that a block of records is taken to grow by decompression.
-const MAX_EXPANSION_FACTOR: usize = 256;
-/// The encoded size of an entry, and of its statistics for each column.
-const ENTRY_SIZE_BYTES: usize = 512;
-const COLUMN_STATISTICS_SIZE_BYTES: usize = 64;
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 
 pub(super) struct Manifest {
@@ -29,9 +19,8 @@ pub(super) struct Manifest {
     pub size_bytes: u64,
     pub has_deletes: bool,
     pub partition_spec_id: i32,
-    /// Format version 1 may lack these two.
+    /// Format version 1 may lack it.
     pub live_entry_count: Option<usize>,
-    deleted_entry_count: Option<usize>,
     /// Entries without their own inherit these two.
     snapshot_id: i64,
     sequence_number: i64,
@@ -54,15 +43,6 @@ pub(super) struct Entry {
     pub offset_and_size: Option<(i64, i64)>,
 }
 
-/// Iceberg's writers keep the letters of a partition field's name that Avro does not allow.
-struct AnyFieldName;
-
-impl RecordFieldNameValidator for AnyFieldName {
-    fn validate(&self, _: &str) -> AvroResult<()> {
-        Ok(())
-    }
-}
-
 #[derive(Clone, Copy)]
 struct Record<'a>(&'a [(String, Value)]);
 
@@ -70,7 +50,7 @@ impl<'a> Record<'a> {
     /// `None` if the field is absent or null.
     fn get_value(self, name: &str) -> Option<&'a Value> {
         let (_, value) = self.0.iter().find(|(other, _)| other == name)?;
-        Some(unwrap_union(value)).filter(|value| **value != Value::Null)
+        Some(value).filter(|value| **value != Value::Null)
     }
 
     /// iceberg-rust has written zero bytes in place of null.
@@ -95,7 +75,8 @@ impl<'a> Record<'a> {
 
 pub(super) fn read_manifest_list(reader: &LakeReader, location: &str) -> Result<Vec<Manifest>> {
     let (subject, mut manifests) = (format!("Iceberg manifest list {location:?}"), Vec::new());
-    visit_records(&reader.read(location, None)?, &subject, |record| {
+    visit_avro_records(reader, &reader.read(location, None)?, &subject, |fields| {
+        let record = Record(fields);
         let require_integer = |name| require_field(record.get_integer(name), &subject, name);
         let location =
             require_field(record.get_string("manifest_path"), &subject, "manifest_path")?;
@@ -111,7 +92,6 @@ pub(super) fn read_manifest_list(reader: &LakeReader, location: &str) -> Result<
             has_deletes: record.get_integer("content").unwrap_or(0) != 0,
             partition_spec_id: require_integer("partition_spec_id")? as i32,
             live_entry_count: ["added", "existing"].map(count_entries).into_iter().sum(),
-            deleted_entry_count: count_entries("deleted"),
             snapshot_id: record.get_integer("added_snapshot_id").unwrap_or(0),
             sequence_number: record.get_integer("sequence_number").unwrap_or(0),
         });
@@ -121,24 +101,15 @@ pub(super) fn read_manifest_list(reader: &LakeReader, location: &str) -> Result<
 }
 
 impl Manifest {
-    /// The memory of the largest decompressed block of `content`. PyIceberg writes only one block.
-    pub fn estimate_block_size_bytes(&self, content: &[u8], column_count: usize) -> usize {
-        let marker = &content[content.len().saturating_sub(SYNC_MARKER_SIZE_BYTES)..];
-        let ends = content.windows(SYNC_MARKER_SIZE_BYTES).positions(|window| window == marker);
-        let stored_size_bytes = ends.tuple_windows().map(|(start, end)| end - start).max();
-        let entry_size_bytes = ENTRY_SIZE_BYTES + column_count * COLUMN_STATISTICS_SIZE_BYTES;
-        let entry_count = self.live_entry_count.zip(self.deleted_entry_count).map(|it| it.0 + it.1);
-        let size_bytes = entry_count.map_or(usize::MAX, |it| it.saturating_mul(entry_size_bytes));
-        size_bytes.min(stored_size_bytes.unwrap_or(0) * MAX_EXPANSION_FACTOR)
-    }
-
     pub fn visit_entries(
         &self,
-        content: &[u8],
+        reader: &LakeReader,
+        content: &Bytes,
         mut visit: impl FnMut(Entry) -> Result<()>,
     ) -> Result<()> {
         let subject = format!("Iceberg manifest {:?}", self.location);
-        visit_records(content, &subject, |record| {
+        visit_avro_records(reader, content, &subject, |fields| {
+            let record = Record(fields);
             if require_field(record.get_integer("status"), &subject, "status")? == DELETED_STATUS {
                 return Ok(());
             }
@@ -156,7 +127,7 @@ impl Manifest {
                 sequence_number: record
                     .get_integer("sequence_number")
                     .unwrap_or(self.sequence_number),
-                partition: partition.iter().map(|(_, value)| unwrap_union(value).clone()).collect(),
+                partition: partition.iter().map(|(_, value)| value.clone()).collect(),
                 has_equality_deletes: file.get_integer("content") == Some(EQUALITY_DELETES_CONTENT),
                 referenced_location: file.get_string("referenced_data_file"),
                 offset_and_size: (file.get_integer("content_offset"))
@@ -179,7 +150,7 @@ impl Entry {
 pub(super) fn convert_partition_value(value: &Value, value_type: &Type) -> Option<PartitionValue> {
     use PrimitiveType as Kind;
     let convert_time = |units_per_microsecond: i64| match value {
-        Value::Date(day) | Value::Int(day) => {
+        Value::Int(day) => {
             i64::from(*day).checked_mul(MICROSECONDS_PER_DAY * units_per_microsecond)
         }
         _ => convert_integer(value),
@@ -224,75 +195,19 @@ pub(super) fn reject_encryption<T>(key: Option<T>, location: &str) -> Result<()>
     })
 }
 
-fn visit_records(
-    content: &[u8],
-    subject: &str,
-    mut visit: impl FnMut(Record<'_>) -> Result<()>,
-) -> Result<()> {
-    // It fails once it is set.
-    set_record_field_name_validator(Box::new(AnyFieldName)).ok();
-    let convert_error = |error| Error::invalid_argument(format!("cannot read {subject}: {error}"));
-    let (header, blocks) = rewrite_header(content).map_err(convert_error)?;
-    for value in apache_avro::Reader::new(header.as_slice().chain(blocks)).map_err(convert_error)? {
-        let Value::Record(fields) = value.map_err(convert_error)? else {
-            return Err(Error::invalid_argument(format!("{subject} holds no records")));
-        };
-        visit(Record(&fields))?;
-    }
-    Ok(())
-}
-
-/// Returns the header of an Avro file without the logical type of its `fixed` UUIDs, and the rest of
-/// `content`. `apache_avro` would decode such a value as if it had a length prefix.
-fn rewrite_header(content: &[u8]) -> AvroResult<(Vec<u8>, &[u8])> {
-    let (magic, mut rest) = content.split_at(MAGIC_SIZE_BYTES.min(content.len()));
-    let metadata_schema = Schema::map(Schema::Bytes);
-    let mut metadata = from_avro_datum(&metadata_schema, &mut rest, None)?;
-    if let Value::Map(entries) = &mut metadata
-        && let Some(Value::Bytes(text)) = entries.get_mut("avro.schema")
-        && let Ok(mut schema) = serde_json::from_slice(text)
-    {
-        remove_fixed_uuid_types(&mut schema);
-        *text = schema.to_string().into_bytes();
-    }
-    Ok(([magic, &to_avro_datum(&metadata_schema, metadata)?].concat(), rest))
-}
-
-fn remove_fixed_uuid_types(schema: &mut serde_json::Value) {
-    if schema["type"] == "fixed" && schema["logicalType"] == "uuid" {
-        schema.as_object_mut().and_then(|members| members.remove("logicalType"));
-    } else if let Some(members) = schema.as_object_mut() {
-        members.values_mut().for_each(remove_fixed_uuid_types);
-    } else if let Some(elements) = schema.as_array_mut() {
-        elements.iter_mut().for_each(remove_fixed_uuid_types);
-    }
-}
-
 fn require_field<T>(value: Option<T>, subject: &str, name: &str) -> Result<T> {
     value.ok_or_else(|| Error::invalid_argument(format!("a record of {subject} lacks {name}")))
 }
 
-fn unwrap_union(value: &Value) -> &Value {
-    if let Value::Union(_, value) = value { value } else { value }
-}
-
 fn convert_integer(value: &Value) -> Option<i64> {
     match *value {
-        Value::Int(value) | Value::Date(value) => Some(value.into()),
-        Value::Long(value)
-        | Value::TimeMicros(value)
-        | Value::TimestampMicros(value)
-        | Value::TimestampNanos(value)
-        | Value::LocalTimestampMicros(value)
-        | Value::LocalTimestampNanos(value) => Some(value),
+        Value::Int(value) => Some(value.into()),
+        Value::Long(value) => Some(value),
         _ => None,
     }
 }
 
 fn convert_bytes(value: &Value) -> Option<Vec<u8>> {
-    match value {
-        Value::Bytes(bytes) | Value::Fixed(_, bytes) => Some(bytes.clone()),
-        Value::Decimal(decimal) => decimal.try_into().ok(),
-        _ => None,
-    }
+    let Value::Bytes(bytes) = value else { return None };
+    Some(bytes.clone())
 }

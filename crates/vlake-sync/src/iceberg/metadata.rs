@@ -1,7 +1,6 @@
 //! Finds and parses a table's metadata file.
 
 use std::collections::BTreeMap;
-use std::io::Read;
 
 use bytes::Bytes;
 use flate2::read::MultiGzDecoder;
@@ -12,12 +11,11 @@ use vlake_core::Result;
 use super::lineage::{Commit, SnapshotKey, SnapshotLogEntry};
 use super::table_metadata::TableMetadata;
 use crate::locations::format_directory;
-use crate::reader::{LakeReader, attach_reservation, create_absent_source_error};
+use crate::reader::{LakeReader, create_absent_source_error};
 
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 /// The memory that parsing takes for each byte of JSON.
 const EXPANSION_FACTOR: usize = 8;
-const DECOMPRESSION_STEP_BYTES: u64 = 64 << 10;
 const METADATA_SUFFIXES: [&str; 3] = [".gz.metadata.json", ".metadata.json.gz", ".metadata.json"];
 /// These fields grow with the number of snapshots, so no JSON tree is built of them.
 const UNUSED_FIELDS: [&str; 4] = ["snapshot-log", "refs", "statistics", "partition-statistics"];
@@ -103,18 +101,8 @@ pub(super) fn read_text(reader: &LakeReader, location: &str) -> Result<Bytes> {
     if !content.starts_with(&GZIP_MAGIC) {
         return Ok(content);
     }
-    let (mut decoder, mut text) = (MultiGzDecoder::new(&*content), Vec::new());
-    let mut reservation = reader.reserve_memory(0)?;
-    while (decoder.by_ref().take(DECOMPRESSION_STEP_BYTES))
-        .read_to_end(&mut text)
-        .map_err(|error| reader.convert_error(&describe_file(location), error))?
-        > 0
-    {
-        // One reservation of the whole size tells a file that is too large from a busy node.
-        drop(reservation);
-        reservation = reader.reserve_memory(text.len())?;
-    }
-    Ok(attach_reservation(text.into(), reservation))
+    let convert_error = |error| reader.convert_error(&describe_file(location), error);
+    reader.inflate(MultiGzDecoder::new(&*content), 1, convert_error)
 }
 
 fn describe_file(location: &str) -> String {

@@ -3,6 +3,7 @@
 //! Manifests are immutable. If the synced snapshot has not expired, has not moved and has the same delete
 //! manifests and the same schema, only the data manifests in which the two snapshots differ are read.
 
+mod avro;
 mod columns;
 mod deletes;
 mod escaped_names;
@@ -187,13 +188,9 @@ impl IcebergTable<'_> {
         mut visit: impl FnMut(&Manifest, Entry) -> Result<()>,
     ) -> Result<()> {
         let requests = manifests.iter().map(|it| (it.location.clone(), Some(0..it.size_bytes)));
-        let column_count = self.metadata.last_column_id;
         for (manifest, content) in manifests.iter().zip(self.reader.read_ahead(requests.collect()))
         {
-            let content = content?;
-            let size_bytes = manifest.estimate_block_size_bytes(&content, column_count);
-            let _reservation = self.reader.reserve_memory(size_bytes)?;
-            manifest.visit_entries(&content, |entry| visit(manifest, entry))?;
+            manifest.visit_entries(self.reader, &content?, |entry| visit(manifest, entry))?;
         }
         Ok(())
     }

@@ -20,7 +20,6 @@ pub(super) struct TableMetadata {
     /// In lowercase. It is nil if a table of format version 1 has none.
     pub uuid: String,
     pub location: String,
-    pub last_column_id: usize,
     /// The current schema, and then the others from the newest to the oldest.
     pub schemas: Vec<Arc<Schema>>,
     /// Of the current schema and the name mapping.
@@ -64,7 +63,6 @@ struct MetadataJson {
     format_version: u32,
     table_uuid: Option<String>,
     location: String,
-    last_column_id: usize,
     schemas: Option<Vec<Value>>,
     current_schema_id: Option<i32>,
     /// Format version 1 may have it in place of `schemas`.
@@ -104,7 +102,6 @@ impl TableMetadata {
         let metadata = Self {
             uuid: uuid.map_err(|error| Error::custom(format!("table-uuid: {error}")))?.to_string(),
             location: json.location.trim_end_matches('/').to_owned(),
-            last_column_id: json.last_column_id,
             schemas,
             schema_hash: compute_hash(&(columns, &name_mapping)),
             name_mapping,

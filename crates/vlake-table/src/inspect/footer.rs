@@ -61,6 +61,7 @@ pub(crate) fn locate_footer(suffix: &[u8], file_size_bytes: u64) -> Result<Range
     Ok(end - size_bytes..end)
 }
 
+#[expect(clippy::disallowed_methods, reason = "this is the bounded decoder")]
 pub(crate) fn decode_footer(footer: &[u8]) -> Result<ParquetMetaData> {
     check_schema_depth(footer)?;
     let options = ParquetMetaDataOptions::new()

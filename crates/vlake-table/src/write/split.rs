@@ -179,6 +179,7 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
                 .map(create_buffer)
                 .collect(),
             next_row_group: if is_unchanged { metadata.num_row_groups() } else { 0 },
+            #[expect(clippy::disallowed_methods, reason = "decode_footer has accepted the footer")]
             reader: SerializedFileReader::new(file).map_err(convert_error)?,
             footer,
             unchanged_content,

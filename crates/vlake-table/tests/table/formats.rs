@@ -190,6 +190,7 @@ async fn float16_stays_float16_in_a_file_that_other_programs_read() {
     let file = fixture.append(RowFormat::ArrowStream, encode_arrow(&batch, None)).await.unwrap();
     assert!(file.path.starts_with("media/data/") && file.path.ends_with(".parquet"));
     let content = fixture.store.get(&file.path).await.unwrap();
+    #[expect(clippy::disallowed_methods, reason = "the library is the independent reader")]
     let stored = ParquetRecordBatchReaderBuilder::try_new(content)
         .unwrap()
         .build()

@@ -8,7 +8,7 @@ use arrow_array::cast::AsArray;
 use arrow_schema::DataType;
 use bytes::Bytes;
 use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use vlake_api::{AttributeType, TableStatus};
 use vlake_catalog::{Column, ColumnSet};
 use vlake_table::{InputRules, convert_rows};
@@ -110,8 +110,8 @@ pub fn check_distinct_ids(batch: &Batch, rules: &InputRules) -> Result<()> {
 
 /// An encoding of the id of each row that is not skipped. Empty if the ids are a pandas `RangeIndex`.
 fn read_ids(content: Bytes, rules: &InputRules) -> Result<Vec<Option<Vec<u8>>>> {
-    let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
-    let builder = ParquetRecordBatchReaderBuilder::try_new_with_options(content, options)?;
+    let metadata = vlake_table::ParquetFooter::read_metadata(&content)?;
+    let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(content, metadata);
     let (id_column, vector_column) = (&rules.settings.id_column, &rules.settings.vector_column);
     let names = [id_column].into_iter().chain(rules.skips_null_vectors.then_some(vector_column));
     let indexes = names.flat_map(|name| builder.schema().index_of(name));

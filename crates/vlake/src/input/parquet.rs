@@ -5,14 +5,13 @@ use arrow_array::cast::AsArray;
 use arrow_array::types::Float32Type;
 use arrow_schema::DataType;
 use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
 use super::FileReader;
 
 pub fn read_vectors(file: FileReader, vector_column: &str) -> Result<Vec<Vec<f32>>> {
-    // The Arrow schema may have a type that the library lacks.
-    let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
-    let builder = ParquetRecordBatchReaderBuilder::try_new_with_options(file, options)?;
+    let metadata = vlake_table::ParquetFooter::read_metadata(&file)?;
+    let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file, metadata);
     let column_index = builder.schema().index_of(vector_column).ok();
     let column_index =
         column_index.with_context(|| format!("column {vector_column:?} is missing"))?;
