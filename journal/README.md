@@ -22,6 +22,9 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [The committer's role moves with the log](committer-hand-over.md)
 - [Writers that cannot reach each other share log entries](commit-helping.md)
 - [The store requests of an append](append-request-chain.md)
+- [Bounded decoders for the metadata of lake tables](bounded-decoders.md)
+- [Symbolic links and the paths of a token](path-scopes.md)
+- [What a panic does outside a request](panics.md)
 - [Binding a table to its source](source-binding.md)
 - [Loads in the log](loads.md)
 - [Cache leases](cache-leases.md)

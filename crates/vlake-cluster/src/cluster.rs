@@ -162,7 +162,7 @@ impl Cluster {
         let guard = HandlerGuard(self.clone());
         self.update_announcement(|local| local.state = state);
         self.contact_all_peers().await;
-        let task = self.shared.environment.spawn_scoped(async move {
+        let task = self.shared.environment.spawn_critical(async move {
             let guard = guard;
             future::join(guard.0.run_heartbeats(), guard.0.run_failure_detector()).await;
         });

@@ -4,6 +4,7 @@
 //! is a `Result`. All is in postcard encoding.
 
 use std::marker::PhantomData;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use vlake_core::{Error, Result};
+use vlake_core::{Error, Result, catch_panic, convert_panic};
 
 use crate::Handler;
 
@@ -65,7 +66,13 @@ impl Registry {
             calls.increment(1);
             call_bytes.increment(request.len() as u64);
             match decode(name, &request) {
-                Ok(request) => handler(request).map(|response| encode(&response)).boxed(),
+                // A handler's panic fails its call, as that of a client's request does.
+                Ok(request) => match catch_unwind(AssertUnwindSafe(|| handler(request))) {
+                    Ok(reply) => catch_panic(reply.map(|response| encode(&response)))
+                        .map(|result| result.unwrap_or_else(|error| encode(&Err::<(), _>(error))))
+                        .boxed(),
+                    Err(payload) => reply_with_error(convert_panic(payload)),
+                },
                 Err(error) => reply_with_error(error),
             }
         });

@@ -113,6 +113,21 @@ async fn call_returns_the_response_or_error_of_the_handler() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn panic_of_a_handler_fails_only_its_call() {
+    const DIVIDE: Service<(u32, u32), u32> = Service::new("divide");
+    let nodes = Fixture::new().start_nodes(2).await;
+    nodes[1].cluster.register(&DIVIDE, |(first, second)| {
+        let quotient = 12 / first;
+        async move { Ok(quotient / second) }
+    });
+    let call = async |divisors| nodes[0].cluster.call("host:001", &DIVIDE, &divisors, SECOND).await;
+    for divisors in [(0, 1), (1, 0)] {
+        assert_eq!(call(divisors).await.unwrap_err().kind(), ErrorKind::Internal);
+    }
+    assert_eq!(call((2, 3)).await.unwrap(), 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn join_state_change_and_leave_are_known_when_they_return() {
     let fixture = Fixture::new();
     let nodes = fixture.start_nodes(3).await;

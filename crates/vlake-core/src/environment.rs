@@ -2,6 +2,7 @@
 //!
 //! Durations and timeouts use `tokio::time` directly: the simulator pauses that clock.
 
+use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -11,7 +12,9 @@ use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, SeedableRng};
 
-use crate::{Compute, Priority, PriorityBoost, SearchActivity};
+use crate::{Compute, Priority, PriorityBoost, SearchActivity, abort_on_panic, catch_panic};
+
+const RESTART_DELAY: Duration = Duration::from_secs(10);
 
 /// The machine that a node runs on. The simulator's host can pause or end all of a node's tasks
 /// and skew its clock.
@@ -27,12 +30,18 @@ pub trait Host: Send + Sync + 'static {
     }
 }
 
-struct SystemHost;
+struct SystemHost {
+    /// A test reports a panic through its own assertions.
+    aborts_on_panic: bool,
+}
 
 #[allow(clippy::disallowed_methods)]
 impl Host for SystemHost {
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        tokio::spawn(task);
+        match self.aborts_on_panic {
+            true => tokio::spawn(abort_on_panic(task)),
+            false => tokio::spawn(task),
+        };
     }
 
     fn get_unix_time(&self) -> Duration {
@@ -57,15 +66,20 @@ impl Environment {
     /// The environment of a real process, with `thread_count` CPU threads of each priority.
     #[allow(clippy::disallowed_methods)]
     pub fn for_system(thread_count: usize) -> Self {
-        Self::new(Arc::new(SystemHost), rand::random(), Compute::with_threads(thread_count))
+        Self::new(
+            Arc::new(SystemHost { aborts_on_panic: true }),
+            rand::random(),
+            Compute::with_threads(thread_count),
+        )
     }
 
     /// Seeded, with CPU work run in the calling task.
     pub fn for_test(seed: u64) -> Self {
-        Self::new(Arc::new(SystemHost), seed, Compute::inline())
+        Self::new(Arc::new(SystemHost { aborts_on_panic: false }), seed, Compute::inline())
     }
 
-    /// Runs `task` until it ends or the node stops.
+    /// Runs `task` until it ends or the node stops. Its panic ends the process, so work that decodes a
+    /// table's files belongs in [`catch_panic`].
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.host.spawn(task.boxed());
     }
@@ -78,6 +92,32 @@ impl Environment {
         let (task, handle) = task.remote_handle();
         self.spawn(task);
         handle
+    }
+
+    /// As [`Self::spawn_scoped`], for a handle that nobody awaits. A panic of `task` ends the process.
+    pub fn spawn_critical(
+        &self,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) -> RemoteHandle<()> {
+        let host = self.host.clone();
+        self.spawn_scoped(AssertUnwindSafe(task.boxed()).catch_unwind().map(move |result| {
+            if let Err(payload) = result {
+                host.spawn(async move { resume_unwind(payload) }.boxed());
+            }
+        }))
+    }
+
+    /// As [`Self::spawn_critical`], for the loop of one table. After a panic it starts again, because the
+    /// same table would end the next process too.
+    pub fn spawn_restartable<Task: Future<Output = ()> + Send + 'static>(
+        &self,
+        create_task: impl Fn() -> Task + Send + 'static,
+    ) -> RemoteHandle<()> {
+        self.spawn_scoped(async move {
+            while catch_panic(create_task().boxed()).await.is_err() {
+                tokio::time::sleep(RESTART_DELAY).await;
+            }
+        })
     }
 
     pub fn get_unix_time(&self) -> Duration {

@@ -1,15 +1,14 @@
 //! What the work on one node, and on one table, shares.
 
 use std::collections::BTreeSet;
-use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use tokio::sync::{Mutex, Semaphore, watch};
 use tokio::time::{sleep, timeout};
 use vlake_catalog::{Catalog, Generation, ObjectRef, Operation, Snapshot, Table};
 use vlake_cluster::{Address, Cluster, Role, View};
+pub use vlake_core::catch_panic;
 use vlake_core::{Environment, Error, ErrorKind, Result};
 use vlake_index::Model;
 use vlake_storage::{Store, is_damaged_or_unreadable};
@@ -263,15 +262,6 @@ pub fn get_head(table: &Table, uuid: u128) -> Result<Snapshot> {
 pub fn select_leader(cluster: &Cluster, table_uuid: u128, seed: u64) -> Option<Address> {
     let key = xxh3_64_with_seed(&table_uuid.to_le_bytes(), seed);
     cluster.get_view().select_leader(Role::Index, key).map(|leader| leader.address.clone())
-}
-
-/// Returns a panic of `work`, or of a task that it awaits, as an `Internal` error.
-pub async fn catch_panic<T>(work: impl Future<Output = T>) -> Result<T> {
-    AssertUnwindSafe(work).catch_unwind().await.map_err(|payload| {
-        let message = payload.downcast_ref::<String>().map(String::as_str);
-        let message = message.or(payload.downcast_ref::<&str>().copied()).unwrap_or("no message");
-        Error::internal(format!("indexing work panicked: {message}"))
-    })
 }
 
 /// The events that can create work.

@@ -61,7 +61,7 @@ impl Indexer {
         });
         health::register_service(&node, catalog.clone());
         let table_created = Arc::new(Notify::new());
-        let task = environment.spawn_scoped(run_discovery(node, catalog, table_created.clone()));
+        let task = environment.spawn_critical(run_discovery(node, catalog, table_created.clone()));
         Self { table_created, _task: task }
     }
 
@@ -101,7 +101,7 @@ async fn update_tables(
         match result {
             Ok(None) => {}
             Ok(Some(table)) => {
-                tasks.insert(name, node.environment.spawn_scoped(run_table(node.clone(), table)));
+                tasks.insert(name, node.environment.spawn_critical(run_table(node.clone(), table)));
             }
             Err(error) if error.kind() == ErrorKind::TableNotFound => {}
             Err(error) => tracing::warn!(table = name, %error, "cannot open the table"),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use vlake_api::BackupResponse;
 use vlake_backup::{BackupDestination, back_up_table};
-use vlake_core::{Error, Result};
+use vlake_core::{Error, Result, catch_panic};
 use vlake_storage::{LimitedStore, Store, StoreClass, check_put_if_absent};
 use vlake_table::Reader;
 
@@ -39,7 +39,9 @@ impl Node {
             back_up_table(&table, destination, Reader::create_file_check, write_budget.clone())
                 .await
         };
-        self.shared.environment.spawn(async move { drop(sender.send(back_up.await)) });
+        self.shared
+            .environment
+            .spawn(async move { drop(sender.send(catch_panic(back_up).await.flatten())) });
         let report = receiver.await.map_err(|_| Error::unavailable("the node is stopping"))??;
         Ok(BackupResponse {
             snapshot: report.snapshot,

@@ -62,7 +62,9 @@ impl Evictions {
                 names.inspect_err(|error| tracing::debug!(%error, "cannot list the tables"));
             for name in names.into_iter().flatten() {
                 tasks.entry(name).or_insert_with_key(|name| {
-                    self.environment.spawn_scoped(self.clone().follow_table(name.clone()))
+                    let (evictions, name) = (self.clone(), name.clone());
+                    self.environment
+                        .spawn_restartable(move || evictions.clone().follow_table(name.clone()))
                 });
             }
             sleep(TABLE_DISCOVERY_INTERVAL).await;

@@ -12,7 +12,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::Instant;
 use vlake_api::Registration;
 use vlake_catalog::{DataFile, Operation, Snapshot};
-use vlake_core::{Error, ErrorKind, FileId, Result};
+use vlake_core::{Error, ErrorKind, FileId, Result, catch_panic};
 use vlake_storage::ObjectMetadata;
 use vlake_table::measure_footer_size_bytes;
 
@@ -71,7 +71,9 @@ impl Node {
         let (unchanged, next_index) = if may_commit {
             // One large file can outlast every attempt of a client, so the work goes on without its caller.
             let (sender, receiver) = oneshot::channel();
-            self.shared.environment.spawn(async move { drop(sender.send(compare.await)) });
+            self.shared
+                .environment
+                .spawn(async move { drop(sender.send(catch_panic(compare).await.flatten())) });
             receiver.await.map_err(|_| Error::unavailable("the node is stopping"))??
         } else {
             compare.await?

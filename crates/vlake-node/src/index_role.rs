@@ -48,7 +48,7 @@ impl IndexRole {
         let tasks = Arc::new(Mutex::new(Some(services.start_tasks())));
         let (environment, weak_tasks) = (services.environment.clone(), Arc::downgrade(&tasks));
         let supervise = async move { services.restart_after_lease_losses(&weak_tasks).await };
-        Self { tasks, _supervision: environment.spawn_scoped(supervise) }
+        Self { tasks, _supervision: environment.spawn_critical(supervise) }
     }
 
     /// For a node outside the store's cluster. It works only while that has no live node, whose work
@@ -73,7 +73,7 @@ impl IndexRole {
             };
             future::join(follow_cluster, services.restart_after_lease_losses(&weak_tasks)).await;
         };
-        Self { tasks, _supervision: environment.spawn_scoped(supervise) }
+        Self { tasks, _supervision: environment.spawn_critical(supervise) }
     }
 
     pub fn discover_tables(&self) {
@@ -104,7 +104,7 @@ impl IndexServices {
         let record_columns =
             record_all_columns(environment.clone(), store.clone(), catalog.clone(), budget);
         Tasks {
-            _garbage_collection: environment.spawn_scoped(collect_garbage),
+            _garbage_collection: environment.spawn_critical(collect_garbage),
             _column_recording: environment.spawn_scoped(record_columns),
             indexer: Indexer::start(
                 environment.clone(),

@@ -173,7 +173,7 @@ impl Node {
             lease: lease.clone(),
             completion_requests: Notify::new(),
         });
-        let eviction_task = Mutex::new(Some(environment.spawn_scoped(evictions.clone().run())));
+        let eviction_task = Mutex::new(Some(environment.spawn_critical(evictions.clone().run())));
         let services = IndexServices {
             environment: environment.clone(),
             store: write_store,

@@ -79,7 +79,10 @@ impl Node {
             change.remove.iter().flat_map(|path| canonicalize_registered_path(path)).collect();
         let (mut skipped_paths, mut unused_directory_file) = (BTreeSet::new(), None);
         for (AddedFile { path, .. }, prefix, _) in directories {
-            let (objects, next_after) = self.list_directory(&prefix, None).await?;
+            let (mut objects, next_after) = self.list_directory(&prefix, None).await?;
+            if let Some(scope) = &change.scope {
+                objects = scope.check_listing(objects, |it| &it.path).await?;
+            }
             if next_after.is_some() {
                 let message = format!("directory {path:?} has more than {MAX_PATH_COUNT} files");
                 return Err(Error::new(ErrorKind::TooLarge, message));

@@ -16,6 +16,7 @@ mod open;
 mod progress;
 mod request;
 mod s3;
+mod scope;
 mod sources;
 mod stall;
 mod store;
@@ -33,6 +34,7 @@ pub use open::{
 };
 pub use request::{Request, RequestKind, RequestTotals};
 pub use s3::errors::is_access_denied;
+pub use scope::PathScope;
 pub use sources::{add_sources, split_source_path};
 pub use stall::StallMonitor;
 pub use store::{

@@ -24,7 +24,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Opens `location`: an `s3://bucket/prefix` or `az://container/prefix` URL, or a directory, which is created if absent.
 pub fn open_store(location: &str, cloud_options: &CloudOptions) -> Result<Arc<dyn Store>> {
     Ok(match Location::parse(location)? {
-        Location::Directory(path) => Arc::new(DirectoryStore::open(path)?),
+        Location::Directory(path) => Arc::new(DirectoryStore::open(path, None)?),
         location => location.open_read_only(cloud_options)?,
     })
 }
@@ -41,6 +41,11 @@ pub fn split_bucket_url(location: &str) -> Option<(&str, &str)> {
 /// The absolute form of `location` with a trailing slash, in which a directory has no symbolic link
 /// and no `..`, also if only a part of it exists.
 pub fn resolve_location(location: &str) -> Result<String> {
+    Location::parse(location)?.format_prefix(resolve_links)
+}
+
+/// As [`resolve_location`] for a file system's path.
+pub(crate) fn resolve_links(path: &Path) -> io::Result<PathBuf> {
     let resolve_component = |mut path: PathBuf, component: Component<'_>| {
         match component {
             Component::ParentDir => _ = path.pop(),
@@ -48,7 +53,7 @@ pub fn resolve_location(location: &str) -> Result<String> {
         }
         path.canonicalize().unwrap_or(path)
     };
-    Location::parse(location)?.format_prefix(|path| {
+    path.canonicalize().or_else(|_| {
         Ok(std::path::absolute(path)?.components().fold(PathBuf::new(), resolve_component))
     })
 }

@@ -25,8 +25,9 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use vlake_api::{SyncRequest, SyncResponse, TableStatus};
 use vlake_catalog::{IdempotencyKey, Snapshot, SourceVersion};
-use vlake_core::{Deadline, Error, ErrorKind, Result, SnapshotId};
+use vlake_core::{Deadline, Error, ErrorKind, Result, SnapshotId, catch_panic};
 use vlake_node::{Node, describe_source};
+use vlake_storage::PathScope;
 use vlake_table::{FileChange, SourceChange, WriteOptions};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -47,6 +48,8 @@ type Turn = tokio::sync::Mutex<Option<FailedSync>>;
 
 struct FailedSync {
     request: SyncRequest,
+    /// The error can name files, and can be a refusal, so only a call with the same scope gets it.
+    scope: Option<PathScope>,
     /// The head at its arrival.
     first_snapshot: SnapshotId,
     ended_at: Instant,
@@ -66,20 +69,23 @@ pub struct Synchronizer {
     node: Node,
     store_location: StoreLocation,
     check_path: Option<PathCheck>,
+    scope: Option<PathScope>,
     turns: Arc<Mutex<HashMap<String, Weak<Turn>>>>,
 }
 
 impl Synchronizer {
     pub fn new(node: Node, store_location: StoreLocation) -> Self {
-        Self { node, store_location, check_path: None, turns: Arc::default() }
+        Self { node, store_location, check_path: None, scope: None, turns: Arc::default() }
     }
 
     /// Its syncs read and register only the paths that `check_path` accepts, whichever files the source lists.
+    /// They follow no symbolic link out of `scope`.
     pub fn with_path_check(
         &self,
         check_path: impl Fn(&str) -> Result<()> + Send + Sync + 'static,
+        scope: Option<PathScope>,
     ) -> Self {
-        Self { check_path: Some(Arc::new(check_path)), ..self.clone() }
+        Self { check_path: Some(Arc::new(check_path)), scope, ..self.clone() }
     }
 
     /// Returns when the version is visible. A sync runs to its end even if the caller gives up, and the
@@ -104,6 +110,7 @@ impl Synchronizer {
         let mut turn = self.get_turn(table).lock_owned().await;
         if let Some(failed) = &*turn
             && failed.request == request
+            && failed.scope == self.scope
             && failed.ended_at > arrived_at
             && check_attachment(&head, failed.first_snapshot).is_ok()
         {
@@ -112,10 +119,12 @@ impl Synchronizer {
         let (sender, receiver) = tokio::sync::oneshot::channel();
         let (synchronizer, table) = (self.clone(), table.to_owned());
         self.node.get_environment().spawn(async move {
-            let result = synchronizer.run_attempts(&table, &request, key, seen_snapshot).await;
+            let attempts = synchronizer.run_attempts(&table, &request, key, seen_snapshot);
+            let result = catch_panic(attempts).await.flatten();
             let error = result.as_ref().err().cloned();
             *turn = error.map(|error| FailedSync {
                 request,
+                scope: synchronizer.scope,
                 first_snapshot,
                 ended_at: Instant::now(),
                 error,
@@ -182,6 +191,7 @@ impl Synchronizer {
             }
             check_attachment(&head, seen_snapshot)?;
             let (store, budget) = self.node.get_write_resources();
+            let store = self.scope.iter().fold(store, |store, scope| scope.confine_reads(store));
             let reader = LakeReader::new(store, self.store_location.clone(), budget)
                 .with_path_check(self.check_path.clone());
             let previous = failure.take().filter(|it| head.is_unchanged_since(it.snapshot));
@@ -254,6 +264,7 @@ impl Synchronizer {
     ) -> Result<SyncResponse> {
         let version = listing.version.clone();
         let change = plan::plan_change(&reader, head, listing).await?;
+        let change = FileChange { scope: self.scope.clone(), ..change };
         // The write waits for memory of the same budget.
         drop(reader);
         let response = describe_change(head, &version, &change);

@@ -5,6 +5,8 @@ use std::process::ExitCode;
 
 use vlake_client::ClientError;
 
+use crate::commands::output::escape_controls;
+
 pub const EXIT_CODE_HELP: &str = "Exit codes:
   0  success
   1  the request or its input was refused
@@ -24,7 +26,7 @@ pub fn report_result(result: anyhow::Result<()>) -> ExitCode {
         return ExitCode::SUCCESS;
     }
     // `eprintln!` panics if standard error is closed, which would change the exit code.
-    writeln!(io::stderr(), "error: {error:#}").ok();
+    writeln!(io::stderr(), "error: {}", escape_controls(&format!("{error:#}"))).ok();
     match error.downcast_ref::<ClientError>() {
         Some(error) if error.is_retryable() => ExitCode::from(3),
         _ if error.is::<CheckFailure>() => ExitCode::from(4),

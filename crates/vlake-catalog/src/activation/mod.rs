@@ -9,7 +9,7 @@ pub(crate) mod upgrade;
 mod write_order;
 
 use futures::FutureExt;
-use vlake_core::{Deadline, Error, Result, SnapshotId};
+use vlake_core::{Deadline, Error, Result, SnapshotId, catch_panic};
 
 use crate::TableWriter;
 use crate::commit::Attempt;
@@ -75,7 +75,7 @@ impl TableWriter {
         }
         let (table, (sender, receiver)) = (self.clone(), tokio::sync::oneshot::channel());
         self.get_environment().spawn(async move {
-            let result = work.await;
+            let result = catch_panic(work).await.flatten();
             table.committer.activation_attempt.lock().take();
             sender.send(result).ok();
         });

@@ -394,7 +394,8 @@ impl Catalog {
             }
             for table in self.list_open_logs() {
                 let name = table.get_name().to_owned();
-                let start = || objects.environment.spawn_scoped(table.run_gc_rounds());
+                let start =
+                    || objects.environment.spawn_restartable(move || table.clone().run_gc_rounds());
                 loops.entry(name).or_insert_with(start);
             }
             sleep(objects.options.min_gc_interval).await;

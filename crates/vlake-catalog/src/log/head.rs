@@ -11,7 +11,7 @@ use futures::{TryStreamExt, future};
 use parking_lot::RwLock;
 use tokio::sync::{Mutex, oneshot, watch};
 use tokio::time::Instant;
-use vlake_core::{Error, ErrorKind, Result, SnapshotId};
+use vlake_core::{Error, ErrorKind, Result, SnapshotId, catch_panic};
 
 use crate::Snapshot;
 use crate::log::files;
@@ -411,7 +411,10 @@ impl HeadCache {
         load: impl Future<Output = Result<()>> + Send + 'static,
     ) -> Result<()> {
         let (sender, result) = oneshot::channel();
-        self.log.objects.environment.spawn(async move { drop(sender.send(load.await)) });
+        self.log
+            .objects
+            .environment
+            .spawn(async move { drop(sender.send(catch_panic(load).await.flatten())) });
         result.await.unwrap_or_else(|_| Err(Error::unavailable("node is shutting down")))
     }
 

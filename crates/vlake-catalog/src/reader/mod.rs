@@ -20,7 +20,7 @@ use serde::Serialize;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use vlake_cluster::Cluster;
-use vlake_core::{Environment, Error, ErrorKind, FileId, Result, SnapshotId};
+use vlake_core::{Environment, Error, ErrorKind, FileId, Result, SnapshotId, catch_panic};
 
 use crate::log::head::HeadCache;
 use crate::log::objects::{Objects, REQUEST_CONCURRENCY};
@@ -197,7 +197,7 @@ impl TableReader {
             let _guard = queue.lock_snapshot(id).await;
             let replay = async || match sender.is_closed() {
                 true => None,
-                false => Some(table.replay_snapshot(id).await),
+                false => Some(catch_panic(table.replay_snapshot(id)).await.flatten()),
             };
             let result = match table.find_old_snapshot(id) {
                 Some(snapshot) => Some(Ok(snapshot)),

@@ -18,15 +18,16 @@ use tempfile::NamedTempFile;
 use tokio::sync::Mutex;
 use vlake_core::{Error, Result};
 
-use self::root::{Root, STAGING_DIRECTORY, describe_object, ignore_absence, open_file, read_range};
+use self::root::{Root, STAGING_DIRECTORY, describe_object, open_file};
+pub(crate) use self::root::{ignore_absence, open_file_with_flags, read_range};
 use crate::progress::Progress;
 use crate::store::{
     FailedWriteback, LIST_PAGE_SIZE, UnreadableObject, create_not_found_error, create_range_error,
     create_unreadable_error, validate_prefix,
 };
 use crate::{
-    Listing, Multipart, ObjectMetadata, Part, PutOutcome, Store, StoreClass, run_blocking,
-    validate_path,
+    Listing, Multipart, ObjectMetadata, Part, PathScope, PutOutcome, Store, StoreClass,
+    run_blocking, validate_path,
 };
 
 #[derive(Clone)]
@@ -38,9 +39,13 @@ pub struct DirectoryStore {
 }
 
 impl DirectoryStore {
-    pub fn open(path: &Path) -> Result<Self> {
-        let root = Root::open(path).map_err(|error| {
-            Error::invalid_argument(format!("cannot use {path:?} as a store")).with_source(error)
+    pub fn open(path: &Path, scope: Option<&PathScope>) -> Result<Self> {
+        let root = scope.map_or_else(|| Root::open(path), |it| Root::open_in_scope(path, it));
+        let root = root.map_err(|error| {
+            error.downcast().unwrap_or_else(|error| {
+                Error::invalid_argument(format!("cannot use {path:?} as a store"))
+                    .with_source(error)
+            })
         })?;
         Ok(Self { root: Arc::new(root), deletion_lock: Arc::default() })
     }
@@ -72,6 +77,7 @@ impl DirectoryStore {
         validate_prefix(prefix)?;
         let (root, file_path) = (self.root.clone(), self.root.path.join(prefix));
         let result = run_blocking(move || {
+            root.check_scope(&file_path)?;
             let result = job(&root, &file_path);
             root.check_identity().and(result)
         });
@@ -198,9 +204,10 @@ impl Store for DirectoryStore {
 }
 
 struct DirectoryMultipart {
+    /// Dropped first, because its file's path can go through a descriptor of `store`.
+    state: Arc<RwLock<MultipartState>>,
     store: DirectoryStore,
     path: String,
-    state: Arc<RwLock<MultipartState>>,
 }
 
 enum MultipartState {
@@ -238,7 +245,11 @@ impl Multipart for DirectoryMultipart {
     }
 }
 
-fn convert_error(path: &str, error: io::Error) -> Error {
+pub(crate) fn convert_error(path: &str, error: io::Error) -> Error {
+    let error = match error.downcast::<Error>() {
+        Ok(refusal) => return refusal,
+        Err(error) => error,
+    };
     let message = format!("cannot access {path:?} in the store");
     let error = match error.downcast::<UnreadableObject>() {
         Ok(cause) => return create_unreadable_error(path, cause),

@@ -25,8 +25,9 @@ use rustix::io::Errno;
 use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::scope::{PinnedPath, get_descriptor_path, open_directory};
 use crate::store::{FailedWriteback, UnreadableObject};
-use crate::{ObjectMetadata, PutOutcome};
+use crate::{ObjectMetadata, PathScope, PutOutcome};
 
 pub const STAGING_DIRECTORY: &str = "_staging";
 const STAGING_FILE_PREFIX: &str = ".tmp";
@@ -52,6 +53,9 @@ pub struct Root {
     identity: (u64, u64),
     /// Keeps the file system from reusing that inode.
     _staging_handle: File,
+    /// Names the directory of `_staging_handle` also after a link has replaced it, if there is a `scope`.
+    pinned_staging_path: PathBuf,
+    scope: Option<PathScope>,
     /// On tmpfs, which never blocks and does not cache absent names.
     #[cfg(target_os = "linux")]
     is_in_memory: bool,
@@ -75,6 +79,25 @@ impl Root {
         Self::new(path.join(STAGING_DIRECTORY), path)
     }
 
+    /// The root creates, replaces and removes nothing outside `scope`.
+    pub fn open_in_scope(path: &Path, scope: &PathScope) -> io::Result<Self> {
+        let path = scope.resolve_path(path)?;
+        let staging_path = path.join(STAGING_DIRECTORY);
+        let entry = scope.pin_path(&staging_path, true)?;
+        match fs::create_dir(&entry.path) {
+            Err(error) if error.kind() != IoErrorKind::AlreadyExists => return Err(error),
+            _ => {}
+        }
+        let handle = open_directory(&entry)?;
+        Ok(Self {
+            pinned_staging_path: get_descriptor_path(&handle, &staging_path),
+            identity: get_identity(&handle.metadata()?),
+            _staging_handle: handle,
+            scope: Some(scope.clone()),
+            ..Self::new(staging_path, path)?
+        })
+    }
+
     /// Has no staging directory, and takes its identity from the root.
     pub fn open_read_only(path: &Path) -> io::Result<Self> {
         let path = fs::canonicalize(path)?;
@@ -89,6 +112,8 @@ impl Root {
         }
         let staging_handle = File::open(&staging_path)?;
         Ok(Self {
+            pinned_staging_path: staging_path.clone(),
+            scope: None,
             staging_path,
             identity: get_identity(&staging_handle.metadata()?),
             _staging_handle: staging_handle,
@@ -98,6 +123,17 @@ impl Root {
             durable_directories: Mutex::new(LruCache::new(DURABLE_DIRECTORY_CACHE_SIZE)),
             cleaned_at: Mutex::default(),
         })
+    }
+
+    pub fn check_scope(&self, path: &Path) -> io::Result<()> {
+        self.scope.iter().try_for_each(|scope| scope.resolve_path(path).map(drop))
+    }
+
+    fn pin_path(&self, path: &Path, creates_parents: bool) -> io::Result<PinnedPath> {
+        match &self.scope {
+            Some(scope) => scope.pin_path(path, creates_parents),
+            None => Ok(PinnedPath::without_scope(path)),
+        }
     }
 
     pub fn check_identity(&self) -> io::Result<()> {
@@ -139,7 +175,7 @@ impl Root {
             .prefix(STAGING_FILE_PREFIX)
             .rand_bytes(STAGING_FILE_ID_LENGTH)
             .permissions(fs::Permissions::from_mode(0o666))
-            .tempfile_in(&self.staging_path)?;
+            .tempfile_in(&self.pinned_staging_path)?;
         // For `remove_unlocked_files`. If the file system has no locks, that removes nothing.
         file.as_file().try_lock().ok();
         let now = get_modification_time(&file.as_file().metadata()?);
@@ -153,7 +189,7 @@ impl Root {
     }
 
     fn remove_abandoned_files(&self, now: Duration) -> io::Result<()> {
-        for entry in fs::read_dir(&self.staging_path)?.flatten() {
+        for entry in fs::read_dir(&self.pinned_staging_path)?.flatten() {
             let modified_at = entry.metadata().map(|metadata| get_modification_time(&metadata));
             if entry.file_name().to_str().is_some_and(is_staging_file_name)
                 && modified_at.is_ok_and(|modified_at| modified_at + ABANDONED_FILE_AGE < now)
@@ -168,7 +204,7 @@ impl Root {
     /// Removes the staging files whose writers have exited. A writer locks its file before the first write,
     /// so an empty file proves nothing. The removal is durable, because the files may hold erased rows.
     pub fn remove_unlocked_files(&self) -> io::Result<()> {
-        for entry in fs::read_dir(&self.staging_path)? {
+        for entry in fs::read_dir(&self.pinned_staging_path)? {
             let entry = entry?;
             if entry.file_name().to_str().is_some_and(is_staging_file_name)
                 && let Ok(Some((file, 1..))) = open_file(&entry.path())
@@ -190,14 +226,22 @@ impl Root {
         sync_file(file.as_file())?;
         let directory = path.parent().expect("an object is below the root");
         for _ in 0..MAX_PUBLISH_ATTEMPT_COUNT {
-            let result =
-                if may_replace { file.persist(path) } else { file.persist_noclobber(path) };
+            let entry = match self.pin_path(path, true) {
+                Err(error) if error.kind() == IoErrorKind::NotFound => continue,
+                entry => entry?,
+            };
+            let result = if may_replace {
+                file.persist(&entry.path)
+            } else {
+                file.persist_noclobber(&entry.path)
+            };
             let Err(failure) = result else {
                 return self.sync_directories(directory).map(|()| PutOutcome::Created);
             };
             file = failure.file;
             match failure.error.kind() {
                 IoErrorKind::AlreadyExists if !may_replace => return Ok(PutOutcome::Rejected),
+                IoErrorKind::NotFound if self.scope.is_some() && file.path().exists() => {}
                 IoErrorKind::NotFound if file.path().exists() => {
                     match fs::create_dir_all(directory) {
                         Err(error) if error.kind() == IoErrorKind::NotFound => {}
@@ -268,10 +312,10 @@ impl Root {
 
     pub fn remove(&self, path: &Path) -> io::Result<()> {
         self.check_identity()?;
-        ignore_absence(fs::remove_file(path))?;
+        ignore_absence(self.pin_path(path, false).and_then(|entry| fs::remove_file(&entry.path)))?;
         for directory in path.ancestors().skip(1) {
             if [&*self.path, &self.staging_path].contains(&directory)
-                || fs::remove_dir(directory).is_err()
+                || self.pin_path(directory, false).and_then(|it| fs::remove_dir(&it.path)).is_err()
             {
                 break;
             }
@@ -310,8 +354,12 @@ fn sync_file_system(directory: &File) -> io::Result<()> {
 
 /// Returns the regular file at `path` and its size.
 pub fn open_file(path: &Path) -> io::Result<Option<(File, u64)>> {
+    open_file_with_flags(path, OFlags::empty())
+}
+
+pub fn open_file_with_flags(path: &Path, flags: OFlags) -> io::Result<Option<(File, u64)>> {
     // Without `NONBLOCK`, opening a named pipe waits for a writer.
-    let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK;
+    let flags = flags | OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK;
     let opened = rustix::fs::open(path, flags, Mode::empty()).map_err(io::Error::from);
     let Some(file) = ignore_absence(opened)?.map(File::from) else { return Ok(None) };
     let metadata = file.metadata()?;

@@ -65,7 +65,7 @@ impl LimitedStore {
     /// Its requests are in [`StoreClass::Commit`].
     pub fn new(inner: Arc<dyn Store>, environment: Environment) -> Self {
         let limiter = Arc::new(Limiter::new(environment.clone()));
-        let controller = environment.spawn_scoped(limiter.clone().run_controller(inner.clone()));
+        let controller = environment.spawn_critical(limiter.clone().run_controller(inner.clone()));
         Self { inner, limiter, class: StoreClass::Commit, _controller: Arc::new(controller) }
     }
 

@@ -12,7 +12,7 @@ use vlake_catalog::{
     is_managed_path,
 };
 use vlake_core::{Error, ErrorKind, FileId, Result};
-use vlake_storage::{StallMonitor, is_failed_writeback, split_source_path};
+use vlake_storage::{PathScope, StallMonitor, Store, is_failed_writeback, split_source_path};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Writer;
@@ -50,6 +50,9 @@ pub struct FileChange {
     /// A dry run commits nothing, so it may plan the change of a pending file.
     #[serde(skip)]
     pub is_dry_run: bool,
+    /// The directories that the files of `add` must be in, wherever their links lead.
+    #[serde(skip)]
+    pub scope: Option<PathScope>,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -216,9 +219,13 @@ impl Writer {
         let rejects_field_ids = change.source.is_none() && !change.allows_field_ids;
         let rules = &InputRules { rejects_field_ids, ..rules.clone() };
         let monitor = &StallMonitor::new(self.store.clone());
-        // The files of a sync have rules of their own, which a peer does not get.
+        let scoped_store = change.scope.as_ref().map(|it| it.confine_reads(self.store.clone()));
+        let store = scoped_store.as_ref().unwrap_or(&self.store);
+        // The files of a sync have rules of their own, which a peer does not get. Nor does it get a scope.
         let peers = self.validation_peers.as_ref().filter(|_| {
-            paths.len() >= MIN_SHARED_FILE_COUNT && change.add.iter().all(AddedFile::is_plain)
+            paths.len() >= MIN_SHARED_FILE_COUNT
+                && change.add.iter().all(AddedFile::is_plain)
+                && change.scope.as_ref().is_none_or(|scope| !scope.applies_to_any(&paths))
         });
         let addresses = peers.map(|peers| peers.list_addresses(xxh3_64(paths[0].as_bytes())));
         let thread_count = self.environment.get_compute().get_thread_count();
@@ -226,7 +233,8 @@ impl Writer {
         let slots = &ValidationSlots::new(addresses.unwrap_or_default(), slots_per_node);
         let validations =
             stream::iter(paths.into_iter().enumerate()).map(|(index, path)| async move {
-                let validate = || self.validate_live_rows(rules, head, &path, &change.add[index]);
+                let validate =
+                    || self.validate_live_rows(store, rules, head, &path, &change.add[index]);
                 let validate_on_peer = async |address: String| {
                     let request = ValidationRequest::new(rules, &path);
                     peers
@@ -269,6 +277,7 @@ impl Writer {
     /// only a second validation excludes them.
     async fn validate_live_rows(
         &self,
+        store: &Arc<dyn Store>,
         rules: &InputRules,
         head: &Snapshot,
         path: &str,
@@ -278,7 +287,7 @@ impl Writer {
             let mut rules = InputRules { lake_file: lake_file.map(Arc::new), ..rules.clone() };
             rules.skips_null_vectors |= added.skips_null_vectors;
             let values = added.partition_values.as_deref().map(Arc::from);
-            self.validate_file(&rules, path, values).await.map_err(convert_input_error)
+            self.validate_file(store, &rules, path, values).await.map_err(convert_input_error)
         };
         let result = validate(added.lake_file.clone()).await;
         let Some(lake_file) =
@@ -302,11 +311,12 @@ impl Writer {
 
     pub(super) async fn validate_file(
         &self,
+        store: &Arc<dyn Store>,
         rules: &InputRules,
         path: &str,
         partition_values: Option<Arc<[(String, PartitionValue)]>>,
     ) -> Result<DataFile> {
-        let metadata = self.store.head(path).await?;
+        let metadata = store.head(path).await?;
         if is_directory(&*self.store, path, metadata.as_ref()).await? {
             return Err(Error::invalid_argument("is a directory, and this call takes only files"));
         }
@@ -324,7 +334,7 @@ impl Writer {
             compute: self.environment.get_compute(),
             priority: vlake_core::Priority::Background,
             rules,
-            source: Source::Store(self.store.clone()),
+            source: Source::Store(store.clone()),
             file: DataFile {
                 path: path.into(),
                 size_bytes: metadata.size_bytes,

@@ -67,7 +67,8 @@ impl Writer {
         };
         rules.options.max_decoded_size_bytes = u64::MAX;
         let monitor = StallMonitor::new(self.store.clone());
-        self.run_monitored(&monitor, &path, || self.validate_file(&rules, &path, None)).await
+        self.run_monitored(&monitor, &path, || self.validate_file(&self.store, &rules, &path, None))
+            .await
     }
 }
 

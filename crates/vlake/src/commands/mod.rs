@@ -12,7 +12,7 @@ mod load_parts;
 mod load_records;
 mod loads;
 mod maintenance;
-mod output;
+pub mod output;
 mod purge;
 mod recall;
 mod rest_catalog;

@@ -5,8 +5,8 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::Result;
+use comfy_table::Table;
 use comfy_table::presets::NOTHING;
-use comfy_table::{Row, Table};
 use indicatif::{HumanDuration, ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 
@@ -24,18 +24,43 @@ impl Output {
         value: &T,
         format_text: impl FnOnce(&T) -> String,
     ) -> Result<()> {
-        let text = if self.is_json { serde_json::to_string(value)? } else { format_text(value) };
+        let text = match self.is_json {
+            // JSON allows DEL and the C1 controls in a string.
+            true => replace_controls(&serde_json::to_string(value)?, |it| {
+                format!("\\u{:04x}", it as u32)
+            }),
+            false => escape_controls(&format_text(value)),
+        };
         Ok(writeln!(io::stdout(), "{text}")?)
     }
 }
 
+/// Escapes the control characters of `text` other than line breaks and tabs, because a terminal would obey them.
+pub fn escape_controls(text: &str) -> String {
+    replace_controls(text, |character| character.escape_debug().to_string())
+}
+
+fn replace_controls(text: &str, escape: impl Fn(char) -> String) -> String {
+    let mut output = String::with_capacity(text.len());
+    for character in text.chars() {
+        match character.is_control() && !matches!(character, '\n' | '\t') {
+            true => output.push_str(&escape(character)),
+            false => output.push(character),
+        }
+    }
+    output
+}
+
 /// Aligns cells under a header. Control characters, which a terminal would obey, are escaped.
-pub fn format_table(header: impl Into<Row>, rows: impl IntoIterator<Item = Vec<String>>) -> String {
+pub fn format_table(
+    header: impl IntoIterator<Item = impl Into<String>>,
+    rows: impl IntoIterator<Item = Vec<String>>,
+) -> String {
     let escape = |cell: String| {
         if cell.contains(char::is_control) { cell.escape_debug().to_string() } else { cell }
     };
     let mut table = Table::new();
-    table.load_style(NOTHING).set_header(header);
+    table.load_style(NOTHING).set_header(header.into_iter().map(|name| escape(name.into())));
     table.add_rows(rows.into_iter().map(|row| row.into_iter().map(escape)));
     for column in table.column_iter_mut() {
         column.set_padding((0, 2));

@@ -10,6 +10,7 @@ use vlake_client::{Client, ClientError, ErrorCode, SyncRequest, SyncResponse};
 use super::Command;
 use super::bulk::show_index_progress;
 use super::output::Output;
+use super::output::escape_controls;
 use super::rest_catalog::{CatalogArguments, CatalogTable};
 
 /// How often a failed sync is repeated because the catalog has a newer version.
@@ -89,7 +90,7 @@ impl Command for Sync {
                     print_new_warning(error.to_string(), &mut printed_warning)
                 }
                 Err(error) if self.follow && is_retryable(&error) => {
-                    eprintln!("warning: {error:#}")
+                    eprintln!("warning: {}", escape_controls(&format!("{error:#}")))
                 }
                 Err(error) => return Err(error),
             }
@@ -213,7 +214,7 @@ fn should_wait(error: &anyhow::Error, has_synced: bool) -> bool {
 
 fn print_new_warning(message: String, printed_warning: &mut Option<String>) {
     if printed_warning.as_ref() != Some(&message) {
-        eprintln!("warning: {message}");
+        eprintln!("warning: {}", escape_controls(&message));
         *printed_warning = Some(message);
     }
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use futures::future::BoxFuture;
 use vlake_api::{Faults, LatencyProfile};
 use vlake_cluster::{Cluster, Partition};
-use vlake_core::{Error, ErrorKind, Host, Result};
+use vlake_core::{Error, ErrorKind, Host, Result, abort_on_panic};
 use vlake_storage::{DiskCache, Fault, InstrumentedStore};
 
 /// How long after its failure a delayed write takes effect.
@@ -21,7 +21,7 @@ pub struct SkewableHost {
 
 impl Host for SkewableHost {
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        tokio::spawn(task);
+        tokio::spawn(abort_on_panic(task));
     }
 
     fn get_unix_time(&self) -> Duration {

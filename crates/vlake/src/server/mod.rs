@@ -25,7 +25,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use vlake_cluster::{Member, MemberState, Role, TcpTransport, get_api_address};
-use vlake_core::{Compute, Environment};
+use vlake_core::{Compute, Environment, abort_on_panic};
 use vlake_node::{MemoryPlan, Node, NodeOptions};
 use vlake_storage::{
     CloudOptions, DiskCache, InstrumentedStore, LimitedStore, MemoryStore, Store, StoreClass,
@@ -36,8 +36,8 @@ use vlake_sync::{StoreLocation, Synchronizer};
 pub use self::arguments::{NodeArguments, ServeArguments};
 use self::backup::BackupDestinations;
 use self::http::{
-    Api, Authorizer, BodyBudgets, Listener, MEMORY_PER_SLOW_READER_BYTES, Services, Tokens,
-    load_tls_acceptor,
+    Api, Authorizer, BodyBudgets, Listener, MEMORY_PER_SLOW_READER_BYTES, PathAuthorizer, Services,
+    TlsFiles, Tokens,
 };
 use self::injection::{Injector, SkewableHost, get_latency};
 use self::process::Limits;
@@ -84,7 +84,10 @@ async fn serve(arguments: ServeArguments, limits: Limits) -> Result<()> {
     let mut stop_listener = StopListener::new(arguments.exit_on_stdin_close)?;
     let sockets = Sockets::bind(&arguments).await?;
     let tls = match (&arguments.tls_certificate, &arguments.tls_key) {
-        (Some(certificate), Some(key)) => Some(load_tls_acceptor(certificate, key)?),
+        (Some(certificate), Some(key)) => {
+            let files = TlsFiles { certificate_path: certificate.clone(), key_path: key.clone() };
+            Some(files.load_config().await?)
+        }
         _ => None,
     };
     let NodeArguments { tokens, read_tokens, token_file, slow_search_ms, .. } = &arguments.node;
@@ -117,7 +120,7 @@ async fn serve(arguments: ServeArguments, limits: Limits) -> Result<()> {
     let listener =
         Listener { socket: sockets.http, tls, max_connection_count: limits.connection_count };
     let shutdown = CancellationToken::new();
-    let server = tokio::spawn(listener.serve(api, shutdown.clone()));
+    let server = tokio::spawn(abort_on_panic(listener.serve(api, shutdown.clone())));
     tracing::info!(url, roles = ?arguments.roles, limits.memory_bytes, limits.thread_count, "listening");
     tokio::spawn(announce_readiness(node.clone(), url));
 
@@ -227,12 +230,13 @@ async fn start_services(
         allows_faults: arguments.allow_fault_injection,
     };
     let reserved_locations = arguments.sources.iter().chain([&arguments.store]).cloned().collect();
-    let backup_destinations = BackupDestinations { reserved_locations, cloud_options };
+    let backup_destinations = Arc::new(BackupDestinations::new(reserved_locations, cloud_options));
     let synchronizer = Synchronizer::new(node.clone(), StoreLocation::new(&arguments.store)?);
     let slow_readers = Arc::new(Semaphore::new(limits.memory_bytes / MEMORY_PER_SLOW_READER_BYTES));
     Ok(Services {
         node,
         backup_destinations,
+        path_authorizer: PathAuthorizer::new(&arguments.store)?,
         synchronizer,
         compute,
         injector,

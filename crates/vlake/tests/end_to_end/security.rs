@@ -156,6 +156,50 @@ fn client_accepts_only_the_certificate_that_it_trusts() {
 }
 
 #[test]
+fn renewed_certificate_is_served_once_its_key_has_arrived() {
+    let directory = Arc::new(TempDir::new().unwrap());
+    let write_file = |name: &str, text| std::fs::write(directory.path().join(name), text).unwrap();
+    let [old, new] = ["old.pem", "new.pem"].map(|name| {
+        let pair = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+        write_file(name, pair.cert.pem());
+        pair
+    });
+    write_file("node.pem", old.cert.pem());
+    write_file("node.key", old.signing_key.serialize_pem());
+    let log_path = directory.path().join("log");
+    let log = std::fs::File::create(&log_path).unwrap();
+    let flags = ["--tls-certificate", "node.pem", "--tls-key", "node.key"];
+    let server = Server::start_in(directory.clone(), &flags, log.into());
+    let is_served = |name| {
+        let line = format!("status --ca-certificate {name} --retry-seconds 0");
+        server.run_command(&line).status.success()
+    };
+
+    write_file("node.pem", new.cert.pem());
+    wait_until("the node reports the mismatch", || {
+        std::fs::read_to_string(&log_path).unwrap().contains("is not the key of")
+    });
+    assert!(is_served("old.pem"));
+    write_file("node.key", new.signing_key.serialize_pem());
+    wait_until("the new certificate is served", || is_served("new.pem"));
+}
+
+#[test]
+fn command_line_prints_no_control_character_of_a_column_name() {
+    let server = Server::start(&[]);
+    let name = "note\u{1b}[2J\u{9b}31m";
+    let settings = json!({"name": "t", "dimension": 1, "metric": "l2"});
+    server.post("/v1/tables", settings).expect_status(201);
+    let rows = json!({"rows": [{"id": 1, "vector": [1.0], name: 1}]});
+    server.post("/v1/tables/t/append", rows).expect_status(200);
+    for line in ["scan t --columns *", "get t 1 --columns *", "scan t --columns * --json"] {
+        let text = String::from_utf8(server.run_command(line).stdout).unwrap();
+        assert!(text.to_lowercase().contains("note"), "{line}: {text:?}");
+        assert!(!text.contains(['\u{1b}', '\u{9b}']), "{line}: {text:?}");
+    }
+}
+
+#[test]
 fn names_and_paths_cannot_leave_the_store() {
     let server = Server::start(&[]);
     server.create_table(1);

@@ -193,6 +193,78 @@ fn token_names_only_files_below_its_paths() {
 }
 
 #[test]
+fn symbolic_link_gives_no_access_outside_the_paths_of_a_token() {
+    let cluster = Cluster::start(&[]);
+    let content = encode_parquet(&create_rows(0, &[vec![1.0]]));
+    for path in ["news/own/a.parquet", "ads/private.parquet"] {
+        cluster.0.write_file(&format!("store/incoming/{path}"), &content);
+    }
+    cluster.0.write_file("copies/ads/marker", "");
+    let links = [
+        ("store/incoming/news/inner", "own"),
+        ("store/incoming/news/own/notes.txt", "/absent"),
+        ("store/incoming/news/file.parquet", "../ads/private.parquet"),
+        ("store/incoming/news/lake", "../ads"),
+        ("store/incoming/news/mixed/export.parquet", "../../ads/private.parquet"),
+        ("copies/news/daily", "../ads"),
+        ("copies/news/weekly/news-1", "../../ads"),
+    ];
+    for (link, target) in links {
+        let link = cluster.0.get_directory().join(link);
+        std::fs::create_dir_all(link.parent().unwrap()).unwrap();
+        std::os::unix::fs::symlink(target, link).unwrap();
+    }
+    let register = |token_name, path: &str| {
+        let body = json!({"paths": [format!("incoming/news/{path}")]});
+        cluster.send(token_name, "POST /v1/tables/news-1/files", body)
+    };
+    let list = |path| {
+        let call = format!("GET /v1/store/files?prefix=incoming/news/{path}");
+        cluster.send("admin", &call, Value::Null)
+    };
+    let mut replies = Vec::from_iter(["file.parquet", "lake", "mixed"].map(list));
+    replies.extend(["file.parquet", "lake/private.parquet"].map(|path| register("admin", path)));
+    let source = json!({"delta": "incoming/news/lake"});
+    replies.push(cluster.send("admin", "POST /v1/tables/news-1/sync", source));
+    for name in ["daily", "weekly"] {
+        let body = json!({"to": cluster.0.get_directory().join("copies/news").join(name)});
+        replies.push(cluster.send("admin", "POST /v1/tables/news-1/backup", body));
+    }
+    replies.into_iter().for_each(|it| it.expect_error(403, "permission_denied", "symbolic link"));
+    assert_eq!(cluster.0.get_directory().join("copies/ads").read_dir().unwrap().count(), 1);
+
+    assert_eq!(list("inner").expect_status(200)["files"].as_array().unwrap().len(), 1);
+    register("admin", "inner/a.parquet").expect_status(200);
+    register("root", "file.parquet").expect_status(200);
+}
+
+#[test]
+fn revoked_token_ends_its_stream() {
+    let cluster = Cluster::start(&[]);
+    let settings = json!({"name": "news-2", "dimension": 1024, "metric": "l2"});
+    cluster.send("root", "POST /v1/tables", settings).expect_status(201);
+    // The sockets cannot buffer that much.
+    let rows = encode_parquet(&create_rows(0, &generate_vectors(1, 8000, 1024)));
+    cluster.0.write_file("store/incoming/a.parquet", rows);
+    let paths = json!({"paths": ["incoming/a.parquet"]});
+    cluster.send("root", "POST /v1/tables/news-2/files", paths).expect_status(200);
+    let [kept, revoked] = ["write-secret", "read-secret"].map(|token| {
+        let request = cluster.0.create_request(Method::POST, "/v1/tables/news-2/scan");
+        let request = request.header("accept", "application/vnd.apache.arrow.stream");
+        let response = request.bearer_auth(token).json(&json!({"include_vectors": true})).send();
+        response.unwrap().error_for_status().unwrap()
+    });
+
+    let entries = json!([create_entry("write", &["news-2"], "read")]);
+    cluster.0.write_file("tokens.json", entries.to_string());
+    wait_until("the token is revoked", || {
+        cluster.send("read", "GET /v1/tables", Value::Null).status == 401
+    });
+    assert!(kept.bytes().unwrap().len() > 8000 * 1024 * 4);
+    assert!(revoked.bytes().is_err());
+}
+
+#[test]
 fn sync_reads_no_file_outside_the_paths_of_its_token() {
     let cluster = Cluster::start(&[]);
     let content = encode_parquet(&create_rows(0, &[vec![1.0]]));

@@ -3,10 +3,13 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
+use axum::body::Body;
 use axum::http::HeaderMap;
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::request::Parts;
 use axum::http::uri::Authority;
+use axum::response::Response;
+use futures::StreamExt;
 use vlake_catalog::ALIAS_LOG_NAME;
 use vlake_core::{Error, ErrorKind, Result};
 
@@ -14,7 +17,7 @@ use super::call::{Call, Scope};
 use super::tokens::{Access, Grant, Tokens};
 
 pub struct Authorizer {
-    tokens: Tokens,
+    tokens: Arc<Tokens>,
     /// `--listen` and `--advertise`, whose names a node without tokens accepts in header `Host`.
     own_addresses: Vec<String>,
     /// For every call of a node without tokens, and otherwise for the public calls.
@@ -24,7 +27,7 @@ pub struct Authorizer {
 impl Authorizer {
     pub fn new(tokens: Tokens, own_addresses: Vec<String>) -> Self {
         let anonymous_grant = Arc::new(Grant::for_all_tables("none".to_owned(), Access::Admin));
-        Self { tokens, own_addresses, anonymous_grant }
+        Self { tokens: Arc::new(tokens), own_addresses, anonymous_grant }
     }
 
     pub(super) fn authenticate_request(
@@ -46,6 +49,23 @@ impl Authorizer {
                 .ok_or_else(|| create_error("the token in header Authorization is not valid"));
         }
         Ok(self.anonymous_grant.clone())
+    }
+
+    /// Breaks the body of `response` off once the request's token has lost one of `tables`.
+    pub(super) fn guard_stream<'a>(
+        &self,
+        headers: &HeaderMap,
+        tables: impl Iterator<Item = &'a str>,
+        response: Response,
+    ) -> Response {
+        let token = get_bearer_token(headers).filter(|token| self.tokens.is_revocable(token));
+        let Some(token) = token.map(String::from) else { return response };
+        let (tokens, tables) = (self.tokens.clone(), Vec::from_iter(tables.map(String::from)));
+        let check_chunk = move |chunk| match tokens.find_grant(&token) {
+            Some(grant) if tables.iter().all(|table| grant.allows_table(table)) => chunk,
+            _ => Err(axum::Error::new("the token of the response was revoked")),
+        };
+        response.map(|body| Body::from_stream(body.into_data_stream().map(check_chunk)))
     }
 
     /// A web page whose DNS name is rebound to a loopback address sends its GET requests without

@@ -1,12 +1,10 @@
 //! Accepts connections, with or without TLS, and serves HTTP/1.1 on them.
 
 use std::convert::Infallible;
-use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
 use futures::FutureExt;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -16,14 +14,11 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::ServerConfig;
-use tokio_rustls::rustls::crypto::aws_lc_rs;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::Api;
+use super::tls::TlsConfig;
 
 /// Longer than the idle timeouts of common clients and load balancers, so that they close first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -37,7 +32,7 @@ const MAX_BUFFER_SIZE_BYTES: usize = 64 << 10;
 
 pub struct Listener {
     pub socket: TcpListener,
-    pub tls: Option<TlsAcceptor>,
+    pub tls: Option<TlsConfig>,
     /// Further connections wait in the kernel's queue.
     pub max_connection_count: usize,
 }
@@ -58,6 +53,7 @@ impl Listener {
                     let Some(tls) = tls else {
                         return serve_connection(stream, &api, shutdown).await;
                     };
+                    let tls = TlsAcceptor::from(tls.load_full());
                     if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
                         serve_connection(stream, &api, shutdown).await;
                     }
@@ -116,18 +112,4 @@ async fn serve_connection(
     if let Err(error) = result {
         tracing::debug!(%error, "connection failed");
     }
-}
-
-pub fn load_tls_acceptor(certificate_path: &Path, key_path: &Path) -> Result<TlsAcceptor> {
-    let certificates = CertificateDer::pem_file_iter(certificate_path)
-        .and_then(Iterator::collect)
-        .with_context(|| format!("cannot read --tls-certificate {certificate_path:?}"))?;
-    let key = PrivateKeyDer::from_pem_file(key_path)
-        .with_context(|| format!("cannot read --tls-key {key_path:?}"))?;
-    let config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(certificates, key)
-        .with_context(|| format!("{key_path:?} is not the key of {certificate_path:?}"))?;
-    Ok(Arc::new(config).into())
 }

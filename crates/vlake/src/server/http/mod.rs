@@ -13,6 +13,7 @@ mod listener;
 mod load_routes;
 mod node_routes;
 mod numbers;
+mod paths;
 mod read_routes;
 mod request_log;
 mod response;
@@ -21,6 +22,7 @@ mod row_stream;
 mod search;
 mod table_binding;
 mod table_routes;
+mod tls;
 mod tokens;
 mod write_routes;
 
@@ -59,11 +61,13 @@ use self::body::{
 use self::call::Call;
 use self::extract::TableName;
 use self::json_strings::{MAX_STRING_SIZE_BYTES, check_string_sizes};
-pub use self::listener::{Listener, load_tls_acceptor};
+pub use self::listener::Listener;
+pub use self::paths::PathAuthorizer;
 use self::request_log::{RequestLog, RequestRecord};
 use self::response::ApiError;
 pub use self::row_stream::MEMORY_PER_SLOW_READER_BYTES;
 use self::table_binding::TableBinding;
+pub use self::tls::TlsFiles;
 pub use self::tokens::Tokens;
 use self::tokens::{Access, Grant};
 use super::injection::Injector;
@@ -77,7 +81,8 @@ const SAMPLE_READ_TIMEOUT: Duration = Duration::from_millis(10);
 /// What the handlers work on.
 pub struct Services {
     pub node: Node,
-    pub backup_destinations: super::backup::BackupDestinations,
+    pub backup_destinations: Arc<super::backup::BackupDestinations>,
+    pub path_authorizer: PathAuthorizer,
     pub synchronizer: vlake_sync::Synchronizer,
     pub compute: Compute,
     pub injector: Injector,
@@ -141,6 +146,10 @@ impl Api {
         let result =
             result.unwrap_or_else(|_| Err(Error::internal("the request handler panicked")));
         let mut response = result.map_err(ApiError::from).into_response();
+        if response.body().size_hint().exact().is_none() {
+            let tables = [call.get_table(), record.alias_target.as_deref()].into_iter().flatten();
+            response = self.authorizer.guard_stream(&parts.headers, tables, response);
+        }
         let elapsed = record.finish_request(&mut response);
 
         if let Some(resource) = response.extensions().get::<Resource>() {

@@ -40,7 +40,8 @@ async fn list_store_files(
     grant: TokenGrant,
     Parameters(mut request): Parameters<ListStoreFilesRequest>,
 ) -> ApiResult<Json<StoreFileList>> {
-    grant.check_path(&request.prefix)?;
+    let prefixes = std::slice::from_ref(&request.prefix);
+    let scope = services.path_authorizer.authorize_paths(&grant, prefixes).await?;
     if let Some(name) = &request.table {
         grant.check_table(name)?;
         let resolver = Resolver { node: &services.node, grant: &grant, name, is_read: true };
@@ -48,7 +49,11 @@ async fn list_store_files(
         request.table = target.as_deref().map(String::from).or(request.table);
     }
     let may_commit = grant.access >= Access::Write;
-    Ok(Json(services.node.list_store_files(request, may_commit).await?))
+    let mut list = services.node.list_store_files(request, may_commit).await?;
+    if let Some(scope) = scope {
+        list.files = scope.check_listing(list.files, |file| &file.path).await?;
+    }
+    Ok(Json(list))
 }
 
 /// Lists the nodes of the cluster.

@@ -182,10 +182,15 @@ async fn back_up_table(
     grant: TokenGrant,
     JsonBody(request): JsonBody<BackupRequest>,
 ) -> ApiResult<Json<BackupResponse>> {
-    grant.check_path(&request.to)?;
+    services.path_authorizer.check_text(&grant, &request.to)?;
+    let scope = services.path_authorizer.create_scope(&grant);
     // Opening a destination creates its directory.
     services.node.get_table_status(&table).await?;
-    let (store, guard) = services.backup_destinations.open_destination(&request.to, &table)?;
+    let (store, guard) = services
+        .backup_destinations
+        .clone()
+        .open_destination(request.to, table.clone(), scope)
+        .await?;
     Ok(Json(services.node.back_up_table(&table, store, move |it| guard.check_path(it)).await?))
 }
 

@@ -5,13 +5,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use arc_swap::ArcSwap;
 use aws_lc_rs::digest::{SHA256, digest};
 use serde::Deserialize;
 use subtle::ConstantTimeEq;
 use vlake_catalog::canonicalize_registered_path;
-use vlake_core::{Error, ErrorKind, Result};
+use vlake_core::{Error, ErrorKind, Result, abort_on_panic};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -55,8 +55,12 @@ impl Grant {
         Err(self.create_error(format_args!("has no access to table {table:?}")))
     }
 
+    pub fn get_directories(&self) -> Option<&[String]> {
+        self.directories.as_deref()
+    }
+
     /// A file that one table has registered has that table's rows, so a token that is limited to some
-    /// tables is also limited to some directories.
+    /// tables is also limited to some directories. This tests only the text: routes use `PathAuthorizer`.
     pub fn check_path(&self, path: &str) -> Result<()> {
         let Some(directories) = &self.directories else { return Ok(()) };
         let is_below = |canonical_path: String| {
@@ -113,7 +117,7 @@ impl Tokens {
         let content = std::fs::read_to_string(path).with_context(create_context)?;
         let grants = parse_token_file(&content).with_context(create_context)?;
         let grants = Arc::new(ArcSwap::from_pointee(grants));
-        tokio::spawn(follow_token_file(path.to_owned(), content, grants.clone()));
+        tokio::spawn(abort_on_panic(follow_token_file(path.to_owned(), content, grants.clone())));
         Ok(Self { flag_tokens, file_grants: Some(grants) })
     }
 
@@ -122,9 +126,19 @@ impl Tokens {
         !self.flag_tokens.is_empty() || self.file_grants.is_some()
     }
 
-    pub fn find_grant(&self, token: &str) -> Option<Arc<Grant>> {
+    /// Whether `token` can lose its grant while the node runs.
+    pub fn is_revocable(&self, token: &str) -> bool {
+        self.file_grants.is_some() && self.find_flag_grant(token).is_none()
+    }
+
+    fn find_flag_grant(&self, token: &str) -> Option<&Arc<Grant>> {
         let is_equal = |expected: &str| bool::from(expected.as_bytes().ct_eq(token.as_bytes()));
-        if let Some((_, grant)) = self.flag_tokens.iter().find(|(expected, _)| is_equal(expected)) {
+        let (_, grant) = self.flag_tokens.iter().find(|(expected, _)| is_equal(expected))?;
+        Some(grant)
+    }
+
+    pub fn find_grant(&self, token: &str) -> Option<Arc<Grant>> {
+        if let Some(grant) = self.find_flag_grant(token) {
             return Some(grant.clone());
         }
         self.file_grants.as_ref()?.load().get(digest(&SHA256, token.as_bytes()).as_ref()).cloned()
@@ -173,6 +187,7 @@ struct TokenEntry {
 
 fn parse_token_file(content: &str) -> anyhow::Result<GrantMap> {
     let entries: Vec<TokenEntry> = serde_json::from_str(content.trim_start_matches('\u{feff}'))
+        .map_err(redact_json_error)
         .context("it is not a JSON array of objects with name, token_sha256, tables and access")?;
     let mut grants = GrantMap::new();
     for entry in entries {
@@ -183,6 +198,21 @@ fn parse_token_file(content: &str) -> anyhow::Result<GrantMap> {
         }
     }
     Ok(grants)
+}
+
+/// Removes the value or the field name that `error` quotes, because it may be a token.
+fn redact_json_error(error: serde_json::Error) -> anyhow::Error {
+    let message = error.to_string();
+    if !error.is_data()
+        || ["missing field", "duplicate field"].iter().any(|it| message.starts_with(it))
+    {
+        return error.into();
+    }
+    let problem = message.split([':', '`', '"']).next().unwrap_or_default().trim_end();
+    match message.rsplit_once(", expected ") {
+        Some((_, expectation)) => anyhow!("{problem}, expected {expectation}"),
+        None => anyhow!("invalid value at line {} column {}", error.line(), error.column()),
+    }
 }
 
 fn parse_entry(entry: TokenEntry) -> anyhow::Result<(Vec<u8>, Grant)> {
@@ -246,6 +276,9 @@ mod tests {
             ("paths", ["in/.."].into(), "paths"),
             ("access", "owner".into(), "`admin`"),
             ("table", ["a"].into(), "unknown field"),
+            ("tables", "plain-secret".into(), "invalid type, expected a sequence at line 1"),
+            ("access", "plain-secret".into(), "unknown variant"),
+            ("plain-secret", 1.into(), "unknown field"),
             ("name", "b".into(), "same token_sha256"),
         ];
         assert!(parse_token_file(&format!("\u{feff}[{valid}]")).is_ok());

@@ -79,8 +79,9 @@ async fn add_files(
     grant: TokenGrant,
     JsonBody(request): JsonBody<AddFilesRequest>,
 ) -> ApiResult<Json<WriteResponse>> {
-    request.paths.iter().try_for_each(|path| grant.check_path(path))?;
+    let scope = services.path_authorizer.authorize_paths(&grant, &request.paths).await?;
     let mut change = vlake_table::FileChange::from_paths(request.paths, request.remove);
+    change.scope = scope;
     change.allows_field_ids = request.allow_field_ids;
     Ok(Json(services.node.change_files(&table, change, options).await?))
 }
@@ -167,7 +168,10 @@ async fn sync_table(
     grant: TokenGrant,
     JsonBody(request): JsonBody<SyncRequest>,
 ) -> ApiResult<Json<SyncResponse>> {
-    let synchronizer = services.synchronizer.with_path_check(move |path| grant.check_path(path));
+    let authorizer = services.path_authorizer.clone();
+    let scope = authorizer.create_scope(&grant);
+    let check_path = move |path: &str| authorizer.check_text(&grant, path);
+    let synchronizer = services.synchronizer.with_path_check(check_path, scope);
     Ok(Json(synchronizer.sync_table(&table, request, key).await?))
 }
 
