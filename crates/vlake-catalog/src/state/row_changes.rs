@@ -125,10 +125,6 @@ impl PendingWrite {
         self.replacement.as_ref().is_some_and(|replacement| replacement.changes_any_row(rows))
     }
 
-    pub fn is_replacement(&self) -> bool {
-        self.replacement.is_some()
-    }
-
     pub fn is_update(&self) -> bool {
         self.replacement.as_ref().is_some_and(|replacement| replacement.row_change.is_some())
     }

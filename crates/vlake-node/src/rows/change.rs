@@ -116,7 +116,8 @@ impl Node {
             copies: Vec::new(),
         };
         if options.is_dry_run {
-            return Ok((head.get_id(), Box::pin(attempts.count_selected_rows(&head)).await?));
+            let summary = Box::pin(attempts.count_selected_rows(head)).await?;
+            return Ok((summary.checked_snapshot, summary));
         }
         run_call("opening the table", table.ensure_writable()).await?;
         let (call, mut summary) = (table.begin_write_call(), None);
@@ -185,17 +186,16 @@ impl Attempts<'_> {
         Ok(())
     }
 
-    /// For a dry run. It includes the rows of the deferred appends for which the change would wait.
-    async fn count_selected_rows(&mut self, head: &Snapshot) -> Result<RowChangeSummary> {
+    /// For a dry run. It waits for deferred rows as the change would, unless they can never become visible.
+    async fn count_selected_rows(&mut self, mut head: Snapshot) -> Result<RowChangeSummary> {
         head.check_no_source()?;
-        self.select_rows(head).await?;
-        // The files of a replacement hold copies of visible rows.
-        let writes = self.earlier_writes.list_acknowledged_writes(head).into_iter();
-        let files =
-            writes.filter(|it| !it.is_replacement()).map(|it| it.file_ids.clone()).collect();
-        let pending_rows = self.select_pending_rows(head, &files).await?;
-        self.rows.extend(pending_rows);
-        Ok(self.summarize(head))
+        if !self.earlier_writes.list_acknowledged_writes(&head).is_empty()
+            && run_call("opening the table", self.table.is_writable()).await?
+        {
+            head = self.wait_for_acknowledged_rows(&head).await?.unwrap_or(head);
+        }
+        self.select_rows(&head).await?;
+        Ok(self.summarize(&head))
     }
 
     fn summarize(&self, head: &Snapshot) -> RowChangeSummary {

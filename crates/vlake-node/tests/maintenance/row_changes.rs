@@ -1,11 +1,12 @@
 //! Updates and deletes by filter beside deferred writes, compactions and purges, and on many files.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use vlake_api::{GetRequest, PurgeRequest, RowFormat};
 use vlake_cluster::Role;
 use vlake_core::RowId;
@@ -54,14 +55,14 @@ async fn mark_all_rows_during(node: &TestNode, interference: impl Future<Output 
     });
     let interfere = async {
         sleep(SECOND).await;
-        tokio::time::timeout(8 * SECOND, interference).await.unwrap();
+        timeout(8 * SECOND, interference).await.unwrap();
     };
     tokio::join!(mark_all_rows(&updater), interfere);
     updater.node.stop().await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn row_change_reaches_the_rows_of_an_earlier_deferred_append() {
+/// A node with 200 indexed rows, each of whose further rebuilds takes 5 s.
+async fn start_node_with_slow_rebuilds() -> TestNode {
     let node = TestNode::start(&Role::ALL).await;
     node.append_rows(0..200).await;
     node.rebuild_index().await;
@@ -69,26 +70,45 @@ async fn row_change_reaches_the_rows_of_an_earlier_deferred_append() {
         let is_held = request.content.is_some() && request.path.ends_with(".model");
         is_held.then(|| Fault::Hold(sleep(5 * SECOND).boxed()))
     });
-    let append_deferred_rows = async |ids| {
-        let options = WriteOptions { is_deferred: true, ..WriteOptions::default() };
-        node.node.append(TABLE, RowFormat::Json, encode_rows(ids), options).await.unwrap();
-    };
+    node
+}
+
+async fn append_deferred_rows(node: &TestNode, ids: Range<i64>) {
+    let options = WriteOptions { is_deferred: true, ..WriteOptions::default() };
+    node.node.append(TABLE, RowFormat::Json, encode_rows(ids), options).await.unwrap();
+}
+
+/// An open bug: see journal/bugs/updates/row-change-waits-for-rebuild.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the delete waits for the rebuild")]
+async fn delete_by_filter_of_a_deferred_row_does_not_wait_for_the_rebuild() {
+    let node = start_node_with_slow_rebuilds().await;
+    append_deferred_rows(&node, 200..300).await;
+    let delete = node.node.delete_matching_rows(TABLE, "id = 201".into(), ChangeOptions::default());
+    let response = timeout(3 * SECOND, delete).await.expect("the delete waits for the rebuild");
+    assert_eq!(response.unwrap().row_count, Some(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn row_change_reaches_the_rows_of_an_earlier_deferred_append() {
+    let node = start_node_with_slow_rebuilds().await;
     let delete_row = async |id: i64, is_dry_run| {
         let options = ChangeOptions { is_dry_run, ..ChangeOptions::default() };
         let response = node.node.delete_matching_rows(TABLE, format!("id = {id}"), options).await;
         response.unwrap().row_count.unwrap()
     };
 
-    append_deferred_rows(200..300).await;
+    append_deferred_rows(&node, 200..300).await;
     // A change of other rows does not wait for the append.
     assert_eq!(delete_row(1, false).await, 1);
     assert_eq!(update_rows(&node, json!({"rows": [{"id": 2, "mark": 1}]})).await, 1);
-    assert_eq!(delete_row(201, true).await, 1);
     assert_eq!(node.get_status().await.pending_row_count, 100);
     assert_eq!(delete_row(201, false).await, 1);
 
-    append_deferred_rows(300..400).await;
+    append_deferred_rows(&node, 300..400).await;
     assert_eq!(update_rows(&node, json!({"rows": [{"id": 301, "mark": 1}]})).await, 1);
+    append_deferred_rows(&node, 400..500).await;
+    assert_eq!(delete_row(401, true).await, 1);
     node.node.flush_writes(TABLE).await.unwrap();
     assert_eq!(read_values(&node, 201, "email").await, [json!(0); 0]);
     assert_eq!(read_values(&node, 301, "mark").await, [1]);
