@@ -12,8 +12,12 @@ of the other ids 1 in 40 million matches a file of 50,000 rows, and 1 in 40,000 
 **Cost.** 8 bytes a row, up to an eighth of the memory for writes. The filter takes 6 bytes a row, up to 6 MiB. Its values lie above those of the earlier
 filter, so old entries replay as before.
 
-**Still open.** The filter has a fixed size: 1 in 5,000 ids matches a file of a million rows, and 1 in 60 one of 5 million. [Continuous
-deletes](replacement-retries-without-bound.md) can then end the call with 503. `filter_of_a_million_ids_matches_no_large_delete_of_other_ids` in
+**A second fix.** The filter has a fixed size: 1 in 5,000 ids matches a file of a million rows, and 1 in 60 one of 5 million. [Continuous
+deletes](replacement-retries-without-bound.md) could then end the call with 503. After the first false positive, the operation now also carries those 64 bits of each id,
+and `apply` compares both. That adds 9 bytes a row to the operation, only in this case. Its tests are `hashes_of_a_million_ids_match_no_large_delete_of_other_ids` and
+`rewritten_file_of_a_million_rows_is_replaced_during_large_deletes_of_other_ids`.
+
+**Still open.** A node whose memory cannot hold those hashes has only the filter. `filter_of_a_million_ids_matches_no_large_delete_of_other_ids` in
 `vlake-catalog` is an expected failure.
 
 **Tests.** `test_rewritten_file_is_replaced_during_upserts_of_other_ids`, and `rewritten_file_is_replaced_during_deletes_of_other_ids_within_any_memory` in

@@ -45,6 +45,10 @@ pub struct Replacement {
     /// Only with `row_change`.
     #[serde(default)]
     pub earlier_writes: Option<crate::EarlierWrites>,
+    /// The second half of the hash of each id in [`CarriedDeletes::ambiguous_ids`], sorted. It rules out that
+    /// filter's false positives. The writer adds it after the first one, because it takes 8 bytes an id.
+    #[serde(default)]
+    pub ambiguous_hashes: Option<Arc<[u64]>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -119,6 +123,16 @@ impl Replacement {
         self.carried_deletes.as_ref().is_some_and(|it| !it.ambiguous_ids.0.is_empty())
     }
 
+    /// Whether one of `ids` may be that of an added row whose original is unknown.
+    pub fn has_ambiguous_id<'a>(&self, ids: impl Iterator<Item = &'a RowId>) -> bool {
+        let has_hash = |id: &&RowId| {
+            let hashes = self.ambiguous_hashes.as_ref();
+            hashes.is_none_or(|hashes| hashes.binary_search(&hash_id((*id).into())[1]).is_ok())
+        };
+        let carried = self.carried_deletes.as_ref();
+        carried.is_some_and(|it| it.ambiguous_ids.may_contain_any(ids.filter(has_hash)))
+    }
+
     /// Once this has passed, nothing can prevent [`Self::take_effect`].
     pub(crate) fn check(&self, state: &State, added_files: &[DataFile]) -> Result<()> {
         if !self.removed_files.is_sorted_by(|left, right| left.id < right.id)
@@ -141,9 +155,7 @@ impl Replacement {
             let is_claimed = pending.iter().any(|other| other.changes_file(file_id));
             require!(!is_claimed, "a pending write changes file_id {file_id}");
         }
-        if let Some(CarriedDeletes { checked_snapshot, ref ambiguous_ids, .. }) =
-            self.carried_deletes
-        {
+        if let Some(CarriedDeletes { checked_snapshot, .. }) = self.carried_deletes {
             let has_later_deletes =
                 |file: &RemovedFile| state.removals.has_rows_after(file.id, checked_snapshot);
             require!(
@@ -154,7 +166,7 @@ impl Replacement {
             let later_ids = (self.removed_files.first().into_iter())
                 .flat_map(|file| state.tombstones.iterate_ids_after(checked_snapshot, file.id));
             require!(
-                !ambiguous_ids.may_contain_any(later_ids),
+                !self.has_ambiguous_id(later_ids),
                 "a delete after checked_snapshot {checked_snapshot} may concern a row of a lost file"
             );
         }
@@ -257,7 +269,7 @@ mod tests {
         assert_eq!([7, 8].map(contains_id), [true, false]);
     }
 
-    /// An open bug: see journal/bugs/replacing-files/rewritten-file-starves-during-upserts.md.
+    /// An open bug on a node that cannot hold the hashes: see journal/bugs/replacing-files/rewritten-file-starves-during-upserts.md.
     #[test]
     #[should_panic(expected = "false positive")]
     fn filter_of_a_million_ids_matches_no_large_delete_of_other_ids() {
@@ -265,5 +277,22 @@ mod tests {
         (0..1_000_000).for_each(|id| filter.insert_hash(hash_id(RowIdRef::Int64(id))));
         let other_ids = Vec::from_iter((-100_000..0).map(RowId::Int64));
         assert!(!filter.may_contain_any(other_ids.iter()), "false positive");
+    }
+
+    #[test]
+    fn hashes_of_a_million_ids_match_no_large_delete_of_other_ids() {
+        let hashes = Vec::from_iter((0..1_000_000).map(|id| hash_id(RowIdRef::Int64(id))));
+        let mut ambiguous_ids = IdFilter::default();
+        hashes.iter().for_each(|hash| ambiguous_ids.insert_hash(*hash));
+        let carried = CarriedDeletes { checked_snapshot: 1, ids: Vec::new(), ambiguous_ids };
+        let mut replacement = Replacement { carried_deletes: Some(carried), ..Default::default() };
+        let other_ids = Vec::from_iter((-100_000..0).map(RowId::Int64));
+        assert!(replacement.has_ambiguous_id(other_ids.iter()), "the filter has no false positive");
+
+        let mut hashes = Vec::from_iter(hashes.iter().map(|hash| hash[1]));
+        hashes.sort_unstable();
+        replacement.ambiguous_hashes = Some(hashes.into());
+        assert!(!replacement.has_ambiguous_id(other_ids.iter()));
+        assert!(replacement.has_ambiguous_id([RowId::Int64(7)].iter()));
     }
 }

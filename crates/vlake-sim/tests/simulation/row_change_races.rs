@@ -3,11 +3,11 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
-use vlake_catalog::{DeletionVectors, LockedRows, Operation, RowLockRequest};
+use vlake_catalog::{DeletionVectors, LockedRows, Operation, RowLockRequest, Snapshot};
 use vlake_node::ChangeOptions;
 use vlake_sim::{
     Action, Condition, Config, Machine, Replacement, RowChangeClient, Simulation, TABLE, Write,
@@ -140,6 +140,58 @@ fn purge_and_compaction_keep_concurrent_row_changes() {
             Ok(())
         });
     }
+}
+
+/// Compacts a file of 4 rows while an update of the rows that match `filter` is pending, and the index makes no
+/// progress. Requires that the update is visible within a second, so that the compaction can commit.
+fn compact_beside_pending_update(filter: &'static str) {
+    let configure = |config: &mut Config| {
+        *config = config.clone().with_small_scan_budget();
+        config.options.indexer.max_uncovered_value_count = 8 * config.table.dimension as u64;
+        config.options.indexer.bulk_stall_timeout = 60 * SECOND;
+    };
+    run_scenario(configure, async |simulation| {
+        let rows = simulation.generate_rows(1000..1004);
+        simulation.write(Write::Register(rows.clone())).await;
+        simulation.wait_until_settled().await?;
+        let _holds = [".delta", ".model"].map(|it| hold_request(simulation, match_put("", it)));
+        // These rows stay uncovered, so that even a small update is queued.
+        append_rows(simulation, 2000..2003).await;
+        let node = simulation.get_machine(1).get_node().unwrap();
+        let request = format!(r#"{{"filter": "{filter}", "values": {{"mark": 1}}}}"#);
+        let update =
+            node.update_rows(TABLE, serde_json::from_str(&request)?, ChangeOptions::default());
+        let compact = async {
+            let has_update =
+                |head: &Snapshot| head.get_pending_writes().iter().any(|it| it.is_update());
+            simulation.wait_for_head("the update is pending", has_update).await?;
+            let removed_paths =
+                simulation.list_registered_files().into_iter().map(|it| it.0).collect();
+            let compaction = Replacement { removed_paths, rows, ..Replacement::default() };
+            let machine = simulation.get_machine(0);
+            let compact =
+                async { anyhow::Ok(machine.write_once(Write::Replace(compaction)).await?) };
+            // The node of a small update releases it only after 1.9 s.
+            let wait = simulation.wait_for_head("the update is visible", |head| !has_update(head));
+            let wait = async {
+                timeout(SECOND, wait).await.context("the compaction waits for the index")?
+            };
+            futures::try_join!(compact, wait)
+        };
+        futures::try_join!(async { Ok(update.await?) }, compact).map(drop)
+    });
+}
+
+#[test]
+fn compaction_does_not_wait_for_the_delta_of_a_small_update() {
+    compact_beside_pending_update("id >= 1000 AND id < 2000");
+}
+
+/// An open bug: see journal/bugs/replacing-files/replacement-beside-updates-takes-over-3-s.md.
+#[test]
+#[should_panic(expected = "the compaction waits for the index")]
+fn compaction_does_not_wait_for_the_rebuild_of_a_large_update() {
+    compact_beside_pending_update("true");
 }
 
 /// Runs `calls` while four clients update random rows, and one upserts, without a pause.

@@ -7,11 +7,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use roaring::RoaringBitmap;
 use vlake_catalog::{
-    CarriedDeletes, DataFile, DeletionVectors, FileSet, IdFilter, Operation, RemovedFile,
-    Replacement, RowLocker, Snapshot, Table, hash_id,
+    CarriedDeletes, DataFile, DeletionVectors, FileSet, IdFilter, Operation, PendingWrite,
+    RemovedFile, Replacement, RowLocker, Snapshot, Table, hash_id,
 };
 use vlake_core::{Deadline, Error, FileId, Result, RowId};
 
@@ -24,7 +24,9 @@ const MAX_REPEATED_COMPARISON_COUNT: usize = 4;
 /// How often such a delete may cause another commit. Each one carries more ids, and so takes longer.
 const MAX_AMBIGUOUS_CONFLICT_COUNT: usize = 64;
 
-/// A small update is visible by then. The caller waits for a larger one, and starts again.
+/// A pending update of up to this many vector components is released, which costs searches little.
+const MAX_RELEASED_VALUE_COUNT: u64 = 1 << 20;
+/// An update within the scan's budget is visible by then. The caller waits for a larger one, and starts again.
 const MAX_PENDING_UPDATE_WAIT: std::time::Duration = std::time::Duration::from_secs(3);
 
 pub(super) struct ReplacementPlan {
@@ -78,6 +80,7 @@ impl ReplacementPlan {
     /// Declares that the added files show none of `deleted_rows`, which are all that `head` has deleted.
     pub fn set_checked_snapshot(&mut self, head: &Snapshot, deleted_rows: DeletionVectors) {
         self.carried_rows = deleted_rows;
+        self.replacement.ambiguous_hashes = None;
         self.replacement.carried_deletes = Some(CarriedDeletes {
             checked_snapshot: head.get_id(),
             ids: Vec::new(),
@@ -108,6 +111,17 @@ impl ReplacementPlan {
         self.replacement.lock_owner = Some(locker.get_owner());
         let files = self.removed_files.keys().map(|id| *id..id + 1).collect();
         head = locker.lock_files(&head, files).await?;
+        let max_row_count = MAX_RELEASED_VALUE_COUNT / head.get_settings().dimension as u64;
+        let small_updates = head.get_pending_writes().iter().filter(|write| {
+            !write.is_deferred
+                && write.row_count <= max_row_count
+                && write.updates_removed_file(&self.replacement)
+        });
+        let release = |write: &PendingWrite| {
+            table.release_write(&head, write.file_ids.start, Deadline::start_call())
+        };
+        future::try_join_all(Vec::from_iter(small_updates.map(release))).await?;
+        head = table.get_head_of(&head).await?;
         let deadline = Deadline::expire_after(MAX_PENDING_UPDATE_WAIT);
         while has_pending_update(&head, &self.replacement)
             && deadline.wait_for(table.wait_for_newer_head(head.get_id())).await.is_some()
@@ -180,7 +194,7 @@ impl Writer {
             plan.replacement.carried_deletes.as_ref().is_some_and(|carried| {
                 plan.removed_files.keys().next().is_some_and(|file_id| {
                     let ids = head.list_deleted_ids(carried.checked_snapshot, *file_id);
-                    carried.ambiguous_ids.may_contain_any(ids.iter())
+                    plan.replacement.has_ambiguous_id(ids.iter())
                 })
             });
         let has_row_change = plan.has_later_row_change(head);
@@ -235,6 +249,10 @@ impl Writer {
             // The comparison fails unless the match was a false positive, or the id index covers the lost files.
             plan.replacement.deleted_added_rows.clear();
             return self.carry_deletes(head, plan, deletion_vectors).await.map(|()| true);
+        }
+        if has_ambiguous_delete {
+            // It was a false positive of the filter, and further deletes would have more.
+            plan.replacement.ambiguous_hashes = plan.ambiguous_hashes.as_deref().map(Arc::from);
         }
         carried.ids.sort();
         carried.ids.dedup();

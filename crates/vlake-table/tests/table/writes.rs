@@ -320,9 +320,18 @@ async fn keys_of_skipped_files_that_exceed_the_memory_go_to_the_store() {
 }
 
 async fn replace_rewritten_file_during_deletes(memory_bytes: usize) -> Result<(), ErrorKind> {
+    replace_rows_during_deletes(50_000, 3000, memory_bytes).await
+}
+
+/// Rewrites a file of `row_count` rows in place, and replaces it during deletes of `id_count` other ids each.
+async fn replace_rows_during_deletes(
+    row_count: usize,
+    id_count: i64,
+    memory_bytes: usize,
+) -> Result<(), ErrorKind> {
     const DELETE_COUNT: usize = 2000;
     let encode_file = |seed| {
-        let batch = create_float32_batch(&generate_values(100_000, seed), 2);
+        let batch = create_float32_batch(&generate_values(2 * row_count, seed), 2);
         encode_parquet(&batch, create_small_page_properties())
     };
     let options = TableOptions::default();
@@ -331,8 +340,8 @@ async fn replace_rewritten_file_during_deletes(memory_bytes: usize) -> Result<()
     fixture.store.put(&path, encode_file(2)).await.unwrap();
     fixture.store.set_latency(Some(LatencyProfile::S3));
     let delete_other_ids = async {
-        for start in (1_000_000..).step_by(3000).take(DELETE_COUNT) {
-            let ids = (start..start + 3000).map(RowId::Int64).collect();
+        for start in (1_000_000..).step_by(id_count as usize).take(DELETE_COUNT) {
+            let ids = (start..start + id_count).map(RowId::Int64).collect();
             fixture.write(Write::Delete { ids }).await.unwrap();
         }
     };
@@ -348,6 +357,12 @@ async fn replace_rewritten_file_during_deletes(memory_bytes: usize) -> Result<()
 async fn replacement_of_a_rewritten_file_ends_during_continuous_deletes() {
     let result = replace_rewritten_file_during_deletes(1 << 30).await;
     assert_eq!(result, Ok(()));
+}
+
+/// Nearly each delete has a false positive in the filter of the file's ids.
+#[tokio::test(start_paused = true)]
+async fn rewritten_file_of_a_million_rows_is_replaced_during_large_deletes_of_other_ids() {
+    assert_eq!(replace_rows_during_deletes(1_000_000, 20_000, 1 << 30).await, Ok(()));
 }
 
 #[tokio::test(start_paused = true)]
