@@ -29,6 +29,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Loads in the log](loads.md)
 - [Cache leases](cache-leases.md)
 - [Updates, deletes by filter, counts and scans](row-changes.md)
+- [Locks on rows](row-locks.md)
 - [Tens of millions of tombstones](tombstone-filters.md)
 
 ## Stores and data files

@@ -28,7 +28,7 @@ These were judged on paper, and have no figures.
 - **Record where each copied row came from, and follow that in `apply`.** A delete would then never conflict with an update. But two updates of one row still conflict, and a compaction by another
   program has no such record. Selecting again handles all three with one mechanism, and reports a later `filter_snapshot`.
 - **Retry without a lock.** A change of a whole table conflicts with every update of any row, so it commits only if none falls within its last attempt. The lock is in the log, and is taken after two conflicts.
-  A conflict with a lock counts a quarter, because otherwise each lock would make the next writer take one. A waiter replaces the lock after its timeout, so no answer depends on a clock.
+  A conflict with a lock counts a quarter, because otherwise each lock would make the next writer take one. A waiter replaces the lock after its timeout, so no answer depends on a clock. That lock covered the table and formed a convoy, so [locks on rows](row-locks.md) have replaced it.
 - **Keep each copy's origin,** so that an update keeps the order among the rows of one id. That takes 12 bytes a row in the catalog, or one file for each source file. An updated row counts as written last instead.
 - **Copy through Arrow or JSON.** Both change some types, such as INT96 and intervals. The copy reads levels and physical values with the point reader, which fetches only the pages of the selected rows.
   The purge's splitter also keeps types, but decodes the whole file.
@@ -38,7 +38,7 @@ These were judged on paper, and have no figures.
 ## What the design changed elsewhere
 
 - A replacement carried the deletes that retired during its work by id. After a delete by filter, that would also delete another row with the same id. A purge now maps them by position, and a compaction compares its files again if an id has several rows.
-- An update that began before a purge can commit a copy of a row that was deleted meanwhile. So a purge looks for later files again if a row change took effect during one of its parts.
+- An update that began before a purge can commit a copy of a row that was deleted meanwhile. So a purge looks for later files again if a row change took effect during one of its parts. That [missed copies](bugs/purge/copy-of-concurrent-update-keeps-purged-row.md), and `apply` now decides.
 - The simulator found that a compaction got 503 when a second update of its files was pending after it had waited for the first. A replacement now takes the lock too, and waits for those updates.
 
 ## Times of the first version
