@@ -17,10 +17,13 @@ once that number is large. A weight of zero alone would let a stream of locks st
 | What if a locked row moves? | `apply` adds the files of each update of a locked row to the lock. If a row has moved between the selection and the lock's commit, the lock gets the files of that interval, which is one commit long. |
 | What if new rows keep matching the filter, and are updated at once? | An owner that has a conflict although it holds its lock renews it with all later files. |
 | What if locks overlap? | A request is never rejected. Locks form a queue, and a change waits only for the overlapping ones before its own, so there is no deadlock. |
-| When does a lock end? | With its owner's commit, when its call is dropped, or after its timeout. That is twice the age of the call, from 1 s to 30 s, so it doubles by itself while a write keeps losing. |
+| When does a lock end? | With its owner's commit, when its call is dropped, or after its timeout. That is twice the age of the call, from 2.9 s to 30 s, so it doubles by itself while a write keeps losing. |
 | Whose clock counts? | Each node's monotonic one, from when a row change on it first saw the lock. |
 
 A waiter stages nothing and sends no commit until its turn. A replacement takes its lock at the first conflict, because it now blocks only the changes of its own files.
+
+At first a replacement queued like any other write, and the least timeout was 1 s. In one simulator run with the latency of S3 and a partition, an update with an earlier lock then rejected its second attempt, and its lock expired during
+its third, so it took 3.2 s. Its lock now goes to the front, and every lock lasts for at least a call's timeout.
 
 ## Options that were not built
 

@@ -13,7 +13,8 @@ the simulator's seeds 911000051 and 916000263 with `--row-changes`. Its commit w
 | 200 with `--small-scan-budget`, without the release and the checks of earlier writes | 3 of 287 |
 | 500 with `--small-scan-budget`, with both | 1 of 542, which was not traced |
 
-**Still open.** A larger or deferred update must be visible before its source file can be replaced, and a release of it would abandon a build or flood the exact scan. The simulator still allows a replacement 6 s beside a pending update.
+**Still open.** A larger or deferred update must be visible before its source file can be replaced, and a release of it would abandon a build or flood the exact scan. A replacement also repeats its commit after the first row change of its files, and after each fold that retires a delete. The figures above are from before its lock went to the front of the queue.
+The simulator still allows a replacement 6 s beside a pending update.
 
 **Tests.** `compaction_does_not_wait_for_the_delta_of_a_small_update`, and the expected failure `compaction_does_not_wait_for_the_rebuild_of_a_large_update`. `replacement_beside_updates_commits_within_the_deadline` runs the first
 seed, and now passes. Any change of the schedule can hide the case in that seed, so that alone does not show a fix.

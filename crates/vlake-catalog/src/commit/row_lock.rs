@@ -16,7 +16,7 @@ use crate::{
 /// A row change takes a lock when other writes have changed its selected rows this often.
 const LOCK_CONFLICT_COUNT: u32 = 2;
 /// A lock lasts for twice the age of its write, within these bounds.
-const MIN_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+const MIN_LOCK_TIMEOUT: Duration = Deadline::CALL_TIMEOUT;
 const MAX_LOCK_TIMEOUT: Duration = Duration::from_secs(30);
 /// For a node that gets no announcements.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -89,7 +89,7 @@ impl RowLocker {
         self.acquire_lock(head, rows).await.map(Some)
     }
 
-    /// Keeps the row changes without an earlier lock out of `files`. Returns a head that has the lock.
+    /// Keeps all row changes out of `files`. Returns a head that has the lock.
     pub async fn lock_files(&mut self, head: &Snapshot, files: FileSet) -> Result<Snapshot> {
         match self.find_own_lock(head) {
             Some(_) => Ok(head.clone()),

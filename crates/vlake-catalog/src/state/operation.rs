@@ -175,7 +175,7 @@ pub enum Operation {
     /// Points `alias` to `table`, or deletes it. Only entries of format version 4 have it.
     SetAlias { alias: String, table: Option<Arc<str>> },
 
-    /// Adds a row lock behind the others, or renews that of its owner.
+    /// Adds a row lock to the queue, or renews that of its owner.
     AcquireRowLock(crate::RowLockRequest),
 
     /// Releases the row locks of `owners`, except those that were taken or renewed after `snapshot`.

@@ -62,7 +62,7 @@ pub(crate) struct LegacyRowLock {
     pub timeout_ms: u32,
 }
 
-/// Oldest first. An owner has at most one.
+/// In the order of the queue. An owner has at most one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct RowLocks(Arc<Vec<RowLock>>);
 
@@ -101,7 +101,8 @@ impl RowLocks {
 }
 
 impl State {
-    /// A renewed lock keeps its position in the queue.
+    /// A renewed lock keeps its position in the queue. That of a replacement, which has only files, goes first: a
+    /// replacement waits for no lock, and each row change before it would make it compare its files again.
     pub(crate) fn acquire_row_lock(&mut self, request: &RowLockRequest) {
         let RowLockRequest { owner, timeout_ms, first_copy_file_id, .. } = *request;
         let LockedRows { rows, files } = &request.locked_rows;
@@ -114,6 +115,7 @@ impl State {
         let locks = Arc::make_mut(&mut self.row_locks.0);
         match locks.iter_mut().find(|other| other.owner == owner) {
             Some(own_lock) => *own_lock = lock,
+            None if rows.is_empty() => locks.insert(0, lock),
             None => locks.push(lock),
         }
     }

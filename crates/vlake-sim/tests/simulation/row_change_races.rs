@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
-use vlake_catalog::{DeletionVectors, LockedRows, Operation, RowLockRequest, Snapshot};
+use vlake_catalog::{DeletionVectors, LockedRows, Operation, RowLockRequest, RowLocker, Snapshot};
 use vlake_node::ChangeOptions;
 use vlake_sim::{
     Action, Condition, Config, Machine, Replacement, RowChangeClient, Simulation, TABLE, Write,
@@ -277,6 +277,20 @@ fn lock_of_a_crashed_writer_delays_only_its_rows_and_only_until_its_timeout() {
         assert!((2 * SECOND..3 * SECOND).contains(&started_at.elapsed()));
         assert_eq!(client.change_rows(set_column([1], 0, 2), Some(1)).await, 1);
         assert_eq!(simulation.get_counter(LOCKS), 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn lock_of_a_replacement_precedes_those_of_row_changes() {
+    run_row_scenario(false, async |simulation, _| {
+        commit_foreign_lock(simulation).await?;
+        let node = simulation.get_machine(0).get_node().unwrap();
+        let table = node.get_catalog().open_table(TABLE).await?;
+        let (mut locker, head) = (RowLocker::new(&table), table.get_fresh_head().await?);
+        let head = locker.lock_files(&head, std::iter::once(0..1).collect()).await?;
+        let rows = DeletionVectors::from([(0, (0..100).collect())]);
+        assert!(locker.wait_for_turn(&head, &rows).await?.is_none());
         Ok(())
     });
 }
