@@ -41,6 +41,11 @@ impl EarlierWriteTracker {
         writes.filter(|write| !is_ordered_by_visibility(write, head.get_state())).collect()
     }
 
+    /// Whether a selection on `checked` would be rejected in a commit that follows `head`.
+    pub fn is_selection_outdated(&self, checked: &Snapshot, head: &Snapshot) -> bool {
+        self.create_condition(checked).has_effect_after(head.get_state(), checked.get_id())
+    }
+
     /// For a selection on `head`.
     pub fn create_condition(&self, head: &Snapshot) -> EarlierWrites {
         let writes = self.iterate_pending_writes(head);

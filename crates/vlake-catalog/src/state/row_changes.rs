@@ -11,7 +11,7 @@ use vlake_core::{Error, FileId, Result, SnapshotId};
 use crate::state::State;
 use crate::state::apply::require;
 use crate::state::keys::{Key, KeyRecord};
-use crate::{DeletionVectors, PendingWrite, Receipt, Replacement, Snapshot};
+use crate::{DeletionVectors, PendingWrite, Receipt, Replacement};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RowChange {
@@ -32,14 +32,9 @@ pub struct EarlierWrites {
 }
 
 impl EarlierWrites {
-    fn has_effect_after(&self, state: &State, checked_snapshot: SnapshotId) -> bool {
+    pub(crate) fn has_effect_after(&self, state: &State, checked_snapshot: SnapshotId) -> bool {
         self.includes_next_entry && state.last_write_snapshot > checked_snapshot
             || self.pending_file_ids.iter().any(|id| state.pending.find_write(*id).is_none())
-    }
-
-    /// Whether a commit that follows `head` would be rejected.
-    pub fn is_selection_outdated(&self, head: &Snapshot, checked_snapshot: SnapshotId) -> bool {
-        self.has_effect_after(head.get_state(), checked_snapshot)
     }
 }
 

@@ -338,8 +338,7 @@ impl Attempts<'_> {
         }
         // Selecting again costs less than a rejected commit.
         let cached_head = table.get_head_of(head).await?;
-        let earlier_writes = self.earlier_writes.create_condition(head);
-        if earlier_writes.is_selection_outdated(&cached_head, head.get_id()) {
+        if self.earlier_writes.is_selection_outdated(head, &cached_head) {
             return Ok(Outcome::Outdated(cached_head));
         }
         let permit = match permit {

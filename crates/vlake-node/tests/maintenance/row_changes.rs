@@ -110,7 +110,7 @@ async fn row_change_reaches_the_rows_of_an_earlier_deferred_append() {
     append_deferred_rows(&node, 400..500).await;
     assert_eq!(delete_row(401, true).await, 1);
     node.node.flush_writes(TABLE).await.unwrap();
-    assert_eq!(read_values(&node, 201, "email").await, [json!(0); 0]);
+    assert_eq!(read_values(&node, 201, "email").await, Vec::<Value>::new());
     assert_eq!(read_values(&node, 301, "mark").await, [1]);
 }
 
