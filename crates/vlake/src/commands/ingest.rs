@@ -111,8 +111,11 @@ impl Command for Ingest {
         // The repeat of an upsert adds no row twice.
         let first_row_hashes = match self.upsert {
             true => Vec::new(),
-            false => input.hash_first_rows(&input_summary.file_row_counts).await?,
+            false => input.hash_first_rows(&input_summary.file_row_counts, false).await?,
         };
+        // A new file shifts the ids of a rerun. These hashes match only those of unfinished loads, so a
+        // file can be loaded again with other ids.
+        let stored_row_hashes = input.hash_first_rows(&input_summary.file_row_counts, true).await?;
         // A pending upsert takes effect when it becomes visible, so the next one must wait for that.
         if self.upsert {
             self.bulk.concurrency = NonZero::<usize>::MIN;
@@ -133,7 +136,9 @@ impl Command for Ingest {
             upsert: self.upsert,
             abort_loads: self.abort_load,
             match_input: !has_key,
-            fingerprints: select_fingerprints(nonempty_batches.map(|batch| batch.hash as u64)),
+            fingerprints: select_fingerprints(
+                nonempty_batches.map(|batch| batch.hash as u64).chain(stored_row_hashes),
+            ),
             path_fingerprints: select_fingerprints(paths.iter().map(|path| hash_on_host(path))),
             first_row_fingerprints: select_fingerprints(first_row_hashes.iter().copied()),
             resume_only: false,
@@ -336,14 +341,29 @@ impl Input {
         Ok(InputSummary { attribute_types: types.into_map(), ..summary })
     }
 
-    /// Hashes the first row of each file that has one. The hash has only what the file stores: its partition
-    /// columns and its generated ids depend on its directory and on the other files.
-    async fn hash_first_rows(&self, file_row_counts: &[u64]) -> Result<Vec<u64>> {
-        let files = self.files.iter().zip(file_row_counts).filter(|it| *it.1 > 0);
-        let files = files.map(|(file, _)| file.clone().remove_partitions(&self.rules));
-        let hash_row = |file: InputFile| {
-            let is_requested = self.ids.find_requested_id().is_some();
-            let mut ids = IdSource::Consecutive { next_id: 0, is_requested };
+    /// Hashes the first row of each file that has one, without its partition columns, which depend on its
+    /// directory and on the other files. With `ignores_ids`, it takes only the files whose ids are generated or
+    /// listed, and gives each the id 0.
+    async fn hash_first_rows(
+        &self,
+        file_row_counts: &[u64],
+        ignores_ids: bool,
+    ) -> Result<Vec<u64>> {
+        let (mut next_ids, mut files) = (self.ids.clone(), Vec::new());
+        let is_requested = self.ids.find_requested_id().is_some();
+        for (file, row_count) in self.files.iter().zip(file_row_counts).filter(|it| *it.1 > 0) {
+            let lacks_ids =
+                file.format == FileFormat::Npy || is_requested && file.lacks_ids(&self.rules)?;
+            let ids = match ignores_ids {
+                true => lacks_ids.then_some(IdSource::Consecutive { next_id: 0, is_requested }),
+                false => Some(next_ids.clone()),
+            };
+            files.extend(ids.map(|ids| (file.clone().remove_partitions(&self.rules), ids)));
+            if lacks_ids {
+                next_ids.skip_ids(*row_count);
+            }
+        }
+        let hash_row = |(file, mut ids): (InputFile, IdSource)| {
             let rules = self.rules.clone();
             spawn_blocking(move || {
                 let first_row = file.read_batches(&rules, &mut ids, 1).and_then(|mut batches| {

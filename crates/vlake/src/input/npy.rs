@@ -70,6 +70,14 @@ impl IdSource {
         })
     }
 
+    /// The ids of `row_count` rows must have been validated.
+    pub fn skip_ids(&mut self, row_count: u64) {
+        match self {
+            Self::Consecutive { next_id, .. } => *next_id += row_count as i64,
+            Self::Listed { next_index, .. } => *next_index += row_count as usize,
+        }
+    }
+
     pub fn check_exhausted(&self) -> Result<()> {
         if let Self::Listed { ids, next_index } = self {
             let id_count = ids.len();
