@@ -669,7 +669,7 @@ def test_retry_reaches_no_other_table(create_table, url, client, is_alias):
     forward = lose_first_response("update" if client == "update" else "delete", move_name)
     with run_proxy(url, None, forward=forward) as (proxy_url, _):
         if client == "python":
-            with nullcontext() if is_alias else pytest.raises(vlake.TableNotFoundError):
+            with nullcontext() if is_alias else pytest.raises(vlake.VlakeError, match="dropped"):
                 vlake.connect(proxy_url).open_table(name).delete(filter="id = 1")
         else:
             command = [BINARY, client, name, "--filter", "id = 1", "--url", proxy_url]
