@@ -2,6 +2,7 @@
 
 mod attributes;
 pub(crate) mod binding;
+mod index_state;
 mod loads;
 pub(crate) mod row_order;
 mod rows;

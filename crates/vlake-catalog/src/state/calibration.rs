@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 use vlake_core::{FileId, SnapshotId};
 
-use crate::{Generation, ObjectRef, Snapshot};
+use crate::{Generation, ObjectRef};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Calibration {
@@ -51,19 +51,6 @@ pub struct IndexState {
 }
 
 impl IndexState {
-    /// `snapshot` supplies the deletes. `generation` is its own, or a pending one.
-    pub fn new(snapshot: &Snapshot, generation: &Generation) -> Self {
-        let applied_snapshots = generation.bases.iter().map(|base| base.applied_snapshot);
-        Self {
-            encoded_row_count: generation.count_encoded_rows(),
-            base_row_count: generation.count_base_rows(),
-            unfolded_row_count: generation.estimate_unfolded_rows(),
-            hidden_row_count: snapshot.get_hidden_row_count()
-                + snapshot.get_tombstone_count() as u64,
-            fold_snapshot: applied_snapshots.min().unwrap_or(0),
-        }
-    }
-
     /// The changes since `earlier`, which is a state of the same generation.
     pub fn compute_change(&self, earlier: &Self) -> IndexChange {
         let subtract =
