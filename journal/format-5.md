@@ -59,5 +59,5 @@ its writes get 503 meanwhile. A node that stops cleanly deletes its traces, and 
 
 ## Test with the released binaries
 
-`benchmarks/check_upgrade.py --rows 20000` ran once from 6ef9239c and once from c75ed3f to a development build, with searches and writes throughout. No search failed, every answer was right,
-and the phases with both releases and after them had a recall of at least 0.997. Afterwards each old release refused the table, and named format version 5.
+`benchmarks/check_upgrade.py --rows 20000` ran from 6ef9239c (twice), c75ed3f, 081f52b and 9d0efc9 to a development build, with searches and writes throughout. No search failed, every answer was right,
+and the phases with both releases and after them had a recall of at least 0.991. Afterwards each old release refused the table, and named format version 5.
