@@ -34,7 +34,10 @@ def test_python_follower_ends_at_a_table_that_was_created_again(lake):
 def test_follower_waits_while_the_directory_of_its_source_is_absent(lake, monkeypatch):
     directory, table = lake.warehouse / "items", lake.create_table("items")
     write_deltalake(directory, create_rows([1]))
-    versions, sync_after = table.follow(delta=directory, interval_seconds=0), table._sync_after
+    versions, sync_after = (
+        table.follow(delta=directory, interval_seconds=0),
+        vlake.Table._sync_after,
+    )
     next(versions)
     moved_directory = directory.rename(lake.warehouse / "moved")
 
@@ -45,7 +48,7 @@ def test_follower_waits_while_the_directory_of_its_source_is_absent(lake, monkey
         finally:
             write_deltalake(moved_directory.rename(directory), create_rows([2]), mode="append")
 
-    monkeypatch.setattr(table, "_sync_after", sync_before_repair)
+    monkeypatch.setattr(vlake.Table, "_sync_after", sync_before_repair)
     assert next(versions).is_changed
 
 
@@ -61,7 +64,10 @@ def test_follower_waits_while_the_directory_of_its_source_is_absent(lake, monkey
 def test_follower_waits_while_its_source_is_partly_deleted(lake, monkeypatch, caplog, patterns):
     directory, table = lake.warehouse / "items", lake.create_table("items")
     write_deltalake(directory, create_rows([0]))
-    versions, sync_after = table.follow(delta=directory, interval_seconds=0), table._sync_after
+    versions, sync_after = (
+        table.follow(delta=directory, interval_seconds=0),
+        vlake.Table._sync_after,
+    )
     next(versions)
     for row_id in [1, 2]:
         write_deltalake(directory, create_rows([row_id]), mode="append")
@@ -78,7 +84,7 @@ def test_follower_waits_while_its_source_is_partly_deleted(lake, monkeypatch, ca
         finally:
             shutil.copytree(intact_directory, directory, dirs_exist_ok=True)
 
-    monkeypatch.setattr(table, "_sync_after", sync_before_repair)
+    monkeypatch.setattr(vlake.Table, "_sync_after", sync_before_repair)
     assert next(versions).added_file_count == 2
     assert "no source table" in caplog.text
 
