@@ -25,13 +25,8 @@ pub(super) fn hash_partition(manifest: &Manifest, entry: &Entry) -> Option<u64> 
     let normalize_value = |value: &Value| match value {
         Value::Null => "null".to_owned(),
         Value::Boolean(value) => value.to_string(),
-        Value::Int(number) | Value::Date(number) => number.to_string(),
-        Value::Long(number)
-        | Value::TimeMicros(number)
-        | Value::TimestampMicros(number)
-        | Value::LocalTimestampMicros(number)
-        | Value::TimestampNanos(number)
-        | Value::LocalTimestampNanos(number) => number.to_string(),
+        Value::Int(number) => number.to_string(),
+        Value::Long(number) => number.to_string(),
         Value::String(text) => text.clone(),
         _ => String::new(),
     };
