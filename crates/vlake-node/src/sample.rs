@@ -1,17 +1,21 @@
 //! Draws random live rows of a snapshot.
 //!
-//! A tombstone names an id, so only reading a row tells whether it is deleted. Rows are drawn by
-//! rejection sampling. If that rejects most draws, the files' deleted rows are listed first.
+//! Only the records of its files tell how many visible rows a group has, and only reading a row tells
+//! whether it is deleted, because a tombstone names an id. So rows are drawn by rejection sampling under
+//! upper bounds, which each read makes tighter. If most rows are deleted, those of each drawn file are listed.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::RngExt;
-use rand::seq::IndexedRandom;
+use rand::distr::weighted::WeightedIndex;
+use rand::seq::SliceRandom;
 use roaring::RoaringBitmap;
 use vlake_api::{MAX_BATCH_VECTOR_COUNT, Sample, SampleRequest, SampledRow};
 use vlake_catalog::{DataFile, Snapshot};
-use vlake_core::{Deadline, Error, FileId, Priority, Reservation, Result};
+use vlake_core::{Deadline, Environment, FileId, Priority, Reservation, Result};
 use vlake_table::RowPositions;
 
 use crate::files::READ_CONCURRENCY;
@@ -22,18 +26,125 @@ const READ_BATCH_SIZE_BYTES: usize = 1 << 20;
 const ROW_SIZE_BYTES: usize = 1 << 10;
 /// Longer than the wait of a search, because a sample has no deadline.
 const MAX_MEMORY_WAIT: Duration = Duration::from_secs(2);
-/// Each sampled file's record may be in another chunk of the checkpoint.
-const RECORD_READ_CONCURRENCY: usize = 32;
-/// Rows are drawn from about this many evenly spaced files.
-const SAMPLED_FILE_COUNT: FileId = 1_000;
-/// Rejection sampling ends after this many rounds, each of which draws the rows that are missing.
-const MAX_ROUND_COUNT: usize = 16;
+/// The records of a group take a few megabytes.
+const GROUP_READ_CONCURRENCY: usize = 4;
+/// Each round draws the rows that are missing. The later ones list the deleted rows of their files.
+const UNLISTED_ROUND_COUNT: usize = 16;
+/// Such a round draws at least this many rows, so that it excludes the deleted rows of many files.
+const MIN_LISTED_DRAW_COUNT: usize = 256;
 
-struct SampledFile {
-    id: FileId,
+struct FileGroup {
+    file_ids: Range<FileId>,
+    /// An upper bound on its candidate rows.
+    max_row_count: u64,
+}
+
+struct DrawnRow {
+    group_index: usize,
+    file_id: FileId,
     record: DataFile,
-    /// Includes all live rows.
-    candidate_rows: RoaringBitmap,
+    row: u32,
+}
+
+/// The rows of the visible files, without those that are known to be deleted.
+struct Candidates<'a> {
+    snapshot: &'a Snapshot,
+    groups: Vec<FileGroup>,
+    /// Of the files whose deleted rows have been listed.
+    live_rows: BTreeMap<FileId, RoaringBitmap>,
+}
+
+impl<'a> Candidates<'a> {
+    async fn load(snapshot: &'a Snapshot) -> Result<Self> {
+        let load_group = |(file_ids, row_count): (Range<FileId>, Option<u64>)| async move {
+            let max_row_count = match row_count {
+                Some(row_count) => row_count,
+                None => {
+                    let files = snapshot.get_visible_files(file_ids.clone(), usize::MAX).await?;
+                    files.iter().map(|(_, file)| u64::from(file.row_count)).sum()
+                }
+            };
+            Result::Ok(FileGroup { file_ids, max_row_count })
+        };
+        let groups = stream::iter(snapshot.list_file_groups()).map(load_group);
+        let groups = groups.buffered(GROUP_READ_CONCURRENCY).boxed().try_collect().await?;
+        Ok(Self { snapshot, groups, live_rows: BTreeMap::new() })
+    }
+
+    /// Makes `count` draws with replacement, and returns the rows of those that are not rejected, in random
+    /// order. Each candidate is equally likely. Returns `None` if there is no candidate.
+    async fn draw_rows(
+        &mut self,
+        environment: &Environment,
+        count: usize,
+    ) -> Result<Option<Vec<DrawnRow>>> {
+        let Ok(weights) = WeightedIndex::new(self.groups.iter().map(|it| it.max_row_count)) else {
+            return Ok(None);
+        };
+        let (mut rng, mut ranks) = (environment.create_rng(), BTreeMap::<usize, Vec<u64>>::new());
+        for _ in 0..count {
+            let index = rng.sample(&weights);
+            ranks
+                .entry(index)
+                .or_default()
+                .push(rng.random_range(0..self.groups[index].max_row_count));
+        }
+        let reads =
+            Vec::from_iter(ranks.into_iter().map(|(index, ranks)| self.find_rows(index, ranks)));
+        let results: Vec<_> =
+            stream::iter(reads).buffered(GROUP_READ_CONCURRENCY).try_collect().await?;
+        let mut rows = Vec::new();
+        for (index, row_count, group_rows) in results {
+            self.groups[index].max_row_count = row_count;
+            rows.extend(group_rows);
+        }
+        rows.shuffle(&mut rng);
+        Ok(Some(rows))
+    }
+
+    /// Returns `group_index`, the number of that group's candidates, and those that have `ranks` among them.
+    async fn find_rows(
+        &self,
+        group_index: usize,
+        mut ranks: Vec<u64>,
+    ) -> Result<(usize, u64, Vec<DrawnRow>)> {
+        let file_ids = self.groups[group_index].file_ids.clone();
+        let files = self.snapshot.get_visible_files(file_ids, usize::MAX).await?;
+        ranks.sort_unstable();
+        let (mut ranks, mut start, mut rows) = (ranks.into_iter().peekable(), 0, Vec::new());
+        for (file_id, record) in files {
+            let live_rows = self.live_rows.get(&file_id);
+            let end = start + live_rows.map_or(record.row_count.into(), RoaringBitmap::len);
+            while let Some(rank) = ranks.next_if(|rank| *rank < end) {
+                let rank = (rank - start) as u32;
+                let row = live_rows.and_then(|rows| rows.select(rank)).unwrap_or(rank);
+                rows.push(DrawnRow { group_index, file_id, record: record.clone(), row });
+            }
+            start = end;
+        }
+        Ok((group_index, start, rows))
+    }
+
+    /// Excludes the deleted rows of the files of `rows`, from the candidates and from `rows`.
+    async fn exclude_deleted_rows(&mut self, node: &Node, rows: &mut Vec<DrawnRow>) -> Result<()> {
+        let new_rows = rows.iter().filter(|it| !self.live_rows.contains_key(&it.file_id));
+        let files =
+            Vec::from_iter(BTreeMap::from_iter(new_rows.map(|it| (it.file_id, it))).into_values());
+        let reads = Vec::from_iter(
+            files.iter().map(|it| node.find_deleted_rows(self.snapshot, it.file_id, &it.record)),
+        );
+        let deleted_rows: Vec<_> =
+            stream::iter(reads).buffered(READ_CONCURRENCY).try_collect().await?;
+        for (file, deleted_rows) in files.into_iter().zip(deleted_rows) {
+            let mut live_rows = RoaringBitmap::new();
+            let row_count = live_rows.insert_range(0..file.record.row_count);
+            live_rows -= deleted_rows;
+            self.groups[file.group_index].max_row_count -= row_count - live_rows.len();
+            self.live_rows.insert(file.file_id, live_rows);
+        }
+        rows.retain(|it| self.live_rows[&it.file_id].contains(it.row));
+        Ok(())
+    }
 }
 
 impl Node {
@@ -69,89 +180,48 @@ impl Node {
         snapshot: &Snapshot,
         count: usize,
     ) -> Result<Vec<SampledRow>> {
-        let file_count = snapshot.get_next_file_id();
-        let stride = file_count.div_ceil(SAMPLED_FILE_COUNT).max(1);
-        let first_offset = self.shared.environment.create_rng().random_range(0..stride);
-        for offset in (first_offset..stride).chain(0..first_offset) {
-            let file_ids = (offset..file_count).step_by(stride as usize);
-            let file_ids: Vec<_> = file_ids.filter(|id| snapshot.is_file_visible(*id)).collect();
-            let files = stream::iter(file_ids).map(|id| async move {
-                let record = snapshot.get_file(id).await?;
-                let mut candidate_rows = RoaringBitmap::new();
-                candidate_rows.insert_range(0..record.row_count);
-                Ok::<_, Error>(SampledFile { id, record, candidate_rows })
-            });
-            let files = files.buffered(RECORD_READ_CONCURRENCY).try_collect().await?;
-            let rows = self.sample_file_rows(snapshot, files, count).await?;
-            if !rows.is_empty() {
-                return Ok(rows);
+        let (mut candidates, mut rows) = (Candidates::load(snapshot).await?, Vec::new());
+        let (mut missing_count, mut round_count) = (count, 0);
+        while missing_count > 0 {
+            round_count += 1;
+            let is_listed = round_count > UNLISTED_ROUND_COUNT;
+            let draw_count = missing_count.max(if is_listed { MIN_LISTED_DRAW_COUNT } else { 0 });
+            let draws = candidates.draw_rows(&self.shared.environment, draw_count);
+            let Some(mut drawn_rows) = draws.await? else { break };
+            if is_listed {
+                candidates.exclude_deleted_rows(self, &mut drawn_rows).await?;
             }
-        }
-        Ok(Vec::new())
-    }
-
-    async fn sample_file_rows(
-        &self,
-        snapshot: &Snapshot,
-        mut files: Vec<SampledFile>,
-        count: usize,
-    ) -> Result<Vec<SampledRow>> {
-        let mut rows = Vec::new();
-        for _ in 0..MAX_ROUND_COUNT {
-            rows.extend(self.draw_live_rows(snapshot, &files, count - rows.len()).await?);
-        }
-        if rows.len() < count {
-            let exclude_deleted_rows = stream::iter(&mut files).map(Ok).try_for_each_concurrent(
-                READ_CONCURRENCY,
-                |file| async move {
-                    let deleted_rows = self.find_deleted_rows(snapshot, file.id, &file.record);
-                    file.candidate_rows -= deleted_rows.await?;
-                    Ok::<_, Error>(())
-                },
-            );
-            exclude_deleted_rows.await?;
-            rows.extend(self.draw_live_rows(snapshot, &files, count - rows.len()).await?);
+            drawn_rows.truncate(missing_count);
+            let reads =
+                Vec::from_iter(drawn_rows.iter().map(|it| self.read_live_row(snapshot, it)));
+            let read_rows: Vec<_> =
+                stream::iter(reads).buffered(READ_CONCURRENCY).try_collect().await?;
+            missing_count -=
+                if is_listed { read_rows.len() } else { read_rows.iter().flatten().count() };
+            rows.extend(read_rows.into_iter().flatten());
         }
         Ok(rows)
-    }
-
-    /// Draws `count` candidate rows with replacement, and returns the live ones.
-    async fn draw_live_rows(
-        &self,
-        snapshot: &Snapshot,
-        files: &[SampledFile],
-        count: usize,
-    ) -> Result<Vec<SampledRow>> {
-        let mut rng = self.shared.environment.create_rng();
-        let draw_row = || {
-            let file = files.choose_weighted(&mut rng, |file| file.candidate_rows.len()).ok()?;
-            let rank = rng.random_range(0..file.candidate_rows.len()) as u32;
-            Some(self.read_live_row(snapshot, file, file.candidate_rows.select(rank)?))
-        };
-        let reads: Vec<_> = std::iter::from_fn(draw_row).take(count).collect();
-        let rows: Vec<_> = stream::iter(reads).buffered(READ_CONCURRENCY).try_collect().await?;
-        Ok(rows.into_iter().flatten().collect())
     }
 
     /// Returns `None` if the row is deleted.
     async fn read_live_row(
         &self,
         snapshot: &Snapshot,
-        file: &SampledFile,
-        row: u32,
+        drawn_row: &DrawnRow,
     ) -> Result<Option<SampledRow>> {
-        let deletion_vectors = snapshot.get_deletion_vectors(file.id..file.id + 1).await?;
+        let &DrawnRow { file_id, ref record, row, .. } = drawn_row;
+        let deletion_vectors = snapshot.get_deletion_vectors(file_id..file_id + 1).await?;
         if deletion_vectors.values().any(|deleted_rows| deleted_rows.contains(row)) {
             return Ok(None);
         }
         let reader = self.create_reader(snapshot);
-        let mut rows = reader.stream_rows(&file.record, row..row + 1, READ_BATCH_SIZE_BYTES)?;
+        let mut rows = reader.stream_rows(record, row..row + 1, READ_BATCH_SIZE_BYTES)?;
         let batch = rows.fetch_next().await?.expect("the range has a row");
         let compute = self.shared.environment.get_compute();
         let batch = compute.run(Priority::Foreground, move || batch.decode()).await?;
-        let live_row = batch.iter().find(|(_, id, _)| !snapshot.is_hidden(*id, file.id, row));
-        let path = file.record.path.to_string();
-        let row = RowPositions::from_file(&file.record)?.locate_row(row);
+        let live_row = batch.iter().find(|(_, id, _)| !snapshot.is_hidden(*id, file_id, row));
+        let path = record.path.to_string();
+        let row = RowPositions::from_file(record)?.locate_row(row);
         Ok(live_row.map(|(_, _, vector)| SampledRow { file: path, row, vector: vector.into() }))
     }
 }

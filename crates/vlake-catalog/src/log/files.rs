@@ -50,10 +50,11 @@ impl FileChunk {
         files: Vec<DataFile>,
     ) -> Result<Self> {
         let staged_snapshots = compute_staged_snapshots(&files);
+        let row_count = Some(files.iter().map(|file| u64::from(file.row_count)).sum());
         let paths = Arc::new(PathTable::new(&files));
         let writes = (objects.stage(state, Arc::new(files)), objects.stage(state, paths));
         let (files, paths) = future::try_join(writes.0, writes.1).await?;
-        Ok(Self { file_ids, files, paths, deletion_vectors: None, staged_snapshots })
+        Ok(Self { file_ids, files, paths, deletion_vectors: None, staged_snapshots, row_count })
     }
 }
 

@@ -1,5 +1,7 @@
 //! What a snapshot records about its files' rows: id runs, row changes, purges and verified tags.
 
+use std::ops::Range;
+
 use roaring::RoaringBitmap;
 use vlake_core::{FileId, Result, SnapshotId};
 
@@ -59,5 +61,16 @@ impl Snapshot {
             _ => None,
         };
         Ok(keys.iter().map(get_tag).collect())
+    }
+
+    /// Divides the visible files into ranges whose records are stored together. Each has an upper bound on
+    /// its visible rows, if that is known without a read.
+    pub fn list_file_groups(&self) -> Vec<(Range<FileId>, Option<u64>)> {
+        let state = self.get_state();
+        let chunks = state.file_chunks.iter().map(|it| (it.file_ids.clone(), it.row_count));
+        let groups = chunks.chain([(state.get_tail_start()..state.next_file_id, None)]);
+        groups
+            .filter(|(file_ids, _)| !self.list_visible_ranges(file_ids.clone()).is_empty())
+            .collect()
     }
 }

@@ -95,6 +95,9 @@ pub(crate) struct FileChunk {
     /// Covers the snapshots under which these files and their indexes were staged. GC reads the
     /// chunk only to decide about an object in this range.
     pub staged_snapshots: Range<SnapshotId>,
+    /// Of all its files, also those that are not visible. `None` before format version 5.
+    #[serde(default)]
+    pub row_count: Option<u64>,
 }
 
 impl FileChunk {

@@ -15,5 +15,6 @@ mod names;
 mod purge;
 mod repair;
 mod row_changes;
+mod sample;
 mod standby;
 mod support;
