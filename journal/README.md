@@ -28,6 +28,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Binding a table to its source](source-binding.md)
 - [Loads in the log](loads.md)
 - [Cache leases](cache-leases.md)
+- [The completion of a purge](purge-completion.md)
 - [Updates, deletes by filter, counts and scans](row-changes.md)
 - [Locks on rows](row-locks.md)
 - [Tens of millions of tombstones](tombstone-filters.md)

@@ -126,7 +126,8 @@ pub async fn build_delta(
     while runs.len() > 1 {
         let mut merged_runs = Vec::new();
         for inputs in runs.chunks(max_fan_in) {
-            let path = create_path(&context.get_head()?);
+            // Under a later head, the rows would outlast a purge that has begun since.
+            let path = create_path(&head);
             merged_runs.push(
                 merge_block_runs(
                     resources,

@@ -169,6 +169,7 @@ impl Node {
             environment: environment.clone(),
             catalog: catalog.clone(),
             cluster: cluster.clone(),
+            store: store.clone(),
             query_engine: query_engine.clone(),
             lease: lease.clone(),
             completion_requests: Notify::new(),

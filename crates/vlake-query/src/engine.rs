@@ -212,7 +212,7 @@ impl QueryEngine {
     }
 
     /// Evicts what this node holds from before the latest purge that GC has collected in `head`. Returns
-    /// false if a running search or load still uses some of it.
+    /// false if a running search or load still uses some of it, or if the cache disk fails.
     pub async fn evict_purged_rows(&self, head: &Snapshot) -> bool {
         self.monitor.evict_purged_rows(head).await
     }

@@ -285,6 +285,10 @@ impl Store for InstrumentedStore {
         self.shared.inner.get_min_part_size_bytes()
     }
 
+    async fn wait_for_cancelled_writes(&self) {
+        self.shared.inner.wait_for_cancelled_writes().await;
+    }
+
     async fn remove_abandoned_uploads(&self) -> Result<()> {
         self.shared.inner.remove_abandoned_uploads().await
     }

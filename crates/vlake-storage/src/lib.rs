@@ -4,6 +4,7 @@
 //! serves tests and the simulator. [`InstrumentedStore`] wraps any of them to count requests and to
 //! inject latency and faults, and [`LimitedStore`] to repeat late requests and to avoid congestion.
 
+mod active_writes;
 mod azure;
 mod cloud_options;
 mod directory;
@@ -27,7 +28,7 @@ pub use cloud_options::CloudOptions;
 pub use disk_cache::{CacheKey, CacheReader, DiskCache};
 pub use fault::{Fault, Latency, LatencyProfile};
 pub use instrumented::InstrumentedStore;
-pub use limiter::{LimitedStore, StoreClass, StorePermit};
+pub use limiter::{LimitedStore, PathFilter, StoreClass, StorePermit};
 pub use memory::MemoryStore;
 pub use open::{
     check_put_if_absent, find_relative_path, open_store, resolve_location, split_bucket_url,

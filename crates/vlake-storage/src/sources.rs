@@ -161,6 +161,10 @@ impl Store for SourcedStore {
         }
     }
 
+    async fn wait_for_cancelled_writes(&self) {
+        self.store.wait_for_cancelled_writes().await;
+    }
+
     async fn remove_abandoned_uploads(&self) -> Result<()> {
         self.store.remove_abandoned_uploads().await
     }

@@ -80,6 +80,12 @@ pub trait Store: Send + Sync + 'static {
     /// Creates or replaces an object, durably.
     async fn put(&self, path: &str, content: Bytes) -> Result<()>;
 
+    /// As [`Store::put`], for a committed object that is lost or damaged. It bypasses
+    /// [`LimitedStore::fence_writes`](crate::LimitedStore::fence_writes).
+    async fn restore(&self, path: &str, content: Bytes) -> Result<()> {
+        self.put(path, content).await
+    }
+
     /// Creates an object unless its path is taken. Of concurrent calls, at most one stores its
     /// content.
     async fn put_if_absent(&self, path: &str, content: Bytes) -> Result<PutOutcome>;
@@ -117,10 +123,14 @@ pub trait Store: Send + Sync + 'static {
     }
 
     /// Removes what crashed writers have staged, whatever its age. It can fail a write of a release that
-    /// does not lock its staging files, so it is only for the destination of a backup.
+    /// does not lock its staging files, so it is only for a purge and for the destination of a backup.
     async fn remove_abandoned_uploads(&self) -> Result<()> {
         Ok(())
     }
+
+    /// Waits until this process no longer works on the writes whose futures it has dropped. A request that
+    /// has left the process can still be applied later.
+    async fn wait_for_cancelled_writes(&self) {}
 
     /// Starts a put in several parts. Callers use it through [`Upload`](crate::Upload).
     async fn start_multipart(&self, path: &str) -> Result<Arc<dyn Multipart>>;

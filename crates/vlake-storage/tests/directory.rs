@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::join_all;
 use tempfile::TempDir;
 use vlake_core::{Environment, ErrorKind};
-use vlake_storage::{CloudOptions, Part, Store, Upload, add_sources, open_store};
+use vlake_storage::{CloudOptions, LimitedStore, Part, Store, Upload, add_sources, open_store};
 
 fn open_directory(directory: &TempDir) -> Arc<dyn Store> {
     open_store(directory.path().to_str().unwrap(), &CloudOptions::default()).unwrap()
@@ -144,4 +145,39 @@ async fn file_in_a_source_directory_is_synced() {
     assert_eq!(store.sync(&path).await.unwrap_err().kind(), ErrorKind::ObjectNotFound);
     fs::write(&path, "rows").unwrap();
     store.sync(&path).await.unwrap();
+}
+
+#[tokio::test]
+async fn fence_discards_the_open_uploads_and_later_writes_of_its_paths_only() {
+    let (directory, environment) = (tempfile::tempdir().unwrap(), Environment::for_test(0));
+    let store = Arc::new(LimitedStore::new(open_directory(&directory), environment.clone()));
+    let mut uploads = Vec::new();
+    for path in ["table/old-upload", "table/new-upload"] {
+        let mut upload = Upload::new(&environment, store.clone(), path, 0);
+        upload.write("row".into()).await.unwrap();
+        uploads.push(upload);
+    }
+    store.fence_writes("table", Arc::new(|path| path.contains("/old-"))).await;
+    assert_eq!(fs::read_dir(directory.path().join("_staging")).unwrap().count(), 1);
+
+    uploads.push(Upload::new(&environment, store.clone(), "table/old-later-upload", 0));
+    for mut upload in uploads {
+        upload.write("row".into()).await.unwrap();
+        upload.finish().await.unwrap();
+    }
+    for path in ["table/old-put", "other/old-put"] {
+        store.put(path, "row".into()).await.unwrap();
+    }
+    store.restore("table/old-restored", "row".into()).await.unwrap();
+    let paths = Vec::from_iter(store.list_all("").await.unwrap().into_iter().map(|it| it.path));
+    assert_eq!(paths, ["other/old-put", "table/new-upload", "table/old-restored"]);
+}
+
+#[tokio::test]
+async fn cancelled_put_has_ended_after_the_wait_for_cancelled_writes() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_directory(&directory);
+    store.put("object", vec![1; 16 << 20].into()).now_or_never();
+    store.wait_for_cancelled_writes().await;
+    assert!(directory.path().join("object").exists());
 }

@@ -1,4 +1,4 @@
-# An object that a kill leaves on one of MinIO's drives survives a purge (an assumption)
+# An object that a kill leaves on one of MinIO's drives survives a purge (open)
 
 **Found by** an independent tester of histories (a model), as a lead.
 
@@ -9,6 +9,6 @@
 **Tried.** With an object on one drive of four, neither `ListObjectsV2`, with or without a delimiter, nor `ListObjectVersions` nor `ListMultipartUploads` showed it in ten
 tries each. Its name is random, and is lost with the node. A record of the name would not be enough: three minutes after a GET or a DELETE of the key, the drive still had it.
 A PUT of the key before the DELETE did not help either: two seconds later the drive still had `xl.meta.bkp` and the part, for objects of 4 bytes and of 4 MiB.
-So only MinIO or its operator can remove it, no request can detect it, and it is an [assumption](../../../docs/guarantees.md#assumptions) about the store.
+So only MinIO or its operator can remove it, and no request can detect it. Encryption with a key that a purge destroys would end it.
 
-**Test.** `minio_neither_lists_nor_returns_a_fragment_on_one_drive` checks that premise.
+**Test.** `minio_object_on_one_drive_is_deleted`, an expected failure.

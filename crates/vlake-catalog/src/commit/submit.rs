@@ -25,12 +25,6 @@ struct NewFiles<'a> {
 }
 
 impl TableWriter {
-    /// Records that no cache holds a row of the collected purge with `snapshot`. Fails with `Conflict`
-    /// if that purge is done already.
-    pub async fn complete_purge(&self, seen: &Snapshot, snapshot: SnapshotId) -> Result<()> {
-        self.submit(seen, Change::CompletePurge { snapshot }, None, Deadline::NONE).await.map(drop)
-    }
-
     /// Commits `operation`, which was planned on `seen`, at most once. Afterwards the cached head
     /// includes the commit, or the state that rejected it.
     ///

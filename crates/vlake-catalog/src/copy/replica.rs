@@ -139,7 +139,8 @@ impl Replica {
         }
         created_snapshots.remove(&head.get_created_snapshot());
         for created_snapshot in created_snapshots {
-            self.table.empty_namespace(paths::Namespace { table, created_snapshot }).await?;
+            let namespace = paths::Namespace { table, created_snapshot };
+            self.table.empty_namespace(namespace).await?.into_result()?;
         }
         Ok(())
     }

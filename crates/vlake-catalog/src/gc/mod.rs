@@ -4,22 +4,24 @@
 //! data files that the fence has just passed, so its cost does not depend on the number of files.
 
 mod checkpoint_repair;
+mod deletions;
 pub(crate) mod lease;
 mod orphans;
+mod purge;
 pub(crate) mod schedule;
 pub(crate) mod verify;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::{TryStreamExt, future};
 use vlake_core::{Deadline, ErrorKind, Result, SnapshotId};
 
 use crate::commit::lifecycle::DroppedTable;
+use crate::gc::deletions::Deletions;
 use crate::gc::lease::Leases;
 use crate::inspection::reachability::{Extent, Reachability};
 use crate::log::head::Head;
-use crate::log::objects::REQUEST_CONCURRENCY;
 use crate::reader::age::Ages;
 use crate::state::Watermarks;
 use crate::state::command::Change;
@@ -90,17 +92,20 @@ impl TableWriter {
         let ages = self.read_ages(head.id).await?;
         let leases =
             Leases::from_listing(&ages.listing, ages.now, self.get_options().staging_grace);
-        self.delete_objects(leases.expired_paths).await?;
-        let (mut deleted_count, mut idle_time) = (0, Duration::MAX);
+        // These do not count as objects.
+        let mut marker_deletions = self.attempt_deletions(leases.expired_paths).await;
+        let (mut deletions, mut idle_time) = (Deletions::default(), Duration::MAX);
         if let Some(head) = &head.snapshot {
             let swept_fence = *collector.swept_fence.get_or_insert(head.get_fence());
             let head = self.raise_watermarks(head, &ages, leases.max_fence).await?;
-            let (head, swept_count) = self.sweep_with_retries(head, swept_fence).await?;
-            deleted_count += swept_count;
-            collector.swept_fence = Some(head.get_fence());
-            deleted_count += self.delete_removed_files(&head).await?;
+            let (head, swept) = self.attempt_sweep(head, swept_fence).await?;
+            deletions.merge(swept);
+            if !deletions.has_failure() {
+                collector.swept_fence = Some(head.get_fence());
+            }
+            self.delete_removed_files(&head, &mut deletions).await?;
             let markers = self.list_expired_markers(&ages, head.get_oldest_snapshot()).await?;
-            self.delete_objects(markers).await?;
+            marker_deletions.merge(self.attempt_deletions(markers).await);
             // Later snapshots have the rows and the index of the oldest, so their expiry frees nothing.
             if head.get_oldest_snapshot() < head.get_state().last_operation_snapshot {
                 idle_time = self.estimate_time_until_expiry(&ages, &head).await?;
@@ -108,7 +113,8 @@ impl TableWriter {
         }
         // After the sweep, so that the loss of an old entry does not stop that.
         self.find_dropped_tables(&mut collector, &head).await?;
-        deleted_count += self.empty_dropped_tables(&mut collector, &ages).await?;
+        deletions.merge(self.empty_dropped_tables(&mut collector, &ages).await?);
+        let deleted_count = marker_deletions.into_result().and(deletions.into_result())?;
         metrics::counter!("vlake_gc_rounds_total").increment(1);
         metrics::counter!("vlake_gc_deleted_objects_total").increment(deleted_count);
         if collector.list_waiting_tables().next().is_some() {
@@ -150,31 +156,39 @@ impl TableWriter {
     }
 
     /// Deletes the files that vlake wrote and that no retained snapshot has, and records the sweep, so
-    /// that no later round or other node repeats it.
-    async fn delete_removed_files(&self, head: &Snapshot) -> Result<u64> {
+    /// that no later round or other node repeats it, unless one of the round's `deletions` has failed.
+    async fn delete_removed_files(&self, head: &Snapshot, deletions: &mut Deletions) -> Result<()> {
         let oldest_snapshot = head.get_oldest_snapshot();
         let garbage = head.get_state().removals.list_garbage(oldest_snapshot);
-        let mut deleted_count = 0;
         let mut file_ids = garbage.iterate_ranges().flatten().peekable();
         while file_ids.peek().is_some() {
             let paths = file_ids.by_ref().take(DELETION_PAGE_SIZE).map(|id| head.get_file_path(id));
             let mut paths = future::try_join_all(paths).await?;
             paths.retain(|path| head.get_state().get_namespace().parse_scope(path).is_some());
-            deleted_count += self.delete_objects(paths).await?;
+            deletions.merge(self.attempt_deletions(paths).await);
         }
-        if !garbage.is_empty() || is_purge_expired(head) {
+        if !deletions.has_failure() && (!garbage.is_empty() || is_purge_expired(head)) {
             self.submit(head, Change::RecordSweep { oldest_snapshot }, None, Deadline::NONE)
                 .await?;
         }
-        Ok(deleted_count)
+        Ok(())
     }
 
     /// Also returns the head that it has swept by. Its oldest snapshot may be one that a backup has leased.
     pub(crate) async fn sweep_with_retries(
         &self,
-        mut head: Snapshot,
+        head: Snapshot,
         swept_fence: SnapshotId,
     ) -> Result<(Snapshot, u64)> {
+        let (head, deletions) = self.attempt_sweep(head, swept_fence).await?;
+        Ok((head, deletions.into_result()?))
+    }
+
+    async fn attempt_sweep(
+        &self,
+        mut head: Snapshot,
+        swept_fence: SnapshotId,
+    ) -> Result<(Snapshot, Deletions)> {
         for _ in 1..MAX_ATTEMPT_COUNT {
             let error = match self.sweep_beside_backups(&head, swept_fence).await {
                 Ok(swept) => return Ok(swept),
@@ -192,7 +206,7 @@ impl TableWriter {
         &self,
         head: &Snapshot,
         swept_fence: SnapshotId,
-    ) -> Result<(Snapshot, u64)> {
+    ) -> Result<(Snapshot, Deletions)> {
         for id in self.list_leased_snapshots(head).await? {
             let head = self.inner.log.override_oldest_snapshot(head, id);
             match self.sweep_objects(&head, swept_fence).await {
@@ -204,11 +218,11 @@ impl TableWriter {
         Ok((head.clone(), self.sweep_objects(head, swept_fence).await?))
     }
 
-    async fn sweep_objects(&self, head: &Snapshot, swept_fence: SnapshotId) -> Result<u64> {
+    async fn sweep_objects(&self, head: &Snapshot, swept_fence: SnapshotId) -> Result<Deletions> {
         let reachability = Reachability::compute(&self.inner.log, head, Extent::Fence).await?;
         let namespace = head.get_state().get_namespace();
         let directory = namespace.get_object_directory();
-        let mut deleted_count = self.sweep_directory(head, &reachability, &directory).await?;
+        let mut deletions = self.sweep_directory(head, &reachability, &directory).await?;
 
         // The uploads of failed writes may hold purged rows, in any bucket.
         let swept_fence = if is_purge_expired(head) { 0 } else { swept_fence };
@@ -220,9 +234,9 @@ impl TableWriter {
         buckets.insert(first + self.get_environment().generate_u64() % (last - first + 1));
         for bucket in buckets {
             let directory = namespace.get_bucket_directory(bucket);
-            deleted_count += self.sweep_directory(head, &reachability, &directory).await?;
+            deletions.merge(self.sweep_directory(head, &reachability, &directory).await?);
         }
-        Ok(deleted_count)
+        Ok(deletions)
     }
 
     async fn sweep_directory(
@@ -230,7 +244,7 @@ impl TableWriter {
         head: &Snapshot,
         reachability: &Reachability,
         directory: &str,
-    ) -> Result<u64> {
+    ) -> Result<Deletions> {
         let (namespace, fence) = (head.get_state().get_namespace(), head.get_fence());
         let mut garbage = Vec::new();
         let mut file_objects: BTreeMap<String, SnapshotId> = BTreeMap::new();
@@ -262,7 +276,7 @@ impl TableWriter {
         }
         // The rest was never committed, and below the fence it never will be.
         garbage.extend(file_objects.into_iter().filter(|(_, seen)| *seen < fence).map(|it| it.0));
-        self.delete_objects(garbage).await
+        Ok(self.attempt_deletions(garbage).await)
     }
 
     /// Reads only the drops. Each creation but the first directly follows one.
@@ -281,11 +295,15 @@ impl TableWriter {
 
     /// Deletes the objects of the tables that were dropped longer ago than their retention. No
     /// snapshot of them can be read and no operation on them can commit, so this needs no commit.
-    async fn empty_dropped_tables(&self, collector: &mut Collector, ages: &Ages) -> Result<u64> {
+    async fn empty_dropped_tables(
+        &self,
+        collector: &mut Collector,
+        ages: &Ages,
+    ) -> Result<Deletions> {
         let tables = &collector.dropped_tables;
         // One is listed again at random, for uploads that ended after it was emptied.
         let repeated_index = self.get_environment().generate_u64() as usize % tables.len().max(1);
-        let mut deleted_count = 0;
+        let mut deletions = Deletions::default();
         for (index, table) in tables.iter().enumerate() {
             let DroppedTable { created_snapshot, dropped_snapshot, retention } = *table;
             let is_due = if collector.emptied_tables.contains(&created_snapshot) {
@@ -296,33 +314,27 @@ impl TableWriter {
             };
             if is_due {
                 let namespace = Namespace { table: self.get_name(), created_snapshot };
-                deleted_count += self.empty_namespace(namespace).await?;
-                collector.emptied_tables.insert(created_snapshot);
+                let table_deletions = self.empty_namespace(namespace).await?;
+                if !table_deletions.has_failure() {
+                    collector.emptied_tables.insert(created_snapshot);
+                }
+                deletions.merge(table_deletions);
             }
         }
-        Ok(deleted_count)
+        Ok(deletions)
     }
 
-    pub(crate) async fn empty_namespace(&self, namespace: Namespace<'_>) -> Result<u64> {
-        let mut deleted_count = 0;
+    pub(crate) async fn empty_namespace(&self, namespace: Namespace<'_>) -> Result<Deletions> {
+        let mut deletions = Deletions::default();
         for directory in [namespace.get_object_directory(), namespace.get_data_directory()] {
             let mut pages = self.inner.log.objects.store.list(&directory).try_chunks(1024);
             while let Some(page) = pages.try_next().await.map_err(|error| error.1)? {
                 let paths = page.into_iter().map(|object| object.path);
                 let paths = paths.filter(|path| namespace.parse_scope(path).is_some());
-                deleted_count += self.delete_objects(paths.collect()).await?;
+                deletions.merge(self.attempt_deletions(paths.collect()).await);
             }
         }
-        Ok(deleted_count)
-    }
-
-    /// Tries every path before it reports a failure.
-    pub(crate) async fn delete_objects(&self, paths: Vec<String>) -> Result<u64> {
-        let store = &self.inner.log.objects.store;
-        let delete = move |path: String| async move { store.delete(&path).await };
-        let deletions = stream::iter(paths).map(delete).buffer_unordered(REQUEST_CONCURRENCY);
-        let results: Vec<Result<()>> = deletions.boxed().collect().await;
-        results.into_iter().map(|result| result.map(|()| 1)).sum()
+        Ok(deletions)
     }
 }
 

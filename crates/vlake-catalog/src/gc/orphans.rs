@@ -2,11 +2,9 @@
 //! interrupted backup leaves them, and so does a copy of a table that was being written. GC takes them
 //! for the uploads of writes in progress, until the log and the fence have passed that snapshot.
 
-use futures::{StreamExt, TryStreamExt, stream};
-use vlake_core::{Deadline, Result, SnapshotId};
+use vlake_core::{Deadline, Result};
 
 use crate::TableWriter;
-use crate::log::objects::REQUEST_CONCURRENCY;
 use crate::state::command::Change;
 
 impl TableWriter {
@@ -25,10 +23,6 @@ impl TableWriter {
         let change = Change::RecordSweep { oldest_snapshot: 0 };
         let receipt = self.submit(&head, change, None, Deadline::NONE).await?;
         objects.retain(|(id, _)| *id > receipt.snapshot);
-        let store = &self.inner.log.objects.store;
-        let delete =
-            move |(_, path): (SnapshotId, String)| async move { store.delete(&path).await };
-        let deletions = stream::iter(objects).map(delete).buffer_unordered(REQUEST_CONCURRENCY);
-        deletions.boxed().try_collect().await
+        self.delete_objects(objects.into_iter().map(|(_, path)| path).collect()).await.map(drop)
     }
 }

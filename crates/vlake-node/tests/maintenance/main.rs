@@ -13,6 +13,8 @@ mod log_damage;
 mod memory;
 mod names;
 mod purge;
+mod purge_markers;
+mod purge_residues;
 mod repair;
 mod row_changes;
 mod sample;

@@ -14,10 +14,10 @@ use vlake_table::{FileChange, WriteOptions};
 
 use crate::support::*;
 
-const WAIT: PurgeRequest =
+pub const WAIT: PurgeRequest =
     PurgeRequest { cursor: None, wait: true, keep_extension_parameters: false };
 
-async fn wait_for_phase(node: &TestNode, phase: PurgePhase) {
+pub async fn wait_for_phase(node: &TestNode, phase: PurgePhase) {
     let wait = async {
         while node.node.get_purge_status(TABLE).await.unwrap().phase != phase {
             sleep(Duration::from_secs(1)).await;

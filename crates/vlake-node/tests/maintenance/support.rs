@@ -1,7 +1,9 @@
 //! A node on a store of its own, with the table [`TABLE`].
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -133,6 +135,13 @@ pub struct TestNode {
 
 pub fn create_options(address: &str, roles: &[Role]) -> NodeOptions {
     NodeOptions::new(address, roles, 1 << 30).with_small_thresholds()
+}
+
+/// The paths and contents of the files of a disk cache, which may be in use.
+pub fn read_cache_files(directory: &Path) -> Vec<(String, Bytes)> {
+    let list_paths = |path: &Path| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
+    let paths = list_paths(directory).flat_map(|subdirectory| list_paths(&subdirectory));
+    paths.filter_map(|it| Some((it.display().to_string(), fs::read(&it).ok()?.into()))).collect()
 }
 
 pub fn create_vector(id: i64) -> Vec<f32> {

@@ -12,7 +12,7 @@ use super::{Cache, ObjectKey, TableState};
 
 impl Cache {
     /// The snapshots before the purge of `head` have expired. Returns `false` if something is left that
-    /// a running search or load still uses.
+    /// a running search or load still uses, or that the cache disk does not remove.
     pub async fn evict_purged_objects(self: &Arc<Self>, head: &Snapshot) -> bool {
         let Some(purge) = head.get_collected_purge() else { return true };
         let is_purged = |key: &ObjectKey| {
@@ -52,7 +52,14 @@ impl Cache {
             return false;
         }
         self.remove_unused_disk_objects().await;
-        true
+        let Some(disk) = self.loader.disk.clone() else { return true };
+        let compute = self.resources.environment.get_compute();
+        let result = compute.run_disk_job(move || disk.complete_removals()).await;
+        if let Err(error) = &result {
+            let table = head.get_table_name();
+            tracing::warn!(table, %error, "a purge waits for the removal of files from --cache-dir");
+        }
+        result.is_ok()
     }
 
     /// Searches and loads that are running keep what they have, and no later one shares it.

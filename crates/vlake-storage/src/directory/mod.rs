@@ -20,6 +20,7 @@ use vlake_core::{Error, Result};
 
 use self::root::{Root, STAGING_DIRECTORY, describe_object, open_file};
 pub(crate) use self::root::{ignore_absence, open_file_with_flags, read_range};
+use crate::active_writes::ActiveWrites;
 use crate::progress::Progress;
 use crate::store::{
     FailedWriteback, LIST_PAGE_SIZE, UnreadableObject, create_not_found_error, create_range_error,
@@ -36,6 +37,8 @@ pub struct DirectoryStore {
     /// Concurrent deletions of large files delay the `fsync` of a commit, and the searches that wait
     /// for it, by hundreds of milliseconds. See journal/stalls.md.
     deletion_lock: Arc<Mutex<()>>,
+    /// A blocking job outlasts its future.
+    write_jobs: Arc<ActiveWrites>,
 }
 
 impl DirectoryStore {
@@ -47,7 +50,7 @@ impl DirectoryStore {
                     .with_source(error)
             })
         })?;
-        Ok(Self { root: Arc::new(root), deletion_lock: Arc::default() })
+        Ok(Self { root: Arc::new(root), deletion_lock: Arc::default(), write_jobs: Arc::default() })
     }
 
     /// For a directory that belongs to others. The caller only reads.
@@ -55,7 +58,7 @@ impl DirectoryStore {
         let root = Root::open_read_only(path).map_err(|error| {
             Error::invalid_argument(format!("cannot read {path:?}")).with_source(error)
         })?;
-        Ok(Self { root: Arc::new(root), deletion_lock: Arc::default() })
+        Ok(Self { root: Arc::new(root), deletion_lock: Arc::default(), write_jobs: Arc::default() })
     }
 
     /// Runs `job` with the file system path of the object at `path`.
@@ -87,8 +90,22 @@ impl DirectoryStore {
             .map_err(|error| convert_error(prefix, error))
     }
 
-    async fn write(&self, path: &str, content: Bytes, may_replace: bool) -> Result<PutOutcome> {
+    /// As [`Self::run`], for a `job` that stores content.
+    async fn run_write<T: Send + 'static>(
+        &self,
+        path: &str,
+        job: impl FnOnce(&Root, &Path) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let guard = self.write_jobs.register_write(path);
         self.run(path, move |root, file_path| {
+            let _guard = guard;
+            job(root, file_path)
+        })
+        .await
+    }
+
+    async fn write(&self, path: &str, content: Bytes, may_replace: bool) -> Result<PutOutcome> {
+        self.run_write(path, move |root, file_path| {
             let mut file = root.create_staging_file()?;
             file.write_all(&content)?;
             root.publish(file, file_path, may_replace)
@@ -148,6 +165,10 @@ impl Store for DirectoryStore {
 
     async fn put_if_absent(&self, path: &str, content: Bytes) -> Result<PutOutcome> {
         self.write(path, content, false).await
+    }
+
+    async fn wait_for_cancelled_writes(&self) {
+        self.write_jobs.wait_for_writes(|_| true).await;
     }
 
     async fn remove_abandoned_uploads(&self) -> Result<()> {
@@ -220,7 +241,7 @@ enum MultipartState {
 impl Multipart for DirectoryMultipart {
     async fn put_part(&self, part: Part) -> Result<()> {
         let state = self.state.clone();
-        let write = self.store.run(&self.path, move |_, _| match &*state.read() {
+        let write = self.store.run_write(&self.path, move |_, _| match &*state.read() {
             MultipartState::Staging(file) => {
                 file.as_file().write_all_at(&part.content, part.offset)
             }
@@ -231,7 +252,7 @@ impl Multipart for DirectoryMultipart {
 
     async fn complete(&self) -> Result<()> {
         let state = self.state.clone();
-        let publish = self.store.run(&self.path, move |root, path| {
+        let publish = self.store.run_write(&self.path, move |root, path| {
             let mut state = state.write();
             match std::mem::replace(&mut *state, MultipartState::Failed) {
                 MultipartState::Staging(file) => root.publish(file, path, true).map(drop)?,

@@ -1,6 +1,6 @@
 //! A size-bounded cache of immutable values on a local disk.
 //!
-//! Each value is one file of checksummed blocks (`file`). Nothing is synced. Every read verifies its
+//! Each value is one file of checksummed blocks (`file`). No write is synced. Every read verifies its
 //! blocks, so a torn, stale or misplaced block is a miss.
 
 mod file;
@@ -80,6 +80,8 @@ struct Index {
     /// Includes the files that are being written.
     used_bytes: u64,
     capacity_bytes: u64,
+    /// The files that are not in `sizes`, and whose removal is running or has failed.
+    pending_removals: HashSet<PathBuf>,
 }
 
 struct OpenFile {
@@ -212,6 +214,17 @@ impl DiskCache {
         move || values.iter().for_each(|(key, _)| cache.remove(key))
     }
 
+    /// Repeats the removals that have not succeeded, and makes all removals durable. After a success, the
+    /// disk has no value that was evicted or removed before the call. Blocks.
+    pub fn complete_removals(&self) -> io::Result<()> {
+        let shared = &*self.shared;
+        let paths = shared.index.lock().pending_removals.clone();
+        let results = paths.iter().map(|path| shared.remove_file(path));
+        results.fold(Ok(()), io::Result::and)?;
+        let sync_directory = || File::open(&shared.directory)?.sync_all();
+        ignore_absence(sync_directory())
+    }
+
     /// The values that are not in the same object as one of `kept_keys`, with their sizes.
     pub fn list_other_values(&self, kept_keys: &[CacheKey]) -> Vec<(CacheKey, u64)> {
         let kept_objects: HashSet<u64> =
@@ -232,17 +245,21 @@ impl Shared {
             fs::TryLockError::WouldBlock => io::Error::other("another process uses it"),
             fs::TryLockError::Error(error) => error,
         })?;
-        let mut entries = Vec::new();
+        let (mut entries, mut pending_removals) = (Vec::new(), HashSet::new());
         for file in fs::read_dir(&directory)?.flatten() {
             match (file.file_name().to_str().and_then(Entry::parse_file_name), file.metadata()) {
                 (Some(entry), Ok(metadata)) if metadata.len() == entry.get_file_size_bytes() => {
                     entries.push((metadata.modified()?, entry));
                 }
-                _ => drop(fs::remove_file(file.path())),
+                (_, Ok(metadata)) if metadata.is_dir() => {}
+                _ => {
+                    pending_removals.extend(fs::remove_file(file.path()).err().map(|_| file.path()))
+                }
             }
         }
         entries.sort_by_key(|(modified_at, _)| *modified_at);
-        let mut index = Index { sizes: LruCache::unbounded(), used_bytes: 0, capacity_bytes };
+        let mut index =
+            Index { sizes: LruCache::unbounded(), used_bytes: 0, capacity_bytes, pending_removals };
         for (_, entry) in entries {
             index.sizes.put(entry.key_hash, entry.size_bytes);
             index.used_bytes += entry.get_disk_usage_bytes();
@@ -357,8 +374,19 @@ impl Shared {
         let entry = Entry { key_hash, size_bytes };
         index.used_bytes -= entry.get_disk_usage_bytes();
         metrics::gauge!("vlake_disk_cache_bytes").set(index.used_bytes as f64);
+        let path = self.get_path(entry);
+        index.pending_removals.insert(path.clone());
         drop(index);
-        self.time_change(|| fs::remove_file(self.get_path(entry))).ok();
+        self.remove_file(&path).ok();
+    }
+
+    /// `path` is one of [`Index::pending_removals`], and stays there after a failure.
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        ignore_absence(self.time_change(|| fs::remove_file(path))).inspect_err(|_| {
+            metrics::counter!("vlake_disk_cache_errors_total", "kind" => "remove").increment(1);
+        })?;
+        self.index.lock().pending_removals.remove(path);
+        Ok(())
     }
 
     /// Evicts values until `size_bytes` more fit, and counts them as used.
@@ -411,11 +439,21 @@ impl Shared {
     fn write_file(&self, entry: Entry, value: &[u8]) -> io::Result<()> {
         // An operator may wipe the directory of a running node.
         fs::create_dir_all(&self.directory)?;
-        let file = tempfile::NamedTempFile::new_in(&self.directory)?;
-        entry.write_blocks(value, file.as_file())?;
-        file.persist(self.get_path(entry))?;
-        Ok(())
+        let (file, temporary_path) = tempfile::NamedTempFile::new_in(&self.directory)?.keep()?;
+        let result = entry
+            .write_blocks(value, &file)
+            .and_then(|()| fs::rename(&temporary_path, self.get_path(entry)));
+        if result.is_err() && ignore_absence(fs::remove_file(&temporary_path)).is_err() {
+            self.index.lock().pending_removals.insert(temporary_path);
+        }
+        result
     }
+}
+
+/// An operator may wipe the directory of a running node.
+fn ignore_absence(result: io::Result<()>) -> io::Result<()> {
+    result
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
 /// One cached value. It stays readable if the value is evicted meanwhile.

@@ -3,6 +3,7 @@
 //! - [`attempts`] repeats a request that is late, throttled or has failed for a passing reason.
 //! - [`limits`] keeps a limit on the cost in flight for each [`StoreClass`], and adapts it to the
 //!   store's latency and throttling. Requests beyond it wait in a [`queue`].
+//! - [`fence`] discards the writes that a purge has made garbage.
 //! - [`Store::admit_call`] makes a whole call wait before its first request, and sheds it there.
 //!
 //! See journal/store-limiter.md.
@@ -10,6 +11,7 @@
 mod attempts;
 mod classes;
 mod durability;
+mod fence;
 mod latencies;
 mod limits;
 mod queue;
@@ -30,6 +32,8 @@ use vlake_core::{Environment, Error, Resource, Result};
 pub(crate) use self::attempts::TransientFailure;
 use self::attempts::{Direction, RequestShape, run_attempts};
 pub use self::classes::StoreClass;
+pub use self::fence::PathFilter;
+use self::fence::WriteFence;
 pub use self::limits::StorePermit;
 use self::limits::{Limiter, Stage, UPDATE_INTERVAL};
 use self::uploads::LimitedMultipart;
@@ -58,6 +62,7 @@ pub struct LimitedStore {
     inner: Arc<dyn Store>,
     limiter: Arc<Limiter>,
     class: StoreClass,
+    fence: Arc<WriteFence>,
     _controller: Arc<RemoteHandle<()>>,
 }
 
@@ -66,7 +71,8 @@ impl LimitedStore {
     pub fn new(inner: Arc<dyn Store>, environment: Environment) -> Self {
         let limiter = Arc::new(Limiter::new(environment.clone()));
         let controller = environment.spawn_critical(limiter.clone().run_controller(inner.clone()));
-        Self { inner, limiter, class: StoreClass::Commit, _controller: Arc::new(controller) }
+        let (class, fence) = (StoreClass::Commit, Arc::default());
+        Self { inner, limiter, class, fence, _controller: Arc::new(controller) }
     }
 
     /// Whether every request has failed for a while, as after the expiry of the credentials.
@@ -194,11 +200,16 @@ impl Store for LimitedStore {
             }
             return upload.finish().await;
         }
+        let fence = self.fence.clone();
         self.run_on_path(path, describe_write(content.len()), move |store, path| {
-            let content = content.clone();
-            async move { store.put(&path, content).await }
+            let (fence, content) = (fence.clone(), content.clone());
+            async move { fence.run_attempt(&path, store.put(&path, content)).await.map(drop) }
         })
         .await
+    }
+
+    async fn restore(&self, path: &str, content: Bytes) -> Result<()> {
+        Self { fence: Arc::default(), ..self.clone() }.put(path, content).await
     }
 
     /// On MinIO, each attempt has a path of its own. None can then replace the object of another, so it takes
@@ -213,14 +224,15 @@ impl Store for LimitedStore {
             return self.put(&path, content).await.map(|()| path);
         }
         let (inner, first_path) = (self.inner.clone(), Mutex::new(Some(path)));
+        let fence = self.fence.clone();
         let put = self.run_request(describe_write(content.len()), move || {
             let path = first_path.lock().take().unwrap_or_else(&create_path);
-            let (store, content) = (inner.clone(), content.clone());
+            let (store, fence, content) = (inner.clone(), fence.clone(), content.clone());
             async move {
-                match store.put_in_one_request(&path, content).await? {
-                    PutOutcome::Created => Ok(path),
+                match fence.run_attempt(&path, store.put_in_one_request(&path, content)).await? {
+                    Some(PutOutcome::Created) | None => Ok(path),
                     // A proxy has sent the request twice, and the other one may not have completed.
-                    PutOutcome::Rejected => {
+                    Some(PutOutcome::Rejected) => {
                         let cause = "the path is taken".into();
                         let failure = TransientFailure { is_throttling: false, cause };
                         Err(Error::unavailable(format!("cannot put {path:?}")).with_source(failure))
@@ -259,6 +271,10 @@ impl Store for LimitedStore {
 
     async fn remove_abandoned_uploads(&self) -> Result<()> {
         self.inner.remove_abandoned_uploads().await
+    }
+
+    async fn wait_for_cancelled_writes(&self) {
+        self.inner.wait_for_cancelled_writes().await;
     }
 
     /// Counts as one request, because a queue would start the puts of a race at different times.

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use vlake_core::Result;
 
 use super::attempts::RequestShape;
+use super::fence::OpenUpload;
 use super::{LimitedStore, MAX_PUT_SIZE_BYTES, describe_write};
 use crate::{Multipart, Part, Store};
 
@@ -40,8 +41,11 @@ impl LimitedStore {
     pub(super) async fn put_by_multipart(&self, path: &str, content: Bytes) -> Result<()> {
         let mut lost_count = 0;
         loop {
-            let upload = self.upload_parts(path, content.clone()).await?;
-            match self.complete_upload(path, upload, content.len()).await {
+            let Some(upload) = self.upload_parts(path, content.clone()).await? else {
+                return Ok(());
+            };
+            let upload = self.fence.register_upload(path, upload);
+            match self.complete_upload(upload, content.len()).await {
                 Err(error)
                     if error.get_source::<LostUpload>().is_some()
                         && lost_count < MAX_LOST_UPLOAD_COUNT =>
@@ -55,48 +59,68 @@ impl LimitedStore {
 
     /// Each attempt has its own upload, so that a late one cannot replace the part of another. It
     /// sends one part, because the failure of any of several would discard the others.
-    async fn upload_parts(&self, path: &str, content: Bytes) -> Result<Arc<dyn Multipart>> {
+    /// Returns `None` if `path` is fenced.
+    async fn upload_parts(&self, path: &str, content: Bytes) -> Result<Option<Arc<dyn Multipart>>> {
         let first_upload = Mutex::new(Some(self.start_upload(path).await?));
-        let shape = describe_write(content.len());
+        let (shape, fence) = (describe_write(content.len()), self.fence.clone());
         let attempt = move |store: Arc<dyn Store>, path: Arc<str>| {
             let (upload, content) = (first_upload.lock().take(), content.clone());
+            let fence = fence.clone();
             async move {
-                let upload = match upload {
-                    Some(upload) => upload,
-                    None => store.start_multipart(&path).await?,
+                let put_part = async {
+                    let upload = match upload {
+                        Some(upload) => upload,
+                        None => store.start_multipart(&path).await?,
+                    };
+                    upload.put_part(Part { index: 0, offset: 0, content }).await?;
+                    Ok(upload)
                 };
-                upload.put_part(Part { index: 0, offset: 0, content }).await?;
-                Ok(upload)
+                fence.run_attempt(&path, put_part).await
             }
         };
         self.run_on_path(path, shape, attempt).await
     }
 
-    /// Counts as `size_bytes`, because the store joins or syncs the parts first.
-    async fn complete_upload(
+    /// Sends `part`, or without one completes the upload. Does nothing if the upload is fenced.
+    async fn run_upload_request(
         &self,
-        path: &str,
-        upload: Arc<dyn Multipart>,
-        size_bytes: usize,
+        upload: Arc<OpenUpload>,
+        shape: RequestShape,
+        part: Option<Part>,
     ) -> Result<()> {
+        let fence = self.fence.clone();
         let attempt = move || {
-            let upload = upload.clone();
-            async move { upload.complete().await }
+            let (fence, upload, part) = (fence.clone(), upload.clone(), part.clone());
+            async move {
+                let request = async {
+                    match (upload.get_inner(), part) {
+                        (Some(inner), Some(part)) => inner.put_part(part).await,
+                        (Some(inner), None) => inner.complete().await,
+                        (None, _) => Ok(()),
+                    }
+                };
+                fence.run_attempt(&upload.path, request).await.map(drop)
+            }
         };
-        self.run_request(describe_write(size_bytes), attempt).await?;
-        self.flush_drives(path).await
+        self.run_request(shape, attempt).await
+    }
+
+    /// Counts as `size_bytes`, because the store joins or syncs the parts first.
+    async fn complete_upload(&self, upload: Arc<OpenUpload>, size_bytes: usize) -> Result<()> {
+        let path = upload.path.clone();
+        self.run_upload_request(upload, describe_write(size_bytes), None).await?;
+        self.flush_drives(&path).await
     }
 }
 
 pub(super) struct LimitedMultipart {
     store: LimitedStore,
-    path: String,
-    inner: Arc<dyn Multipart>,
+    upload: Arc<OpenUpload>,
 }
 
 impl LimitedMultipart {
     pub fn new(store: LimitedStore, path: &str, inner: Arc<dyn Multipart>) -> Self {
-        Self { store, path: path.to_owned(), inner }
+        Self { upload: store.fence.register_upload(path, inner), store }
     }
 }
 
@@ -104,17 +128,13 @@ impl LimitedMultipart {
 impl Multipart for LimitedMultipart {
     async fn put_part(&self, part: Part) -> Result<()> {
         // MinIO deletes a stored part when another attempt arrives, even if that is then cancelled.
-        let is_hedged = !self.store.has_blocking_reads() && self.inner.allows_hedged_parts();
+        let is_hedged = !self.store.has_blocking_reads()
+            && self.upload.get_inner().is_some_and(|inner| inner.allows_hedged_parts());
         let shape = RequestShape { is_hedged, ..describe_write(part.content.len()) };
-        let inner = self.inner.clone();
-        let attempt = move || {
-            let (inner, part) = (inner.clone(), part.clone());
-            async move { inner.put_part(part).await }
-        };
-        self.store.run_request(shape, attempt).await
+        self.store.run_upload_request(self.upload.clone(), shape, Some(part)).await
     }
 
     async fn complete(&self) -> Result<()> {
-        self.store.complete_upload(&self.path, self.inner.clone(), MAX_PUT_SIZE_BYTES).await
+        self.store.complete_upload(self.upload.clone(), MAX_PUT_SIZE_BYTES).await
     }
 }

@@ -368,7 +368,7 @@ impl Reader {
             );
             return Err(Error::corrupt(message));
         }
-        self.store.put(&index.path, content).await
+        self.store.restore(&index.path, content).await
     }
 
     pub(crate) fn get_store(&self) -> &Arc<dyn Store> {
