@@ -14,6 +14,7 @@ mod memory;
 mod names;
 mod purge;
 mod purge_markers;
+mod purge_queries;
 mod purge_residues;
 mod repair;
 mod row_changes;

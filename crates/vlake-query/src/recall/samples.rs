@@ -8,27 +8,19 @@ use futures::future;
 use tokio::time::sleep;
 use vlake_catalog::Snapshot;
 use vlake_cluster::{Role, Service};
-use vlake_core::SnapshotId;
 use vlake_table::{TestQuery, validate_vector};
 
 use super::RecallMonitor;
 use super::evaluator::list_classes;
 use crate::cache::TableState;
 use crate::fan_out::Peers;
+use crate::search::sampler::{PurgeEpoch, get_purge_epoch};
 
 /// A table's name and uuid.
 type TableKey = (String, u128);
 
 fn create_key(snapshot: &Snapshot) -> TableKey {
     (snapshot.get_table_name().to_owned(), snapshot.get_uuid())
-}
-
-/// The snapshot that published the index of the table's latest purge, or until then that of its request, so
-/// that no epoch recurs. A rebuild stores the queries that it gets, so it gets none of an earlier epoch.
-type PurgeEpoch = Option<SnapshotId>;
-
-fn get_purge_epoch(snapshot: &Snapshot) -> PurgeEpoch {
-    snapshot.get_purge().map(|purge| purge.indexed_snapshot.unwrap_or(purge.snapshot))
 }
 
 /// A table, and the most queries to return.
@@ -144,8 +136,9 @@ impl Samples {
 
 impl RecallMonitor {
     pub(super) async fn run_sampler(self: Arc<Self>) {
-        while let Some((table, query)) = self.searcher.sampler.take_query().await {
+        while let Some((table, purge_epoch, query)) = self.searcher.sampler.take_query().await {
             if let Ok(head) = table.handle.get_cached_head()
+                && get_purge_epoch(&head) == purge_epoch
                 && validate_vector(head.get_settings(), &query.vector).is_ok()
             {
                 self.samples.lock().add_query(&table, &head, query);

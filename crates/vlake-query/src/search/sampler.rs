@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use vlake_catalog::Snapshot;
+use vlake_core::SnapshotId;
 use vlake_filter::MAX_FILTER_SIZE_BYTES;
 use vlake_table::{Selection, TestQuery};
 
@@ -15,7 +16,15 @@ use crate::cache::TableState;
 /// 2^32 over the golden ratio. Its multiples spread the samples evenly over the positions of a batch.
 const GOLDEN_STEP: u32 = 0x9e37_79b9;
 
-type SampledQuery = (Arc<TableState>, TestQuery);
+type SampledQuery = (Arc<TableState>, PurgeEpoch, TestQuery);
+
+/// The snapshot that published the index of the table's latest purge, or until then that of its request, so
+/// that no epoch recurs. A query may be the vector of a purged row, so it is stored only in its own epoch.
+pub(crate) type PurgeEpoch = Option<SnapshotId>;
+
+pub(crate) fn get_purge_epoch(snapshot: &Snapshot) -> PurgeEpoch {
+    snapshot.get_purge().map(|purge| purge.indexed_snapshot.unwrap_or(purge.snapshot))
+}
 
 /// Hands the monitor the next query after it asks for one.
 #[derive(Default)]
@@ -37,6 +46,7 @@ impl Sampler {
     ) {
         if self.is_waiting.load(Ordering::Relaxed)
             && !vectors.is_empty()
+            && let Ok(head) = table.handle.get_cached_head()
             && self.is_waiting.swap(false, Ordering::AcqRel)
             && let Some(sender) = self.sender.lock().take()
         {
@@ -45,10 +55,10 @@ impl Sampler {
             let mut query = TestQuery::new(vectors[index as usize].as_ref().into(), false);
             query.is_search_by_id = is_search_by_id;
             // A search with an invalid filter is measured without it.
-            if let Ok(spec) = table.handle.get_cached_head().and_then(|head| criteria.bind(&head)) {
+            if let Ok(spec) = criteria.bind(&head) {
                 set_query_selection(&mut query, spec.selection, criteria.filter_size_bytes);
             }
-            sender.send((table.clone(), query)).ok();
+            sender.send((table.clone(), get_purge_epoch(&head), query)).ok();
         }
     }
 

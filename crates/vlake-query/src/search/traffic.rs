@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use vlake_api::{MAX_K, SearchRequest};
-use vlake_catalog::{Purge, Snapshot};
+use vlake_catalog::Snapshot;
 use vlake_core::{FileId, Priority, SnapshotId};
 use vlake_filter::ExcludedIds;
 use vlake_index::{Membership, TrafficClasses, normalize_query};
@@ -23,7 +23,7 @@ use super::bursts::{Burst, BurstDetector};
 use super::copies::{QuerySignature, list_result_positions};
 use super::criteria::{Criteria, MAX_INLINE_FILTER_SIZE_BYTES, SearchSpec};
 use super::index_search::Answer;
-use super::sampler::precedes_purge;
+use super::sampler::{PurgeEpoch, get_purge_epoch, precedes_purge};
 use crate::admission::{Context, Resources};
 use crate::cache::TableState;
 
@@ -76,6 +76,8 @@ impl LiveQuery {
 /// One node's searches of a table in one interval.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct TrafficReport {
+    /// That of the snapshots on which its queries were sampled.
+    pub purge_epoch: PurgeEpoch,
     /// Whether conservative searches take so much of the node that learning must not wait for idle cores.
     pub is_urgent: bool,
     pub bursts: BTreeMap<Membership, Burst>,
@@ -88,7 +90,7 @@ pub(crate) struct TrafficReport {
 struct TableTraffic {
     table: Weak<TableState>,
     /// That of the snapshots on which `report` was sampled.
-    purge: Option<Purge>,
+    purge_epoch: PurgeEpoch,
     report: TrafficReport,
     sample_bytes: usize,
     /// The searches of this interval from which each sample of `report` is drawn.
@@ -116,9 +118,9 @@ struct TableTraffic {
 impl TableTraffic {
     /// Drops the samples if `snapshot` has another purge than theirs.
     fn apply_purge(&mut self, snapshot: &Snapshot) {
-        if self.purge != snapshot.get_purge() {
+        if self.purge_epoch != get_purge_epoch(snapshot) {
             (self.report, self.burst_detector, self.candidate_counts) = Default::default();
-            self.purge = snapshot.get_purge();
+            self.purge_epoch = get_purge_epoch(snapshot);
         }
     }
 
@@ -338,7 +340,7 @@ impl Traffic {
             traffic.candidate_counts.clear();
             let Some(table) = traffic.table.upgrade() else { return false };
             if !report.rejected_queries.is_empty() || !report.admitted_queries.is_empty() {
-                reports.push((table, report));
+                reports.push((table, TrafficReport { purge_epoch: traffic.purge_epoch, ..report }));
             }
             // One search keeps its table here for about ten intervals.
             traffic.search_rate > 0.01

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use vlake_catalog::{IndexState, LearnedClasses, ObjectRef, Operation, Purge};
-use vlake_core::{Result, SnapshotId};
+use vlake_catalog::{IndexState, LearnedClasses, ObjectRef, Operation};
+use vlake_core::{Error, Result};
 use vlake_index::{Extension, FULL_CURVE_QUERY_COUNT, MIN_CURVE_QUERY_COUNT, Membership};
 
 use super::measured::{MeasuredClasses, Measurement, group_by_filter};
@@ -13,6 +13,7 @@ use super::measurer::Measurer;
 use super::pool::{Pool, PoolEntry};
 use super::sample::Sample;
 use super::stored::{read_classes, write_classes};
+use crate::search::sampler::get_purge_epoch;
 use crate::search::traffic::{LiveQuery, TrafficReport};
 
 /// The pool has between these many queries, and otherwise takes one part in this many of the engine's memory.
@@ -50,8 +51,6 @@ pub(super) struct Learner {
     pub measured: MeasuredClasses,
     /// The model of the generation from which `measured` was loaded, and its classes. `None` if it must be loaded.
     origin: Option<(ObjectRef, Option<LearnedClasses>)>,
-    /// That of the snapshots on which the queries were collected.
-    purge: Option<SnapshotId>,
     pub pool: Pool,
 }
 
@@ -100,10 +99,6 @@ impl Learner {
     }
 
     pub async fn load_committed_classes(&mut self, measurer: &Measurer) -> Result<()> {
-        let purge = measurer.view.snapshot.get_purge().map(|Purge { snapshot, .. }| snapshot);
-        if purge != self.purge {
-            *self = Self { purge, ..Self::default() };
-        }
         let generation = &measurer.index.generation;
         let origin = Some((generation.model.clone(), generation.calibration.classes.clone()));
         if origin != self.origin {
@@ -348,6 +343,10 @@ impl Learner {
             self.origin.take().expect("the classes were loaded under the same lock");
         let (handle, generation) = (&measurer.table.handle, measurer.index.generation.number);
         let head = handle.get_fresh_head().await?;
+        // The commit would fail too, but objects that are staged under this head would outlast the purge.
+        if get_purge_epoch(&head) != measurer.learning.purge_epoch {
+            return Err(Error::conflict("a purge has begun since the queries were sampled"));
+        }
         let classes =
             write_classes(measurer, &self.measured, |kind| head.create_staged_path(kind)).await?;
         let replaced_path = replaced.map(|it| it.classes.path);

@@ -16,6 +16,7 @@ use super::history::AuditHistory;
 use super::learner::Learner;
 use super::schedule::Schedule;
 use crate::cache::TableState;
+use crate::search::sampler::{PurgeEpoch, get_purge_epoch};
 use crate::search::traffic::TrafficReport;
 
 /// The learners take about one part in this many of the engine's memory.
@@ -32,6 +33,8 @@ const CONCURRENT_STEP_COUNT: usize = 2;
 
 #[derive(Default)]
 pub(super) struct TableLearning {
+    /// That of all its queries. It commits nothing in another one.
+    pub purge_epoch: PurgeEpoch,
     /// Held during each measurement and commit of the table's classes.
     pub learner: tokio::sync::Mutex<Learner>,
     pub inbox: Mutex<Inbox>,
@@ -137,7 +140,12 @@ impl Learners {
             let inbox = learning.inbox.lock();
             inbox.loaded_at.is_some() || inbox.used_at.is_some_and(|it| it.elapsed() < IDLE_TIMEOUT)
         });
-        let learning = tables.entry(snapshot.get_uuid()).or_default().clone();
+        let learning = tables.entry(snapshot.get_uuid()).or_default();
+        let purge_epoch = get_purge_epoch(snapshot);
+        if learning.purge_epoch < purge_epoch {
+            *learning = Arc::new(TableLearning { purge_epoch, ..TableLearning::default() });
+        }
+        let learning = learning.clone();
         let mut inbox = learning.inbox.lock();
         (inbox.table, inbox.used_at) = (Arc::downgrade(table), Some(Instant::now()));
         drop(inbox);

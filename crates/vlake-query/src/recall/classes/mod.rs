@@ -42,6 +42,7 @@ use crate::cache::hints::Origin;
 use crate::cache::{IndexView, TableState};
 use crate::fan_out::{LongService, Peers};
 use crate::search::Searcher;
+use crate::search::sampler::{PurgeEpoch, get_purge_epoch};
 use crate::search::traffic::{LiveQuery, REPORT_INTERVAL, TrafficReport};
 
 const REPORT_TRAFFIC: Service<(Origin, TrafficReport), ()> =
@@ -49,7 +50,7 @@ const REPORT_TRAFFIC: Service<(Origin, TrafficReport), ()> =
 const MEASURE_CLASSES: LongService<(Origin, Generation), Option<LearnedClasses>> =
     Service::new("query.measure_classes.v1");
 /// Returns the number of distinct queries that wait for more of their kind.
-const LEARN_QUERIES: LongService<(Origin, Vec<LiveQuery>), usize> =
+const LEARN_QUERIES: LongService<(Origin, PurgeEpoch, Vec<LiveQuery>), usize> =
     Service::new("query.learn_queries.v1");
 /// Takes a table's uuid, and returns the audits of its classes by their indexes.
 const GET_AUDITS: Service<u128, BTreeMap<usize, ClassAudit>> = Service::new("query.get_audits.v1");
@@ -100,7 +101,13 @@ pub(crate) async fn request_learning(
     head: &Snapshot,
     queries: Vec<LiveQuery>,
 ) -> Result<usize> {
-    call_calibrating_node(peers, head, &LEARN_QUERIES, (Origin::new(head), queries)).await
+    call_calibrating_node(
+        peers,
+        head,
+        &LEARN_QUERIES,
+        (Origin::new(head), get_purge_epoch(head), queries),
+    )
+    .await
 }
 
 /// The result is empty if the table's calibrating node does not answer in time.
@@ -172,6 +179,9 @@ impl RecallMonitor {
             return Ok(());
         }
         let learning = self.learners.get_or_insert(&table, &view.snapshot);
+        if report.purge_epoch != learning.purge_epoch {
+            return Ok(());
+        }
         learning.audits.lock().record_report(&report);
         self.learners.audit_query_added.notify_one();
         // A table that only has new queries waits until its learner fits the budget.
@@ -308,7 +318,9 @@ impl RecallMonitor {
         learning: &Arc<TableLearning>,
         head: &Snapshot,
     ) -> Result<Option<Measurer>> {
-        let can_learn = !is_purging(head) && table.handle.is_writable().await?;
+        let can_learn = !is_purging(head)
+            && get_purge_epoch(head) == learning.purge_epoch
+            && table.handle.is_writable().await?;
         let view = table.get_view(&self.searcher.cache, head);
         Ok(view.index.clone().filter(|_| can_learn).map(|index| Measurer {
             searcher: self.searcher.clone(),
@@ -321,7 +333,7 @@ impl RecallMonitor {
 
     async fn learn_sample_queries(
         self: Arc<Self>,
-        (origin, queries): (Origin, Vec<LiveQuery>),
+        (origin, purge_epoch, queries): (Origin, PurgeEpoch, Vec<LiveQuery>),
     ) -> Result<usize> {
         /// A commit conflicts if a generation was published during its measurement.
         const MAX_CONFLICT_COUNT: usize = 3;
@@ -331,7 +343,7 @@ impl RecallMonitor {
         drop(view);
         loop {
             let (mut learner, measurer) = self.lock_learner(&table, &learning).await?;
-            let measurer = measurer.ok_or_else(|| {
+            let measurer = measurer.filter(|_| purge_epoch == learning.purge_epoch).ok_or_else(|| {
                 Error::invalid_argument(
                     "table has no calibrated path now: it lacks a current index, is read-only, or is being purged",
                 )
