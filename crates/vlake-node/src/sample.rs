@@ -26,8 +26,9 @@ const READ_BATCH_SIZE_BYTES: usize = 1 << 20;
 const ROW_SIZE_BYTES: usize = 1 << 10;
 /// Longer than the wait of a search, because a sample has no deadline.
 const MAX_MEMORY_WAIT: Duration = Duration::from_secs(2);
-/// The records of a group take a few megabytes.
-const GROUP_READ_CONCURRENCY: usize = 4;
+const MAX_GROUP_READ_CONCURRENCY: usize = 32;
+/// Of the groups that are read at once.
+const MAX_CONCURRENT_RECORD_COUNT: usize = 1 << 16;
 /// Each round draws the rows that are missing. The later ones list the deleted rows of their files.
 const UNLISTED_ROUND_COUNT: usize = 16;
 /// Such a round draws at least this many rows, so that it excludes the deleted rows of many files.
@@ -50,6 +51,7 @@ struct DrawnRow {
 struct Candidates<'a> {
     snapshot: &'a Snapshot,
     groups: Vec<FileGroup>,
+    read_concurrency: usize,
     /// Of the files whose deleted rows have been listed.
     live_rows: BTreeMap<FileId, RoaringBitmap>,
 }
@@ -66,9 +68,13 @@ impl<'a> Candidates<'a> {
             };
             Result::Ok(FileGroup { file_ids, max_row_count })
         };
-        let groups = stream::iter(snapshot.list_file_groups()).map(load_group);
-        let groups = groups.buffered(GROUP_READ_CONCURRENCY).boxed().try_collect().await?;
-        Ok(Self { snapshot, groups, live_rows: BTreeMap::new() })
+        let groups = snapshot.list_file_groups();
+        let max_file_count = groups.iter().map(|(file_ids, _)| file_ids.len()).max().unwrap_or(1);
+        let read_concurrency =
+            (MAX_CONCURRENT_RECORD_COUNT / max_file_count).clamp(1, MAX_GROUP_READ_CONCURRENCY);
+        let groups = stream::iter(groups).map(load_group);
+        let groups = groups.buffered(read_concurrency).boxed().try_collect().await?;
+        Ok(Self { snapshot, groups, read_concurrency, live_rows: BTreeMap::new() })
     }
 
     /// Makes `count` draws with replacement, and returns the rows of those that are not rejected, in random
@@ -92,7 +98,7 @@ impl<'a> Candidates<'a> {
         let reads =
             Vec::from_iter(ranks.into_iter().map(|(index, ranks)| self.find_rows(index, ranks)));
         let results: Vec<_> =
-            stream::iter(reads).buffered(GROUP_READ_CONCURRENCY).try_collect().await?;
+            stream::iter(reads).buffered(self.read_concurrency).try_collect().await?;
         let mut rows = Vec::new();
         for (index, row_count, group_rows) in results {
             self.groups[index].max_row_count = row_count;

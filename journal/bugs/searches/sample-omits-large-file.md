@@ -13,4 +13,6 @@ Reading all file records for each call was rejected, because that grows with the
 
 **Cost.** A call reads one chunk for each row at most, and also the chunks that an earlier release wrote, which have no count. It was not timed.
 
+`sample_overlaps_its_reads_of_the_checkpoint` asked for one row, which now takes one read. It asks for 1,000, with the same assertions.
+
 **Tests.** `sample_weights_one_large_file_among_many_small_ones_by_its_rows` and `sample_gives_no_weight_to_removed_files_and_deleted_rows`.

@@ -356,8 +356,8 @@ async fn sample_overlaps_its_reads_of_the_checkpoint() {
     let node = cluster.start_node("reader", Role::Ingest, |_| {}).await;
     node.open_table().await;
     let (read_count, started_at) = (delay_reads(&node, ".files"), Instant::now());
-    let request = SampleRequest { limit: Some(1), snapshot: None };
-    assert_eq!(node.node.sample_rows(TABLE, request).await.unwrap().rows.len(), 1);
+    let request = SampleRequest { limit: Some(1000), snapshot: None };
+    assert_eq!(node.node.sample_rows(TABLE, request).await.unwrap().rows.len(), 1000);
     assert!(read_count.load(Ordering::Relaxed) > 150);
     assert!(started_at.elapsed() < 10 * READ_LATENCY, "{:?}", started_at.elapsed());
 }
