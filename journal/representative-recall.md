@@ -25,6 +25,20 @@ The constraint is cost: the conservative path is linear, so on a large table eac
 | Burst | A rise of a stratum's share by 0.13 in two windows in a row doubles its effort, to at least 1. The larger rises of the earlier design still disable it |
 | Budget | A node runs one audit at a time, two urgent steps of learning and two others. Learners take a sixth of the engine's memory |
 
+## What each rule contributes
+
+Each row leaves out one rule, in a test of 100,000 or 300,000 rows.
+
+| Without | Test | Result without it | With all rules |
+| --- | --- | --- | --- |
+| The shared results of copies | Narrow topics | Recall 0.907, with or without the mean over searches | 0.980 |
+| The mean over searches | Eight hard queries have half of the searches | Recall 0.907 | 0.983 |
+| The mean over searches | Narrow topics | Recall 0.980 | 0.980 |
+| Settled neighbors | New queries whose results are all in deltas | The effort falls | It stays |
+| That, and the rule that stored samples only raise | Appended items, and an expired filter | The effort falls | It stays |
+
+I had expected either of the first two rules to fix the narrow topics. The counts alone changed nothing there. My guess is that the one query of a large topic, which arrives early, is used to fit the class and never measured.
+
 ## Options that were not built
 
 These were decided by reasoning, and have no measurements.

@@ -12,6 +12,23 @@
 
 Once such queries are frequent, the audits correct the stratum. Until then they lower the table's mean only by their share.
 
+## More work in each search
+
+These ran in the product, on the three tests. Each entry has the recall and the scanned rows. The tables have 100,000, 20,000 and 30,000 rows.
+
+| Calibrated path | Planted rows | Wide class | Foreign, `dot` |
+| --- | --- | --- | --- |
+| As it is | 0.807 / 10,900 | 0.936 / 4,300 | 0.912 / 14,400 |
+| It opens clusters as the conservative path does, up to 4,096 | 0.804 / 10,700 | 0.936 / 4,300 | 0.909 / 14,200 |
+| It scans each cell of its clusters in which a row along the query's residual would be a result | 0.983 / 81,200 | 0.988 / 15,700 | 0.940 / 21,800 |
+| Both | 0.994 / 90,700 | 0.989 / 15,700 | 0.944 / 22,000 |
+| An effort of at least 0.25 | 0.807 / 10,900 | 0.938 / 4,300 | 0.912 / 14,400 |
+| Twice the effort | 0.908 / 28,000 | 0.973 / 8,500 | 0.986 / 24,400 |
+| Four times | 0.974 / 66,300 | 0.987 / 13,600 | 0.998 / 29,600 |
+
+The check of the cells was my candidate for a sublinear fix. But it finds the planted rows only by scanning four fifths of the table, as more effort does, and it still fails the third test.
+Twice the effort passes two tests, at twice the scanned rows of every search. I did not keep it: it is a wider margin, and the next distribution can exceed that too.
+
 ## A second cell, or an index of outliers
 
 This is a throwaway prototype in NumPy: flat k-means cells of 32 rows with exact scores, generated rows of 64 dimensions, the planted rows of the first test, and 400 queries of each kind. Each entry has the scanned rows at which

@@ -13,4 +13,4 @@ recall of the *settled* neighbors alone, and a measurement with too few of them 
 
 **Cost.** Each change of 2% has a second measurement, on new queries. If a client appends an item for every search, its effort never falls.
 
-**Tests.** `rows_for_the_sample_queries_do_not_lower_the_effort`, `expired_filter_of_the_samples_does_not_lower_the_effort` and `client_that_appends_each_searched_item_keeps_its_recall`.
+**Tests.** `rows_for_the_sample_queries_do_not_lower_the_effort`, `expired_filter_of_the_samples_does_not_lower_the_effort` and `rows_that_follow_a_waiting_query_are_no_evidence`.

@@ -12,7 +12,9 @@ use vlake_workload::{Generator, GroundTruth, Stream, Vectors};
 
 use crate::search_path_changes::{append_without_rebuild, calibrate_table};
 use crate::search_path_history::Topics;
-use crate::search_paths::{compute_calibrated_share, compute_recall, get_classes, search_all};
+use crate::search_paths::{
+    compute_calibrated_share, compute_recall, create_request, get_classes, search_all,
+};
 use crate::table::TestTable;
 use crate::{generate_bursts, generate_noise};
 
@@ -40,7 +42,7 @@ async fn start_measurement(table: &TestTable, queries: &Vectors, template: &Sear
     assert_ne!(get_classes(table).await.unwrap().measured_index, previous);
 }
 
-fn create_request(filter: Option<&str>) -> SearchRequest {
+fn create_template(filter: Option<&str>) -> SearchRequest {
     SearchRequest { filter: filter.map(str::to_owned), ..SearchRequest::new(Vec::new(), 10) }
 }
 
@@ -63,7 +65,7 @@ async fn hard_query_with_many_searches_keeps_the_mean_over_all_searches() {
     let candidates = generator.generate_rows(STREAM, 5000..5400);
     let (truth, responses) = (
         probe.compute_truth(&candidates, 10),
-        search_all(&probe, &candidates, &create_request(None)).await,
+        search_all(&probe, &candidates, &create_template(None)).await,
     );
     let is_hard = |&index: &usize| {
         let ids = Vec::from_iter(responses[index].results.iter().map(|it| it.id.clone()));
@@ -90,26 +92,25 @@ async fn rows_for_the_sample_queries_do_not_lower_the_effort() {
     let (effort, queries) =
         (get_effort(&table).await, generator.generate_rows(Stream::Query, 5000..5600));
     append_without_rebuild(&mut table, &generate_bursts(1, &samples, 12, 0.02)).await;
-    start_measurement(&table, &queries, &create_request(None)).await;
+    start_measurement(&table, &queries, &create_template(None)).await;
     assert!(get_effort(&table).await >= effort);
     table.check_recall("after the append", &queries, 10).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn client_that_appends_each_searched_item_keeps_its_recall() {
-    const STEP_QUERY_COUNT: usize = 100;
+async fn rows_that_follow_a_waiting_query_are_no_evidence() {
     let (mut table, generator) = create_table(74).await;
-    calibrate_table(&table, &generator.generate_rows(STREAM, 0..SAMPLE_QUERY_COUNT), None).await;
-    let (effort, mut recalls) = (get_effort(&table).await, Vec::new());
-    for start in (5000..6200).step_by(STEP_QUERY_COUNT) {
-        let queries = generator.generate_rows(STREAM, start..start + STEP_QUERY_COUNT);
-        recalls.push(table.measure_recall("new items", &queries, 10).await.recall);
-        table.append(&generate_bursts(1, &queries, 12, 0.005)).await;
-        table.wait_until(|status| status.uncovered_row_count == 0).await;
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        assert!(get_effort(&table).await >= effort / 2.0);
-    }
-    assert!(recalls.iter().sum::<f64>() >= 0.95 * recalls.len() as f64, "{recalls:.3?}");
+    // These are too few for a class, so they wait while their items are appended and indexed.
+    let waiting = generator.generate_rows(STREAM, 0..520);
+    let response = table.node.calibrate_table("t", create_request(&waiting, 10, None)).await;
+    assert!(response.unwrap().classes.is_empty());
+    table.append(&generate_bursts(1, &waiting, 12, 0.005)).await;
+    table.rebuild().await;
+    calibrate_table(&table, &generator.generate_rows(STREAM, 520..560), None).await;
+    let queries = generator.generate_rows(STREAM, 5000..5600);
+    let measurement = table.measure_recall("new items", &queries, 10).await;
+    assert!(measurement.keeps_promise() && measurement.calibrated_share > 0.3, "{measurement}");
+    assert!(get_effort(&table).await >= 1.0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -121,7 +122,7 @@ async fn expired_filter_of_the_samples_does_not_lower_the_effort() {
     table.delete(0..20_000).await;
     let new_rows = generator.generate_rows(Stream::Base, ROW_COUNT..ROW_COUNT + 5000);
     append_without_rebuild(&mut table, &new_rows).await;
-    let template = create_request(Some("id < 40000"));
+    let template = create_template(Some("id < 40000"));
     start_measurement(&table, &queries, &template).await;
     assert!(get_effort(&table).await >= effort);
     let rows = generator.generate_rows(Stream::Base, 0..40_000);
@@ -154,7 +155,7 @@ async fn fold_after_a_large_delete_raises_the_effort_until_it_is_measured() {
     table.wait_until(|status| status.tombstone_count == 0).await;
     let queries = generator.generate_rows(STREAM, 5000..5400);
     let before = table.measure_recall("after the fold", &queries, 10).await;
-    start_measurement(&table, &queries, &create_request(None)).await;
+    start_measurement(&table, &queries, &create_template(None)).await;
     let after = table.measure_recall("after the measurement", &queries, 10).await;
     assert!(before.keeps_promise() && after.keeps_promise(), "{before}; {after}");
     assert!(after.mean_scanned_row_count < before.mean_scanned_row_count, "{before}; {after}");
@@ -174,7 +175,7 @@ async fn further_frequent_filter_is_measured_by_itself() {
         generator.generate_rows(STREAM, 5000..5400),
     );
     let truth = GroundTruth::compute(&rows, &queries, Metric::Cosine, 10, |_, id| id >= 50_000);
-    let responses = search_all(&table, &queries, &create_request(Some(filter))).await;
+    let responses = search_all(&table, &queries, &create_template(Some(filter))).await;
     let (recall, share) =
         (compute_recall(&truth, &responses), compute_calibrated_share(&responses));
     assert!(recall >= 0.95 && share > 0.9, "recall {recall}, share {share}");
