@@ -39,6 +39,23 @@ Each row leaves out one rule, in a test of 100,000 or 300,000 rows.
 
 I had expected either of the first two rules to fix the narrow topics. The counts alone changed nothing there. My guess is that the one query of a large topic, which arrives early, is used to fit the class and never measured.
 
+## Cost
+
+Both versions calibrated copies of one store with the same 24,000 searches, and then answered the same 600 of each kind. The searches follow Zipf's law over 20,000 queries, with new noise on each. The recall is that of 300 searches.
+These are single runs on a saturated machine, so they have counts and no times. Over 99% of the searches were calibrated in each row.
+
+| Table | Version | Stored-like: effort, scanned rows, recall | Cross-modal |
+| --- | --- | --- | --- |
+| 30M x 64 | 6ef9239c | 0.16, 6,560, 0.975 | 0.71, 88,100, 0.971 |
+| | This design | 0.18, 6,760, 0.976 | 0.81, 99,800, 0.974 |
+| 1M x 768 | 6ef9239c | 0.67, 17,800, 0.973 | 0.52, 89,800, 0.970 |
+| | This design | 0.67, 18,900, 0.973 | 0.56, 91,300, 0.970 |
+
+So a search scans 2 to 13% more rows. After an append of 3% and 90 to 120 s of traffic, it scanned between 10% fewer and 12% more than in 6ef9239c. By then, neither version had measured new queries on the larger table.
+`calibrate` took 68 and 79 CPU seconds in place of 50 and 57, but that compares a development build with a release build. Not measured: 3M x 768, real embeddings, and the speed of the main job.
+
+The random history passed with 16 seeds, and its lowest recall was 0.964. With a second index seed, 37 tests of the calibrated path kept their recall, but one had a calibrated share of 0.95 where it requires more.
+
 ## Options that were not built
 
 These were decided by reasoning, and have no measurements.
