@@ -2,7 +2,7 @@
 
 ## The problem
 
-Testers found about twenty ways in which an update or an Arrow scan changed a value. They had two causes.
+Independent testers (models) found about twenty ways in which an update or an Arrow scan changed a value. They had two causes.
 
 1. Updates and scans parsed JSON text with Arrow's casts, which round, truncate and guess. Attributes and filters had a strict parser of their own.
 2. The catalog reduced two different types of a column to "unknown". So even a harmless difference, such as milliseconds beside microseconds or the decimals 9.99 and 19.99 from Python, turned

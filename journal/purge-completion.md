@@ -2,7 +2,7 @@
 
 ## The problem
 
-A purge swept once, committed `RecordSweep`, and then waited for the [cache leases](cache-leases.md). Testers left erased values behind `done` in four ways: an upload that ended after the sweep,
+A purge swept once, committed `RecordSweep`, and then waited for the [cache leases](cache-leases.md). Independent testers (models) left erased values behind `done` in four ways: an upload that ended after the sweep,
 a deletion that a power failure undid, a removal that the cache disk refused, and queries that a resumed node stored again. In each, `done` was concluded from a step that had been tried, and not from its result.
 
 ## The protocol

@@ -149,3 +149,43 @@ An independent tester (a model) read the changes of the index node's tests in th
 | `rows_are_assigned_to_their_nearest_cluster_in_any_batch` | As strict: it has no cell map, as before, and one more case | |
 | `replacement_commits_while_folds_keep_retiring_deletes_of_its_rows` | As strict: it forces the race, and keeps its assertions | |
 | `each_snapshot_is_read_without_any_one_checkpoint_root` | As strict: the node that activates stops before the root is deleted, and the reader is cold | |
+
+## Changes with format 5
+
+An independent reader (a model) read each change from 6ef9239c to bd1bc8ff that removes or alters a line of a test, a checker or a rule of the simulator. It ran none of them. No CI script has changed.
+Changes of imports, signatures and visibility, and tests that only moved or gained cases, are not listed.
+
+### Weaker
+
+| Test | What it no longer covers | What would restore it |
+| --- | --- | --- |
+| The learned mode, for `unnormalized, cross-modal` under `cosine` and `seed 9450, foreign` under `dot` | Each had to reach 0.936 on the default path, at the latest after a burst of 500 searches. Both are now skipped there. Their expected failures pass with any recall below 0.95, and send no burst | Send the burst for those two labels, and require 0.936 after it |
+| `update_undoes_no_concurrent_write` | A delete and an upsert during the update's first attempt. They now fall into the second one, with the same assertions | Also run the earlier schedule, without the count of conflicts |
+| `replacement_beside_updates_commits_within_the_deadline` | It now requires the right result, but a replacement beside repeated updates and folds is still a known issue, and has no expected failure any more. The scripted one covers only a large pending update | A scripted expected failure, in which a fold commits during each attempt |
+
+### As strict or stricter
+
+| Test | Verdict |
+| --- | --- |
+| The learned mode, for all other queries | Stricter: 0.95 from the first query, in place of 0.936 with a second try |
+| `audits_notice_queries_whose_neighbors_the_calibrated_path_misses` | Stricter: it no longer asserts a low recall. An expected failure with the same table and queries requires the right one, and so shows that the audits have something to correct |
+| `minio_neither_lists_nor_returns_a_fragment_on_one_drive`, `test_add_files_registers_all_rows_of_a_file_that_a_table_has_imported` | Stricter: each asserted its bug, and is now an expected failure that asserts the right result. The second one's check of a sync stays, as a test of its own |
+| `table_with_a_damaged_first_entry_can_be_dropped`, `test_backup_of_a_table_that_has_lost_its_cell_map_can_be_activated` | Stricter: no longer expected failures, and they assert the right result |
+| `writer_that_pauses_while_its_table_is_dropped_and_created_again_commits_nothing` | Stricter: the form that an earlier section lists as lost is back, and the later one stays under another name |
+| `lock_of_a_crashed_writer_is_replaced`, now `lock_of_a_crashed_writer_delays_only_its_rows_and_only_until_its_timeout` | Stricter: 19 waiters end within 3 s in place of one within 4 s, and another row does not wait. It no longer counts conflicts, which a wait for a lock is not |
+| The simulator's model of row changes | Stricter: a change must also commit after each earlier write |
+| History checks | Stricter: a hung cache disk is a further fault, during which each node must serve all calls |
+| `test_table_may_use_the_stored_names_that_format_version_2_exposed` | Stricter: it asserts the values of both names, in place of a refusal |
+| `test_command_follower_exits_at_a_response_of_another_table` | Stricter: the named command must sync a later commit, and the message must not have the secret. It passes the catalog's credential, as does one more test |
+| `commit_to_the_copy_before_any_write_of_a_backup_keeps_its_table_readable` | As strict. A backup now refuses an active copy, so the activation moved into the race. The commit still precedes each write in turn, and both outcomes must occur. Another test covers the refusal |
+| `next_checkpoint_replaces_a_lost_tombstone_chunk` | As strict: the activation must succeed without `force`, and the checks after it are the same. They compare the restored table only with itself, but the preceding test of a lost chunk compares a copy with its source |
+| `purge_rewrites_the_copy_that_an_earlier_purge_commits_under_it`, now `purge_rejects_...` | As strict: the same schedule, two erased rows in total, and the same checks of the row count and the erasure |
+| `deferred_rows_stay_deleted_when_they_are_released_after_their_tombstones_have_retired` | As strict: it holds two puts, and still requires that the rows are pending |
+| `slow_or_failing_issuer_delays_no_request` | As strict. The mock now caches as `object_store` does. None of 1,000 requests may wait or get an expired token, which needs a refresh after the two failures |
+| `sample_overlaps_its_reads_of_the_checkpoint` | As strict: the same bounds for 1,000 rows, because one row no longer needs over 150 reads |
+| `generation_keeps_the_classes_if_their_measurement_stalls`, `measure_on_three_nodes` | As strict: they read the measured index in place of the growth, and keep the bound of 1% and the checks of recall |
+| `lower_recall_fails_after_fewer_audits`, `strata_are_audited_in_turn_until_one_is_suspicious` | As strict: the same expectations on the new interface |
+| The tests of two writers on the mock of MinIO | As strict: the writers reach the store through the limiter, as nodes do |
+| Five cases of `test_follow.py` | As strict: they patch the class in place of one object |
+| The upgrade's check of each object's version, and the size limit of a set of columns | As strict: the expected version is 5, and a constant replaces `size_of` |
+| `benchmarks/check_upgrade.py` | As strict. A store of format 4 already has a write token, so the list of tables marks the start of the upgrade. The kill comes that much earlier |

@@ -1,6 +1,6 @@
 # A batch of a crafted checkpoint can exceed the memory limit (open)
 
-**Found by** a builder (a model), while bounding the pages of a sync.
+**Found by** a developer (a model), while bounding the pages of a sync.
 
 **Symptom.** A Parquet file whose 1,024 rows repeat one dictionary value of 32 KiB decodes to 32 MiB under a budget of 4 MiB. It applies to Delta checkpoints and to Iceberg's position deletes.
 

@@ -1,6 +1,6 @@
 # A put that the store applies after a purge stores an erased row (open)
 
-**Found by** a builder (a model), during the work on [the completion of a purge](../../purge-completion.md).
+**Found by** a developer (a model), during the work on [the completion of a purge](../../purge-completion.md).
 
 **Symptom.** A put fails or is cancelled, and the network delivers it after the purge's last sweep. Or its node was paused for longer than its lease. The table then has an unused object with erased rows.
 
