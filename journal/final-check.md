@@ -71,7 +71,7 @@ All need `--row-changes`, and each fails in the same way when it is run again. [
 
 | Seeds | Failure | Cause in the trace |
 | --- | --- | --- |
-| 911000051, 916000263 | A replacement of files on a healthy node succeeds after 3.08 s and 3.02 s. This breaks "Never blocked". | With the latency of S3, its commit is routed four times and twice, while updates commit in between. No update waited for the index. It is a [known issue](../docs/known-issues.md#replacing-files). |
+| 911000051, 916000263 | A replacement of files on a healthy node succeeds after 3.08 s and 3.02 s. This breaks "Never blocked". | With the latency of S3, its commit is routed four times and twice, while updates commit in between. No update waited for the index. It is a [known issue](../README.md#refusals-of-valid-use). |
 | 911000000, 916000552 | The final scan exceeds the simulated client's timeout of 6 s. | The node is still reading data files. A scan has no deadline, so the limit is the simulator's. |
 | 911000339 | The final `verify` exceeds that timeout. | It had begun to read 384 data files. It has no deadline either. |
 
