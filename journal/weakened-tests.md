@@ -152,7 +152,7 @@ An independent tester (a model) read the changes of the index node's tests in th
 
 ## Changes with format 5
 
-An independent reader (a model) read each change from 6ef9239c to bd1bc8ff that removes or alters a line of a test, a checker or a rule of the simulator. It ran none of them. No CI script has changed.
+An independent reader (a model) read each change from 6ef9239c to b817e32d that removes or alters a line of a test, a checker or a rule of the simulator. It ran none of them. No CI script has changed.
 Changes of imports, signatures and visibility, and tests that only moved or gained cases, are not listed.
 
 ### Weaker
@@ -162,6 +162,7 @@ Changes of imports, signatures and visibility, and tests that only moved or gain
 | The learned mode, for `unnormalized, cross-modal` under `cosine` and `seed 9450, foreign` under `dot` | Each had to reach 0.936 on the default path, at the latest after a burst of 500 searches. Both are now skipped there. Their expected failures pass with any recall below 0.95, and send no burst | Send the burst for those two labels, and require 0.936 after it |
 | `update_undoes_no_concurrent_write` | A delete and an upsert during the update's first attempt. They now fall into the second one, with the same assertions | Also run the earlier schedule, without the count of conflicts |
 | `replacement_beside_updates_commits_within_the_deadline` | It now requires the right result, but a replacement beside repeated updates and folds is still a known issue, and has no expected failure any more. The scripted one covers only a large pending update | A scripted expected failure, in which a fold commits during each attempt |
+| `client_that_appends_each_searched_item_keeps_its_recall`, which 6ef9239c did not have | `rows_that_follow_a_waiting_query_are_no_evidence` replaced it, because it passed without the rule that it was written for. The new test has one append, and no client that searches and appends in a loop | Keep both tests |
 
 ### As strict or stricter
 
