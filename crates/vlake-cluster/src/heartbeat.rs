@@ -3,10 +3,12 @@
 //! A round costs one put and one listing, whatever the number of nodes. Ages are differences
 //! between timestamps of one listing, so no node's clock is involved.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future;
+use tokio::time::Instant;
 use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
 use vlake_core::{Error, Result};
 use vlake_storage::{ObjectMetadata, Store};
@@ -85,10 +87,35 @@ async fn classify_objects(
     Ok((addresses, expired_paths))
 }
 
-/// Whether any heartbeat is younger than `timeout`. It writes nothing, so `now` is the caller's time.
-pub async fn has_live_nodes(store: &dyn Store, now: Duration, timeout: Duration) -> Result<bool> {
-    let heartbeats = store.list_all(PREFIX).await?;
-    Ok(heartbeats.iter().any(|heartbeat| now.saturating_sub(heartbeat.modified_at) <= timeout))
+/// Follows the heartbeats from outside the cluster. It writes nothing, so it cannot read the store's time.
+#[derive(Default)]
+pub struct HeartbeatObserver {
+    /// By the path and the timestamp of each heartbeat of the last listing, when it was first listed.
+    first_listed_at: BTreeMap<(String, Duration), Instant>,
+}
+
+impl HeartbeatObserver {
+    /// Whether any heartbeat is younger than `timeout`. `now` is the caller's wall clock, which may be behind
+    /// the store's, so a heartbeat is also at least as old as the first listing that had it.
+    pub async fn has_live_nodes(
+        &mut self,
+        store: &dyn Store,
+        now: Duration,
+        timeout: Duration,
+    ) -> Result<bool> {
+        let started_at = Instant::now();
+        let heartbeats = store.list_all(PREFIX).await?;
+        let entries = heartbeats.into_iter().map(|heartbeat| {
+            let key = (heartbeat.path, heartbeat.modified_at);
+            let listed_at = self.first_listed_at.get(&key).copied().unwrap_or_else(Instant::now);
+            (key, listed_at)
+        });
+        self.first_listed_at = entries.collect();
+        Ok(self.first_listed_at.iter().any(|((_, modified_at), listed_at)| {
+            let observed_age = started_at.saturating_duration_since(*listed_at);
+            now.saturating_sub(*modified_at).max(observed_age) <= timeout
+        }))
+    }
 }
 
 pub async fn write_if_absent(store: &dyn Store, address: &str) -> Result<()> {

@@ -24,7 +24,7 @@ mod zones;
 pub use address::{Address, PEER_PORT_OFFSET, get_api_address, join_addresses};
 pub use cluster::{Cluster, ClusterOptions, Partition};
 pub use earlier_releases::{EarlierNodes, has_earlier_node_run};
-pub use heartbeat::has_live_nodes;
+pub use heartbeat::HeartbeatObserver;
 pub use leases::{Lease, LeaseHolder, LiveLease, MAX_LEASE_DURATION, list_live_leases};
 pub use local::LocalNetwork;
 pub use service::Service;

@@ -6,7 +6,7 @@ use futures::future::{self, RemoteHandle};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use vlake_catalog::Catalog;
-use vlake_cluster::{Cluster, ClusterOptions, has_live_nodes};
+use vlake_cluster::{Cluster, ClusterOptions, HeartbeatObserver};
 use vlake_core::{Environment, MemoryBudget};
 use vlake_indexer::{Indexer, IndexerOptions};
 use vlake_storage::Store;
@@ -58,10 +58,12 @@ impl IndexRole {
         let (environment, weak_tasks) = (services.environment.clone(), Arc::downgrade(&tasks));
         let supervise = async move {
             let follow_cluster = async {
+                let mut observer = HeartbeatObserver::default();
                 loop {
                     let now = services.environment.get_unix_time();
-                    if let Ok(has_cluster) =
-                        has_live_nodes(&*services.store, now, options.heartbeat_timeout).await
+                    if let Ok(has_cluster) = observer
+                        .has_live_nodes(&*services.store, now, options.heartbeat_timeout)
+                        .await
                         && let Some(tasks) = weak_tasks.upgrade()
                     {
                         let mut tasks = tasks.lock();

@@ -5,6 +5,7 @@ mod backup;
 mod backup_damage;
 mod cache_leases;
 mod cached_head;
+mod clock_skew;
 mod empty_table;
 mod live_copies;
 mod load_races;
