@@ -115,6 +115,11 @@ impl CellMapPart {
 }
 
 impl CellMap {
+    /// Whether `model` has enough clusters to gain from a map.
+    pub fn is_useful_for(model: &Model) -> bool {
+        model.get_cluster_count() >= MIN_CLUSTER_COUNT
+    }
+
     /// The smallest size of a cell, from the model's on, at which a map takes at most about `max_size_bytes`. `None` if
     /// the model has too few clusters to gain from a map, or if no useful one fits.
     pub fn choose_cell_row_count(model: &Model, max_size_bytes: usize) -> Option<usize> {
@@ -126,7 +131,7 @@ impl CellMap {
         let max_cell_count = cluster_size_bytes.saturating_sub(padding_size_bytes)
             * BLOCK_ROW_COUNT
             / block_size_bytes;
-        (model.get_cluster_count() >= MIN_CLUSTER_COUNT && max_cell_count >= BLOCK_ROW_COUNT)
+        (Self::is_useful_for(model) && max_cell_count >= BLOCK_ROW_COUNT)
             .then(|| cluster_row_count.div_ceil(max_cell_count).max(cell_row_count))
     }
 

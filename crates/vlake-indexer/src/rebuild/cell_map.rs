@@ -35,6 +35,15 @@ impl Rebuild {
         let mut encoder = Encoder { model: model.clone(), cell_map: None };
         let max_size_bytes = parameters.max_cell_map_size_bytes;
         let Some(cell_row_count) = CellMap::choose_cell_row_count(&model, max_size_bytes) else {
+            if CellMap::is_useful_for(&model) {
+                tracing::warn!(
+                    table = self.context.table.get_name(),
+                    cluster_count = model.get_cluster_count(),
+                    max_size_bytes,
+                    "the build omits the cell map, so searches will scan more rows: raise \
+                     --memory-limit of the index nodes, and rebuild"
+                );
+            }
             return Ok(encoder);
         };
         let pass_count = parameters.options.cell_pass_count;

@@ -8,3 +8,4 @@ mod harness;
 mod long_rebuild;
 mod maintenance;
 mod rebuild;
+mod warnings;
