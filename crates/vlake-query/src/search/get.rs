@@ -19,7 +19,7 @@ use super::Searcher;
 use super::attempts::Attempts;
 use super::cached_rows::read_cached_rows;
 use super::data_files::{KnownRows, read_columns, read_rows, reserve_read};
-use super::id_lookup::{find_rows, find_rows_in_files, map_ids};
+use super::id_lookup::{Selection, find_rows, map_ids};
 use super::id_memory::measure_long_id;
 use crate::admission::Context;
 use crate::cache::{TableState, View};
@@ -164,7 +164,7 @@ pub(crate) async fn find_pending_rows(
     let (table_name, deadline) = (snapshot.get_table_name(), Deadline::NONE);
     let attempts = Attempts::new(searcher, table_name, Some(snapshot.get_id()), deadline);
     let (context, table, view) = attempts.open_view().await?;
-    let rows = find_rows_in_files(&context, &table, &view, ids, Some(files)).await?;
+    let rows = find_rows(&context, &table, &view, ids, Selection::Pending(files)).await?;
     Ok(rows.into_iter().map(|(_, position)| position).collect())
 }
 
@@ -177,7 +177,7 @@ async fn read_response(
     budget: &MemoryBudget,
 ) -> Result<(GetResponse, Option<Reservation>, Vec<(FileId, u32)>)> {
     let (ids, settings) = (&request.ids, view.snapshot.get_settings());
-    let found = find_rows(context, table, view, ids).await?;
+    let found = find_rows(context, table, view, ids, Selection::Live).await?;
     // The caller has reserved the memory of one row for each id.
     let size_bytes = found.len().saturating_sub(ids.len())
         * request.estimate_row_size_bytes(settings.dimension)
@@ -265,7 +265,7 @@ pub(super) async fn find_query_rows(
 ) -> Result<Vec<(FileId, u32)>> {
     let snapshot = &view.snapshot;
     convert_ids(snapshot.get_settings().id_type, &mut ids, field_name)?;
-    let found = find_rows(context, table, view, &ids).await?;
+    let found = find_rows(context, table, view, &ids, Selection::LastLive).await?;
     let last_rows: FxHashMap<_, _> =
         found.into_iter().map(|(index, it)| (&ids[index], (it.file_id, it.row))).collect();
     let get_row = |id: &RowId| {

@@ -27,13 +27,22 @@ const ID_GROUP_ROW_COUNT: u32 = 1 << 13;
 /// A decoded node is at most this many times larger than its stored form.
 const NODE_EXPANSION_FACTOR: usize = 12;
 
+/// The rows of each id that a lookup returns.
+#[derive(Clone, Copy)]
+pub(super) enum Selection<'a> {
+    Live,
+    /// The live row that was written last.
+    LastLive,
+    /// The undeleted rows in these pending files.
+    Pending(&'a FileSet),
+}
+
 struct Lookup<'a> {
     context: &'a Context<'a>,
     table: &'a TableState,
     view: &'a View,
     ids: &'a [RowId],
-    /// The pending files to search, in place of the visible ones.
-    pending_files: Option<&'a FileSet>,
+    selection: Selection<'a>,
     /// Ascending, each with the index of an id.
     indexed_keys: Vec<(u64, usize)>,
     /// Ascending and distinct.
@@ -42,24 +51,14 @@ struct Lookup<'a> {
     candidates: parking_lot::Mutex<Vec<(usize, RowPosition)>>,
 }
 
-/// Returns each live row with one of `ids`, with the index of the id's first occurrence. They are ordered by
+/// Returns the selected rows of `ids`, each with the index of its id's first occurrence. They are ordered by
 /// that index, and then by their origins.
 pub(super) async fn find_rows(
     context: &Context<'_>,
     table: &TableState,
     view: &View,
     ids: &[RowId],
-) -> Result<Vec<(usize, RowPosition)>> {
-    find_rows_in_files(context, table, view, ids, None).await
-}
-
-/// As [`find_rows`]. With `pending_files`, it returns their undeleted rows instead.
-pub(super) async fn find_rows_in_files(
-    context: &Context<'_>,
-    table: &TableState,
-    view: &View,
-    ids: &[RowId],
-    pending_files: Option<&FileSet>,
+    selection: Selection<'_>,
 ) -> Result<Vec<(usize, RowPosition)>> {
     let mut indexed_keys: Vec<_> =
         ids.iter().map(|id| compute_id_key(id.into())).zip(0..).collect();
@@ -68,32 +67,14 @@ pub(super) async fn find_rows_in_files(
     let mut keys: Vec<u64> = indexed_keys.iter().map(|&(key, _)| key).collect();
     keys.dedup();
     let candidates = Default::default();
-    let lookup =
-        Lookup { context, table, view, ids, pending_files, indexed_keys, keys, candidates };
+    let lookup = Lookup { context, table, view, ids, selection, indexed_keys, keys, candidates };
 
     let snapshot = &view.snapshot;
     let runs = snapshot.get_id_runs().iter().map(|run| lookup.search_run(run));
     let tail = snapshot.get_id_index_end()..RowPosition::at_file(snapshot.get_next_file_id());
     future::try_join(future::try_join_all(runs), lookup.search_files(tail)).await?;
-    let mut rows = remove_deleted_rows(snapshot, lookup.candidates.into_inner()).await?;
-    check_count(rows.len())?;
-    if snapshot.get_settings().id_type == IdType::String {
-        let indexed_keys = &lookup.indexed_keys;
-        let find_index = |id: RowId| {
-            let key = compute_id_key((&id).into());
-            let first = indexed_keys.partition_point(|&(other, _)| other < key);
-            let indexes = indexed_keys[first..].iter().take_while(|it| it.0 == key).map(|it| it.1);
-            indexes.into_iter().find(|&index| ids[index] == id)
-        };
-        let read = |_, file: DataFile, rows: Vec<u32>| async move {
-            map_ids(context, view, &file, &rows, find_index).await
-        };
-        let positions = rows.iter().map(|(_, it)| (it.file_id, it.row)).collect();
-        let mut stored_indexes = read_rows(view, positions, read).await?.into_iter();
-        rows.retain(|&(index, _)| stored_indexes.next() == Some(Some(index)));
-    }
-    sort_by_origin(view, &mut rows).await?;
-    Ok(rows)
+    let candidates = std::mem::take(&mut *lookup.candidates.lock());
+    lookup.select_rows(candidates).await
 }
 
 /// `rows` are sorted by index. A copy of a file has a later id than files whose rows are later.
@@ -179,10 +160,49 @@ fn check_count(row_count: usize) -> Result<()> {
 
 impl<'a> Lookup<'a> {
     fn is_file_searched(&self, file_id: FileId) -> bool {
-        match self.pending_files {
-            Some(files) => files.contains(file_id),
-            None => self.view.snapshot.is_file_visible(file_id),
+        match self.selection {
+            Selection::Pending(files) => files.contains(file_id),
+            _ => self.view.snapshot.is_file_visible(file_id),
         }
+    }
+
+    fn is_last_row_selected(&self) -> bool {
+        matches!(self.selection, Selection::LastLive)
+    }
+
+    /// The result of [`find_rows`] among `candidates`.
+    async fn select_rows(
+        &self,
+        candidates: Vec<(usize, RowPosition)>,
+    ) -> Result<Vec<(usize, RowPosition)>> {
+        let Self { context, view, ids, .. } = *self;
+        let snapshot = &view.snapshot;
+        let mut rows = remove_deleted_rows(snapshot, candidates).await?;
+        if !self.is_last_row_selected() {
+            check_count(rows.len())?;
+        }
+        if snapshot.get_settings().id_type == IdType::String {
+            let indexed_keys = &self.indexed_keys;
+            let find_index = |id: RowId| {
+                let key = compute_id_key((&id).into());
+                let first = indexed_keys.partition_point(|&(other, _)| other < key);
+                let indexes =
+                    indexed_keys[first..].iter().take_while(|it| it.0 == key).map(|it| it.1);
+                indexes.into_iter().find(|&index| ids[index] == id)
+            };
+            let read = |_, file: DataFile, rows: Vec<u32>| async move {
+                map_ids(context, view, &file, &rows, find_index).await
+            };
+            let positions = rows.iter().map(|(_, it)| (it.file_id, it.row)).collect();
+            let mut stored_indexes = read_rows(view, positions, read).await?.into_iter();
+            rows.retain(|&(index, _)| stored_indexes.next() == Some(Some(index)));
+        }
+        sort_by_origin(view, &mut rows).await?;
+        if self.is_last_row_selected() {
+            let groups = rows.chunk_by(|left, right| left.0 == right.0);
+            rows = groups.filter_map(<[_]>::last).copied().collect();
+        }
+        Ok(rows)
     }
 
     async fn add_candidates(
@@ -204,13 +224,24 @@ impl<'a> Lookup<'a> {
                 }
             }
         }
+        let max_count =
+            if self.is_last_row_selected() { MAX_GET_ROW_COUNT } else { MAX_CANDIDATE_COUNT };
         {
             let mut all_candidates = self.candidates.lock();
             all_candidates.append(&mut candidates);
-            if all_candidates.len() <= MAX_CANDIDATE_COUNT {
+            if all_candidates.len() <= max_count {
                 return Ok(());
             }
             candidates = std::mem::take(&mut all_candidates);
+        }
+        if self.is_last_row_selected() {
+            // Each part leaves one row for each id, and takes the memory of the largest `get`.
+            while !candidates.is_empty() {
+                let part = candidates.split_off(candidates.len().saturating_sub(max_count));
+                let rows = Box::pin(self.select_rows(part)).await?;
+                self.candidates.lock().extend(rows);
+            }
+            return Ok(());
         }
         // The runs keep the rows that upserts have replaced until a merge drops them.
         let rows = remove_deleted_rows(snapshot, candidates).await?;
@@ -289,9 +320,11 @@ impl<'a> Lookup<'a> {
         let file_end = positions.end.file_id + FileId::from(positions.end.row > 0);
         for start in (positions.start.file_id..file_end).step_by(FILE_PAGE_SIZE as usize) {
             let file_ids = start..file_end.min(start.saturating_add(FILE_PAGE_SIZE));
-            let mut files = match self.pending_files {
-                Some(_) => view.snapshot.get_visible_or_pending_files(file_ids, usize::MAX).await?,
-                None => view.snapshot.get_visible_files(file_ids, usize::MAX).await?,
+            let mut files = match self.selection {
+                Selection::Pending(_) => {
+                    view.snapshot.get_visible_or_pending_files(file_ids, usize::MAX).await?
+                }
+                _ => view.snapshot.get_visible_files(file_ids, usize::MAX).await?,
             };
             files.retain(|(file_id, _)| self.is_file_searched(*file_id));
             let mut searches = Vec::new();

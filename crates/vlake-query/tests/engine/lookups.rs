@@ -135,3 +135,38 @@ async fn search_by_id_uses_the_newest_live_row_and_leaves_it_out() {
     node.node.upsert(TABLE, RowFormat::Json, body(), None).await.unwrap();
     assert_eq!(node.node.get_rows(TABLE, create_request([1])).await.unwrap().rows.len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn batch_by_id_uses_the_last_row_of_each_id_among_more_rows_than_a_get_returns() {
+    const ID_COUNT: usize = 100;
+    const FILE_COUNT: usize = 3;
+    const FILE_ROW_COUNT: usize = 120 * ID_COUNT;
+    let cluster = TestCluster::create_empty(3600).await;
+    let node = &cluster.writer.node;
+    for id_type in ["int64", "string"] {
+        let settings = json!({"name": id_type, "dimension": 1, "metric": "l2", "id_type": id_type});
+        node.create_table(serde_json::from_value(settings).unwrap(), None).await.unwrap();
+        let create_id = |index: usize| match id_type {
+            "string" => json!(format!("id-{index}")),
+            _ => json!(index),
+        };
+        let append_rows = async |rows: Vec<_>| {
+            let body = json!({"rows": rows}).to_string().into();
+            node.append(id_type, RowFormat::Json, body, None).await.unwrap();
+        };
+        for start in (0..FILE_COUNT).map(|index| index * FILE_ROW_COUNT) {
+            let create_row = |row| json!({"id": create_id(row % ID_COUNT), "vector": [2 * row]});
+            append_rows((start..start + FILE_ROW_COUNT).map(create_row).collect()).await;
+        }
+        // The nearest other row of each id's last row.
+        let last_start = FILE_COUNT * FILE_ROW_COUNT - ID_COUNT;
+        let create_neighbor = |index| json!({"id": create_id(ID_COUNT + index), "vector": [2 * (last_start + index)]});
+        append_rows((0..ID_COUNT).map(create_neighbor).collect()).await;
+
+        let ids = Vec::from_iter((0..ID_COUNT).map(create_id));
+        let request = serde_json::from_value(json!({"ids": ids, "k": 1, "exact": true})).unwrap();
+        let results = node.search_batch(id_type, request).await.unwrap().results;
+        let found_ids = Vec::from_iter(results.iter().map(|it| json!(it[0])["id"].take()));
+        assert_eq!(found_ids, Vec::from_iter((ID_COUNT..2 * ID_COUNT).map(create_id)));
+    }
+}
