@@ -16,6 +16,7 @@ mod scans;
 mod scheduling;
 mod search_paths;
 mod snapshots;
+mod stalled_reads;
 mod swap_memory;
 mod swaps;
 mod tables;

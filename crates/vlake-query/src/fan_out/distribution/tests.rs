@@ -656,3 +656,14 @@ async fn small_costly_search_reads_the_store_if_its_reachable_owners_hang() {
     context.run_until_deadline(round).await.unwrap();
     assert_eq!(owners.get_store_read_count(), 1);
 }
+
+/// An open bug: see journal/bugs/searches/large-search-fails-beside-hung-owner.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the search beside a hung owner has failed")]
+async fn large_search_is_answered_if_its_reachable_owners_hang() {
+    let (node, owners) = (&start_coordinator(), Owners::new(Duration::ZERO));
+    let context = Context::for_search(&node.resources, Deadline::start_call(), true);
+    context.mark_costly(2 * MIN_HELD_CPU_TIME);
+    let round = owners.run_round(node, &context, Duration::from_secs(3600));
+    context.run_until_deadline(round).await.expect("the search beside a hung owner has failed");
+}
