@@ -23,7 +23,7 @@ use vlake_catalog::copy::{
 };
 use vlake_catalog::{Snapshot, Table};
 use vlake_core::{Error, ErrorKind, FileId, MemoryBudget, Result, SnapshotId};
-use vlake_storage::{StallMonitor, Store};
+use vlake_storage::{StallMonitor, Store, reject_failed_writeback};
 
 use crate::content::{
     check_content, confirm_miss, copy_content, estimate_memory_bytes, is_loss, read_trailer,
@@ -201,7 +201,7 @@ impl Backup {
         let lost_paths = round.export.list_lost_paths();
         self.replica.record_omissions(head, &lost_paths).await?;
         // Another program may have written the objects that were intact, without syncing them.
-        copy.get_store().sync_all().await?;
+        copy.get_store().sync_all().await.map_err(reject_failed_writeback)?;
         if copied_id < snapshot {
             import.commit(self.replica.check_inactive()).await?;
         } else {
@@ -219,7 +219,7 @@ impl Backup {
             self.replica.delete_orphans(head, orphan_paths).await?;
         }
         // A power loss must not bring back the rows of a purge.
-        copy.get_store().sync_all().await?;
+        copy.get_store().sync_all().await.map_err(reject_failed_writeback)?;
         let mut report = self.report.lock();
         (report.snapshot, report.oldest_snapshot) = (snapshot, oldest_snapshot);
         report.damaged_paths = lost_paths;

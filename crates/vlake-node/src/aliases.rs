@@ -7,6 +7,7 @@ use std::sync::Arc;
 use vlake_api::{Alias, CreateTableRequest, TableStatus};
 use vlake_catalog::{ALIAS_LOG_NAME, IdempotencyKey};
 use vlake_core::{Deadline, Error, ErrorKind, Result};
+use vlake_storage::is_damaged_or_unreadable;
 
 use crate::tables::{create_drop_key, create_key, parse_creation};
 use crate::{Node, run_call};
@@ -93,7 +94,10 @@ impl Node {
         }
         match run_call("reading the aliases", self.shared.catalog.resolve_alias(name)).await {
             // A damaged log of aliases must not make the tables unusable.
-            Err(error) if error.is_damage() && self.open_snapshot(name, None).await.is_ok() => {
+            Err(error)
+                if is_damaged_or_unreadable(&error)
+                    && self.open_snapshot(name, None).await.is_ok() =>
+            {
                 Ok(None)
             }
             target => target,

@@ -21,6 +21,8 @@ pub enum Fault {
     Throttle,
     /// The request fails like a read of an object that too few of MinIO's drives hold.
     FailAsUnreadable,
+    /// The request fails like a sync of data that the disk has rejected.
+    FailAsWriteback,
     /// The request takes effect, and then fails.
     FailAfterApply,
     /// A put or delete fails now, and takes effect after this delay.

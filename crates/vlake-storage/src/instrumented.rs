@@ -16,7 +16,9 @@ use crate::limiter::TransientFailure;
 use crate::progress::Progress;
 use crate::request::{Outcome, RequestMeter};
 use crate::store::UnreadableObject::OfflineDrives;
-use crate::store::{LIST_PAGE_SIZE, create_not_found_error, create_unreadable_error};
+use crate::store::{
+    FailedWriteback, LIST_PAGE_SIZE, create_not_found_error, create_unreadable_error,
+};
 use crate::{
     Fault, LatencyProfile, Listing, Multipart, ObjectMetadata, Part, PutOutcome, Request,
     RequestKind, RequestTotals, Store, StoreClass,
@@ -127,6 +129,10 @@ impl InstrumentedStore {
         let result = match fault {
             None => operation.await,
             Some(Fault::FailAfterApply) => operation.await.and_then(|_| Err(create_error())),
+            Some(Fault::FailAsWriteback) => {
+                let cause = FailedWriteback(std::io::ErrorKind::StorageFull.into());
+                Err(Error::unavailable("injected failure").with_source(cause))
+            }
             Some(Fault::FailAsUnreadable) => {
                 Err(create_unreadable_error(request.path, OfflineDrives))
             }

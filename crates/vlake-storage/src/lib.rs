@@ -40,7 +40,7 @@ pub use sources::{add_sources, split_source_path};
 pub use stall::StallMonitor;
 pub use store::{
     Listing, Multipart, ObjectMetadata, Part, PathFactory, PutOutcome, Store,
-    is_damaged_or_unreadable, is_failed_writeback, validate_path,
+    is_damaged_or_unreadable, reject_failed_writeback, validate_path,
 };
 pub use upload::Upload;
 pub use upload_tag::is_listed_as_upload;

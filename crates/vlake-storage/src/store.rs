@@ -311,10 +311,15 @@ pub(crate) fn create_unreadable_error(path: &str, cause: UnreadableObject) -> Er
 #[error("the disk has not stored the data: {0}")]
 pub(crate) struct FailedWriteback(pub io::Error);
 
-/// Whether [`Store::sync`] or [`Store::sync_all`] has found that the disk lacks data. The kernel reports
-/// that only once, so a repeat can succeed although the data is lost.
-pub fn is_failed_writeback(error: &Error) -> bool {
-    error.get_source::<FailedWriteback>().is_some()
+/// Makes an error of [`Store::sync`] or [`Store::sync_all`] final if the disk lacks data. The kernel reports
+/// that only once, so the repeat that a client sends after 503 would succeed although the data is lost.
+pub fn reject_failed_writeback(error: Error) -> Error {
+    match error.get_source::<FailedWriteback>() {
+        Some(_) => {
+            Error::invalid_argument(format!("{error}. Repair the disk, and write that data again"))
+        }
+        None => error,
+    }
 }
 
 /// Whether an object may never be readable again. That is a reason to rebuild a derived object, but

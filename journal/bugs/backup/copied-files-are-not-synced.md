@@ -13,6 +13,6 @@
 **Fix.** `Store::sync_all` runs after the checks of an activation and before its record, which includes the automatic activation of an old table. A backup calls it before its commit and after its deletions.
 A sync of each checked object was not built: it would miss the log entries and the objects of earlier snapshots, and take one `fsync` for each file.
 
-**Cost.** On a directory, those calls wait for all unwritten data of the file system. Other stores send no request.
+**Cost.** On a directory, those calls wait for all unwritten data of the file system. MinIO gets [64 requests](../../minio-durability.md), and other stores none.
 
 **Tests.** `activation_syncs_the_copy_before_its_first_write` and `backup_syncs_its_destination_before_its_commit_and_after_its_deletions`.

@@ -10,6 +10,7 @@ mod write_order;
 
 use futures::FutureExt;
 use vlake_core::{Deadline, Error, Result, SnapshotId, catch_panic};
+use vlake_storage::reject_failed_writeback;
 
 use crate::TableWriter;
 use crate::commit::Attempt;
@@ -98,7 +99,7 @@ impl TableWriter {
                 _ => self.delete_posts_and_leases().await?,
             }
             // The program that has copied the table may have synced nothing.
-            self.inner.log.objects.store.sync_all().await?;
+            self.inner.log.objects.store.sync_all().await.map_err(reject_failed_writeback)?;
             match mode {
                 ActivationMode::Automatic => self.write_activation().await?,
                 _ => self.replace_activation().await?,

@@ -137,7 +137,8 @@ impl Replica {
             let names = directories.iter().filter_map(|path| path.rsplit('/').next());
             created_snapshots.extend(names.filter_map(|name| name.parse::<SnapshotId>().ok()));
         }
-        created_snapshots.remove(&head.get_created_snapshot());
+        // The replica may have been activated meanwhile, and a later namespace is then that of a live table.
+        created_snapshots.retain(|id| *id <= head.get_id() && *id != head.get_created_snapshot());
         for created_snapshot in created_snapshots {
             let namespace = paths::Namespace { table, created_snapshot };
             self.table.empty_namespace(namespace).await?.into_result()?;

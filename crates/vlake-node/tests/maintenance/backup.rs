@@ -230,6 +230,33 @@ async fn backup_deletes_the_objects_of_an_interrupted_backup_of_a_dropped_table(
 }
 
 #[tokio::test(start_paused = true)]
+async fn backup_keeps_the_files_of_a_table_that_is_created_after_its_head() {
+    let (source, copy) = (TestNode::start(&WRITER_ROLES).await, TestStore::new());
+    source.append_rows(0..1).await;
+    let snapshot = source.back_up(&copy).await.unwrap().snapshot;
+    // As after an activation, a drop and a creation that a paused backup has not seen.
+    let created_snapshot = snapshot + 2;
+    let path = format!("{TABLE}/data/{created_snapshot}/0/{created_snapshot}-{:016x}.parquet", 1);
+    copy.0.put(&path, "rows".into()).await.unwrap();
+    assert_eq!(source.back_up(&copy).await.unwrap().snapshot, snapshot);
+    assert_eq!(copy.0.get(&path).await.unwrap(), "rows");
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_and_activation_are_not_repeatable_after_the_disk_has_lost_data() {
+    let (source, copy) = (TestNode::start(&WRITER_ROLES).await, TestStore::new());
+    source.append_rows(0..1).await;
+    source.back_up(&copy).await.unwrap();
+    let node = copy.start_node(&WRITER_ROLES, 4).await;
+    copy.0.set_fault_hook(|it| {
+        (it.kind == RequestKind::Sync && it.path.is_empty()).then_some(Fault::FailAsWriteback)
+    });
+    assert_eq!(source.back_up(&copy).await.unwrap_err().kind(), ErrorKind::InvalidArgument);
+    let error = node.node.activate_table(TABLE, Default::default()).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::InvalidArgument);
+}
+
+#[tokio::test(start_paused = true)]
 async fn interrupted_backup_whose_bundles_are_absent_is_completed_by_them_or_by_a_backup() {
     let (source, first_copy) = (TestNode::start(&WRITER_ROLES).await, TestStore::new());
     source.append_rows(0..1).await;

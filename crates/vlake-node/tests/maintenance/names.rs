@@ -255,3 +255,15 @@ async fn bound_call_and_later_page_of_a_sample_reach_no_later_table_of_their_nam
     node.node.sample_rows(TABLE, request).await.unwrap_err();
     assert_eq!(node.get_status().await.tombstone_count, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn table_keeps_its_name_while_the_log_of_aliases_is_unreadable() {
+    let [creator, _] = start_nodes(0).await;
+    let store = creator.store.create_handle();
+    store.0.set_fault_hook(|it| {
+        (it.kind == RequestKind::Get && it.path.starts_with("_aliases/log/"))
+            .then_some(Fault::FailAsUnreadable)
+    });
+    let node = store.start_node_with(&[Role::Ingest], 9, true).await;
+    assert_eq!(node.node.resolve_alias(TABLE).await.unwrap(), None);
+}

@@ -2,6 +2,8 @@
 //! its strata. Each measurement then checks the default path too: the queries must keep the promise from the first one
 //! on. A test's own assertions apply to the conservative path, which they were written for.
 
+use std::time::Duration;
+
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use vlake_api::SearchPath;
@@ -12,11 +14,15 @@ use vlake_workload::ndarray::{Axis, concatenate};
 use crate::composed::create_sampler;
 use crate::distribution::Distribution;
 use crate::search_paths::create_request;
-use crate::table::TestTable;
+use crate::table::{MIN_RECALL, TestTable};
 use crate::{Data, QUERY_COUNT, ROW_COUNT, generate_noise};
 
 /// Of each kind. They suffice for two strata at any dimension.
 const SAMPLE_QUERY_COUNT: usize = 2400;
+const BURST_SEARCH_COUNT: usize = 500;
+const BURST_INTERVAL: Duration = Duration::from_millis(50);
+/// The standard deviation of one query's recall at a mean of 0.95, if its results are missed independently.
+const RECALL_DEVIATION: f64 = 0.069;
 
 pub fn is_enabled() -> bool {
     std::env::var_os("VLAKE_RECALL_LEARNED").is_some()
@@ -48,6 +54,21 @@ impl TestTable {
         if let Err(error) = self.node.calibrate_table("t", create_request(queries, 10, None)).await
         {
             assert_eq!(error.kind(), ErrorKind::InvalidArgument, "{error}");
+        }
+    }
+
+    /// For the queries of an expected failure, which must keep the promise at the latest after a burst of them.
+    /// Allows for the sampling error of few `queries`.
+    pub async fn check_default_path_after_burst(&self, label: &str, queries: &Vectors, k: usize) {
+        let min_recall = MIN_RECALL - 2.0 * RECALL_DEVIATION / (queries.nrows() as f64).sqrt();
+        let (label, path) = (format!("{label}, default path"), SearchPath::Auto);
+        if self.measure_path(&label, queries, k, path).await.recall < min_recall {
+            let indexes = (queries.nrows()..BURST_SEARCH_COUNT).map(|it| it % queries.nrows());
+            self.send_load(&queries.select(Axis(0), &Vec::from_iter(indexes)), BURST_INTERVAL)
+                .await;
+            let label = format!("{label}, after a burst");
+            let measurement = self.measure_path(&label, queries, k, path).await;
+            assert!(measurement.recall >= min_recall, "{measurement}");
         }
     }
 

@@ -98,6 +98,23 @@ async fn rows_for_the_sample_queries_do_not_lower_the_effort() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn client_that_appends_each_searched_item_keeps_its_recall() {
+    const STEP_QUERY_COUNT: usize = 100;
+    let (mut table, generator) = create_table(74).await;
+    calibrate_table(&table, &generator.generate_rows(STREAM, 0..SAMPLE_QUERY_COUNT), None).await;
+    let (effort, mut recalls) = (get_effort(&table).await, Vec::new());
+    for start in (5000..6200).step_by(STEP_QUERY_COUNT) {
+        let queries = generator.generate_rows(STREAM, start..start + STEP_QUERY_COUNT);
+        recalls.push(table.measure_recall("new items", &queries, 10).await.recall);
+        table.append(&generate_bursts(1, &queries, 12, 0.005)).await;
+        table.wait_until(|status| status.uncovered_row_count == 0).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert!(get_effort(&table).await >= effort / 2.0);
+    }
+    assert!(recalls.iter().sum::<f64>() >= 0.95 * recalls.len() as f64, "{recalls:.3?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn rows_that_follow_a_waiting_query_are_no_evidence() {
     let (mut table, generator) = create_table(74).await;
     // These are too few for a class, so they wait while their items are appended and indexed.

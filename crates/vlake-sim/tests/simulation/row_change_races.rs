@@ -67,6 +67,34 @@ async fn hold_staging<T>(
     outcome.map(|()| output)
 }
 
+async fn write_beside_update(
+    simulation: &Simulation,
+    client: &RowChangeClient,
+    is_retired: bool,
+) -> Result<()> {
+    let machine = simulation.get_machine(1);
+    machine.write_once(Write::Delete(vec![1])).await?;
+    machine.write_once(Write::Upsert(simulation.generate_rows([2]))).await?;
+    if is_retired {
+        client.change_rows(set_column([3], 1, 7), Some(1)).await;
+        client.change_rows(Action::Delete(Condition::Groups(0..5)), Some(1)).await;
+        simulation.wait_until_settled().await?;
+    }
+    Ok(())
+}
+
+#[test]
+fn update_undoes_no_write_during_its_first_attempt() {
+    for is_retired in [false, true] {
+        run_row_scenario(is_retired, async |simulation, client| {
+            let update = client.change_rows(set_column(0..100, 0, 5), Some(0));
+            hold_staging(simulation, update, write_beside_update(simulation, client, is_retired))
+                .await?;
+            Ok(())
+        });
+    }
+}
+
 #[test]
 fn update_undoes_no_concurrent_write() {
     for is_retired in [false, true] {
@@ -74,15 +102,7 @@ fn update_undoes_no_concurrent_write() {
             let earlier_conflict_count = Cell::new(0);
             let interference = async {
                 earlier_conflict_count.set(simulation.get_counter(CONFLICTS));
-                let machine = simulation.get_machine(1);
-                machine.write_once(Write::Delete(vec![1])).await?;
-                machine.write_once(Write::Upsert(simulation.generate_rows([2]))).await?;
-                if is_retired {
-                    client.change_rows(set_column([3], 1, 7), Some(1)).await;
-                    client.change_rows(Action::Delete(Condition::Groups(0..5)), Some(1)).await;
-                    simulation.wait_until_settled().await?;
-                }
-                Ok(())
+                write_beside_update(simulation, client, is_retired).await
             };
             // The write that follows its first selection may be an earlier one, so it selects again. The new
             // row makes it stage another copy, during which the writes are concurrent.

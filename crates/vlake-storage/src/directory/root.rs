@@ -25,6 +25,7 @@ use rustix::io::Errno;
 use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::listing::walk_objects;
 use crate::scope::{PinnedPath, get_descriptor_path, open_directory};
 use crate::store::{FailedWriteback, UnreadableObject};
 use crate::{ObjectMetadata, PathScope, PutOutcome};
@@ -263,9 +264,7 @@ impl Root {
             if self.is_sync_inapplicable(&error) {
                 return Ok(true);
             }
-            // The kernel has marked the pages clean. Later reads must return what the disk has.
-            #[cfg(target_os = "linux")]
-            rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).ok();
+            drop_cached_pages(&file);
             return Err(io::Error::other(FailedWriteback(error)));
         }
         match self.sync_directories(path.parent().expect("an object is below the root")) {
@@ -286,8 +285,13 @@ impl Root {
 
     pub fn sync_all(&self) -> io::Result<()> {
         // A new descriptor, because an old one also reports the earlier failures of unrelated files.
-        sync_file_system(&File::open(&self.path)?)
-            .map_err(|error| io::Error::other(FailedWriteback(error)))
+        let Err(error) = sync_file_system(&File::open(&self.path)?) else { return Ok(()) };
+        for object in walk_objects(&self.path, "", None).map_while(Result::ok) {
+            if let Ok(Some((file, _))) = open_file(&self.path.join(object.path)) {
+                drop_cached_pages(&file);
+            }
+        }
+        Err(io::Error::other(FailedWriteback(error)))
     }
 
     /// Syncs `directory`, and its ancestors too unless that was done before: their creator may
@@ -339,6 +343,12 @@ fn sync_file(file: &File) -> io::Result<()> {
     #[cfg(test)]
     tests::record_sync(file)?;
     file.sync_all()
+}
+
+/// After a failed sync the kernel marks the pages clean, but later reads must return what the disk has.
+fn drop_cached_pages(_file: &File) {
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(_file, 0, None, rustix::fs::Advice::DontNeed).ok();
 }
 
 #[cfg(target_os = "linux")]

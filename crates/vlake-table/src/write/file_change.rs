@@ -12,7 +12,7 @@ use vlake_catalog::{
     is_managed_path,
 };
 use vlake_core::{Error, ErrorKind, FileId, Result};
-use vlake_storage::{PathScope, StallMonitor, Store, is_failed_writeback, split_source_path};
+use vlake_storage::{PathScope, StallMonitor, Store, reject_failed_writeback, split_source_path};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Writer;
@@ -325,11 +325,8 @@ impl Writer {
             None => Error::invalid_argument("does not exist in the store"),
         })?;
         // The program that wrote the file may not have synced it. This precedes the validation, which
-        // must read what the disk has. Clients repeat a call after 503, and a second sync would succeed.
-        self.store.sync(path).await.map_err(|error| match is_failed_writeback(&error) {
-            true => Error::invalid_argument(format!("must be written again: {error}")),
-            false => error,
-        })?;
+        // must read what the disk has.
+        self.store.sync(path).await.map_err(reject_failed_writeback)?;
         let validation = Validation {
             compute: self.environment.get_compute(),
             priority: vlake_core::Priority::Background,

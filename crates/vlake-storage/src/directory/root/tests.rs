@@ -2,9 +2,11 @@
 
 use std::cell::RefCell;
 
+use vlake_core::ErrorKind;
+
 use super::*;
 use crate::directory::convert_error;
-use crate::{is_damaged_or_unreadable, is_failed_writeback};
+use crate::{is_damaged_or_unreadable, reject_failed_writeback};
 
 thread_local! {
     static SYNCED_INODES: RefCell<Vec<u64>> = const { RefCell::new(Vec::new()) };
@@ -58,7 +60,10 @@ fn failed_sync_of_a_file_is_told_from_a_source_that_has_no_sync() {
     let has_failed_writeback = |root: &Root, errno| {
         INJECTED_ERRORS.set(vec![errno]);
         let result = root.sync(&root.path.join("a/1"));
-        result.map_err(|error| is_failed_writeback(&convert_error("a/1", error)))
+        result.map_err(|error| {
+            reject_failed_writeback(convert_error("a/1", error)).kind()
+                == ErrorKind::InvalidArgument
+        })
     };
     for errno in [Errno::IO, Errno::NOSPC] {
         assert_eq!(has_failed_writeback(&store, errno), Err(true));
