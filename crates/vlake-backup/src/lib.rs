@@ -262,6 +262,8 @@ impl Round<'_> {
                     return Ok(None);
                 }
             }
+            // A purge of the activated copy may be the reason why the object is absent.
+            self.backup.replica.check_inactive().await?;
             let start_copy = || copy_content(object, source, destination, create_check);
             confirm_miss(object, &**source.get_store(), start_copy).await.map(Some)
         };

@@ -9,4 +9,6 @@
 **Fix.** Writes and removals run on threads of their own. Once none has ended for a second, the disk counts as hung: loads go on without their writes, and the node is degraded.
 The tester's rebuild was then published after 3 s. [Disk stalls](../../disk-stalls.md) has the options.
 
-**Tests.** `hung_disk_is_failing_and_keeps_no_writer_waiting`, and the fault `HungDisk` of the history checks.
+**The first fix was incomplete,** as another tester (a model) showed. The writes of searches and deltas still queued behind four hung ones, and kept the memory that a publication's loads wait for. They now end early too.
+
+**Tests.** `writes_to_a_hung_disk_release_their_budget`, `hung_disk_is_failing_and_keeps_no_writer_waiting`, and the fault `HungDisk` of the history checks.

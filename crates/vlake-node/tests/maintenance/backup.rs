@@ -186,6 +186,26 @@ async fn backup_does_not_change_a_copy_after_its_activation_has_returned() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn paused_backup_restores_no_file_that_the_activated_copy_has_deleted() {
+    let (source, copy) = (TestNode::start(&WRITER_ROLES).await, TestStore::new());
+    source.append_rows(0..8).await;
+    source.back_up(&copy).await.unwrap();
+    let (standby, path) =
+        (copy.start_node(&WRITER_ROLES, 4).await, copy.list_paths(".parquet").await.remove(0));
+    let (store, deleted_path) = (copy.clone(), path.clone());
+    let activate_and_delete = async move {
+        standby.activate_table().await.unwrap();
+        store.0.delete(&deleted_path).await.unwrap();
+    };
+    let (handle, pause) = (copy.create_handle(), activate_and_delete.boxed().shared());
+    handle.0.set_fault_hook(move |it| {
+        it.path.ends_with(".parquet").then(|| Fault::Hold(pause.clone().boxed()))
+    });
+    assert_eq!(source.back_up(&handle).await.unwrap_err().kind(), ErrorKind::InvalidArgument);
+    assert_eq!(copy.0.head(&path).await.unwrap(), None);
+}
+
 /// Runs a backup whose node stops before the first write to a path with `pattern`.
 async fn interrupt_backup(source: &TestNode, copy: &TestStore, pattern: String) {
     let (handle, is_stopped) = (copy.create_handle(), AtomicBool::new(false));

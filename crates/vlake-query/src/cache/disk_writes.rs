@@ -12,7 +12,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 use vlake_core::{Environment, MemoryBudget, Priority};
 use vlake_index::Model;
-use vlake_storage::CacheKey;
+use vlake_storage::{CacheKey, DiskCache};
 
 use super::Loader;
 use crate::admission::Context;
@@ -71,20 +71,32 @@ impl Loader {
     ) {
         let Some(disk) = self.disk.clone().filter(|_| !values.is_empty()) else { return };
         let (model, size_bytes) = (model.clone(), values.iter().map(|it| it.1.len()).sum());
-        let (environment, task_disk) = (&context.resources.environment, disk.clone());
-        let write = async move {
-            for (key, value) in values {
-                task_disk.put(&key, value).await;
-            }
-            drop(model);
-        };
+        let environment = &context.resources.environment;
+        let write = put_values(environment.clone(), disk, values, model);
         match context.priority {
-            Priority::Background => disk.run_unless_hung(run_detached(environment, write)).await,
+            Priority::Background => write.await,
             Priority::Foreground => {
                 self.disk_writes.run_write(environment, size_bytes, write).await
             }
         }
     }
+}
+
+/// Ends early if the disk is hung. `guard` is dropped only when the write has ended, or will not start.
+async fn put_values(
+    environment: Environment,
+    disk: DiskCache,
+    values: Vec<(CacheKey, Bytes)>,
+    guard: impl Send + 'static,
+) {
+    let task_disk = disk.clone();
+    let write = async move {
+        for (key, value) in values {
+            task_disk.put(&key, value).await;
+        }
+        drop(guard);
+    };
+    disk.run_unless_hung(run_detached(&environment, write)).await;
 }
 
 #[cfg(test)]
@@ -95,6 +107,26 @@ mod tests {
     use tokio::time::{Instant, sleep};
 
     use super::*;
+
+    #[tokio::test]
+    async fn writes_to_a_hung_disk_release_their_budget() {
+        const SIZE_BYTES: usize = 1 << 10;
+        let (directory, environment) = (tempfile::tempdir().unwrap(), Environment::for_test(0));
+        let disk = DiskCache::open(directory.path(), 1 << 20).unwrap();
+        let write_count = 2 * MAX_CONCURRENT_WRITE_COUNT;
+        let budget = MemoryBudget::new(write_count * SIZE_BYTES);
+        let writes = DiskWrites::new(budget.clone());
+        disk.set_write_hang(true);
+        for offset in 0..write_count as u64 {
+            let values = vec![(CacheKey::new(0, "run", offset), vec![0; SIZE_BYTES].into())];
+            let write = put_values(environment.clone(), disk.clone(), values, ());
+            writes.run_write(&environment, SIZE_BYTES, write).await;
+        }
+        let reservation =
+            timeout(Duration::from_secs(60), budget.reserve(write_count * SIZE_BYTES)).await;
+        disk.set_write_hang(false);
+        assert!(reservation.is_ok(), "the writes keep their memory");
+    }
 
     #[tokio::test(start_paused = true)]
     async fn stalled_writes_delay_no_search_and_complete_within_the_budget() {

@@ -69,7 +69,7 @@ async fn hold_staging<T>(
 
 async fn write_beside_update(
     simulation: &Simulation,
-    client: &RowChangeClient,
+    client: &RowChangeClient<'_>,
     is_retired: bool,
 ) -> Result<()> {
     let machine = simulation.get_machine(1);
