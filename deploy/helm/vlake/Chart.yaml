@@ -3,4 +3,4 @@ name: vlake
 description: Similarity search over Parquet files in object storage
 type: application
 version: 0.1.0
-appVersion: 0.4.0-dev
+appVersion: 0.5.0-dev
