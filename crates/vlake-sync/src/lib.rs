@@ -104,6 +104,8 @@ impl Synchronizer {
         });
         let arrived_at = Instant::now();
         let head = self.read_head(table).await?;
+        // The spawned task is not bound. `seen_snapshot` keeps it on the table of this head.
+        head.check_binding()?;
         let first_snapshot = head.get_id();
         let seen_snapshot =
             request.seen_snapshot.map_or(first_snapshot, |it| it.min(first_snapshot));

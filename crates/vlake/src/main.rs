@@ -1,5 +1,7 @@
 //! The `vlake` binary: a node with its HTTP API, a local cluster, the demo and the client commands.
 
+// The proof that the future of a connection is `Send` is deeper than the default limit of 128.
+#![recursion_limit = "256"]
 // This crate is the process boundary. Nothing in it runs in the simulator.
 #![allow(clippy::disallowed_methods)]
 

@@ -84,6 +84,7 @@ impl TableWriter {
         let create_body = |head: &Head, key| {
             let snapshot = head.snapshot.as_ref();
             let snapshot = snapshot.ok_or_else(|| create_table_not_found_error(self.get_name()))?;
+            snapshot.check_binding()?;
             let retention_seconds = snapshot.get_settings().retention_seconds;
             let created_snapshot = head.get_lifecycle_snapshot();
             Ok(Body::DropTable { key, created_snapshot, retention_seconds })

@@ -247,6 +247,29 @@ fn call_with_a_uuid_reaches_no_other_table() {
 }
 
 #[test]
+fn drop_and_maintenance_with_a_uuid_reach_no_later_table_on_a_node_with_an_old_head() {
+    let (server, peer) = start_nodes();
+    let calls = [
+        (Method::DELETE, "", None),
+        (Method::POST, "/sync", Some(json!({"delta": "lake"}))),
+        (Method::POST, "/gc", Some(json!({}))),
+        (Method::POST, "/verify", Some(json!({}))),
+        (Method::POST, "/activate", Some(json!({}))),
+    ];
+    for (method, call, body) in calls {
+        let status = peer.get("/v1/tables/v1").expect_status(200);
+        send_delete(&server, "/v1/tables/v1").expect_status(200);
+        server.post("/v1/tables", json!({"name": "v1", "dimension": 1})).expect_status(201);
+        let request = peer.create_request(method, &format!("/v1/tables/v1{call}"));
+        let request = request.header("vlake-table-uuid", status["uuid"].as_str().unwrap());
+        let reply = send_request(body.iter().fold(request, |request, body| request.json(body)));
+        assert_eq!(reply.status, 404, "call {call:?}: {}", reply.body);
+        assert!(reply.body.to_string().contains("Vlake-Table-Uuid"), "{}", reply.body);
+        server.get("/v1/tables/v1").expect_status(200);
+    }
+}
+
+#[test]
 fn copy_of_a_store_creates_and_drops_tables_before_its_aliases_are_activated() {
     let (server, _peer) = start_nodes();
     set_alias(&server, "t", "v1").expect_status(200);

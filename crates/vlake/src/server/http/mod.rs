@@ -292,6 +292,12 @@ impl Api {
         }
         let binding =
             table.map_or(Ok(None), |it| TableBinding::from_request(parts, catalog, it))?;
+        // These calls can succeed without a commit, which would check the binding.
+        if let Some(binding) = &binding
+            && matches!(call.name, "gc" | "verify" | "activate")
+        {
+            Box::pin(binding.check_fresh_head()).await?;
+        }
         if let Some(binding) = binding.as_ref().filter(|_| call.access != Access::Read) {
             let handler = Box::pin(self.run_handler(parts, table, grant, content));
             return Box::pin(binding.run_write(handler)).await;

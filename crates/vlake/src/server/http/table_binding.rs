@@ -51,7 +51,7 @@ impl<'a> TableBinding<'a> {
         result
     }
 
-    async fn check_fresh_head(&self) -> Result<()> {
+    pub async fn check_fresh_head(&self) -> Result<()> {
         let read_head = async { self.catalog.open_log(self.table).await?.get_fresh_head().await };
         match Deadline::start_call().run_operation("reading the snapshot", read_head).await {
             // Some calls repair a table whose head is damaged.
