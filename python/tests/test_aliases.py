@@ -1,5 +1,7 @@
 """A table that was opened by an alias follows it, but no call spans two tables."""
 
+import pickle
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -66,6 +68,8 @@ def create_tables(lake: vlake.Connection, **settings: Any) -> vlake.Table:
 def test_cursor_and_snapshot_stay_with_their_table(tmp_path: Path) -> None:
     with vlake.connect(tmp_path) as lake:
         table = create_tables(lake)
+        # The table `new` has no snapshot with this number.
+        table.delete([5])
         metadata = table.search([1.0], k=1, cursor="start").schema.metadata
         lake.set_alias("media", "new")
         snapshot = int(metadata[b"snapshot"])
@@ -75,6 +79,37 @@ def test_cursor_and_snapshot_stay_with_their_table(tmp_path: Path) -> None:
         # A cursor gives no access to a table that the alias has not had for this object.
         with pytest.raises(vlake.InvalidArgumentError, match="another table"):
             lake.open_table("media").search([1.0], k=1, cursor=metadata[b"next_cursor"])
+
+
+def test_snapshot_number_of_both_tables_is_not_guessed(tmp_path: Path) -> None:
+    with vlake.connect(tmp_path) as lake:
+        table = create_tables(lake)
+        old_snapshot = table.delete([1]).snapshot
+        lake.set_alias("media", "new")
+        new_snapshot = lake.open_table("new").delete([3]).snapshot
+        assert old_snapshot == new_snapshot
+        with pytest.raises(vlake.InvalidArgumentError, match="is ambiguous"):
+            table.search([1.0], snapshot=int(new_snapshot))
+        assert table.search([1.0], snapshot=new_snapshot)["id"].to_pylist() == [4]
+        assert table.search([1.0], snapshot=old_snapshot)["id"].to_pylist() == [2]
+        assert pickle.loads(pickle.dumps(old_snapshot)).table_uuid == old_snapshot.table_uuid
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/aliases/client-repeat-commits-into-alias-table.md",
+)
+def test_keyed_repeat_does_not_reach_the_alias_that_has_replaced_its_table(tmp_path: Path) -> None:
+    rows = [{"id": 1, "vector": [1.0]}]
+    with vlake.connect(tmp_path) as lake:
+        lake.create_table("media", 1).append(rows, idempotency_key="batch-1")
+        new_table = lake.create_table("new", 1)
+        lake.drop_table("media")
+        lake.set_alias("media", "new")
+        with suppress(vlake.VlakeError):
+            lake.open_table("media").append(rows, idempotency_key="batch-1")
+        assert new_table.count_rows() == 0
 
 
 @pytest.mark.parametrize("call", ["search", "get"])

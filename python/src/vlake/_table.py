@@ -1,5 +1,6 @@
 """The calls on one table."""
 
+import dataclasses
 import functools
 import logging
 import os
@@ -51,7 +52,13 @@ from vlake._sync import (
     is_source_absent,
     sync_table,
 )
-from vlake._table_binding import BoundTransport, TableHistory, TableIdentity, parse_cursor
+from vlake._table_binding import (
+    BoundTransport,
+    TableHistory,
+    TableIdentity,
+    TableSnapshot,
+    parse_cursor,
+)
 from vlake._transport import Transport, encode_json
 from vlake._update import encode_update
 from vlake._writes import TableWriter
@@ -82,7 +89,8 @@ def _on_one_table(
         table: "Table", /, *args: Parameters.args, **kwargs: Parameters.kwargs
     ) -> Result:
         try:
-            return method(table._bind_call(resolves_alias=True), *args, **kwargs)
+            table = table._bind_call(resolves_alias=True)
+            result = method(table, *args, **kwargs)
         except (InvalidArgumentError, TooLargeError) as error:
             if not error.follows_unanswered_attempt:
                 raise
@@ -90,6 +98,11 @@ def _on_one_table(
                 f"an attempt without a response may still commit, although its repeat was "
                 f"refused: {error}"
             ) from error
+        if isinstance(result, WriteResult):
+            snapshot = TableSnapshot(result.snapshot)
+            snapshot.table_uuid = table._identity.uuid
+            return dataclasses.replace(result, snapshot=snapshot)
+        return result
 
     return run_method
 
@@ -103,7 +116,10 @@ def _on_table_of_snapshot(
     def run_method(
         table: "Table", /, *args: Parameters.args, **kwargs: Parameters.kwargs
     ) -> Result:
-        identity = table._history.find_table(kwargs.get("snapshot"), kwargs.get("cursor"))
+        if isinstance(table._transport, BoundTransport):
+            return method(table, *args, **kwargs)
+        snapshot, cursor = kwargs.get("snapshot"), kwargs.get("cursor")
+        identity = table._history.find_table(table._transport, snapshot, cursor)
         return method(table._bind_call(identity), *args, **kwargs)
 
     return run_method

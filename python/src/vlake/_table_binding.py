@@ -36,6 +36,12 @@ class TableIdentity:
     vector_column: str
 
 
+class TableSnapshot(int):
+    """A snapshot number that identifies its table."""
+
+    table_uuid: str
+
+
 class TableHistory:
     """The tables that `name` has had for one `Table`. `latest` may be outdated."""
 
@@ -70,13 +76,29 @@ class TableHistory:
             with contextlib.suppress(KeyError, RuntimeError):
                 del self._snapshot_tables[next(iter(self._snapshot_tables))]
 
-    def find_table(self, snapshot: object, cursor: object) -> TableIdentity | None:
-        """Return the table that has returned `cursor`, or last `snapshot`, through the alias."""
+    def find_table(
+        self, transport: Transport, snapshot: object, cursor: object
+    ) -> TableIdentity | None:
+        """Return the table of `cursor` or `snapshot`, if it is one that the alias has had."""
         if isinstance(cursor, bytes):
             cursor = cursor.decode()
         if isinstance(cursor, str) and "." in cursor:
             return self._alias_tables.get(cursor.partition(".")[0])
-        return self._snapshot_tables.get(int(snapshot)) if isinstance(snapshot, Integral) else None
+        if isinstance(snapshot, TableSnapshot):
+            return self._alias_tables.get(snapshot.table_uuid)
+        number = int(snapshot) if isinstance(snapshot, Integral) else None
+        if number is None or (table := self._snapshot_tables.get(number)) is None:
+            return None
+        status = transport.read(self.path)
+        current_table = self.record_status(status)
+        # All tables count their snapshots from 1.
+        if current_table != table and number <= status["snapshot"]:
+            raise InvalidArgumentError(
+                f"snapshot {number} is ambiguous: alias {self.name!r} has returned it from table "
+                f"{table.name!r}, and now points to table {current_table.name!r}, which has also "
+                f"reached it. Open the table to read by its own name"
+            )
+        return table
 
     def format_cursor(self, table: TableIdentity, cursor: str) -> str:
         """Begin the cursor of a search through an alias with the uuid of its table."""
