@@ -176,13 +176,50 @@ impl IndexGate {
         seen: &Snapshot,
         is_selected: impl Fn(&PendingWrite) -> bool,
     ) -> Result<SnapshotId> {
+        self.wait_or_release(table, seen, is_selected, true).await
+    }
+
+    /// As [`Self::flush_selected_writes`], but does not wait for an index node to appear.
+    pub async fn flush_blocking_writes(
+        &self,
+        table: &Table,
+        seen: &Snapshot,
+        is_selected: impl Fn(&PendingWrite) -> bool,
+    ) -> Result<SnapshotId> {
+        let has_index_node =
+            crate::context::select_leader(&self.cluster, seen.get_uuid(), 0).is_some();
+        self.wait_or_release(table, seen, is_selected, has_index_node).await
+    }
+
+    /// Waits until the pending writes that satisfy `is_selected` are visible, or indexing stalls. Commits nothing.
+    pub async fn wait_for_selected_writes(
+        &self,
+        table: &Table,
+        seen: &Snapshot,
+        is_selected: impl Fn(&PendingWrite) -> bool,
+    ) -> Result<()> {
+        let is_visible = |head: &Snapshot| !head.get_pending_writes().iter().any(&is_selected);
+        tokio::select! {
+            biased;
+            head = wait_for_head(table, seen, is_visible) => head.map(drop),
+            () = self.wait_for_stall(seen, false) => Ok(()),
+        }
+    }
+
+    async fn wait_or_release(
+        &self,
+        table: &Table,
+        seen: &Snapshot,
+        is_selected: impl Fn(&PendingWrite) -> bool,
+        has_stall_timeout: bool,
+    ) -> Result<SnapshotId> {
         let is_awaited =
             |it: &PendingWrite| it.file_ids.start < seen.get_next_file_id() && is_selected(it);
         let is_flushed = |head: &Snapshot| !head.get_pending_writes().iter().any(is_awaited);
         tokio::select! {
             biased;
             head = wait_for_head(table, seen, is_flushed) => return Ok(head?.get_id()),
-            () = self.wait_for_stall(seen, true) => {}
+            () = self.wait_for_stall(seen, has_stall_timeout) => {}
         }
         let file_ids = get_head(table, seen)?.get_pending_writes().plan_releases(is_awaited);
         let releases =

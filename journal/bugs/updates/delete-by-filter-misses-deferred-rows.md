@@ -7,7 +7,7 @@
 **Cause.** A deferred write is ordered by its commit, but the selection read only visible files.
 
 **Fix.** A row change also looks for its rows in the files of the acknowledged pending writes that may precede it: with the filter, or in the id index, which covers pending files. If it finds one, it waits until that write is visible, and
-selects then. Otherwise it does not wait, so a bulk load blocks no change of other rows. It reads each pending file once, however many attempts follow. A dry run waits in the same way.
+selects then. Otherwise it does not wait, so a bulk load blocks no change of other rows. It reads each pending file once, however many attempts follow. A dry run waits too, but [releases nothing](dry-run-releases-deferred-rows.md).
 
 **A failed attempt.** The dry run first added the matching deferred rows to its count, without a wait. The tester's history checker reported that: the count was not that of its `filter_snapshot`.
 

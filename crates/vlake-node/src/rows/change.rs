@@ -186,13 +186,19 @@ impl Attempts<'_> {
         Ok(())
     }
 
-    /// For a dry run. It waits for deferred rows as the change would, unless they can never become visible.
+    /// For a dry run. It waits for deferred rows as the change would, but only while they are being indexed.
     async fn count_selected_rows(&mut self, mut head: Snapshot) -> Result<RowChangeSummary> {
         head.check_no_source()?;
         if !self.earlier_writes.list_acknowledged_writes(&head).is_empty()
             && run_call("opening the table", self.table.is_writable()).await?
         {
-            head = self.wait_for_acknowledged_rows(&head).await?.unwrap_or(head);
+            let rows = self.select_acknowledged_rows(&head).await?;
+            if !rows.is_empty() {
+                let gate = &self.node.shared.index_gate;
+                gate.wait_for_selected_writes(self.table, &head, |it| has_any_row(it, &rows))
+                    .await?;
+                head = self.table.get_head_of(&head).await?;
+            }
         }
         self.select_rows(&head).await?;
         Ok(self.summarize(&head))
@@ -248,6 +254,12 @@ impl Attempts<'_> {
     /// Waits for the acknowledged writes that are pending in `head` and have a row to change. Returns a head
     /// in which they are visible, if there is any.
     async fn wait_for_acknowledged_rows(&mut self, head: &Snapshot) -> Result<Option<Snapshot>> {
+        let rows = self.select_acknowledged_rows(head).await?;
+        self.flush_writes(head, |write| has_any_row(write, &rows)).await
+    }
+
+    /// The rows to change in the acknowledged writes that are pending in `head`.
+    async fn select_acknowledged_rows(&mut self, head: &Snapshot) -> Result<DeletionVectors> {
         let writes = self.earlier_writes.list_acknowledged_writes(head).into_iter();
         let files = writes.flat_map(|it| self.unmatched_files.list_gaps(it.file_ids.clone()));
         let files = FileSet::from_iter(files);
@@ -255,7 +267,7 @@ impl Attempts<'_> {
         let matched_files = FileSet::from_iter(rows.keys().map(|id| *id..id + 1));
         let unmatched_files = files.iterate_ranges().flat_map(|it| matched_files.list_gaps(it));
         self.unmatched_files = self.unmatched_files.join(unmatched_files);
-        self.flush_writes(head, |write| rows.range(write.file_ids.clone()).next().is_some()).await
+        Ok(rows)
     }
 
     /// Returns a head in which the writes that satisfy `is_awaited` are visible, if `head` has any.
@@ -267,7 +279,7 @@ impl Attempts<'_> {
         if !head.get_pending_writes().iter().any(&is_awaited) {
             return Ok(None);
         }
-        self.node.shared.index_gate.flush_selected_writes(self.table, head, is_awaited).await?;
+        self.node.shared.index_gate.flush_blocking_writes(self.table, head, is_awaited).await?;
         self.table.get_head_of(head).await.map(Some)
     }
 
@@ -380,6 +392,10 @@ impl Attempts<'_> {
 
 fn count_rows(rows: &DeletionVectors) -> u64 {
     rows.values().map(RoaringBitmap::len).sum()
+}
+
+fn has_any_row(write: &PendingWrite, rows: &DeletionVectors) -> bool {
+    rows.range(write.file_ids.clone()).next().is_some()
 }
 
 fn has_removed_source(copy: &StagedCopy, head: &Snapshot) -> bool {

@@ -90,6 +90,22 @@ async fn delete_by_filter_of_a_deferred_row_does_not_wait_for_the_rebuild() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn without_an_index_node_a_dry_run_commits_nothing_and_a_delete_does_not_wait() {
+    let node = TestNode::start(&[Role::Ingest, Role::Query]).await;
+    append_deferred_rows(&node, 0..10).await;
+    let snapshot = node.get_status().await.snapshot;
+    let delete_row = async |is_dry_run| {
+        let options = ChangeOptions { is_dry_run, ..ChangeOptions::default() };
+        let delete = node.node.delete_matching_rows(TABLE, "id = 2".into(), options);
+        timeout(3 * SECOND, delete).await.unwrap().unwrap()
+    };
+    assert_eq!(delete_row(true).await.filter_snapshot, Some(snapshot));
+    let status = node.get_status().await;
+    assert_eq!((status.snapshot, status.pending_row_count), (snapshot, 10));
+    assert_eq!(delete_row(false).await.row_count, Some(1));
+}
+
+#[tokio::test(start_paused = true)]
 async fn row_change_reaches_the_rows_of_an_earlier_deferred_append() {
     let node = start_node_with_slow_rebuilds().await;
     let delete_row = async |id: i64, is_dry_run| {
