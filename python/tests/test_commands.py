@@ -700,7 +700,9 @@ def test_refusal_after_an_unanswered_attempt_is_no_definite_failure(create_table
 
 
 @pytest.mark.xfail(
-    strict=True, reason="journal/bugs/commits/attempt-commits-after-its-repeat-was-refused.md"
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/commits/attempt-commits-after-its-repeat-was-refused.md",
 )
 def test_delayed_attempt_does_not_commit_after_its_repeat_was_refused(create_table, url):
     table = create_table(1)
@@ -753,3 +755,22 @@ def test_rerun_with_other_partition_columns_repeats_no_row(
     stop_ingest(url, table, first_path, 1)
     result = run_command(url, "ingest", table.name, second_path)
     assert (list_ids(table), "has changed since" in result.stderr) == ([0], True)
+
+
+@pytest.mark.parametrize("is_first_stopped", [False, True])
+def test_ingest_loads_another_partition_with_the_same_first_row(
+    create_table, url, tmp_path, monkeypatch, is_first_stopped
+):
+    table = create_table(1)
+    for tenant, ids in [("a", [0, 1]), ("b", [0, 2])]:
+        path = tmp_path / tenant / f"tenant={tenant}" / "0.parquet"
+        path.parent.mkdir(parents=True)
+        pq.write_table(pa.table({"id": ids, "vector": [[1.0], [1.0]]}), path)
+    if is_first_stopped:
+        write_row(tmp_path / "a/tenant=a/1.parquet", 3)
+        stop_ingest(url, table, tmp_path / "a", 1)
+    else:
+        run_command(url, "ingest", table.name, tmp_path / "a").check_returncode()
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other-state"))
+    run_command(url, "ingest", table.name, tmp_path / "b").check_returncode()
+    assert table.count_rows() == 4

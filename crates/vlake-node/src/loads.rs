@@ -244,13 +244,19 @@ fn plan_new_load(
 ) -> Result<Step> {
     let input = create_input(request);
     if let Some((other_key, load)) = find_stopped_upsert(head, request, request_id)? {
-        return plan_resumption(head, other_key, load, request, request_id);
+        if load.has_only_own_rows || load.next_row == 0 || load.request_id == request_id {
+            return plan_resumption(head, other_key, load, request, request_id);
+        }
+        // Its committed parts do not hide the rows that were appended since, so all parts commit again.
+        return match request.resume_only {
+            true => Err(create_not_found_error(key)),
+            false => Ok(Step::Commit(create_abort(load))),
+        };
     }
     // A load of this input that has finished since the client began is the client's own.
     if let (true, Some(_), Some(seen_snapshot)) =
         (request.match_input, request.client_id, request.seen_snapshot)
-        && let Some(load) = (head.iterate_finished_loads())
-            .take_while(|load| load.snapshot > seen_snapshot)
+        && let Some(load) = (head.iterate_loads_finished_after(seen_snapshot))
             .find(|load| !request.upsert && load.has_input(&input))
     {
         return Ok(Step::Return(describe_finished_load(key, request, load.snapshot)));
@@ -290,7 +296,7 @@ fn plan_new_load(
     Ok(expired_load.or_else(|| plan_abort(head, key, request)).map_or(Step::Begin, Step::Commit))
 }
 
-/// The open upsert that a request without a key resumes. Fails if committing the input of an unfinished
+/// The open upsert that a request without a key continues. Fails if committing the input of an unfinished
 /// upsert could undo a delete or an update that has followed its first part.
 fn find_stopped_upsert<'a>(
     head: &'a Snapshot,
@@ -343,21 +349,24 @@ fn check_finished_loads(
 ) -> Result<()> {
     let Some(client_id) = request.client_id else { return Ok(()) };
     let (mut load_count, mut fingerprint_count) = (0, 0);
-    for load in head.iterate_finished_loads() {
+    let concurrent_loads = request.seen_snapshot.map(|it| head.iterate_loads_finished_after(it));
+    let keyless_loads = head.iterate_finished_loads().inspect(|load| {
         load_count += 1;
         fingerprint_count += load.first_row_fingerprints.len();
+    });
+    for load in concurrent_loads.into_iter().flatten().chain(keyless_loads) {
         let is_concurrent = request.seen_snapshot.is_some_and(|seen| load.snapshot > seen);
         let (rows, remedy) = match load.client_id != client_id || is_concurrent {
             true if load.has_input(input) => ("all rows", "the table is complete"),
             true if load.shares_file(input) => ("some rows", "pass only the new files"),
             _ => continue,
         };
-        let source = match is_concurrent {
-            true => "after this command began",
-            false => "from another machine or state directory",
+        let (subject, source) = match is_concurrent {
+            true => ("a load", "after this command began"),
+            false => ("a load without a key", "from another machine or state directory"),
         };
         return Err(create_conflict_error(format!(
-            "a load without a key has committed {rows} of this input in snapshot {}, {source}. If \
+            "{subject} has committed {rows} of this input in snapshot {}, {source}. If \
              this is a rerun of that command, {remedy}. Otherwise add --upsert to load each id once, \
              or an unused --idempotency-key to append all rows again",
             load.snapshot

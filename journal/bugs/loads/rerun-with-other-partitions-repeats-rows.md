@@ -6,10 +6,10 @@
 
 **Cause.** Each fingerprint included the partition columns and the generated ids, which depend on the path and on the other files.
 
-**Fix.** The fingerprint of a file's first row leaves out the partitions. A file without ids of its own gets a second one without the ids, which only unfinished loads have. So the rerun overlaps the stopped load, and is refused.
+**Fix.** Each file gets a second fingerprint without the partitions and the generated ids, which only unfinished loads have. So the rerun overlaps the stopped load, and is refused.
 
 **Test.** `test_rerun_with_other_partition_columns_repeats_no_row` and `killed_ingest_is_not_repeated_from_a_copy_whose_ids_have_shifted`.
 
 **A failed attempt.** One fingerprint without the ids also refused another machine that loaded a finished matrix under other ids, which an existing test allows.
 
-**Cost.** Two files that begin with the same stored row count as one file whatever their partitions and, while the load of one is unfinished, whatever their generated ids. A key loads both.
+**Cost.** While the load of one is unfinished, two files that begin with the [same stored rows](partition-with-equal-first-row-is-refused.md) count as one file, whatever their partitions and generated ids. A key loads both.

@@ -1,5 +1,7 @@
 //! The loads of a snapshot.
 
+use vlake_core::SnapshotId;
+
 use crate::state::State;
 use crate::state::loads::FinishedLoad;
 use crate::{Load, LoadPart, Snapshot};
@@ -18,6 +20,14 @@ impl Snapshot {
     pub fn iterate_finished_loads(&self) -> impl Iterator<Item = &FinishedLoad> {
         let State { loads, watermarks, .. } = self.get_state();
         loads.finished.iter().rev().take_while(|it| it.snapshot >= watermarks.oldest_key_snapshot)
+    }
+
+    /// Includes the latest loads whose clients had a key.
+    pub fn iterate_loads_finished_after(
+        &self,
+        snapshot: SnapshotId,
+    ) -> impl Iterator<Item = &FinishedLoad> {
+        self.get_state().loads.iterate_finished_after(snapshot)
     }
 
     /// Whether `load` was aborted, or has been idle for as long as idempotency keys are kept.

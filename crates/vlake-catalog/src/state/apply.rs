@@ -328,6 +328,9 @@ fn apply_write(state: &mut State, write: Write<'_>) -> Result<()> {
     if replaced_ids.is_some() || replacement.is_some() {
         state.loads.record_delete(load_part);
     }
+    if !files.is_empty() {
+        state.loads.record_append(load_part);
+    }
     match replacement {
         Some(replacement) => replacement.check(state, files)?,
         None => check_no_source(state)?,

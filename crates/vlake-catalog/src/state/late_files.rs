@@ -84,7 +84,10 @@ impl State {
         let (file_ids, end) = (write.file_ids.clone(), self.next_file_id);
         let is_late = later_files.list_gaps(file_ids.end..end).next().is_some()
             || self.late_files.may_contain(file_ids.start);
-        if !is_late || write.is_acknowledged || file_ids.is_empty() || self.is_entry_before(5) {
+        // The copies in a replacement have their origins in other files, so only its new rows move.
+        let is_in_effect =
+            write.is_acknowledged && !self.new_rows.has_pending_rows(file_ids.clone());
+        if !is_late || is_in_effect || file_ids.is_empty() || self.is_entry_before(5) {
             return;
         }
         self.late_files.add_span(file_ids.start..end);

@@ -23,6 +23,7 @@ use crate::{DataFile, PendingWrite};
 pub const MAX_OPEN_LOAD_COUNT: usize = 256;
 /// Of the unfinished loads of a table, which therefore take at most about 9 MB, and of its finished ones.
 pub const MAX_STORED_FINGERPRINT_COUNT: usize = 1_000_000;
+const MAX_KEYED_LOAD_COUNT: usize = 1024;
 /// Exceeds the commands of a log entry. Epochs are derived from snapshots, so that a table does not
 /// repeat those of a dropped table with its name.
 const EPOCHS_PER_SNAPSHOT: u64 = 1000;
@@ -97,6 +98,9 @@ pub struct Load {
     /// Whether no other write has deleted or replaced rows since its first part.
     #[serde(default)]
     pub has_only_own_deletes: bool,
+    /// Whether no other write has added rows since it began.
+    #[serde(default)]
+    pub has_only_own_rows: bool,
 }
 
 impl Load {
@@ -114,8 +118,8 @@ impl Load {
     }
 }
 
-/// A finished load whose client has generated its key. That client may have been killed before it
-/// received the result, so the record is kept for as long as idempotency keys are.
+/// A client that has generated its key may have been killed before it received the result, so its
+/// record is kept for as long as idempotency keys are.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FinishedLoad {
     digest_hash: u64,
@@ -182,6 +186,10 @@ pub(crate) struct Loads {
     /// Oldest first. Each `Finish` removes the expired ones.
     #[serde(default, deserialize_with = "crate::state::collections::deserialize_vector")]
     pub finished: imbl::Vector<FinishedLoad>,
+    /// The latest loads that have finished without a `client_id`, oldest first. They affect only the loads
+    /// whose clients had begun by then.
+    #[serde(default, deserialize_with = "crate::state::collections::deserialize_vector")]
+    finished_with_key: imbl::Vector<FinishedLoad>,
 }
 
 impl Loads {
@@ -198,11 +206,40 @@ impl Loads {
         self.last_epoch
     }
 
+    pub fn iterate_finished_after(
+        &self,
+        snapshot: SnapshotId,
+    ) -> impl Iterator<Item = &FinishedLoad> {
+        let lists = [&self.finished, &self.finished_with_key].into_iter();
+        lists.flat_map(move |list| list.iter().rev().take_while(move |it| it.snapshot > snapshot))
+    }
+
+    fn record_keyed_load(&mut self, load: FinishedLoad) {
+        let loads = &mut self.finished_with_key;
+        loads.push_back(load);
+        let mut fingerprint_count = 0;
+        let kept_loads = loads.iter().rev().take(MAX_KEYED_LOAD_COUNT).take_while(|it| {
+            fingerprint_count += it.first_row_fingerprints.len();
+            fingerprint_count <= MAX_STORED_FINGERPRINT_COUNT
+        });
+        *loads = loads.skip(loads.len() - kept_loads.count());
+    }
+
     fn has_overlap_after(&self, input: &LoadInput, snapshot: SnapshotId) -> bool {
-        let mut finished = self.finished.iter().rev().take_while(|it| it.snapshot > snapshot);
+        let mut finished = self.iterate_finished_after(snapshot);
         let mut begun = self.open.iter().filter(|(_, load)| load.first_snapshot > snapshot);
         finished.any(|load| load.has_input(input) || load.shares_file(input))
             || begun.any(|(_, load)| load.input.is_overlapping(input))
+    }
+
+    /// Runs for each write that adds rows. `part` is its position in a load.
+    pub fn record_append(&mut self, part: Option<LoadPart>) {
+        for index in 0..self.open.len() {
+            let load = &self.open[index].1;
+            if load.has_only_own_rows && part.is_none_or(|part| part.epoch != load.epoch) {
+                self.open[index].1.has_only_own_rows = false;
+            }
+        }
     }
 
     /// Runs for each write that deletes or replaces rows. `part` is its position in a load.
@@ -252,6 +289,7 @@ impl State {
                     is_aborted: false,
                     first_file_id: None,
                     has_only_own_deletes: !self.is_entry_before(5),
+                    has_only_own_rows: !self.is_entry_before(5),
                 };
                 self.loads.open.push_back((key.clone(), load));
             }
@@ -287,18 +325,25 @@ impl State {
                     !(self.is_load_inactive(other) && other.input.is_subset(&load.input))
                 };
                 self.loads.open = self.loads.open.iter().filter(is_kept).cloned().collect();
-                let (finished, oldest) =
-                    (&mut self.loads.finished, self.watermarks.oldest_key_snapshot);
-                while finished.front().is_some_and(|it| it.snapshot < oldest) {
-                    finished.pop_front();
+                let oldest = self.watermarks.oldest_key_snapshot;
+                for finished in [&mut self.loads.finished, &mut self.loads.finished_with_key] {
+                    while finished.front().is_some_and(|it| it.snapshot < oldest) {
+                        finished.pop_front();
+                    }
                 }
-                if let Some(client_id) = client_id.filter(|_| load.added_row_count > 0) {
-                    finished.push_back(FinishedLoad {
-                        digest_hash: xxh3_64(load.input.digest.as_bytes()),
-                        first_row_fingerprints: load.input.first_row_fingerprints,
-                        client_id,
-                        snapshot,
-                    });
+                let record = FinishedLoad {
+                    digest_hash: xxh3_64(load.input.digest.as_bytes()),
+                    first_row_fingerprints: load.input.first_row_fingerprints.clone(),
+                    client_id: client_id.unwrap_or_default(),
+                    snapshot,
+                };
+                if load.added_row_count > 0 && client_id.is_some() {
+                    self.loads.finished.push_back(record);
+                } else if load.added_row_count > 0
+                    && load.could_be_repeated()
+                    && !self.is_entry_before(5)
+                {
+                    self.loads.record_keyed_load(record);
                 }
             }
             LoadChange::Abort { epoch, requires_no_rows } => {

@@ -163,6 +163,46 @@ async fn rerun_of_a_stopped_upsert_undoes_no_delete() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn rerun_of_a_stopped_upsert_hides_the_rows_that_were_appended_since() {
+    for end_row in [2 * PART_ROW_COUNT, ROW_COUNT] {
+        let node = TestNode::start(&[Role::Ingest, Role::Query]).await;
+        let request = create_request(true, node.get_status().await.snapshot);
+        let load = node.node.open_load(TABLE, "first", request.clone(), None).await.unwrap();
+        write_parts(&node, &load, end_row).await.unwrap();
+        node.append_rows(0..3).await;
+        run_load(&node, "second", request).await.unwrap();
+        let expected = Vec::from_iter((0..ROW_COUNT as i64).map(RowId::Int64));
+        assert_eq!(node.read_history().await.unwrap().into_values().last(), Some(expected));
+        assert_eq!(node.node.list_loads(TABLE).await.unwrap().loads, []);
+        node.node.stop().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn run_that_overlaps_a_resumption_with_a_key_commits_no_row() {
+    let node = TestNode::start(&[Role::Ingest, Role::Query]).await;
+    let request = create_request(false, node.get_status().await.snapshot);
+    let load = node.node.open_load(TABLE, "first", request.clone(), None).await.unwrap();
+    write_parts(&node, &load, PART_ROW_COUNT).await.unwrap();
+    let keyed_request = OpenLoadRequest { match_input: false, client_id: None, ..request.clone() };
+    let load = node.node.open_load(TABLE, "first", keyed_request, None).await.unwrap();
+    write_parts(&node, &load, ROW_COUNT).await.unwrap();
+    let finish_request = FinishLoadRequest { digest: "digest".into(), client_id: None };
+    node.node.finish_load(TABLE, "first", finish_request).await.unwrap();
+
+    let larger_request = OpenLoadRequest { digest: "more files".into(), ..request.clone() };
+    let error = node.node.open_load(TABLE, "larger", larger_request, None).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::LoadConflict);
+    run_load(&node, "second", request).await.unwrap();
+    assert_eq!(node.get_status().await.row_count, ROW_COUNT);
+    // A run that begins later adds the rows again.
+    run_load(&node, "third", create_request(false, node.get_status().await.snapshot))
+        .await
+        .unwrap();
+    assert_eq!(node.get_status().await.row_count, 2 * ROW_COUNT);
+}
+
 /// Commits a part of 1,000 rows that awaits a generation, and one that repeats the id 0. With `is_released`,
 /// both are released.
 async fn assert_parts_become_visible_in_order(is_first_deferred: bool, is_released: bool) {
@@ -231,6 +271,15 @@ async fn parts_become_visible_in_order_with_a_release() {
 
 #[tokio::test(start_paused = true)]
 async fn pending_rows_stay_after_an_upsert_that_has_overtaken_them() {
+    assert_pending_rows_follow_the_upsert(&[]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_rows_of_a_pending_replacement_stay_after_an_upsert_that_has_overtaken_them() {
+    assert_pending_rows_follow_the_upsert(&["old.parquet"]).await;
+}
+
+async fn assert_pending_rows_follow_the_upsert(removed_paths: &[&str]) {
     let store = TestStore::new();
     let mut options = create_options("node-2:1", &Role::ALL);
     options.indexer.max_uncovered_value_count = 8 * 100;
@@ -239,6 +288,10 @@ async fn pending_rows_stay_after_an_upsert_that_has_overtaken_them() {
     node.create_table("scratch").await;
     for path in ["bulk.parquet", "compacted.parquet"] {
         node.write_export(path, 0..1000).await;
+    }
+    for path in removed_paths {
+        node.write_export(path, 0..3).await;
+        node.change_files(&[path], &[]).await;
     }
     sleep(Duration::from_secs(1)).await;
     store.0.set_fault_hook(|request| {
@@ -254,7 +307,7 @@ async fn pending_rows_stay_after_an_upsert_that_has_overtaken_them() {
         let rows = json!({"rows": [{"id": 7, "vector": create_vector(7), "email": "upsert"}]});
         node.node.upsert(TABLE, RowFormat::Json, rows.to_string().into(), None).await.unwrap();
     };
-    future::join(node.change_files(&["bulk.parquet"], &[]), upsert).await;
+    future::join(node.change_files(&["bulk.parquet"], removed_paths), upsert).await;
     store.0.clear_fault_hook();
     let assert_order = async |step: &str| {
         let request = serde_json::from_value(json!({"ids": [7], "columns": ["email"]})).unwrap();

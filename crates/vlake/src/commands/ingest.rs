@@ -32,6 +32,8 @@ use crate::input::{
 };
 
 const VALIDATION_CONCURRENCY: usize = 8;
+/// Of the rows that identify a file whatever its partitions and generated ids.
+const FILE_PREFIX_SIZE_BYTES: usize = 256 << 10;
 
 #[derive(Args)]
 pub struct Ingest {
@@ -113,8 +115,8 @@ impl Command for Ingest {
             true => Vec::new(),
             false => input.hash_first_rows(&input_summary.file_row_counts, false).await?,
         };
-        // A new file shifts the ids of a rerun. These hashes match only those of unfinished loads, so a
-        // file can be loaded again with other ids.
+        // A new file can shift the ids of a rerun, or change its partition columns. These hashes match only
+        // those of unfinished loads, so a file can be loaded again with other ids or partitions.
         let stored_row_hashes = input.hash_first_rows(&input_summary.file_row_counts, true).await?;
         // A pending upsert takes effect when it becomes visible, so the next one must wait for that.
         if self.upsert {
@@ -341,34 +343,40 @@ impl Input {
         Ok(InputSummary { attribute_types: types.into_map(), ..summary })
     }
 
-    /// Hashes the first row of each file that has one, without its partition columns, which depend on its
-    /// directory and on the other files. With `ignores_ids`, it takes only the files whose ids are generated or
-    /// listed, and gives each the id 0.
+    /// Hashes the first row of each file that has one. With `is_stored_only`, it omits the partition columns and
+    /// the generated or listed ids, which depend on the path and on the other files, and takes more rows.
     async fn hash_first_rows(
         &self,
         file_row_counts: &[u64],
-        ignores_ids: bool,
+        is_stored_only: bool,
     ) -> Result<Vec<u64>> {
         let (mut next_ids, mut files) = (self.ids.clone(), Vec::new());
         let is_requested = self.ids.find_requested_id().is_some();
         for (file, row_count) in self.files.iter().zip(file_row_counts).filter(|it| *it.1 > 0) {
             let lacks_ids =
                 file.format == FileFormat::Npy || is_requested && file.lacks_ids(&self.rules)?;
-            let ids = match ignores_ids {
-                true => lacks_ids.then_some(IdSource::Consecutive { next_id: 0, is_requested }),
-                false => Some(next_ids.clone()),
-            };
-            files.extend(ids.map(|ids| (file.clone().remove_partitions(&self.rules), ids)));
+            files.push(match is_stored_only {
+                true => {
+                    let ids = IdSource::Consecutive { next_id: 0, is_requested };
+                    (file.clone().remove_partitions(&self.rules), ids)
+                }
+                false => (file.clone(), next_ids.clone()),
+            });
             if lacks_ids {
                 next_ids.skip_ids(*row_count);
             }
         }
+        let size_bytes = if is_stored_only { FILE_PREFIX_SIZE_BYTES } else { 1 };
         let hash_row = |(file, mut ids): (InputFile, IdSource)| {
             let rules = self.rules.clone();
             spawn_blocking(move || {
-                let first_row = file.read_batches(&rules, &mut ids, 1).and_then(|mut batches| {
-                    file.add_constants(batches.next().context("it has no rows any more")??, &rules)
-                });
+                let first_row =
+                    file.read_batches(&rules, &mut ids, size_bytes).and_then(|mut batches| {
+                        file.add_constants(
+                            batches.next().context("it has no rows any more")??,
+                            &rules,
+                        )
+                    });
                 anyhow::Ok(compute_content_hash(first_row.context(file.name)?.content) as u64)
             })
         };
