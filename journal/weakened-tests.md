@@ -190,5 +190,6 @@ Changes of imports, signatures and visibility, and tests that only moved or gain
 | Five cases of `test_follow.py` | As strict: they patch the class in place of one object |
 | The upgrade's check of each object's version, and the size limit of a set of columns | As strict: the expected version is 5, and a constant replaces `size_of` |
 | `benchmarks/check_upgrade.py` | As strict. A store of format 4 already has a write token, so the list of tables marks the start of the upgrade. The kill comes that much earlier |
+| `test_cursor_and_snapshot_stay_with_their_table` | Changed later, and not checked by that reader. Its plain number is now one that only the old table has, because [one of both tables](bugs/aliases/python-snapshot-reads-old-table.md) is refused |
 
 Three of the four weaker tests were then restored as that reader proposed: the burst of the two query sets, the update's first attempt, and the client that appends in a loop. The replacement beside repeated updates and folds still has no expected failure.

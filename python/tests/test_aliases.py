@@ -68,11 +68,11 @@ def create_tables(lake: vlake.Connection, **settings: Any) -> vlake.Table:
 def test_cursor_and_snapshot_stay_with_their_table(tmp_path: Path) -> None:
     with vlake.connect(tmp_path) as lake:
         table = create_tables(lake)
-        # The table `new` has no snapshot with this number.
-        table.delete([5])
         metadata = table.search([1.0], k=1, cursor="start").schema.metadata
+        # The table `new` has no snapshot with the next number.
+        table.delete([5])
+        snapshot = int(table.search([1.0], k=1).schema.metadata[b"snapshot"])
         lake.set_alias("media", "new")
-        snapshot = int(metadata[b"snapshot"])
         assert table.get([1, 3], snapshot=snapshot)["id"].to_pylist() == [1]
         assert table.search([1.0], k=1)["id"].to_pylist() == [3]
         assert table.search([1.0], k=1, cursor=metadata[b"next_cursor"])["id"].to_pylist() == [2]
