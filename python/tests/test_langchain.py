@@ -1,10 +1,12 @@
 """`VlakeVectorStore` passes LangChain's standard tests, and filters on attributes."""
 
 import asyncio
+import json
 import threading
 from typing import Any
 
 import numpy as np
+import pyarrow as pa
 import pytest
 from conftest import CreateTable
 from langchain_core.documents import Document
@@ -120,6 +122,60 @@ def test_filter_is_refused_until_earlier_documents_have_its_attribute(
         assert list_ids(store.similarity_search("1 0")) == ["2", "3"]
 
 
+@pytest.mark.parametrize(
+    ("name", "filter"),
+    [
+        ("user-id", "`user-id` = 'a'"),
+        ('a"b`', """"A""b`" = 'a'"""),
+        ("tenant", "/* o'neil */ tenant = 'a'"),
+        ("tenant", "id > 0 -- o'neil\nAND tenant = 'a'"),
+    ],
+)
+def test_delete_is_refused_under_each_spelling_of_an_unfilled_attribute(
+    create_table: CreateTable, name: str, filter: str
+) -> None:
+    store = VlakeVectorStore(create_table(2), LiteralEmbeddings())
+    store.add_texts(["1 0"], [{name: "a"}], ids=["1"])
+    store.table.set_attributes([name])
+    store.add_texts(["0 1"], [{name: "a"}], ids=["2"])
+    with pytest.raises(vlake.InvalidArgumentError, match="fill_attributes"):
+        store.delete(filter=filter)
+    store.fill_attributes()
+    store.delete(filter=filter)
+    assert store.table.count_rows() == 0
+
+
+def test_fill_attributes_creates_the_column(create_table: CreateTable) -> None:
+    store = VlakeVectorStore(create_table(2), LiteralEmbeddings())
+    store.add_texts(["1 0", "0 1"], [{"tenant": "a"}, {"tenant": "b"}], ids=["1", "2"])
+    store.table.set_attributes(["unused", "tenant"])
+    with pytest.raises(vlake.InvalidArgumentError, match="fill_attributes"):
+        store.similarity_search("1 0", filter={"tenant": "b"})
+    store.fill_attributes()
+    assert list_ids(store.similarity_search("1 0", filter={"tenant": "b"})) == ["2"]
+
+
+@pytest.mark.parametrize("data_type", [pa.string(), pa.json_()])
+def test_fill_attributes_keeps_the_metadata_of_rows_with_one_id(
+    create_table: CreateTable, data_type: pa.DataType
+) -> None:
+    table, ids = create_table(2, metric="l2"), [1, 1, 2, 2, 3, 3]
+    metadatas: list[dict[str, Any]] = [{"tenant": "a", "page": 1}, {"author": "z"}]
+    metadatas += [{"tenant": "b", "page": page} for page in [1, 2, 3, 3]]
+    texts = pa.array(list(map(json.dumps, metadatas)), data_type)
+    vectors = [[float(row), 0.0] for row in range(6)]
+    table.append(pa.table({"id": ids, "vector": vectors, "text": ["a"] * 6, "metadata": texts}))
+    table.set_attributes(["tenant"], {"tenant": "string"})
+    store = VlakeVectorStore(table, LiteralEmbeddings())
+    with pytest.raises(vlake.InvalidArgumentError, match=r"id 1 differ .* 'tenant'"):
+        store.fill_attributes()
+    assert [it.metadata for it in store.similarity_search("0 0", k=6)] == metadatas
+    table.delete([1])
+    store.fill_attributes()
+    documents = store.similarity_search("0 0", filter={"tenant": "b"})
+    assert [it.metadata for it in documents] == metadatas[2:]
+
+
 def test_attribute_may_have_the_name_of_a_result_field(create_table: CreateTable) -> None:
     metadata = {"distance": 12, "vector": "v", "columns.x": 1, "file": "f", "empty": None}
     table = create_table(2, vector_column="embedding", attributes=list(metadata))
@@ -138,6 +194,7 @@ def test_each_argument_is_applied_or_refused(create_table: CreateTable) -> None:
         assert list_ids(retriever.invoke("1 0")) == ids[:1]
     with pytest.raises(vlake.InvalidArgumentError, match="namespace"):
         store.add_texts(["1 0"], namespace="a")
+    assert store.add_documents([Document("1 0", id=ids[0])], current_time=0) == ids[:1]
     with pytest.raises(vlake.InvalidArgumentError, match="either ids or filter"):
         store.delete([], filter="id > 0")
 

@@ -6,15 +6,14 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
+import orjson
 import pyarrow as pa
 
 from vlake._errors import InvalidArgumentError
+from vlake._records import TableStatus
 from vlake._table import Table
 
 ROW_FIELDS = ("id", "file", "row")
-
-# A string, a quoted name or a word.
-_FILTER_TOKEN_PATTERN = re.compile(r"""'[^']*'|"((?:[^"]|"")*)"|(\w+)""")
 
 
 def decode_columns(rows: pa.Table | pa.RecordBatch, fields: Sequence[str]) -> list[dict[str, Any]]:
@@ -61,11 +60,12 @@ def encode_metadata(metadata: Mapping[str, Any]) -> str:
         ) from error
 
 
-def scan_unmoved_metadata(
-    table: Table, metadata_column: str, attribute: str
-) -> Iterator[tuple[Any, dict[str, Any]]]:
-    """Yield the id and the metadata of each row that has `attribute` only in `metadata_column`."""
-    filter = format_filter({attribute: None})
+def scan_unmoved_ids(
+    table: Table, status: TableStatus, metadata_column: str, attribute: str
+) -> Iterator[Any]:
+    """Yield the id of each row that has `attribute` only in `metadata_column`."""
+    # An attribute without a type is null in all rows, and a filter on it may be refused.
+    filter = format_filter({attribute: None}) if attribute in status.attribute_types else None
     first_rows = table.scan(filter, columns=["*"], include_vectors=False, limit=1).read_all()
     names = {metadata_column, f"columns.{metadata_column}"} - set(ROW_FIELDS)
     if first_rows.num_rows == 0 or names.isdisjoint(first_rows.schema.names):
@@ -75,13 +75,45 @@ def scan_unmoved_metadata(
         for row_id, columns in zip(batch["id"].to_pylist(), rows, strict=True):
             metadata = decode_metadata(columns.get(metadata_column), metadata_column)
             if metadata.get(attribute) is not None:
-                yield row_id, metadata
+                yield row_id
 
 
-def list_filter_names(filter: str) -> set[str]:
-    """Return the names and keywords of the SQL condition `filter`, with their case folded."""
-    tokens = _FILTER_TOKEN_PATTERN.findall(filter)
-    return {(quoted.replace('""', '"') or word).casefold() for quoted, word in tokens}
+def move_metadata_key(
+    table: Table, status: TableStatus, metadata_column: str, attribute: str, ids: Sequence[Any]
+) -> list[Any]:
+    """Set `attribute` from `metadata_column` in the rows of `ids`.
+
+    An update changes all rows of an id. Return the ids whose rows need different values.
+    """
+    rows = table.get(ids, columns=["*"], include_vectors=False)
+    documents_by_id: dict[Any, list[tuple[Any, dict[str, Any]]]] = {}
+    decoded_rows = decode_columns(rows, ROW_FIELDS)
+    for row_id, columns in zip(rows["id"].to_pylist(), decoded_rows, strict=True):
+        metadata = decode_metadata(columns.get(metadata_column), metadata_column)
+        value = columns.get(attribute, metadata.pop(attribute, None))
+        documents_by_id.setdefault(row_id, []).append((value, metadata))
+    changes, skipped_ids = [], []
+    for row_id, documents in documents_by_id.items():
+        value, metadata = documents[0]
+        if any(it != value for it, _ in documents):
+            skipped_ids.append(row_id)
+            continue
+        change = {status.id_column: row_id, attribute: value}
+        # Rows with different JSON keep it, with the key. A read prefers the column.
+        if len({repr(it) for _, it in documents}) == 1:
+            # A fragment has no type, so a column of JSON values takes this string too.
+            change[metadata_column] = orjson.Fragment(orjson.dumps(encode_metadata(metadata)))
+        changes.append(change)
+    if changes:
+        table.update(changes)
+    return skipped_ids
+
+
+def contains_name(filter: str, name: str) -> bool:
+    """Whether the SQL condition `filter` has `name` as a word, also in a string or a comment."""
+    # A quoted name has its quotation marks or backticks twice.
+    pattern = re.sub(r'(["`])', r"\1+", re.escape(name.casefold()))
+    return re.search(rf"(?<!\w){pattern}(?!\w)", filter.casefold()) is not None
 
 
 def format_filter(filter: str | Mapping[str, Any] | None) -> str | None:

@@ -19,12 +19,13 @@ from langchain_core.vectorstores.utils import maximal_marginal_relevance
 from vlake._arguments import convert_list
 from vlake._documents import (
     ROW_FIELDS,
+    contains_name,
     decode_columns,
     decode_metadata,
     encode_metadata,
     format_filter,
-    list_filter_names,
-    scan_unmoved_metadata,
+    move_metadata_key,
+    scan_unmoved_ids,
 )
 from vlake._errors import InvalidArgumentError
 from vlake._records import TableStatus
@@ -98,6 +99,8 @@ class VlakeVectorStore(VectorStore):
 
         A text without an id gets a random one, or one that is derived from `idempotency_key`.
         """
+        # `TimeWeightedVectorStoreRetriever` applies this argument, and then passes it on.
+        kwargs.pop("current_time", None)
         if kwargs:
             raise InvalidArgumentError(f"add_texts does not take the arguments {list(kwargs)}")
         if batch_size is not None and batch_size < 1:
@@ -139,17 +142,22 @@ class VlakeVectorStore(VectorStore):
     def fill_attributes(self) -> None:
         """Move the metadata keys that have become attributes from the JSON to their columns.
 
-        No other writer may change the metadata of those documents meanwhile.
+        No other writer may change the metadata of those documents meanwhile. If rows with one id
+        differ in such a key, they stay unchanged, and the call raises at its end.
         """
         status, column = self._read_status(), self._metadata_column
+        skipped_keys = []
         for name in self._list_attributes(status):
-            rows = (
-                {status.id_column: row_id, name: metadata.pop(name)}
-                | {column: encode_metadata(metadata)}
-                for row_id, metadata in scan_unmoved_metadata(self.table, column, name)
+            ids = scan_unmoved_ids(self.table, status, column, name)
+            while batch := list(itertools.islice(ids, _UPDATE_ROW_COUNT)):
+                skipped_ids = move_metadata_key(self.table, status, column, name, batch)
+                skipped_keys += [(row_id, name) for row_id in skipped_ids]
+        if skipped_keys:
+            row_id, name = skipped_keys[0]
+            raise InvalidArgumentError(
+                f"the rows with id {row_id!r} differ in the metadata key {name!r}, and an update "
+                "changes all rows of an id: delete each such id, and add its rows with distinct ids"
             )
-            while batch := list(itertools.islice(rows, _UPDATE_ROW_COUNT)):
-                self.table.update(batch)
 
     def delete(self, ids: list[str] | None = None, **kwargs: Any) -> bool:
         """Delete the documents with `ids`, or those that match the keyword argument `filter`."""
@@ -241,12 +249,14 @@ class VlakeVectorStore(VectorStore):
         condition = format_filter(filter)
         if not isinstance(condition, str):
             return condition
-        names = list_filter_names(condition)
-        for name in self._list_attributes(self._read_status()):
+        status = self._read_status()
+        for name in self._list_attributes(status):
             key = (self.table._identity, name)
-            if name.casefold() not in names or (uses_cache and key in self._checked_attributes):
+            if (uses_cache and key in self._checked_attributes) or not contains_name(
+                condition, name
+            ):
                 continue
-            for row_id, _ in scan_unmoved_metadata(self.table, self._metadata_column, name):
+            for row_id in scan_unmoved_ids(self.table, status, self._metadata_column, name):
                 self._checked_attributes.discard(key)
                 raise InvalidArgumentError(
                     f"filter would miss document {row_id!r}, which was added before its metadata "
