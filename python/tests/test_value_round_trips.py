@@ -1,5 +1,6 @@
 """Every read and filter sees exactly the value that an append, an upsert or an update wrote."""
 
+import contextlib
 import datetime
 import decimal
 import json
@@ -322,8 +323,8 @@ def test_python_update_refuses_a_value_that_would_get_another_meaning(
     [
         (pa.array([decimal.Decimal("9.99")]), decimal.Decimal("19.999")),
         (pa.array([0], pa.timestamp("ms")), datetime.datetime(9999, 12, 31, 0, 0, 0, 999_999)),
-        (pa.array([0.5], pa.float32()), 0.1),
-        (pa.array([[0.5]], pa.list_(pa.float32())), [0.1]),
+        (pa.array([0.5], pa.float32()), 0.1234567891),
+        (pa.array([[0.5]], pa.list_(pa.float32())), [0.1234567891]),
         (pa.array([[("a", 1)]], pa.map_(pa.string(), pa.int8())), [("b", 300)]),
         (pa.array([0], pa.bool8()), True),
         (
@@ -339,6 +340,86 @@ def test_python_update_widens_a_column_and_keeps_the_other_rows(create_table, ol
     table.update([{"id": 1, "value": value}])
     for result in [table.get([0, 1], columns=["value"]), table.scan(columns=["value"]).read_all()]:
         assert result["value"].to_pylist() == [old_values[0].as_py(), value]
+
+
+def test_python_float_keeps_a_float32_column_that_has_its_digits(create_table, url):
+    table = create_table(2)
+    table.append(create_rows([0, 1], rating=pa.array([3.5, 4.1], pa.float32())))
+    table.update([{"id": 0, "rating": 2.7}])
+    assert get_json_values(url, table, [0, 1], ["rating"]) == [{"rating": 2.7}, {"rating": 4.1}]
+    table.set_attributes(["rating"])
+    assert table.count_rows("rating IN (2.7, 4.1)") == 2
+
+
+@pytest.mark.parametrize("attributes", [[], ["tags"]])
+def test_type_of_a_field_without_values_does_not_count(create_table, attributes):
+    table = create_table(2, attributes=attributes)
+    table.append(create_rows([0, 1], tags=[["a"], ["b"]], owner=[{"name": "a", "age": 1}] * 2))
+    table.update([{"id": 0, "tags": np.array([])}])
+    owner_type = pa.struct({"name": pa.float64(), "age": pa.int64()})
+    table.update({"id": [0], "owner": pa.array([{"name": None, "age": 2}], owner_type)})
+    rows = table.scan(columns=["tags", "owner"]).read_all().sort_by("id")
+    assert rows["tags"].to_pylist() == [[], ["b"]]
+    assert rows["owner"].to_pylist() == [{"name": None, "age": 2}, {"name": "a", "age": 1}]
+
+
+def test_empty_array_may_be_the_first_value_of_an_attribute(create_table):
+    table = create_table(2, attributes=["tags"], attribute_types={"tags": "string_list"})
+    table.append(create_rows([0]))
+    table.update([{"id": 0, "tags": np.array([])}])
+    assert table.scan(columns=["tags"]).read_all()["tags"].to_pylist() == [[]]
+
+
+@pytest.mark.parametrize("attributes", [[], ["score", "views"]])
+def test_numeric_column_takes_a_decimal_that_it_holds(create_table, attributes):
+    table, names = create_table(2, attributes=attributes), ["score", "views", "weights"]
+    table.append(create_rows([0, 1], score=[0.25, 0.75], views=[1, 2], weights=[[1.0]] * 2))
+    table.update(duckdb.sql("SELECT 0 AS id, 0.10 AS score, sum(7) AS views, [1.5, 2] AS weights"))
+    rows = table.scan(columns=names).read_all().sort_by("id").select(names)
+    assert rows.to_pydict() == {"score": [0.1, 0.75], "views": [7, 2], "weights": [[1.5, 2], [1]]}
+
+
+def test_float_column_does_not_round_a_decimal(create_table, url):
+    table, text = create_table(2), "0.10000000000000000001"
+    table.append(create_rows([0], score=[0.25]))
+    table.update([{"id": 0, "score": decimal.Decimal(text)}])
+    assert get_json_values(url, table, [0], ["score"]) == [{"score": text}]
+
+
+@pytest.mark.parametrize("attributes", [[], ["day"]])
+def test_date_takes_only_midnight_in_utc(create_table, url, attributes):
+    table = create_table(2, attributes=attributes)
+    table.append(create_rows([0], day=[datetime.date(2024, 1, 2)]))
+    for text in ["2025-01-01T00:00:00.000Z", "2025-01-02T00:00:00+00:00"]:
+        send_request(url, table, "update", {"rows": [{"id": 0, "day": text}]})
+        assert get_json_values(url, table, [0], ["day"]) == [{"day": text[:10]}]
+    for text in ["2025-01-01T00:00:00+01:00", "2024-12-31T19:00:00-05:00"]:
+        with pytest.raises(HTTPError, match="400"):
+            send_request(url, table, "update", {"rows": [{"id": 0, "day": text}]})
+
+
+@pytest.mark.parametrize("text", ['{"a":1}', "[1]", '"a"'])
+def test_json_text_that_has_lost_its_type_is_refused(create_table, text):
+    table = create_table(2)
+    table.append(create_rows([0, 1], value=pa.array([text, "{}"], pa.json_())))
+    rows = table.scan("id = 0", columns=["value"]).read_all().select(["id", "value"])
+    for converted_rows in [rows.to_pandas(), rows.to_pylist()]:
+        with pytest.raises(vlake.InvalidArgumentError, match=r"arrow\.json"):
+            table.update(converted_rows)
+    table.update(rows)
+    assert table.scan("id = 0", columns=["value"]).read_all()["value"].to_pylist() == [text]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pandas drops the JSON type")
+@pytest.mark.parametrize("titles", [["Harbour", 1984], pa.array(['"a"', '"b"'], pa.json_())])
+def test_json_text_of_scalars_keeps_its_values_through_pandas(create_table, url, titles):
+    table = create_table(2)
+    for row_id in range(2):
+        table.append(create_rows([row_id], title=titles[row_id : row_id + 1]))
+    expected = get_json_values(url, table, [0, 1], ["title"])
+    with contextlib.suppress(vlake.InvalidArgumentError):
+        table.update(table.scan(columns=["title"]).read_all().select(["id", "title"]).to_pandas())
+    assert get_json_values(url, table, [0, 1], ["title"]) == expected
 
 
 def test_update_keeps_the_annotation_of_uuids(create_table, store):

@@ -7,10 +7,10 @@
 **Cause.** The check of a float tested only its magnitude, and the file's type came before the attribute's. Decimals were compared at 38 fractional digits, which neither very small nor very long ones have.
 
 **Fix.** `json_arrays/scalars.rs` parses exactly. A float32 holds a number that it equals, or whose shortest digits a read would return. The second case is off where a read widens the value: in a wider attribute,
-beside files of another type, and if the request names float64, as Python does for its floats.
+and beside files of another type. It was also off if the request named float64, which [changed the matches of other rows](python-float-widens-float32-column.md).
 
 **Rejected.** Accepting only equal floats: a JSON client that writes back the 0.1 that it has read would widen the column.
 
 **Tests.** `test_update_keeps_a_value_that_the_stored_type_would_change` and `test_update_does_not_round_a_wider_attribute_to_its_files_type` in `python/tests/test_value_round_trips.py`.
 
-**Cost.** A Python float such as 0.1 makes a float32 column float64, as an upsert does. `numpy.float32` keeps the type.
+**Cost.** A float with more digits than a float32 has makes a float32 column float64, as an upsert does. `numpy.float32` keeps the type.

@@ -20,8 +20,8 @@ from vlake._transport import encode_json
 from vlake._values import convert_values, is_missing
 
 _FRACTION_DIGIT_COUNTS = {"s": 0, "ms": 3, "us": 6, "ns": 9}
-# These strings are also the JSON of bytes or of a float.
-_AMBIGUOUS_TEXT_PATTERN = re.compile(r"([0-9a-fA-F]{2})*|-?Infinity")
+# These strings are also the JSON of bytes or of a float, or may be the text of a JSON value.
+_AMBIGUOUS_TEXT_PATTERN = re.compile(r'([0-9a-fA-F]{2})*|-?Infinity|[{\["].*', re.DOTALL)
 _MINUTE = datetime.timedelta(minutes=1)
 _LIST_TYPES = (pa.ListType, pa.LargeListType, pa.FixedSizeListType)
 

@@ -26,6 +26,7 @@ use crate::schema::{
 pub(crate) use scalars::{MAX_EXACT_INTEGER, parse_decimal};
 use scalars::{
     decode_hex, decode_uuid, is_integer_literal, parse_float, parse_integer, parse_string,
+    unquote_decimal, unquote_float,
 };
 
 /// For the nulls of one array of a client's values. A null takes the memory of a whole fixed-size list.
@@ -66,13 +67,17 @@ pub(crate) struct ArrayBuilder {
     pub float_rule: FloatRule,
     /// Whether a float may be [`NAN_TEXT`].
     pub accepts_nan: bool,
+    /// Whether an integer or a float may be the string of a decimal.
+    pub accepts_decimals: bool,
 }
 
 impl ArrayBuilder {
     /// For the values of a JSON request.
-    pub const EXACT: Self = Self { float_rule: FloatRule::Exact, accepts_nan: false };
+    pub const EXACT: Self =
+        Self { float_rule: FloatRule::Exact, accepts_nan: false, accepts_decimals: false };
     /// For the values of a read.
-    pub const STORED: Self = Self { float_rule: FloatRule::Stored, accepts_nan: true };
+    pub const STORED: Self =
+        Self { float_rule: FloatRule::Stored, accepts_nan: true, accepts_decimals: false };
 
     /// Returns `None` unless the type of `field` holds every value.
     pub fn build_array(self, field: &Field, values: &JsonValues<'_>) -> Option<ArrayRef> {
@@ -92,9 +97,11 @@ impl ArrayBuilder {
                 let parse = |it: &str| it.parse::<bool>().ok().map(i8::from).or(parse_integer(it));
                 Arc::new(Int8Array::from(parse_all(values, parse)?))
             }
-            DataType::UInt64 => Arc::new(UInt64Array::from(parse_all(values, parse_integer)?)),
+            DataType::UInt64 => {
+                Arc::new(UInt64Array::from(parse_all(values, |it| self.parse_integer(it))?))
+            }
             _ if data_type.is_integer() => {
-                Arc::new(Int64Array::from(parse_all(values, parse_integer)?))
+                Arc::new(Int64Array::from(parse_all(values, |it| self.parse_integer(it))?))
             }
             _ if data_type.is_floating() => {
                 let parse = |text| self.parse_float(text, data_type);
@@ -133,11 +140,16 @@ impl ArrayBuilder {
         cast_array(&array, data_type)
     }
 
+    fn parse_integer<T: TryFrom<i128>>(self, text: &str) -> Option<T> {
+        parse_integer(unquote_decimal(text).filter(|_| self.accepts_decimals).unwrap_or(text))
+    }
+
     /// The result is exact in `data_type`.
     fn parse_float(self, text: &str, data_type: &DataType) -> Option<f64> {
         if self.accepts_nan && text == NAN_TEXT {
             return Some(f64::NAN);
         }
+        let text = self.accepts_decimals.then(|| unquote_float(text)).flatten().unwrap_or(text);
         let value = parse_float(text)?;
         if *data_type == DataType::Float64 || value.is_infinite() {
             return Some(value);

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use arrow_buffer::i256;
-use arrow_schema::DECIMAL256_MAX_PRECISION;
+use arrow_schema::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION};
 
 use crate::ids::format_uuid;
 
@@ -45,6 +45,18 @@ pub(super) fn parse_float(text: &str) -> Option<f64> {
         }
         _ => text.parse().ok().filter(|value: &f64| value.is_finite()),
     }
+}
+
+/// The number in the JSON string of a decimal, if it equals the shortest digits of a float64.
+pub(super) fn unquote_float(text: &str) -> Option<&str> {
+    let (digits, scale) = (unquote_decimal(text)?, DECIMAL128_MAX_PRECISION.into());
+    let float_digits = digits.parse::<f64>().ok()?.to_string();
+    (parse_decimal(digits, scale)? == parse_decimal(&float_digits, scale)?).then_some(digits)
+}
+
+/// The JSON string of a decimal has no escapes.
+pub(super) fn unquote_decimal(text: &str) -> Option<&str> {
+    text.strip_prefix('"')?.strip_suffix('"')
 }
 
 /// Returns the decimal number `text`, which has no quotation marks, times 10 to the power of `scale`.

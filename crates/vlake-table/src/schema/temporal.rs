@@ -113,10 +113,10 @@ pub(crate) fn parse_timestamp(text: &str) -> Option<i128> {
     })
 }
 
-/// The nanoseconds of a date, or of a timestamp at midnight without an offset.
+/// The nanoseconds of a date, or of a timestamp at midnight in UTC, which has no offset or one of zero.
 pub(crate) fn parse_date(text: &str) -> Option<i128> {
     let time = text.split_once(['T', ' ']).map_or("", |(_, time)| time);
-    parse_timestamp(text).filter(|_| time.bytes().all(|byte| b"0:.".contains(&byte)))
+    parse_timestamp(text).filter(|_| time.bytes().all(|byte| b"0:.Zz+-".contains(&byte)))
 }
 
 /// The nanoseconds of `HH:MM` or `HH:MM:SS`, whose seconds may have a fraction.

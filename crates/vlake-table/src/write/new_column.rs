@@ -3,7 +3,7 @@
 //! The first type that holds all values exactly is used: the column's own, a wider one of its kind, the requested
 //! one, or that of a JSON append.
 
-use arrow_array::ArrayRef;
+use arrow_array::{Array, ArrayRef, make_array};
 use arrow_schema::extension::{Bool8, ExtensionType, Json, Uuid};
 use arrow_schema::{DataType, Field, Schema};
 use parquet::arrow::{
@@ -11,6 +11,7 @@ use parquet::arrow::{
 };
 use parquet::file::metadata::{FileMetaData, KeyValue};
 use serde_json::Value;
+use serde_json::value::RawValue;
 use vlake_catalog::{ArrowType, Column, Snapshot};
 use vlake_core::Error;
 use vlake_filter::{AttributeType, TypeSet};
@@ -91,8 +92,11 @@ impl<'a> NewColumn<'a> {
         stored: Option<(Field, ArrowType)>,
         values: &JsonValues<'_>,
     ) -> (Field, ArrayRef) {
-        // A JSON append gives an attribute's string the type of the attribute.
-        let requested = self.requested.filter(|it| it.description != "string");
+        // A JSON append gives an attribute's strings and empty lists the type of the attribute.
+        let is_empty_attribute = self.attribute_type.is_some_and(|it| it.is_list())
+            && values.iter().flatten().all(|text| *text == "[]");
+        let requested =
+            self.requested.filter(|it| it.description != "string" && !is_empty_attribute);
         (self.build_with_column_type(stored, values))
             .or_else(|| self.build_with_requested_type(requested?, values))
             .unwrap_or_else(|| {
@@ -128,6 +132,15 @@ impl<'a> NewColumn<'a> {
                 return Err(create_error(*cell, problem));
             }
         }
+        // A client that has lost the JSON type of a read sends its text back as a string.
+        if self.requested.is_some_and(|it| it.description == "string")
+            && self.is_json_column()
+            && let Some(cell) = cells.iter().find(|(_, text)| is_encoded_json(text))
+        {
+            let problem = "is JSON text, which this column of JSON values would store as a string: send \
+                           the parsed value, or the text with the type arrow.json (pyarrow.json_())";
+            return Err(create_error(*cell, problem.to_owned()));
+        }
         let Some(description) = self.description.as_ref().filter(|it| self.must_keep_type(it))
         else {
             return Ok(());
@@ -146,6 +159,15 @@ impl<'a> NewColumn<'a> {
             description.to_string()
         );
         Err(create_error(*cell, problem))
+    }
+
+    /// Parquet's JSON type has neither a description nor an attribute type.
+    fn is_json_column(&self) -> bool {
+        let is_untyped =
+            |it: &Column| it.has_values() && it.natural_types == TypeSet::from_iter([]);
+        self.attribute_type.is_none()
+            && self.description.is_none()
+            && self.summary.is_some_and(is_untyped)
     }
 
     /// Whether a value of another type would change what a read of the other rows means. Beside such a value, a
@@ -181,11 +203,8 @@ impl<'a> NewColumn<'a> {
         let own_field = parse_field(self.name, description)?;
         let own_fields =
             stored.filter(is_counted).map(|it| it.0).into_iter().chain([own_field.clone()]);
-        // If the files disagree, a read has all digits of a float32. A requested float64 is read back as one.
-        let is_float64 = |field: &Field| *field.data_type() == DataType::Float64;
-        let float_rule = match descriptions.len() == 1
-            && !self.requested.is_some_and(|it| has_leaf(&it.field, &is_float64))
-        {
+        // If the files disagree, a read has all digits of a float32.
+        let float_rule = match descriptions.len() == 1 {
             true => FloatRule::ShortestDigits,
             false => FloatRule::Exact,
         };
@@ -231,15 +250,25 @@ impl<'a> NewColumn<'a> {
         float_rule: FloatRule,
         values: &JsonValues<'_>,
     ) -> Option<(Field, ArrayRef)> {
-        let is_null = values.iter().all(Option::is_none);
-        if !is_null && self.requested.is_some_and(|it| !is_convertible(&it.field, &field)) {
-            return None;
-        }
-        let is_float = |field: &Field| field.data_type().is_floating();
-        let accepts_nan = self.requested.is_some_and(|it| has_leaf(&it.field, &is_float));
-        let array = ArrayBuilder { float_rule, accepts_nan }.build_array(&field, values)?;
-        Some((field, array))
+        let is_requested = |is_match: fn(&DataType) -> bool| {
+            self.requested.is_some_and(|it| has_leaf(&it.field, &|it| is_match(it.data_type())))
+        };
+        let builder = ArrayBuilder {
+            float_rule,
+            accepts_nan: is_requested(DataType::is_floating),
+            accepts_decimals: is_requested(DataType::is_decimal),
+        };
+        let array = builder.build_array(&field, values)?;
+        (self.requested.is_none_or(|it| is_convertible(&it.field, &field, &array)))
+            .then_some((field, array))
     }
+}
+
+/// Whether the JSON value `text` is a string that has the JSON of an object, an array or a string.
+fn is_encoded_json(text: &str) -> bool {
+    serde_json::from_str::<String>(text).is_ok_and(|content| {
+        content.starts_with(['{', '[', '"']) && serde_json::from_str::<&RawValue>(&content).is_ok()
+    })
 }
 
 /// At any depth.
@@ -254,6 +283,15 @@ fn list_children(field: &Field) -> Vec<&Field> {
         DataType::Struct(fields) => fields.iter().map(|field| &**field).collect(),
         DataType::Map(entry, _) => list_children(entry),
         _ => Vec::new(),
+    }
+}
+
+/// The arrays of the fields of [`list_children`].
+fn list_child_arrays(array: &ArrayRef) -> Vec<ArrayRef> {
+    let children = Vec::from_iter(array.to_data().child_data().iter().cloned().map(make_array));
+    match array.data_type() {
+        DataType::Map(..) => list_child_arrays(&children[0]),
+        _ => children,
     }
 }
 
@@ -274,8 +312,9 @@ fn has_json_form(field: &Field) -> bool {
 }
 
 /// The table of conversions: whether the JSON text of a value of `source` means the same value in `target`.
-/// The array builder then tests whether `target` holds it.
-fn is_convertible(source: &Field, target: &Field) -> bool {
+/// `array` has the values as `target`. The type of a field without values, such as the element of empty lists,
+/// does not count.
+fn is_convertible(source: &Field, target: &Field, array: &ArrayRef) -> bool {
     use DataType::*;
     let is_string = |it: &DataType| matches!(it, Utf8 | LargeUtf8 | Utf8View);
     let (source_type, mut target_type) = (source.data_type(), target.data_type());
@@ -283,7 +322,7 @@ fn is_convertible(source: &Field, target: &Field) -> bool {
         target_type = value_type;
     }
     match (source.extension_type_name(), target.extension_type_name()) {
-        _ if *source_type == Null => return true,
+        _ if *source_type == Null || array.logical_null_count() == array.len() => return true,
         (_, Some(Json::NAME)) => return has_json_form(source),
         (Some(Json::NAME), _) => return has_json_form(target),
         (None, Some(Uuid::NAME)) => return is_string(source_type),
@@ -298,26 +337,26 @@ fn is_convertible(source: &Field, target: &Field) -> bool {
         }
     }
     let (sources, targets) = (list_children(source), list_children(target));
+    let arrays = list_child_arrays(array);
+    let is_child_convertible =
+        |source: &Field, index: usize| is_convertible(source, targets[index], &arrays[index]);
     let is_list = |it: &DataType| matches!(it, List(_) | LargeList(_) | FixedSizeList(..));
     let is_instant = |it: &DataType| matches!(it, Date32 | Timestamp(..));
     match (source_type, target_type) {
         (Struct(_), Struct(fields)) => sources.iter().all(|source| {
-            fields.find(source.name()).is_none_or(|(_, target)| is_convertible(source, target))
+            fields.find(source.name()).is_none_or(|(index, _)| is_child_convertible(source, index))
         }),
-        (Struct(_), Map(..)) => sources.iter().all(|source| is_convertible(source, targets[1])),
-        (Map(..), Map(..)) => {
-            sources.iter().zip(targets).all(|(it, target)| is_convertible(it, target))
-        }
+        (Struct(_), Map(..)) => sources.iter().all(|source| is_child_convertible(source, 1)),
+        (Map(..), Map(..)) => (0..2).all(|index| is_child_convertible(sources[index], index)),
         // A list of pairs.
         (List(pair), Map(..)) => list_children(pair)
             .iter()
-            .all(|source| targets.iter().all(|target| is_convertible(source, target))),
-        _ if is_list(source_type) => is_list(target_type) && is_convertible(sources[0], targets[0]),
+            .all(|source| (0..2).all(|index| is_child_convertible(source, index))),
+        _ if is_list(source_type) => is_list(target_type) && is_child_convertible(sources[0], 0),
         (Boolean, Boolean)
         | (Duration(_), Duration(_))
         | (Time32(_) | Time64(_), Time32(_) | Time64(_)) => true,
         _ if is_instant(source_type) => is_instant(target_type),
-        _ if source_type.is_decimal() => target_type.is_decimal(),
         _ if source_type.is_numeric() => target_type.is_numeric(),
         _ if source_type.is_binary() => target_type.is_binary(),
         // JSON has no other form for these.
