@@ -400,6 +400,23 @@ def test_rollback_is_synced_after_its_metadata_files_are_deleted(catalog, table)
     assert_refused(table, vlake.StaleMetadataError, iceberg=stale_response)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=vlake.StaleMetadataError, reason="no remaining file proves the order"
+)
+def test_rollback_is_synced_after_its_snapshot_and_metadata_files_are_deleted(catalog, table):
+    source = create_source(catalog, "items", create_rows([0]), properties=dict(NO_OLD_FILES))
+    snapshot_id = source.current_snapshot().snapshot_id
+    append_rows(source, [1])
+    table.sync(iceberg=source)
+    synced_snapshot_id = source.current_snapshot().snapshot_id
+    source.manage_snapshots().rollback_to_snapshot(snapshot_id).commit()
+    source.maintenance.expire_snapshots().by_id(synced_snapshot_id).commit()
+    for owner in ["a", "b"]:
+        source.transaction().set_properties(owner=owner).commit_transaction()
+    table.sync(iceberg=source)
+    assert_equal_rows(table, create_rows([0]))
+
+
 def test_sync_catches_up_with_a_cleaned_source_after_a_replacement(catalog, table):
     source = create_source(catalog, "items", create_rows([0]), properties=dict(NO_OLD_FILES))
     restored_location = source.metadata_location

@@ -1,7 +1,9 @@
 //! The cost and the recall of searches on a table that has seen much traffic like them.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use rand::distr::weighted::WeightedIndex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use vlake_api::{
@@ -417,6 +419,29 @@ async fn rare_queries_that_resemble_measured_traffic_keep_their_recall() {
     let (table, queries) = create_table_with_aligned_rows(&generator).await;
     calibrate_streams(&table, &generator).await;
     table.check_recall("before any audit", &queries, 10).await;
+}
+
+/// The samples are 3,000 queries of small topics and then 3,000 of large ones.
+/// See journal/bugs/recall/calibrate-ignores-later-samples.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "after sorted samples")]
+async fn calibrate_measures_later_samples_that_a_stratum_admits() {
+    const TOPIC_COUNT: usize = 3000;
+    let (centers, mut rng) =
+        (generate_noise(61, (TOPIC_COUNT, DIMENSION)), Xoshiro256PlusPlus::seed_from_u64(62));
+    let mut draw_vectors = |count: usize, topics: Range<usize>| {
+        let weights =
+            WeightedIndex::new(topics.clone().map(|it| (it as f64 + 1.0).powf(-1.15))).unwrap();
+        let indexes = Vec::from_iter((0..count).map(|_| topics.start + rng.sample(&weights)));
+        centers.select(Axis(0), &indexes) + 0.2 * generate_noise(rng.random(), (count, DIMENSION))
+    };
+    let rows = draw_vectors(7 * ROW_COUNT, 0..TOPIC_COUNT);
+    let [samples, queries] = [3000, 250].map(|count| {
+        concatenate![Axis(0), draw_vectors(count, 30..TOPIC_COUNT), draw_vectors(count, 0..30)]
+    });
+    let table = TestTable::build_with_default_monitor(Metric::Cosine, rows).await;
+    table.node.calibrate_table("t", create_request(&samples, 10, None)).await.unwrap();
+    table.check_recall("after sorted samples", &queries, 10).await;
 }
 
 #[tokio::test(start_paused = true)]
