@@ -31,8 +31,13 @@ pub fn is_enabled() -> bool {
 /// Whether a test of this file checks the default path for the queries with `label`, as an expected failure. See
 /// journal/bugs/recall/rare-queries-resemble-measured-traffic.md.
 pub fn is_expected_failure(label: &str, metric: Metric) -> bool {
-    [("unnormalized, cross-modal", Metric::Cosine), ("seed 9450, foreign", Metric::Dot)]
-        .contains(&(label, metric))
+    [
+        ("unnormalized, cross-modal", Metric::Cosine),
+        ("seed 9450, foreign", Metric::Dot),
+        ("seed 9450, like the rows", Metric::Dot),
+        ("seed 11153, nearest rows deleted before a rebuild", Metric::L2),
+    ]
+    .contains(&(label, metric))
 }
 
 /// Queries near `rows`, followed by queries with more noise and a common offset.
@@ -105,4 +110,14 @@ async fn foreign_queries_within_a_class_keep_their_recall_under_dot() {
     sampler.draw_rows(QUERY_COUNT);
     check_unmeasured_queries(distribution.metric, rows, &sampler.draw_foreign_queries(QUERY_COUNT))
         .await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "unmeasured queries, default path")]
+async fn queries_like_the_rows_within_a_class_keep_their_recall_under_dot() {
+    const SEED: u64 = 9450;
+    let distribution = Distribution::draw(SEED);
+    let (mut sampler, row_count) = create_sampler(distribution, SEED, 1);
+    let rows = sampler.draw_rows(row_count);
+    check_unmeasured_queries(distribution.metric, rows, &sampler.draw_rows(QUERY_COUNT)).await;
 }

@@ -399,7 +399,13 @@ async fn burst_in_the_first_stratum_is_back_at_the_promise_within_500_searches()
 #[tokio::test(start_paused = true)]
 async fn burst_of_one_query_leaves_its_stratum_enabled() {
     let (table, query) = send_first_stratum_burst(1).await;
-    assert_eq!(table.measure_recall("after the burst", &query, 10).await.calibrated_share, 1.0);
+    // The first stratum has four fifths of these, so without it at most a fifth is calibrated.
+    let ordinary =
+        Generator::new(51, DIMENSION).generate_rows(Stream::CrossModalQuery, 30_000..30_200);
+    let measurement = table.measure_recall("ordinary queries after the burst", &ordinary, 10).await;
+    assert!(measurement.calibrated_share >= 0.9, "{measurement}");
+    // Its recall was at most 0.7, and it has had all of the traffic.
+    table.check_recall("after the burst", &query, 10).await;
 }
 
 #[tokio::test(start_paused = true)]
