@@ -92,6 +92,8 @@ def test_snapshot_number_of_both_tables_is_not_guessed(tmp_path: Path) -> None:
             table.search([1.0], snapshot=int(new_snapshot))
         assert table.search([1.0], snapshot=new_snapshot)["id"].to_pylist() == [4]
         assert table.search([1.0], snapshot=old_snapshot)["id"].to_pylist() == [2]
+        with pytest.raises(vlake.InvalidArgumentError, match="belongs to another table"):
+            lake.open_table("media").search([1.0], snapshot=old_snapshot)
         assert pickle.loads(pickle.dumps(old_snapshot)).table_uuid == old_snapshot.table_uuid
 
 

@@ -176,6 +176,27 @@ def test_fill_attributes_keeps_the_metadata_of_rows_with_one_id(
     assert [it.metadata for it in documents] == metadatas[2:]
 
 
+def test_fill_attributes_takes_nan(create_table: CreateTable) -> None:
+    store = VlakeVectorStore(create_table(2), LiteralEmbeddings())
+    store.add_texts(["1 0", "0 1"], [{"score": 1.5}, {"score": float("nan")}], ids=["1", "2"])
+    store.table.set_attributes(["score"])
+    store.fill_attributes()
+    assert list_ids(store.similarity_search("0 1", filter={"score": 1.5})) == ["1"]
+
+
+def test_fill_attributes_keeps_a_struct_of_metadata(create_table: CreateTable) -> None:
+    table, metadatas = create_table(2, metric="l2"), [{"tenant": "a", "page": 1}]
+    table.append(
+        pa.table({"id": [1], "vector": [[0.0, 0.0]], "text": ["a"], "metadata": metadatas})
+    )
+    table.set_attributes(["tenant"])
+    store = VlakeVectorStore(table, LiteralEmbeddings())
+    store.fill_attributes()
+    assert table.get([1], columns=["metadata"])["metadata"].to_pylist() == metadatas
+    documents = store.similarity_search("0 0", filter={"tenant": "a"})
+    assert [it.metadata for it in documents] == metadatas
+
+
 def test_attribute_may_have_the_name_of_a_result_field(create_table: CreateTable) -> None:
     metadata = {"distance": 12, "vector": "v", "columns.x": 1, "file": "f", "empty": None}
     table = create_table(2, vector_column="embedding", attributes=list(metadata))

@@ -306,11 +306,18 @@ fn find_stopped_upsert<'a>(
     let is_related =
         |load: &Load| request.match_input && request.upsert && has_input(load, request);
     let loads = head.iterate_loads().filter(|(_, load)| is_related(load));
-    let Some((key, load)) = loads.max_by_key(|(_, load)| !head.is_load_inactive(load)) else {
-        return Ok(None);
+    let can_undo_delete = |load: &Load| {
+        load.next_row > 0 && !load.has_only_own_deletes && load.request_id != request_id
     };
+    // A rerun that has committed no part says nothing about the rows of the load that it has aborted.
+    let get_priority = |(_, load): &(&str, &Load)| {
+        let is_active = !head.is_load_inactive(load);
+        let is_current = is_active && (load.next_row > 0 || load.request_id == request_id);
+        (is_current, can_undo_delete(load), is_active)
+    };
+    let Some((key, load)) = loads.max_by_key(get_priority) else { return Ok(None) };
     let is_active = !head.is_load_inactive(load);
-    if load.next_row == 0 || load.has_only_own_deletes || load.request_id == request_id {
+    if !can_undo_delete(load) {
         return Ok(is_active.then_some((key, load)));
     }
     let resumption = match is_active {

@@ -87,20 +87,24 @@ def move_metadata_key(
     """
     rows = table.get(ids, columns=["*"], include_vectors=False)
     documents_by_id: dict[Any, list[tuple[Any, dict[str, Any]]]] = {}
-    decoded_rows = decode_columns(rows, ROW_FIELDS)
+    decoded_rows, object_ids = decode_columns(rows, ROW_FIELDS), set()
     for row_id, columns in zip(rows["id"].to_pylist(), decoded_rows, strict=True):
+        if isinstance(columns.get(metadata_column), dict):
+            object_ids.add(row_id)
         metadata = decode_metadata(columns.get(metadata_column), metadata_column)
         value = columns.get(attribute, metadata.pop(attribute, None))
         documents_by_id.setdefault(row_id, []).append((value, metadata))
     changes, skipped_ids = [], []
     for row_id, documents in documents_by_id.items():
         value, metadata = documents[0]
-        if any(it != value for it, _ in documents):
+        # NaN differs from itself.
+        if len({repr(it) for it, _ in documents}) > 1:
             skipped_ids.append(row_id)
             continue
         change = {status.id_column: row_id, attribute: value}
         # Rows with different JSON keep it, with the key. A read prefers the column.
-        if len({repr(it) for _, it in documents}) == 1:
+        # So does an object or a struct, whose type must not change.
+        if len({repr(it) for _, it in documents}) == 1 and row_id not in object_ids:
             # A fragment has no type, so a column of JSON values takes this string too.
             change[metadata_column] = orjson.Fragment(orjson.dumps(encode_metadata(metadata)))
         changes.append(change)

@@ -85,7 +85,14 @@ class TableHistory:
         if isinstance(cursor, str) and "." in cursor:
             return self._alias_tables.get(cursor.partition(".")[0])
         if isinstance(snapshot, TableSnapshot):
-            return self._alias_tables.get(snapshot.table_uuid)
+            uuid = snapshot.table_uuid
+            is_known = uuid in self._alias_tables or uuid == self.latest.uuid
+            if not is_known and self.record_status(transport.read(self.path)).uuid != uuid:
+                raise InvalidArgumentError(
+                    f"snapshot {snapshot} belongs to another table than {self.name!r} has now. "
+                    f"Open that table by its own name"
+                )
+            return self._alias_tables.get(uuid)
         number = int(snapshot) if isinstance(snapshot, Integral) else None
         if number is None or (table := self._snapshot_tables.get(number)) is None:
             return None

@@ -164,6 +164,20 @@ async fn rerun_of_a_stopped_upsert_undoes_no_delete() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn second_rerun_of_an_upsert_undoes_no_delete_after_a_first_without_parts() {
+    let node = TestNode::start(&[Role::Ingest, Role::Query]).await;
+    let request = create_request(true, node.get_status().await.snapshot);
+    let load = node.node.open_load(TABLE, "first", request.clone(), None).await.unwrap();
+    write_parts(&node, &load, 2 * PART_ROW_COUNT).await.unwrap();
+    node.append_rows(1000..1001).await;
+    let rerun = node.node.open_load(TABLE, "second", request.clone(), None).await.unwrap();
+    assert_eq!(rerun.next_row, 0);
+    node.delete_rows(0..1).await;
+    let error = node.node.open_load(TABLE, "third", request, None).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::LoadConflict);
+}
+
+#[tokio::test(start_paused = true)]
 async fn rerun_of_a_stopped_upsert_hides_the_rows_that_were_appended_since() {
     for end_row in [2 * PART_ROW_COUNT, ROW_COUNT] {
         let node = TestNode::start(&[Role::Ingest, Role::Query]).await;
