@@ -3,14 +3,22 @@
 //! The other methods of [`Node`] take the name of a table, so the server resolves an alias first.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use tokio::time::Instant;
 use vlake_api::{Alias, CreateTableRequest, TableStatus};
 use vlake_catalog::{ALIAS_LOG_NAME, IdempotencyKey};
-use vlake_core::{Deadline, Error, ErrorKind, Result};
+use vlake_core::{CallTimer, Deadline, Error, ErrorKind, Result};
 use vlake_storage::is_damaged_or_unreadable;
 
 use crate::tables::{create_drop_key, create_key, parse_creation};
 use crate::{Node, run_call};
+
+/// No object has this path.
+const ROUND_TRIP_PATH: &str = "_checks/round-trip";
+/// On MinIO, a creation takes about 50 round trips in sequence, and the first of a store over 80.
+const LIFECYCLE_ROUND_TRIP_COUNT: u32 = 120;
+const MAX_LIFECYCLE_DURATION: Duration = Duration::from_secs(30);
 
 impl Node {
     /// Sorted by name.
@@ -42,10 +50,11 @@ impl Node {
         request: CreateTableRequest,
         idempotency_key: Option<String>,
     ) -> Result<TableStatus> {
-        let (name, deadline) = (request.name.clone(), Deadline::start_call());
+        let name = request.name.clone();
         let (settings, attributes, key) = parse_creation(request, idempotency_key)?;
-        let catalog = &self.shared.catalog;
-        let commit = catalog.commit_reserved_creation(&name, settings, &attributes, key.as_ref());
+        let (catalog, deadline) = (&self.shared.catalog, self.start_lifecycle_call().await?);
+        let commit =
+            catalog.commit_reserved_creation(&name, settings, &attributes, key.as_ref(), deadline);
         self.run_creation(Box::pin(commit), deadline).await
     }
 
@@ -57,9 +66,25 @@ impl Node {
         idempotency_key: Option<String>,
         is_visible: impl Fn(&str) -> bool + Sync,
     ) -> Result<()> {
-        let key = create_drop_key(idempotency_key);
-        let commit = self.shared.catalog.commit_reserved_drop(name, key.as_ref(), &is_visible);
-        run_call("the drop", Box::pin(commit)).await
+        let (key, deadline) =
+            (create_drop_key(idempotency_key), self.start_lifecycle_call().await?);
+        let commit =
+            self.shared.catalog.commit_reserved_drop(name, key.as_ref(), &is_visible, deadline);
+        CallTimer::new(deadline).run_operation("the drop", Box::pin(commit)).await
+    }
+
+    /// Returns the deadline of a creation or a drop. On a distant MinIO, its commits take longer than a call
+    /// may, and each repeat would fail too.
+    async fn start_lifecycle_call(&self) -> Result<Deadline> {
+        let (store, deadline, started_at) =
+            (&self.shared.store, Deadline::start_call(), Instant::now());
+        if !store.has_blocking_reads() {
+            return Ok(deadline);
+        }
+        run_call("measuring the round trip to the store", store.head(ROUND_TRIP_PATH)).await?;
+        let duration =
+            (started_at.elapsed() * LIFECYCLE_ROUND_TRIP_COUNT).min(MAX_LIFECYCLE_DURATION);
+        Ok(deadline.extend_by(duration.saturating_sub(Deadline::CALL_TIMEOUT)))
     }
 
     /// Fails if a dropped table with the name of `alias` has committed `idempotency_key`.

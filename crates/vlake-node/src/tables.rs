@@ -11,7 +11,7 @@ use vlake_catalog::{
     AttributeDefinition, Calibration, ClassRecall, Generation, IdempotencyKey, Operation, Receipt,
     Snapshot, SnapshotSummary, Table, TableSettings,
 };
-use vlake_core::{Deadline, Error, ErrorKind, Result, SnapshotId};
+use vlake_core::{CallTimer, Deadline, Error, ErrorKind, Result, SnapshotId};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Node, Tasks, resolve_limit, run_call};
@@ -35,7 +35,7 @@ impl Node {
         commit: impl Future<Output = Result<Snapshot>>,
         deadline: Deadline,
     ) -> Result<TableStatus> {
-        let created = run_call("the creation", commit).await?;
+        let created = CallTimer::new(deadline).run_operation("the creation", commit).await?;
         self.discover_tables();
         Ok(self.describe_table(&created, deadline).await)
     }

@@ -157,3 +157,22 @@ async fn backup_of_one_stalled_file_fails_within_the_deadline() {
     let backup = node.back_up_table(TABLE, Arc::new(MemoryStore::new()), |_| Ok(()));
     timeout(MAX_RESPONSE_TIME, backup).await.expect("the backup has timed out").unwrap_err();
 }
+
+#[tokio::test(start_paused = true)]
+async fn table_is_created_and_dropped_on_a_distant_minio_but_not_awaited_on_a_stalled_one() {
+    let (node, store) = start_node().await;
+    let (miss, write) = (Latency::from_millis(200, 200), Latency::from_millis(600, 600));
+    store.declare_blocking_reads();
+    store.set_latency(Some(LatencyProfile { miss, read: miss, write, ..LatencyProfile::S3 }));
+    let create_table = || {
+        let request = serde_json::from_value(json!({"name": "new", "dimension": 4})).unwrap();
+        node.create_table_with_reservation(request, None)
+    };
+    let started_at = tokio::time::Instant::now();
+    create_table().await.unwrap();
+    assert!(started_at.elapsed() > MAX_RESPONSE_TIME, "one deadline has sufficed");
+    node.drop_table_with_reservation("new", None, |_| true).await.unwrap();
+
+    store.set_fault_hook(|_| Some(Fault::Hold(future::pending().boxed())));
+    timeout(MAX_RESPONSE_TIME, create_table()).await.unwrap().unwrap_err();
+}

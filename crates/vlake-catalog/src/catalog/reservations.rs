@@ -141,8 +141,8 @@ impl Catalog {
         settings: TableSettings,
         attributes: &[AttributeDefinition],
         key: Option<&IdempotencyKey>,
+        deadline: Deadline,
     ) -> Result<Snapshot> {
-        let deadline = Deadline::start_call();
         let check = self.check_creation(name, &settings, attributes);
         let ((), names) = future::try_join(check, self.read_names()).await?;
         // Only a name with a log can have the key of an earlier creation.
@@ -167,8 +167,9 @@ impl Catalog {
         name: &str,
         key: Option<&IdempotencyKey>,
         is_visible: &(dyn Fn(&str) -> bool + Sync),
+        deadline: Deadline,
     ) -> Result<()> {
-        let (deadline, names) = (Deadline::start_call(), self.read_names().await?);
+        let names = self.read_names().await?;
         let is_alias = names.get_aliases().contains_key(name);
         let drop_table = async {
             // A creation that has failed must not take effect after this call.
