@@ -18,6 +18,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Following Delta and Iceberg tables](lake-sync.md)
 - [Purge](purge.md)
 - [Format version 4: tagged fields and one upgrade](format-4.md)
+- [Format version 5: one entry, and a wait that survives an outage](format-5.md)
 - [Activation of tables, and the automatic upgrade](activation.md)
 - [The committer's role moves with the log](committer-hand-over.md)
 - [Writers that cannot reach each other share log entries](commit-helping.md)
@@ -30,6 +31,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Cache leases](cache-leases.md)
 - [The completion of a purge](purge-completion.md)
 - [Updates, deletes by filter, counts and scans](row-changes.md)
+- [The types of updated values, and of columns whose files disagree](column-types.md)
 - [Locks on rows](row-locks.md)
 - [Tens of millions of tombstones](tombstone-filters.md)
 
@@ -43,6 +45,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Searches that block the store](shared-scan.md)
 - [One store limiter, and hedging](store-limiter.md)
 - [MinIO's key locks](key-locks.md)
+- [Durable writes on MinIO](minio-durability.md)
 - [Write admission by the committer](write-admission-by-the-committer.md)
 - [Reading `columns`](column-reads.md)
 - [Files from a data lake](lake-directories.md)
@@ -79,6 +82,8 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [The types of attributes](attribute-types.md)
 - [The id index](id-index.md)
 - [Two search paths](search-paths.md)
+- [What the fixes of recall and of the write path cost the main job](cost-of-recall-fixes.md)
+- [A measurement that represents the searches](representative-recall.md)
 - [Filters with long lists](list-filters.md)
 - [A row goes to its nearest cell](cell-assignment.md)
 - [The instructions of a calibrated search](search-instructions.md)
@@ -110,6 +115,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Loading shards without a stampede](warm-up.md)
 - [Dividing the memory limit](memory-limit.md)
 - [Stalls below capacity](stalls.md)
+- [Disk stalls, and the failed history checks](disk-stalls.md)
 - [The cost around a search](http-overhead.md)
 - [Where the rows of deltas are kept](delta-residency.md)
 - [One plan for all index memory, and shared loads](index-memory-plan.md)
@@ -139,6 +145,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Files and arguments as users give them](user-input.md)
 - [Backups, sources and standalone nodes](backup.md)
 - [Aliases](aliases.md)
+- [One namespace for tables and aliases](table-names.md)
 - [The asyncio client](async-client.md)
 - [Groups, pages and distance limits of a search](result-options.md)
 - [Tokens for some tables](scoped-tokens.md)

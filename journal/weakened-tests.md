@@ -193,3 +193,17 @@ Changes of imports, signatures and visibility, and tests that only moved or gain
 | `test_cursor_and_snapshot_stay_with_their_table` | Changed later, and not checked by that reader. Its plain number is now one that only the old table has, because [one of both tables](bugs/aliases/python-snapshot-reads-old-table.md) is refused |
 
 Three of the four weaker tests were then restored as that reader proposed: the burst of the two query sets, the update's first attempt, and the client that appends in a loop. The replacement beside repeated updates and folds still has no expected failure.
+
+### After the testers' finds
+
+Another independent reader (a model) read the changes after b817e32d, and ran none of them.
+
+| Test | Verdict |
+| --- | --- |
+| The learned mode, for `seed 9450, like the rows` and `seed 11153, nearest rows deleted before a rebuild` | **Weaker** than at b817e32d, where they failed with 0.946 and 0.948, and as strict as at 6ef9239c. Only the first has an expected failure, and no fix was tried |
+| `test_python_update_widens_a_column_and_keeps_the_other_rows`, which 6ef9239c did not have | **Weaker:** two cases use 0.1234567891 in place of 0.1, which now stays float32, so Python no longer has to read 0.1 back exactly |
+| `update_undoes_no_concurrent_write` | The first attempt's schedule is back, but **without its count of conflicts** |
+| `burst_of_one_query_leaves_its_stratum_enabled` | As strict. It required that the hard query itself stays calibrated, against the documented rule. Ordinary queries now show the stratum, and the query's recall is checked too. It was not run with a disabled stratum |
+| `test_cursor_and_snapshot_stay_with_their_table` | As strict: a new test requires the refusal of an ambiguous number |
+| `failed_sync_of_a_file_is_told_from_a_source_that_has_no_sync`, `pending_rows_stay_after_an_upsert_that_has_overtaken_them` | As strict: the same cases and expectations |
+| `test_delayed_attempt_does_not_commit_after_its_repeat_was_refused` | Stricter: only an `AssertionError` counts |

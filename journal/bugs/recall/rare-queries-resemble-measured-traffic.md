@@ -9,6 +9,10 @@
 | `rare_queries_that_resemble_measured_traffic_keep_their_recall` | Each has ten rows in unrelated clusters that were moved toward it | 0.807 |
 | `cross_modal_queries_within_a_wide_class_keep_their_recall` | An unmeasured modality lies within a class of very noisy queries | 0.936 |
 | `foreign_queries_within_a_class_keep_their_recall_under_dot` | Unmeasured queries on a table whose usual ones need little effort | 0.912 |
+| `queries_like_the_rows_within_a_class_keep_their_recall_under_dot` | On that table, new rows as queries, after samples that are stored rows with noise | 0.946 |
+
+These figures move with unrelated commits, which change the index's seed: the second and third were 0.949 and 0.907 later. So did the fourth set appear, and a fifth with 0.948 over 50 queries,
+`seed 11153, nearest rows deleted before a rebuild`, which has no expected failure of its own. The learned mode holds these sets to the bound of 6ef9239c. No fix was tried for the last two.
 
 Once such queries are frequent, the audits correct the stratum. Until then they lower the table's mean only by their share.
 
