@@ -80,7 +80,7 @@
 - [Two kinds of commit had no time left for a direct attempt](commits/calls-miss-deadline-behind-slow-committer.md)
 - [Cold searches with `k` = 1,000 exceed 3 s (not reproduced)](commits/cold-search-with-large-k-exceeds-deadline.md)
 - [Creations of an existing table blocked its appends](commits/creation-of-existing-table-blocks-appends.md)
-- [A node that was cut off starved behind a busy committer](commits/cut-off-node-starves-behind-busy-committer.md)
+- [A node that was cut off starved behind a busy committer (open again on a distant MinIO)](commits/cut-off-node-starves-behind-busy-committer.md)
 - [Deleted neighbors bypassed the classification of a search (fixed)](commits/deleted-neighbors-bypass-classification.md)
 - [An S3 key with `//` gave `data_loss` for an intact table](commits/double-slash-in-s3-key-gives-data-loss.md)
 - [A drop starved behind a busy committer](commits/drop-starves-behind-busy-committer.md)

@@ -1,4 +1,4 @@
-# A node that was cut off starved behind a busy committer
+# A node that was cut off starved behind a busy committer (open again on a distant MinIO)
 
 **Found by** an independent tester of faults (a model). With MinIO 120 ms away, a node without peer links got 503 for 38 of 40 appends.
 
@@ -33,3 +33,6 @@ So a longer pause again moves the failures to the committer. The added request a
 
 **Open.** At 150 ms, the other node needs a put for its post, up to two puts until the committer has noticed it and stopped, two or three reads and its own put. With its staging, that can exceed the deadline.
 `node_that_is_cut_off_from_a_busy_committer_commits_in_time_with_a_round_trip_of_150_ms` is expected to fail.
+
+**Open again.** Since [each put is made durable](../../minio-durability.md), the tester's script fails at a round trip of 120 ms: 6 of the cut-off node's 11 appends got 503, and 1 of the committer's 400, in one run of a development build.
+No fix was tried, and no test of the project shows it. A writer could spare its own upload in the abort of competing ones, and make a data file durable beside the start of the entry's upload.
