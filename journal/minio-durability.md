@@ -50,3 +50,9 @@ The median's rise is more than two round trips explain. The listing of competing
 
 `Store::sync_all` cannot name the keys that others have written or deleted, so it starts 64 uploads with fixed keys. If the hash is uniform, that misses one of 8 erasure sets once in 600 calls,
 and one of 16 once in 4. On such a deployment only `dirsync` makes a copy or a deletion durable at once.
+
+## Open: an unreadable entry is at times taken for absent
+
+`minio_entry_whose_drives_are_offline_is_neither_absent_nor_replaced` failed in one of three CI runs and in 1 of 16 parallel repeats: one of its three calls succeeded although the last log entry had no read quorum. Which call is not known.
+
+The first guess was that the test starts before MinIO has noticed both offline drives. With a wait for 20 consecutive listings that show the entry, 13 of the 25 runs that finished failed (40 in parallel, so also under more load). That does not support the guess, and the wait was removed.
