@@ -1,0 +1,82 @@
+# Where the time goes, on a sharded table of 768 dimensions
+
+The main job on 10M x 768 in the layout of `benchmarks/sharded_live.py`: six query processes of 4 cores in two zones, S3 latency, disk caches on ext4, writes, and a rebuild on 4 more cores.
+The machine had 32 AMD EPYC (Zen 3, AVX2) virtual cores and 128 GiB, and ran nothing else. The store was on tmpfs, and the programs had the release profile. [The table for 4 billion rows](time-budget.md) has the same form.
+
+Each commit built its own table with seed 71503, and calibrated it with 4,000 queries of each class. Each run started from a copy of that table, with empty disk caches, and the commits alternated.
+A sampler read `/proc` and the nodes' metrics once a second, and about three times a second during the build. *Kernel* is system time, which here is copying from the page cache and tmpfs, and waking threads. *Sending* is the time in soft interrupts.
+
+## Before the changes
+
+### The first build, on 037abcbd
+
+One index process had all 32 cores, so there is no tail among machines. The idle share of a step is its tail among threads and its serial parts. These are single runs.
+
+| Phase | Took, s | Limit, s | Computing; kernel, % | Disk, % | Steal, % | Idle, % | Store GB: read; written | 6ef9239c, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Registration and `sample` | 3.5 | 2.6 | 36; 27 | 0 | 4 | 33 | 40; 3.3 | 3.7 |
+| `root`, and `partition` and `branch` three times | 4.3 | 3.1 | 46; 21 | 0 | 3 | 29 | 12; 6 | 5.7 |
+| `cell-assign` | 7.2 | 6.1 | 69; 16 | 0 | 4 | 10 | 19; 7.9 | 9.7 |
+| `cells` | 4.2 | 3.3 | 64; 10 | 0 | 0 | 26 | 8.6; 0.2 | 6.0 |
+| `assign` | 13.4 | 12.5 | 77; 16 | 0 | 0 | 7 | 20; 16 | 17.6 |
+| `finish` | 9.1 | 6.1 | 42; 22 | 0 | 3 | 32 | 16; 8.6 | 10.0 |
+| Load on one query node | 2.2 | 1.1 | 7; 35 | 0 | 0 | 58 | 8.4; 0.1 | 2.2 |
+| **The first build** | **44** | **35** | | | | | | 55 |
+| `calibrate`, with the node's start | 12.7 | 5.3 | 38; 4 | 0 | 1 | 58 | 13; 0 | 13.7 |
+
+A limit is the nodes' own CPU time spread over 32 cores, so the hardware's is lower. The data files have 15 GB, the refine codes 7.9 GB and the scan codes 0.5 GB. The build of 6ef9239c lost 10 to 23% of most steps to steal,
+so the difference between the commits is no gain. At this size the build computes, and is within 1.3 times that limit.
+
+### The searches
+
+*Answered* and *calibrated* are shares of the **offered** searches. Latencies are those of the answered and the failed ones. The CPU time is all that the query nodes used, divided by the answers.
+
+| Load | Commit | Answered, % | Calibrated, % | Failed | p50; p99, ms | CPU ms an answer | Recall@10: stored-like; cross-modal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **Default**, a fifth cross-modal: 2,000/s for 20 s, after 15 s of it | 6ef9239c | 79.4 | 79.0 | 14 | 28; 83 | 16.9 | 0.981; no sample was answered |
+| | | 79.4 | 79.0 | 12 | 29; 74 | 16.6 | 0.981; the same |
+| | 037abcbd | 79.6 | 79.3 | 48 | 30; 116 | 16.8 | 0.982; the same |
+| | | 79.5 | 79.1 | 26 | 32; 114 | 16.3 | 0.987; 0.900 |
+| | | 79.6 | 79.3 | 32 | 35; 97 | 16.1 | 0.991; 1.000 |
+| **Stored-like** only: 2,000/s for 10 s | 6ef9239c | 100 | 99.3, 99.2 | 0 | 19; 87, 91 | 2.8, 3.1 | Not measured |
+| | 037abcbd | 100 | 99.5, 99.4, 99.4 | 0 | 18; 92, 83, 90 | 2.7, 2.8, 3.1 | Not measured |
+| **Calibrated** only, from a pool of 32 stored-like queries, with random deletes: 4,000/s for 10 s | 6ef9239c | 100 | 100 | 0 | 18; 52, 52 | 2.05, 2.4 | Not measured |
+| | 037abcbd | 100 | 100 | 0 | 18; 52, 61, 93 | 2.3, 2.35, 2.65 | Not measured |
+
+The third run of 6ef9239c has no figures, because the sampler crashed. The benchmark reported the cross-modal recall of 0.900 as a violation. About 1 in 100 cross-modal searches was answered, so that figure and the 1.000 probably rest on one to three of the 200 samples.
+
+| Load | Took | Limit | Query nodes busy, % | The host: computing; kernel; sending; disk; idle, % | Cache reads a search | Waiting for |
+| --- | --- | --- | --- | --- | --- | --- |
+| Default | 16 to 17 ms of CPU time | | 98 to 100 on each | 50; 36; 1; 0; 12 | 3,600 to 5,000 of 1.3 KB | A core |
+| Stored-like | 2.7 to 3.1 ms | 0.8 ms | 22 to 25 | 24; 6; 1; 0; 69 | 170 of 1.4 KB | The freshness probe |
+| Calibrated | 2.05 to 2.65 ms | 0.7 ms | 41 to 50 | 36; 9; 2; 0; 48, and 5 of steal | 160 of 1.3 KB | The same, and later rounds |
+
+The limit of a calibrated search is the sum of three parts. Its 33,000 scanned rows are 1.7 MB, or 0.17 ms at a core's 10 GB/s. Its 160 reads take 0.19 ms, and its 3.3 peer calls and its request 0.31 ms,
+at [the measured floors](sharded-live.md#rooflines). So it takes 3 to 4 times its limit. The limit of its latency is one miss on the store: 10 ms, and 30 ms at p99.
+
+| Load | Searches that took | Share, % | Queue, ms | Seed round | Later rounds | Local work | Uncovered files | Rescoring | The rest of the probe |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Default | 10 to 30 ms | 57 | 0 | 4.0 | 12.5 | 0.5 | 0 | 0 | 4.3 |
+| | 30 to 100 ms | 28 | 0.7 | 6.5 | 23.4 | 0.5 | 0 | 0 | 7.6 |
+| | Over 100 ms | 14 | 0.4 | 21.6 | 8.7 | **993** | 0 | 0 | 0.3 |
+| Stored-like | 10 to 30 ms | 81 | 0.4 | 0.8 | 7.8 | 0.3 | 0 | 0 | 7.7 |
+| | 30 to 100 ms | 12 | 7.4 | 1.9 | 12.0 | 0.5 | 5.7 | 0.6 | 21.1 |
+| | Over 100 ms | 0.4 | 4.6 | 3.6 | 19.1 | 0.5 | 16.9 | 11.7 | 60.3 |
+
+Each load's rows are from one run of 037abcbd. The nodes' metrics include the searches that were refused after a wait.
+
+| Part of the query nodes' CPU time | Default load, % | Calibrated only, % |
+| --- | --- | --- |
+| Kernel: reads of the disk cache | 34 | 9 |
+| Kernel: the rest, mostly system call entry or wake-ups | 8 | 19 |
+| Vector kernels | 26, with `scan_batch` 10 and `multiply_rows` 4 | 37, with `scan_batch` 14 and `multiply_rows` 13 |
+| Index, query and storage code | 12 | 8, without storage |
+| Allocation and copies | 4 | 7 |
+| Others, such as checksums, TLS and the runtime | 14 | 15 |
+
+### What it says
+
+**Nearly every cross-modal search is conservative, just after `calibrate`.** A fifth of the searches are cross-modal, and 20.7 to 21.0% are not calibrated. They fill about 19 of the 24 cores, which answer about 7 of them a second.
+Two thirds of the refused ones first wait for a second. No node is a tail: all six are saturated. The stored-like searches beside them are 1.6 times as slow at the median.
+
+**The calibrated searches are the next bound.** 8,000 searches a second on 24 cores allow 3.0 ms each with no idle time, and the cheapest kind takes 2.05 to 2.65 ms. 0.5 to 0.8% of the stored-like searches are conservative too, against a goal of 0.1%.
