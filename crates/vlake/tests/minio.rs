@@ -14,7 +14,8 @@ use vlake_catalog::{
 };
 use vlake_core::{Environment, ErrorKind, MemoryBudget, Result, RowId, SnapshotId};
 use vlake_storage::{
-    CloudOptions, LimitedStore, MemoryStore, Store, check_put_if_absent, open_store,
+    CloudOptions, InstrumentedStore, LimitedStore, MemoryStore, Store, check_put_if_absent,
+    open_store,
 };
 
 struct Server {
@@ -52,7 +53,7 @@ impl Server {
                 "--fail",
                 "--silent",
                 "--retry",
-                "60",
+                "180",
                 "--retry-delay",
                 "1",
                 "--retry-all-errors",
@@ -96,16 +97,29 @@ impl Server {
     }
 
     fn open_store(&self) -> Arc<dyn Store> {
+        self.open_instrumented_store().0
+    }
+
+    fn open_instrumented_store(&self) -> (Arc<dyn Store>, InstrumentedStore) {
         let options = CloudOptions::for_s3_endpoint(&self.endpoint, "testkey", "testsecret");
-        let store = open_store("s3://lake", &options).unwrap();
-        Arc::new(LimitedStore::new(store, Environment::for_system(1)))
+        let (store, environment) =
+            (open_store("s3://lake", &options).unwrap(), Environment::for_system(1));
+        let link = InstrumentedStore::new(store, environment.clone());
+        (Arc::new(LimitedStore::new(Arc::new(link.clone()), environment)), link)
     }
 
     /// Starts as a node without peers does.
     async fn start_catalog(&self) -> Catalog {
-        let (store, environment) = (self.open_store(), Environment::for_system(1));
-        check_put_if_absent(&*store, &environment).await.unwrap();
-        Catalog::new(environment, store, None, CatalogOptions::default())
+        start_catalog(self.open_store()).await
+    }
+
+    /// The table's requests fail until `set_outage(false)`. Otherwise a hedged probe that outlives the
+    /// opening can read the next entry.
+    async fn open_disconnected_table(&self) -> (Table, InstrumentedStore) {
+        let (store, link) = self.open_instrumented_store();
+        let table = start_catalog(store).await.open_table("media").await.unwrap();
+        link.set_outage(true);
+        (table, link)
     }
 
     async fn create_table(&self) -> Table {
@@ -114,7 +128,8 @@ impl Server {
 
     /// Deletes the newest log entry from the drives `numbers`, as if its write had missed them.
     async fn remove_last_entry(&self, numbers: &[usize]) -> String {
-        let path = self.open_store().list_all("media/log").await.unwrap().pop().unwrap().path;
+        // `media/log` also has a key pointer if the creation has had to read its own entry.
+        let path = self.open_store().list_all("media/log/0").await.unwrap().pop().unwrap().path;
         for number in numbers {
             std::fs::remove_dir_all(self.get_drive(*number).join("lake").join(&path)).unwrap();
         }
@@ -144,6 +159,19 @@ impl Drop for Server {
     fn drop(&mut self) {
         self.process.kill().and_then(|()| self.process.wait()).ok();
     }
+}
+
+async fn start_catalog(store: Arc<dyn Store>) -> Catalog {
+    let environment = Environment::for_system(1);
+    check_put_if_absent(&*store, &environment).await.unwrap();
+    Catalog::new(environment, store, None, CatalogOptions::default())
+}
+
+/// Ends the outage of a table that has not read entry 2.
+fn reconnect_table((table, link): (Table, InstrumentedStore)) -> Table {
+    assert_eq!(table.get_cached_head().unwrap().get_id(), 1);
+    link.set_outage(false);
+    table
 }
 
 async fn delete_row(table: &Table, id: i64) -> Result<SnapshotId> {
@@ -179,14 +207,14 @@ async fn minio_entry_on_half_of_the_drives_is_repaired_by_the_next_writers() {
     let writer = server.create_table().await;
     let mut tables = Vec::new();
     for _ in 0..3 {
-        tables.push(server.start_catalog().await.open_table("media").await.unwrap());
+        tables.push(server.open_disconnected_table().await);
     }
     assert_eq!(delete_row(&writer, 1).await.unwrap(), 2);
     let path = server.remove_last_entry(&[]).await;
     let content = server.open_store().get(&path).await.unwrap();
     server.remove_last_entry(&[1, 3]).await;
 
-    assert!(tables.iter().all(|table| table.get_cached_head().unwrap().get_id() == 1));
+    let tables = Vec::from_iter(tables.into_iter().map(reconnect_table));
     let deletes = tables.iter().zip(2..).map(|(table, id)| delete_row_with_key(table, id));
     let snapshots = futures::future::try_join_all(deletes).await.unwrap();
     assert_eq!(server.open_store().get(&path).await.unwrap(), content);
@@ -243,10 +271,11 @@ async fn minio_first_entry_on_half_of_the_drives_is_repaired_by_the_next_creatio
 async fn minio_without_a_read_quorum_gives_no_fresh_head() {
     let server = Server::start(&["drive{1...4}"]);
     let writer = server.create_table().await;
-    let reader = server.start_catalog().await.open_table("media").await.unwrap();
+    let reader = server.open_disconnected_table().await;
     delete_row(&writer, 1).await.unwrap();
     server.remove_last_entry(&[1]).await;
     server.take_drives_offline(&[2, 3, 4]);
+    let reader = reconnect_table(reader);
     // MinIO answers listings from one drive once it has noticed that the others are offline.
     let probe = async |index| {
         tokio::time::sleep(Duration::from_secs(index)).await;
@@ -261,13 +290,14 @@ async fn minio_without_a_read_quorum_gives_no_fresh_head() {
 async fn minio_entry_whose_drives_are_offline_is_neither_absent_nor_replaced() {
     let mut server = Server::start(&["drive{1...6}"]);
     let writer = server.create_table().await;
-    let (running, starting) = (server.start_catalog().await, server.start_catalog().await);
-    let behind = running.open_table("media").await.unwrap();
+    let (behind, starting) = (server.open_disconnected_table().await, server.start_catalog().await);
     delete_row(&writer, 1).await.unwrap();
     let store = server.open_store();
     let content = store.get(&server.remove_last_entry(&[]).await).await.unwrap();
     let path = server.remove_last_entry(&[]).await;
+    assert_eq!(path, "media/log/0/000/2");
     server.make_unreadable(std::slice::from_ref(&path)).await;
+    let behind = reconnect_table(behind);
     let errors = futures::join!(
         async { starting.open_table("media").await.err() },
         async { behind.get_fresh_head().await.err() },
