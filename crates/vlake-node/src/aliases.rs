@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{FutureExt, future};
 use tokio::time::Instant;
 use vlake_api::{Alias, CreateTableRequest, TableStatus};
 use vlake_catalog::{ALIAS_LOG_NAME, IdempotencyKey};
@@ -18,6 +19,8 @@ use crate::{Node, run_call};
 const ROUND_TRIP_PATH: &str = "_checks/round-trip";
 /// On MinIO, a creation takes about 50 round trips in sequence, and the first of a store over 80.
 const LIFECYCLE_ROUND_TRIP_COUNT: u32 = 120;
+/// Of those round trips, 16 are writes, and about 30 for the first creation of a store.
+const LIFECYCLE_WRITE_COUNT: u32 = 40;
 const MAX_LIFECYCLE_DURATION: Duration = Duration::from_secs(30);
 
 impl Node {
@@ -73,7 +76,7 @@ impl Node {
         CallTimer::new(deadline).run_operation("the drop", Box::pin(commit)).await
     }
 
-    /// Returns the deadline of a creation or a drop. On a distant MinIO, its commits take longer than a call
+    /// Returns the deadline of a creation or a drop. On a distant or slow MinIO, its commits take longer than a call
     /// may, and each repeat would fail too.
     async fn start_lifecycle_call(&self) -> Result<Deadline> {
         let (store, deadline, started_at) =
@@ -81,9 +84,16 @@ impl Node {
         if !store.has_blocking_reads() {
             return Ok(deadline);
         }
-        run_call("measuring the round trip to the store", store.head(ROUND_TRIP_PATH)).await?;
-        let duration =
-            (started_at.elapsed() * LIFECYCLE_ROUND_TRIP_COUNT).min(MAX_LIFECYCLE_DURATION);
+        let measure_read =
+            async { store.head(ROUND_TRIP_PATH).await.map(|_| started_at.elapsed()) };
+        // On MinIO, a sync is a write. The commits report a failure of writes themselves.
+        let measure_write = store.sync(ROUND_TRIP_PATH).map(|_| Ok(started_at.elapsed()));
+        let measure = future::try_join(measure_read, measure_write);
+        let (read_time, write_time) =
+            run_call("measuring the round trip to the store", measure).await?;
+        let duration = (read_time * LIFECYCLE_ROUND_TRIP_COUNT)
+            .max(write_time * LIFECYCLE_WRITE_COUNT)
+            .min(MAX_LIFECYCLE_DURATION);
         Ok(deadline.extend_by(duration.saturating_sub(Deadline::CALL_TIMEOUT)))
     }
 

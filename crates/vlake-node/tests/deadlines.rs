@@ -176,3 +176,27 @@ async fn table_is_created_and_dropped_on_a_distant_minio_but_not_awaited_on_a_st
     store.set_fault_hook(|_| Some(Fault::Hold(future::pending().boxed())));
     timeout(MAX_RESPONSE_TIME, create_table()).await.unwrap().unwrap_err();
 }
+
+#[tokio::test(start_paused = true)]
+async fn table_is_created_and_dropped_on_a_minio_whose_writes_are_slow() {
+    let (node, store) = start_node().await;
+    store.declare_blocking_reads();
+    let paths = Arc::new(std::sync::Mutex::new(Vec::new()));
+    let written_paths = paths.clone();
+    store.set_fault_hook(move |request| {
+        let is_read =
+            matches!(request.kind, RequestKind::Get | RequestKind::Head | RequestKind::List);
+        (!is_read).then(|| {
+            written_paths.lock().unwrap().push(request.path.to_owned());
+            Fault::PauseBefore(sleep(Duration::from_millis(600)).boxed())
+        })
+    });
+    let request = serde_json::from_value(json!({"name": "new", "dimension": 4})).unwrap();
+    node.create_table_with_reservation(request, None).await.unwrap();
+    node.drop_table_with_reservation("new", None, |_| true).await.unwrap();
+
+    let paths = paths.lock().unwrap();
+    let find_index = |prefix| paths.iter().position(|path| path.starts_with(prefix)).unwrap();
+    let is_concurrent = find_index("_aliases/") < find_index("_active/new/");
+    assert!(is_concurrent, "the reservation has waited for the activation: {paths:?}");
+}

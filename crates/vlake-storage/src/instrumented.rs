@@ -20,8 +20,8 @@ use crate::store::{
     FailedWriteback, LIST_PAGE_SIZE, create_not_found_error, create_unreadable_error,
 };
 use crate::{
-    Fault, LatencyProfile, Listing, Multipart, ObjectMetadata, Part, PutOutcome, Request,
-    RequestKind, RequestTotals, Store, StoreClass,
+    Fault, LatencyProfile, Listing, Multipart, ObjectMetadata, Part, PutCompletion, PutOutcome,
+    Request, RequestKind, RequestTotals, Store, StoreClass, SyncCaller,
 };
 
 /// How long a request takes to fail during an outage.
@@ -311,8 +311,28 @@ impl Store for InstrumentedStore {
         self.shared.inner.prepare_put_if_absent(path);
     }
 
-    async fn abort_uploads(&self, path: &str) -> Result<()> {
-        self.shared.inner.abort_uploads(path).await
+    /// Only the completion counts as a request.
+    async fn stage_put_if_absent(
+        self: Arc<Self>,
+        path: Arc<str>,
+        content: Bytes,
+    ) -> Result<Option<PutCompletion>> {
+        let stage = self.shared.inner.clone().stage_put_if_absent(path.clone(), content.clone());
+        let Some(complete) = stage.await? else { return Ok(None) };
+        Ok(Some(Arc::new(move || {
+            let (store, path, content) = (self.clone(), path.clone(), content.clone());
+            let completion = complete();
+            Box::pin(async move {
+                let kind = RequestKind::PutIfAbsent;
+                let request = Request { kind, path: &path, content: Some(&content) };
+                store.run(request, completion, |_| transfer(content.len()), |_| None).await
+            })
+        })))
+    }
+
+    async fn sync_immutable(&self, path: &str, caller: SyncCaller) -> Result<()> {
+        let operation = self.shared.inner.sync_immutable(path, caller);
+        self.run_plain(RequestKind::Sync, path, operation, |()| transfer(0)).await
     }
 
     async fn read_creation_time(&self, path: &str) -> Result<Option<Duration>> {

@@ -14,7 +14,10 @@ use vlake_core::{Error, Result};
 
 use crate::open::{Location, find_relative_path, split_bucket_url};
 use crate::store::create_not_found_error;
-use crate::{CloudOptions, Listing, Multipart, ObjectMetadata, PutOutcome, Store, StoreClass};
+use crate::{
+    CloudOptions, Listing, Multipart, ObjectMetadata, PutCompletion, PutOutcome, Store, StoreClass,
+    SyncCaller,
+};
 
 /// Splits the path of a file in a source after its scheme or its leading slash.
 pub fn split_source_path(path: &str) -> Option<(&'static str, &str)> {
@@ -181,8 +184,16 @@ impl Store for SourcedStore {
         self.store.prepare_put_if_absent(path);
     }
 
-    async fn abort_uploads(&self, path: &str) -> Result<()> {
-        self.store.abort_uploads(path).await
+    async fn stage_put_if_absent(
+        self: Arc<Self>,
+        path: Arc<str>,
+        content: Bytes,
+    ) -> Result<Option<PutCompletion>> {
+        self.store.clone().stage_put_if_absent(path, content).await
+    }
+
+    async fn sync_immutable(&self, path: &str, caller: SyncCaller) -> Result<()> {
+        self.store.sync_immutable(path, caller).await
     }
 
     async fn read_creation_time(&self, path: &str) -> Result<Option<Duration>> {

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::future::BoxFuture;
 use futures::stream::BoxStream;
+use futures::{FutureExt, TryStreamExt};
 use vlake_core::{Error, ErrorKind, Result};
 
 use crate::{StoreClass, StorePermit};
@@ -107,6 +108,46 @@ pub trait Store: Send + Sync + 'static {
         self.put(&path, content).await.map(|()| path)
     }
 
+    /// As [`Store::put_to_new_path`], but on MinIO the object is durable only after [`Store::flush_object`].
+    /// The content may depend on the path.
+    async fn put_unsynced(
+        &self,
+        (path, content): NewObject,
+        _create_object: ObjectFactory,
+    ) -> Result<Arc<str>> {
+        self.put(&path, content).await.map(|()| path)
+    }
+
+    /// Makes the object that [`Store::put_unsynced`] has stored durable. Any node may call it.
+    async fn flush_object(&self, _path: &str) -> Result<()> {
+        Ok(())
+    }
+
+    /// As [`Store::put_if_absent`], but the entry appears only after `prerequisite` has succeeded. On MinIO,
+    /// that runs beside the upload, and each request is hedged, so the caller need not hedge the put.
+    async fn put_log_entry(
+        &self,
+        path: &str,
+        content: Bytes,
+        prerequisite: BoxFuture<'_, Result<()>>,
+    ) -> Result<PutOutcome> {
+        prerequisite.await?;
+        self.put_if_absent(path, content).await
+    }
+
+    /// Sends the requests of a put-if-absent that precede its completion. Returns `None` if it is rejected.
+    /// Only for a store with [`Store::has_blocking_reads`].
+    async fn stage_put_if_absent(
+        self: Arc<Self>,
+        path: Arc<str>,
+        content: Bytes,
+    ) -> Result<Option<PutCompletion>> {
+        Ok(Some(Arc::new(move || {
+            let (store, path, content) = (self.clone(), path.clone(), content.clone());
+            async move { store.put_if_absent(&path, content).await }.boxed()
+        })))
+    }
+
     /// Fails with `InvalidArgument` if concurrent calls of [`Store::put_if_absent`] can both succeed.
     /// Only a store whose server may lack that guarantee sends requests.
     async fn check_atomicity(&self) -> Result<()> {
@@ -116,10 +157,10 @@ pub trait Store: Send + Sync + 'static {
     /// A hint that a put-if-absent of `path` will follow within a few round trips. It waits for no request.
     fn prepare_put_if_absent(&self, _path: &str) {}
 
-    /// Aborts the unfinished uploads of `path`, whose object exists and is never replaced. On MinIO, a
-    /// delayed put-if-absent can otherwise replace it while some of its drives are offline.
-    async fn abort_uploads(&self, _path: &str) -> Result<()> {
-        Ok(())
+    /// As [`Store::sync`], for an object that is never replaced. On MinIO it also aborts the unfinished uploads of
+    /// `path`, because a delayed put-if-absent can replace the object while some of its drives are offline.
+    async fn sync_immutable(&self, path: &str, _caller: SyncCaller) -> Result<()> {
+        self.sync(path).await
     }
 
     /// Removes what crashed writers have staged, whatever its age. It can fail a write of a release that
@@ -233,6 +274,22 @@ pub trait Store: Send + Sync + 'static {
 
 /// Returns an unused path at each call.
 pub type PathFactory = Box<dyn Fn() -> Arc<str> + Send + Sync>;
+
+/// A path and its content.
+pub type NewObject = (Arc<str>, Bytes);
+
+/// Returns an object with an unused path at each call.
+pub type ObjectFactory = Box<dyn Fn() -> NewObject + Send + Sync>;
+
+/// Sends the last request of a put-if-absent. It may be repeated, also concurrently.
+pub type PutCompletion = Arc<dyn Fn() -> BoxFuture<'static, Result<PutOutcome>> + Send + Sync>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SyncCaller {
+    Writer,
+    /// Its sync succeeds if MinIO refuses writes, because the node must still answer searches.
+    Reader,
+}
 
 pub type Listing = BoxStream<'static, Result<ObjectMetadata>>;
 

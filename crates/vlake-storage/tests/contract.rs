@@ -123,7 +123,7 @@ async fn minio_completes_no_upload_of_a_key_after_their_abort() {
         uploads.push(upload);
     }
     let outcome = store.put_if_absent("log/2", "acknowledged".into()).await.unwrap();
-    store.abort_uploads("log/2").await.unwrap();
+    store.sync_immutable("log/2", vlake_storage::SyncCaller::Reader).await.unwrap();
     for (upload, is_kept) in uploads.iter().zip([false, false, true]) {
         assert_eq!(upload.complete().await.is_ok(), is_kept);
     }

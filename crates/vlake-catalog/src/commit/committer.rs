@@ -11,11 +11,12 @@ use futures::future;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use vlake_core::{Deadline, Error, ErrorKind, FileId, Result, SnapshotId};
 
 use crate::commit::Attempt;
 use crate::commit::dropped_keys::DroppedKeys;
+use crate::commit::flush::{Flush, join_flushes};
 use crate::commit::helping::contention::{Contender, Intent, Observations};
 use crate::commit::helping::inbox::PostedBatch;
 use crate::commit::helping::round::compute_gather_timeout;
@@ -40,6 +41,9 @@ const CHECKPOINT_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// A put that is unanswered for this many usual puts is sent again.
 const HEDGE_PUT_COUNT: u32 = 3;
+
+/// How often a put on MinIO checks whether a queued submission needs the upload of the next entry.
+const PREPARATION_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Submission<C = Command> {
@@ -94,6 +98,7 @@ struct QueuedSubmission {
     claim_entry: SnapshotId,
     /// The number of submissions that this node had queued before it.
     arrival_number: u64,
+    flush: Option<Flush>,
     reply: Reply,
 }
 
@@ -139,6 +144,11 @@ impl Committer {
 
     pub fn get_arrival_count(&self) -> u64 {
         self.queue.lock().arrival_count
+    }
+
+    /// Removes a submission from the queue, unless a batch has taken it.
+    fn withdraw_submission(&self, arrival_number: u64) -> Option<QueuedSubmission> {
+        self.queue.lock().waiting.extract_if(.., |it| it.arrival_number == arrival_number).next()
     }
 
     /// Fills `batch` from the queue, and removes the submissions whose calls have ended.
@@ -196,25 +206,50 @@ impl TableWriter {
     ) -> Result<Outcome> {
         let (reply, outcome) = oneshot::channel();
         let claim_entry = self.inner.peers.as_ref().map_or(0, |it| it.claim.borrow().get_entry());
-        let was_running = {
+        let flush = self.inner.log.create_flush(&submission.command);
+        let arrival_number = self.enqueue_submission(QueuedSubmission {
+            submission,
+            deadline,
+            is_hedge,
+            claim_entry,
+            arrival_number: 0,
+            flush: flush.clone(),
+            reply,
+        });
+        let run_flush = async {
+            let Some(flush) = flush else { return future::pending().await };
+            // A flush takes a third of a put. A late one would delay a whole batch, so it waits outside the queue.
+            let late_delay = self.committer.observations.get_mean_put_duration() / 2;
+            let is_late = timeout(late_delay, flush.clone()).await.is_err();
+            let withdrawn = is_late.then(|| self.committer.withdraw_submission(arrival_number));
+            flush.await?;
+            if let Some(queued) = withdrawn.flatten() {
+                self.enqueue_submission(queued);
+            }
+            future::pending().await
+        };
+        tokio::select! {
+            biased;
+            outcome = outcome => {
+                outcome.unwrap_or_else(|_| Err(Error::unavailable("node is shutting down")))
+            }
+            failure = run_flush => failure,
+        }
+    }
+
+    /// Returns the arrival number that it has assigned.
+    fn enqueue_submission(&self, queued: QueuedSubmission) -> u64 {
+        let (arrival_number, was_running) = {
             let mut queue = self.committer.queue.lock();
             let arrival_number = queue.arrival_count;
             queue.arrival_count += 1;
-            let queued = QueuedSubmission {
-                submission,
-                deadline,
-                is_hedge,
-                claim_entry,
-                arrival_number,
-                reply,
-            };
-            queue.waiting.push(queued);
-            std::mem::replace(&mut queue.is_task_running, true)
+            queue.waiting.push(QueuedSubmission { arrival_number, ..queued });
+            (arrival_number, std::mem::replace(&mut queue.is_task_running, true))
         };
         if !was_running {
             self.get_environment().spawn(self.clone().run_committer());
         }
-        outcome.await.unwrap_or_else(|_| Err(Error::unavailable("node is shutting down")))
+        arrival_number
     }
 
     async fn run_committer(self) {
@@ -258,7 +293,7 @@ impl TableWriter {
                 true => batch.retain(|it| !it.reply.is_closed()),
                 false => committer.refill_batch(batch),
             }
-            let head = self.inner.head.get();
+            let (head, mut flushes) = (self.inner.head.get(), Vec::new());
             let mut plan =
                 self.plan_confirmed_batch(&head, &[], batch, &mut abandoned_writes).await;
             if let Some(snapshot) = head.snapshot.as_ref().filter(|_| plan.entry.is_some())
@@ -274,6 +309,7 @@ impl TableWriter {
                     &abandoned_writes,
                 );
                 let Some(collected) = turn.await else { continue };
+                flushes = self.inner.log.create_posted_flushes(&collected);
                 committer.refill_batch(batch);
                 plan = self
                     .plan_confirmed_batch(&head, &collected, batch, &mut abandoned_writes)
@@ -289,7 +325,8 @@ impl TableWriter {
                 continue;
             };
             let is_hedge = batch.iter().any(|queued| queued.is_hedge);
-            if self.put_entry(entry, Some(state), is_hedge, &mut backoff).await? {
+            flushes.extend(batch.iter().filter_map(|queued| queued.flush.clone()));
+            if self.put_entry(entry, &flushes, Some(state), is_hedge, &mut backoff).await? {
                 metrics::histogram!("vlake_catalog_batch_size").record(batch.len() as f64);
                 *contender = Contender::default();
                 return Ok(outcomes);
@@ -421,7 +458,7 @@ impl TableWriter {
                 let state = State { id: head.id + 1, ..snapshot.get_state().clone() };
                 let (entry, state) =
                     create_commands_entry(&self.inner.log, &head, state, Vec::new());
-                self.put_entry(entry, Some(state), false, &mut backoff).await?;
+                self.put_entry(entry, &[], Some(state), false, &mut backoff).await?;
             }
             Ok(())
         };
@@ -432,11 +469,12 @@ impl TableWriter {
         }
     }
 
-    /// Puts the entry that follows the cached head and leads to `state`. Returns false if the caller
+    /// Puts the entry that follows the cached head and leads to `state`, after `flushes`. Returns false if the caller
     /// must plan again on the cached head, which may include this very entry.
     pub(crate) async fn put_entry(
         &self,
         entry: Entry,
+        flushes: &[Flush],
         state: Option<State>,
         claims_role: bool,
         backoff: &mut Backoff,
@@ -452,7 +490,7 @@ impl TableWriter {
             (Err(error), _) if error.is_damage() => Err(error),
             _ if head.get_id() >= id => Ok(false),
             (_, Err(error)) => Err(error),
-            _ => self.put_with_hedge(&entry).await,
+            _ => self.put_with_hedge(&entry, flushes).await,
         };
         let is_won = matches!(put, Ok(true));
         let elapsed = started_at.elapsed();
@@ -491,7 +529,7 @@ impl TableWriter {
 
     /// Sends the put twice more while it is late, because a request or a reply may be lost. All have
     /// the same content, so any result is as good. Reports the duration to the write window.
-    async fn put_with_hedge(&self, entry: &Entry) -> Result<bool> {
+    async fn put_with_hedge(&self, entry: &Entry, flushes: &[Flush]) -> Result<bool> {
         let (log, window, started_at) = (&self.inner.log, &self.committer.window, Instant::now());
         let (limit, was_unloaded) = {
             let window = window.lock();
@@ -500,8 +538,24 @@ impl TableWriter {
         let observations = &self.committer.observations;
         let hedge_delay = limit.max(observations.get_mean_put_duration() * HEDGE_PUT_COUNT);
         let put_after = async |delay| {
+            // The store hedges each request of such a put, so a second put would only add load.
+            if self.has_entry_locks() {
+                future::pending::<()>().await;
+            }
             sleep(delay).await;
-            log.put(entry).await
+            log.put(entry, join_flushes(flushes)).await
+        };
+        // On a slow store, the upload that was prepared at the start of this put expires before its end.
+        let prepare_next_put = async {
+            if !self.has_entry_locks() {
+                future::pending::<()>().await;
+            }
+            loop {
+                sleep(PREPARATION_INTERVAL).await;
+                if !self.committer.queue.lock().waiting.is_empty() {
+                    log.prepare_put(entry.snapshot + 1);
+                }
+            }
         };
         let report_congestion = async {
             sleep(limit).await;
@@ -520,11 +574,12 @@ impl TableWriter {
         let put = async {
             tokio::select! {
                 biased;
-                result = log.put(entry) => result,
+                result = log.put(entry, join_flushes(flushes)) => result,
                 result = put_after(hedge_delay) => result,
                 result = put_after(hedge_delay * 3) => result,
                 () = wait_for_loss => Ok(false),
                 never = report_congestion => never,
+                never = prepare_next_put => never,
             }
         };
         let result = self.run_between_probes(entry.snapshot, put).await;

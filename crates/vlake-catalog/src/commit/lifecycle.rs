@@ -115,7 +115,17 @@ impl TableWriter {
         match self.inner.head.get() {
             head @ Head { id: 0, .. } => {
                 check_release(&head)?;
-                self.write_activation().await?;
+                // On MinIO, each of the two takes several writes in sequence.
+                let early_guard = guard.as_mut().filter(|guard| {
+                    self.has_entry_locks()
+                        && !guard.admits_entry(&head)
+                        && create_body(&head, key).is_ok()
+                });
+                let admission = early_guard.map(|guard| guard.request_admission(&head));
+                let (activation, admission) =
+                    future::join(self.write_activation(), future::OptionFuture::from(admission))
+                        .await;
+                activation.and(admission.transpose())?;
             }
             head => {
                 // A creation finds its name taken, whether or not the table is writable.
@@ -157,7 +167,7 @@ impl TableWriter {
             let entry = head.create_entry(&self.inner.log.objects, body);
             let loaded = LoadedEntry { entry, commands: Vec::new() };
             let state = self.inner.log.apply_entry(None, &loaded).await?;
-            if self.put_entry(loaded.entry, state, false, &mut backoff).await? {
+            if self.put_entry(loaded.entry, &[], state, false, &mut backoff).await? {
                 return Ok(head.id + 1);
             }
             contender.record_loss();

@@ -6,6 +6,7 @@
 pub(crate) mod committer;
 pub(crate) mod dropped_keys;
 pub(crate) mod earlier_writes;
+mod flush;
 pub(crate) mod forwarding;
 mod helping;
 pub(crate) mod lifecycle;

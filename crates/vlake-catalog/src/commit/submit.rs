@@ -159,7 +159,7 @@ impl TableWriter {
             }
             let state = head.get_state();
             if !is_inline && side_object_snapshot < state.watermarks.fence {
-                let path = objects.stage(state, command.change.clone()).await?;
+                let path = objects.stage_unsynced(state, command.change.clone()).await?;
                 objects.insert(path.clone(), command.change.clone());
                 (command.side_object, side_object_snapshot) = (Some(path), state.id);
             }

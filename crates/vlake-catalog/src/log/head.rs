@@ -121,6 +121,8 @@ pub(crate) struct HeadCache {
     gap_check_schedule: Arc<parking_lot::Mutex<GapCheckSchedule>>,
     /// The latest head that a peer has reported.
     reported_id: Arc<AtomicU64>,
+    /// The last entry that this node has synced on MinIO.
+    synced_id: Arc<Mutex<SnapshotId>>,
 }
 
 impl HeadCache {
@@ -135,6 +137,7 @@ impl HeadCache {
             end_check_schedule: Arc::default(),
             gap_check_schedule: Arc::default(),
             reported_id: Arc::default(),
+            synced_id: Arc::default(),
         }
     }
 
@@ -371,7 +374,26 @@ impl HeadCache {
     /// An entry that has been the head of any node is durable already.
     async fn sync_entry(&self, id: SnapshotId) -> Result<()> {
         let durable_id = self.get_id().max(self.reported_id.load(Ordering::Relaxed));
-        if id <= durable_id { Ok(()) } else { self.log.sync(id).await }
+        if id <= durable_id {
+            return Ok(());
+        }
+        if !self.log.objects.store.has_blocking_reads() {
+            return self.log.sync(id).await;
+        }
+        // On MinIO a sync is a write, so concurrent probes share one, and its writer's announcement ends it.
+        let sync_once = async {
+            let mut synced_id = self.synced_id.lock().await;
+            if *synced_id < id {
+                self.log.sync(id).await?;
+                *synced_id = id;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            biased;
+            () = self.wait_for_id(id) => Ok(()),
+            result = sync_once => result,
+        }
     }
 
     /// Leaves the head unchanged if GC has deleted the side object of `entry`.

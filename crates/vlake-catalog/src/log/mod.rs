@@ -24,6 +24,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
@@ -33,7 +34,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 use vlake_core::envelope::Format;
 use vlake_core::{Error, ErrorKind, MemoryBudget, Result, SnapshotId};
-use vlake_storage::{ObjectMetadata, PutOutcome, is_damaged_or_unreadable};
+use vlake_storage::{ObjectMetadata, PutOutcome, SyncCaller, is_damaged_or_unreadable};
 
 use crate::legacy::{FIRST_TAGGED_VERSION, LegacyObject};
 use crate::log::import::BackupRecord;
@@ -52,6 +53,9 @@ pub(crate) const ENTRY_FORMAT: Format =
 
 /// The number of parallel requests in each round of the search for the head.
 const SEARCH_FANOUT: u64 = 16;
+
+/// The start of an entry's upload, its part, its completion and the request that makes it durable.
+const MINIO_PUT_REQUEST_COUNT: u32 = 4;
 
 /// With more tombstones, one more can rebuild a hash table that takes milliseconds.
 const MAX_INLINE_TOMBSTONE_COUNT: usize = 1 << 15;
@@ -196,11 +200,13 @@ impl Log {
 
     /// Returns whether this call created the entry. After `false` or an error, the entry may exist
     /// all the same, now or later: only a search of the log for its keys tells.
-    pub async fn put(&self, entry: &Entry) -> Result<bool> {
-        let path = self.get_path(entry.snapshot);
+    /// The entry appears only after `flush` has succeeded.
+    pub async fn put(&self, entry: &Entry, flush: BoxFuture<'_, Result<()>>) -> Result<bool> {
+        let (store, path) = (&self.objects.store, self.get_path(entry.snapshot));
+        let request_count = if store.has_blocking_reads() { MINIO_PUT_REQUEST_COUNT } else { 1 };
         let put = async {
-            let put = self.objects.store.put_if_absent(&path, ENTRY_FORMAT.encode_tagged(entry));
-            Ok(self.run_request(&path, put).await? == PutOutcome::Created)
+            let put = store.put_log_entry(&path, ENTRY_FORMAT.encode_tagged(entry), flush);
+            Ok(self.run_requests(&path, request_count, put).await? == PutOutcome::Created)
         };
         self.put_between_neighbors(entry, put).await
     }
@@ -214,8 +220,7 @@ impl Log {
     /// durable already: a writer syncs the head before it links a successor. On MinIO, that includes
     /// the abort of the delayed puts that could replace it.
     pub async fn sync(&self, id: SnapshotId) -> Result<()> {
-        let (store, path) = (&self.objects.store, self.get_path(id));
-        future::try_join(store.sync(&path), store.abort_uploads(&path)).await.map(drop)
+        self.objects.store.sync_immutable(&self.get_path(id), SyncCaller::Reader).await
     }
 
     pub async fn run_request<T>(
@@ -223,7 +228,17 @@ impl Log {
         path: &str,
         request: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let duration = self.objects.options.request_timeout;
+        self.run_requests(path, 1, request).await
+    }
+
+    /// `request` sends `request_count` requests in sequence.
+    async fn run_requests<T>(
+        &self,
+        path: &str,
+        request_count: u32,
+        request: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let duration = self.objects.options.request_timeout * request_count;
         timeout(duration, request).await.unwrap_or_else(|_| {
             Err(Error::unavailable(format!("request for {path} timed out after {duration:?}")))
         })

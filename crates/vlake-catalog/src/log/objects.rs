@@ -254,6 +254,19 @@ impl Objects {
         Ok(path)
     }
 
+    /// As [`Self::stage`], for an object that the committer makes durable with the entry that names it.
+    pub async fn stage_unsynced<T: StoredObject>(
+        self: &Arc<Self>,
+        seen: &State,
+        value: Arc<T>,
+    ) -> Result<Arc<str>> {
+        let (path, objects, seen) = (self.create_path::<T>(seen), self.clone(), seen.clone());
+        let encode = move |path: Arc<str>| (path.clone(), value.encode(&path));
+        let (object, encode) = self.run_job(true, move || (encode(path), encode)).await;
+        let create_object = move || encode(objects.create_path::<T>(&seen));
+        self.store.put_unsynced(object, Box::new(create_object)).await
+    }
+
     /// Returns the size of the object.
     pub async fn write<T: StoredObject>(&self, path: &str, value: Arc<T>) -> Result<u64> {
         let owned_path = path.to_owned();

@@ -71,6 +71,20 @@ impl From<&Command> for StoredCommand {
 }
 
 impl Command {
+    /// The objects that the submitter may have stored with `Store::put_unsynced`.
+    pub fn list_unsynced_paths(&self) -> impl Iterator<Item = &Arc<str>> {
+        let files = match &*self.change {
+            Change::Operation(
+                Operation::Append { files }
+                | Operation::Upsert { files, .. }
+                | Operation::GatedWrite { files, is_registration: false, .. },
+            ) => &files[..],
+            _ => &[],
+        };
+        let indexes = files.iter().filter_map(|file| Some(&file.index.as_ref()?.path));
+        files.iter().map(|file| &file.path).chain(indexes).chain(&self.side_object)
+    }
+
     /// The objects that the command references, apart from those of [`Change::get_files`].
     pub fn list_objects(&self) -> Vec<ObjectUse> {
         let mut objects: Vec<ObjectUse> = self.side_object.iter().map(Into::into).collect();

@@ -321,3 +321,26 @@ async fn cluster_sends_fewer_probes_to_a_store_that_has_become_slow() {
     assert!(counts[1] < counts[0] / 2 && counts[2] < counts[0] / 4, "{counts:?}");
     assert!(counts[3] > counts[0] * 3 / 4, "{counts:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_probes_share_the_sync_of_an_entry_on_a_store_whose_syncs_are_slow_writes() {
+    let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
+    let (writer, reader) = (fixture.start_node().await, fixture.start_node().await);
+    reader.get_head().await;
+    reader.store.declare_blocking_reads();
+    let snapshot = writer.commit(writer.stage_append(&[1]).await).await.unwrap().snapshot;
+    let sync_count = Arc::new(AtomicUsize::new(0));
+    let counter = sync_count.clone();
+    reader.store.set_fault_hook(move |request| {
+        (request.kind == RequestKind::Sync).then(|| {
+            counter.fetch_add(1, Ordering::Relaxed);
+            Fault::PauseBefore(sleep(Duration::from_millis(400)).boxed())
+        })
+    });
+    let read_head = async |index| {
+        sleep(Duration::from_millis(10) * index).await;
+        assert_eq!(reader.get_head().await.get_id(), snapshot);
+    };
+    join_all((0..30).map(read_head)).await;
+    assert_eq!(sync_count.load(Ordering::Relaxed), 1);
+}

@@ -10,6 +10,7 @@
 
 mod attempts;
 mod classes;
+mod commit_puts;
 mod durability;
 mod fence;
 mod latencies;
@@ -23,8 +24,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::RemoteHandle;
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::future::{BoxFuture, RemoteHandle};
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use vlake_core::{Environment, Error, Resource, Result};
@@ -39,12 +40,13 @@ use self::limits::{Limiter, Stage, UPDATE_INTERVAL};
 use self::uploads::LimitedMultipart;
 pub(crate) use self::uploads::LostUpload;
 use crate::store::LIST_PAGE_SIZE;
-use crate::{Listing, Multipart, ObjectMetadata, PathFactory, PutOutcome, Store, Upload};
+use crate::{
+    Listing, Multipart, NewObject, ObjectFactory, ObjectMetadata, PathFactory, PutOutcome, Store,
+    SyncCaller, Upload,
+};
 
 /// A larger put goes in parts, so that each can be limited and repeated by itself.
 const MAX_PUT_SIZE_BYTES: usize = 8 << 20;
-/// An attempt of a put to a new path is never cancelled, so a larger one would waste a full link.
-const MAX_NEW_PATH_PUT_SIZE_BYTES: usize = 1 << 20;
 /// How much of a large put is in flight at once.
 const PUT_WINDOW_SIZE_BYTES: usize = 4 * MAX_PUT_SIZE_BYTES;
 /// Larger work takes turns with the rest, part by part, in the queue of requests.
@@ -212,36 +214,47 @@ impl Store for LimitedStore {
         Self { fence: Arc::default(), ..self.clone() }.put(path, content).await
     }
 
-    /// On MinIO, each attempt has a path of its own. None can then replace the object of another, so it takes
-    /// one request in place of the three of an upload. See journal/append-request-chain.md.
     async fn put_to_new_path(
         &self,
         path: Arc<str>,
         create_path: PathFactory,
         content: Bytes,
     ) -> Result<Arc<str>> {
-        if !self.has_blocking_reads() || content.len() > MAX_NEW_PATH_PUT_SIZE_BYTES {
+        if !self.fits_one_request(&content) {
             return self.put(&path, content).await.map(|()| path);
         }
-        let (inner, first_path) = (self.inner.clone(), Mutex::new(Some(path)));
-        let fence = self.fence.clone();
-        let put = self.run_request(describe_write(content.len()), move || {
-            let path = first_path.lock().take().unwrap_or_else(&create_path);
-            let (store, fence, content) = (inner.clone(), fence.clone(), content.clone());
-            async move {
-                match fence.run_attempt(&path, store.put_in_one_request(&path, content)).await? {
-                    Some(PutOutcome::Created) | None => Ok(path),
-                    // A proxy has sent the request twice, and the other one may not have completed.
-                    Some(PutOutcome::Rejected) => {
-                        let cause = "the path is taken".into();
-                        let failure = TransientFailure { is_throttling: false, cause };
-                        Err(Error::unavailable(format!("cannot put {path:?}")).with_source(failure))
-                    }
-                }
-            }
-        });
-        let path = put.await?;
+        let object = (path, content.clone());
+        let create_object = Box::new(move || (create_path(), content.clone()));
+        let path = self.put_in_single_requests(object, create_object).await?;
         self.flush_drives(&path).await.map(|()| path)
+    }
+
+    async fn put_unsynced(
+        &self,
+        (path, content): NewObject,
+        create_object: ObjectFactory,
+    ) -> Result<Arc<str>> {
+        match self.fits_one_request(&content) {
+            true => self.put_in_single_requests((path, content), create_object).await,
+            false => self.put(&path, content).await.map(|()| path),
+        }
+    }
+
+    async fn flush_object(&self, path: &str) -> Result<()> {
+        self.flush_drives(path).await
+    }
+
+    async fn put_log_entry(
+        &self,
+        path: &str,
+        content: Bytes,
+        prerequisite: BoxFuture<'_, Result<()>>,
+    ) -> Result<PutOutcome> {
+        if self.has_blocking_reads() {
+            return self.put_in_stages(path, content, prerequisite).await;
+        }
+        prerequisite.await?;
+        self.put_if_absent(path, content).await
     }
 
     /// The catalog hedges its own, because only it can tell whose entry a rejection has met. A check
@@ -256,7 +269,7 @@ impl Store for LimitedStore {
         });
         let outcome = put.await?;
         if outcome == PutOutcome::Created && self.has_blocking_reads() && !is_check {
-            Box::pin(future::try_join(self.flush_drives(path), self.abort_uploads(path))).await?;
+            self.sync_immutable(path, SyncCaller::Writer).await?;
         }
         Ok(outcome)
     }
@@ -291,12 +304,12 @@ impl Store for LimitedStore {
         self.inner.prepare_put_if_absent(path);
     }
 
-    async fn abort_uploads(&self, path: &str) -> Result<()> {
+    async fn sync_immutable(&self, path: &str, caller: SyncCaller) -> Result<()> {
         if !self.has_blocking_reads() {
-            return Ok(());
+            return self.inner.sync_immutable(path, caller).await;
         }
-        self.run_on_path(path, describe_lookup(0), |store, path| async move {
-            store.abort_uploads(&path).await
+        self.run_on_path(path, describe_write(0), move |store, path| async move {
+            store.sync_immutable(&path, caller).await
         })
         .await
     }

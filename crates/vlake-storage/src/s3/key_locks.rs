@@ -11,13 +11,14 @@ use bytes::Bytes;
 use futures::future;
 use object_store::client::{HttpRequest, HttpResponse};
 use object_store::multipart::MultipartStore;
-use object_store::{GetOptions, ObjectStore};
-use vlake_core::Result;
+use object_store::path::Path;
+use object_store::{GetOptions, MultipartId, ObjectStore};
+use vlake_core::{Error, Result};
 
 use super::S3Store;
 use super::errors::{convert_error, has_code};
 use super::listing::list_upload_ids;
-use crate::{Multipart, Part, PutOutcome};
+use crate::{Multipart, Part, PutCompletion, PutOutcome, SyncCaller};
 
 /// No object has this path.
 const DETECTION_PATH: &str = "_checks/server";
@@ -86,6 +87,11 @@ fn ignore_refusal(path: &str, result: object_store::Result<()>) -> Result<()> {
     }
 }
 
+/// Whether the upload has ended. Whoever creates or reads an object aborts the uploads of its key.
+fn is_aborted(error: &Error) -> bool {
+    error.get_source().is_some_and(|it| has_code(it, "NoSuchUpload"))
+}
+
 impl S3Store {
     /// Asks the server, unless it has answered before.
     pub(super) async fn detect_key_locks(&self) -> Result<bool> {
@@ -106,7 +112,20 @@ impl S3Store {
         content: Bytes,
         condition: Condition,
     ) -> Result<PutOutcome> {
-        let upload = self.take_or_start_upload(path).await?;
+        match self.stage_conditional_put(path, content, condition).await? {
+            Some(complete) => complete().await,
+            None => Ok(PutOutcome::Rejected),
+        }
+    }
+
+    /// Returns `None` if the put is rejected.
+    pub(super) async fn stage_conditional_put(
+        &self,
+        path: &str,
+        content: Bytes,
+        condition: Condition,
+    ) -> Result<Option<PutCompletion>> {
+        let upload = Arc::new(self.take_or_start_upload(path).await?);
         // For the condition, MinIO takes an object that too few online drives hold for absent. The listing
         // follows the start, so it has the object unless that object's writer can list this upload.
         let is_taken = async {
@@ -116,41 +135,59 @@ impl S3Store {
             )
         };
         let put_part = upload.put_part(Part { index: 0, offset: 0, content });
-        let outcome = match futures::try_join!(put_part, self.check_no_pool_is_added(), is_taken) {
-            Ok(((), (), false)) => {
-                self.run_to_completion(async move { upload.complete_if(condition).await }).await
-            }
-            result => result.map(|_| PutOutcome::Rejected),
-        };
-        match outcome {
-            // Whoever has created or read the object has aborted this upload.
-            Err(error) if error.get_source().is_some_and(|it| has_code(it, "NoSuchUpload")) => {
-                Ok(PutOutcome::Rejected)
-            }
-            outcome => outcome,
+        match futures::try_join!(put_part, self.check_no_pool_is_added(), is_taken) {
+            Ok(((), (), false)) => {}
+            Err(error) if !is_aborted(&error) => return Err(error),
+            _ => return Ok(None),
         }
+        let store = self.clone();
+        Ok(Some(Arc::new(move || {
+            let (store, upload, condition) = (store.clone(), upload.clone(), condition.clone());
+            Box::pin(async move {
+                let completion = async move { upload.complete_if(condition).await };
+                match store.run_to_completion(completion).await {
+                    Err(error) if is_aborted(&error) => Ok(PutOutcome::Rejected),
+                    outcome => outcome,
+                }
+            })
+        })))
     }
 
-    pub(super) async fn abort_listed_uploads(&self, path: &str) -> Result<()> {
+    /// The listing may show the upload of the flush. Nothing waits for the abort of that one.
+    pub(super) async fn flush_drives_and_abort_uploads(
+        &self,
+        path: &str,
+        caller: SyncCaller,
+    ) -> Result<()> {
         let key = self.get_key(path)?;
+        let (flush_id, ids) =
+            future::join(self.start_empty_upload(&key), list_upload_ids(&self.client, &key)).await;
         let abort = async |id| match self.client.abort_multipart(&key, &id).await {
             Err(error) if has_code(&error, "NoSuchUpload") => Ok(()),
             result => result,
         };
-        let abort_all = async {
-            let ids = list_upload_ids(&self.client, &key).await?;
-            future::try_join_all(ids.into_iter().map(abort)).await.map(drop)
+        let abort_others = async {
+            let ids = ids?.into_iter().filter(|id| flush_id.as_ref().ok() != Some(id));
+            future::try_join_all(ids.map(abort)).await.map(drop)
         };
-        ignore_refusal(path, abort_all.await)
+        ignore_refusal(path, abort_others.await)?;
+        match caller {
+            SyncCaller::Writer => flush_id.map(drop).map_err(|error| convert_error(path, error)),
+            SyncCaller::Reader => ignore_refusal(path, flush_id.map(drop)),
+        }
     }
 
     /// For an object of another writer. See `limiter::durability`.
     pub(super) async fn flush_drives(&self, path: &str) -> Result<()> {
-        let (client, key) = (self.client.clone(), self.get_key(path)?);
-        let start = client.create_multipart(&key).await.map(|id| {
-            let abort = async move { client.abort_multipart(&key, &id).await };
-            tokio::runtime::Handle::current().spawn(abort);
-        });
-        ignore_refusal(path, start)
+        ignore_refusal(path, self.start_empty_upload(&self.get_key(path)?).await.map(drop))
+    }
+
+    /// Aborts it in the background.
+    async fn start_empty_upload(&self, key: &Path) -> object_store::Result<MultipartId> {
+        let id = self.client.create_multipart(key).await?;
+        let (client, key, aborted_id) = (self.client.clone(), key.clone(), id.clone());
+        let abort = async move { client.abort_multipart(&key, &aborted_id).await };
+        tokio::runtime::Handle::current().spawn(abort);
+        Ok(id)
     }
 }

@@ -54,7 +54,8 @@ use crate::store::{
     validate_prefix,
 };
 use crate::{
-    CloudOptions, Listing, Multipart, ObjectMetadata, PutOutcome, Store, StoreClass, validate_path,
+    CloudOptions, Listing, Multipart, ObjectMetadata, PutCompletion, PutOutcome, Store, StoreClass,
+    SyncCaller, validate_path,
 };
 
 /// S3 requires at least 5 MiB.
@@ -312,8 +313,20 @@ impl Store for S3Store {
         self.prepare_upload(path);
     }
 
-    async fn abort_uploads(&self, path: &str) -> Result<()> {
-        if self.has_blocking_reads() { self.abort_listed_uploads(path).await } else { Ok(()) }
+    async fn stage_put_if_absent(
+        self: Arc<Self>,
+        path: Arc<str>,
+        content: Bytes,
+    ) -> Result<Option<PutCompletion>> {
+        self.check_pools().await?;
+        self.stage_conditional_put(&path, content, Condition::IsAbsent).await
+    }
+
+    async fn sync_immutable(&self, path: &str, caller: SyncCaller) -> Result<()> {
+        match self.has_blocking_reads() {
+            true => self.flush_drives_and_abort_uploads(path, caller).await,
+            false => validate_path(path),
+        }
     }
 
     fn get_bucket_name(&self) -> &str {

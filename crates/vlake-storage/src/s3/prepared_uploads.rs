@@ -5,9 +5,11 @@
 //! where that gains anything. See journal/append-request-chain.md.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{FutureExt, future};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
@@ -18,7 +20,7 @@ use super::multipart::S3Multipart;
 
 /// No upload is prepared while the start of one takes less.
 const MIN_START_DURATION: Duration = Duration::from_millis(20);
-/// An upload is aborted after this many times the duration of its start, and at most [`MAX_AGE`].
+/// An upload that no put has requested is aborted after this many times the duration of its start, and at most [`MAX_AGE`].
 const MAX_AGE_FACTOR: u32 = 5;
 const MAX_AGE: Duration = Duration::from_millis(750);
 
@@ -44,11 +46,20 @@ impl S3Store {
         requests.insert(path.clone(), sender);
         let expires_at = Instant::now() + (start_duration * MAX_AGE_FACTOR).min(MAX_AGE);
         tokio::runtime::Handle::current().spawn(async move {
-            let hand_over = async {
-                let upload = store.start_timed_upload(&path).await.ok()?;
-                request.await.ok()?.send(upload).ok()
+            let mut start = pin!(future::maybe_done(store.start_timed_upload(&path)));
+            let wait_for_put = async {
+                tokio::select! {
+                    sender = request => sender.ok(),
+                    never = start.as_mut().then(|()| future::pending()) => never,
+                }
             };
-            timeout_at(expires_at, hand_over).await.ok();
+            // A put that has arrived in time waits for this start, because a new one would end later.
+            if let Ok(Some(sender)) = timeout_at(expires_at, wait_for_put).await {
+                start.as_mut().await;
+                if let Some(Ok(upload)) = start.take_output() {
+                    sender.send(upload).ok();
+                }
+            }
             let mut requests = store.prepared_uploads.requests.lock();
             if requests.get(&path).is_some_and(oneshot::Sender::is_closed) {
                 requests.remove(&path);

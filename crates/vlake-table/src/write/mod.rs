@@ -361,19 +361,21 @@ impl Writer {
             PreparedWrite::Replacement(plan) => return Ok(plan.create_operation()),
             PreparedWrite::Rows(rows) => rows,
         };
-        let files = vec![self.stage_rows(table, head, rows, sends_hint).await?];
+        let files = vec![self.stage_rows(table, head, rows, sends_hint, false).await?];
         Ok(match rows.replaced_ids.clone() {
             None => Operation::Append { files },
             Some(ids) => Operation::Upsert { ids, files },
         })
     }
 
+    /// The files of an append or an upsert need not be durable, because the committer syncs them.
     async fn stage_rows(
         &self,
         table: &Table,
         head: &Snapshot,
         rows: &PreparedRows,
         sends_hint: bool,
+        is_durable: bool,
     ) -> Result<DataFile> {
         let index = rows.index.as_ref().map(|content| ObjectRef {
             path: head.create_staged_path(ObjectKind::FileIndex),
@@ -382,9 +384,13 @@ impl Writer {
         let path = head.create_staged_path(ObjectKind::DataFile);
         let file = DataFile { path, index, ..rows.file.clone() };
         let put_object = |kind, path: &Arc<str>, content: &Bytes| {
-            let head = head.clone();
-            let create_path = Box::new(move || head.create_staged_path(kind));
-            self.store.put_to_new_path(path.clone(), create_path, content.clone())
+            let (head, path, content) = (head.clone(), path.clone(), content.clone());
+            let create_path = move || head.create_staged_path(kind);
+            if is_durable {
+                return self.store.put_to_new_path(path, Box::new(create_path), content);
+            }
+            let object = (path, content.clone());
+            self.store.put_unsynced(object, Box::new(move || (create_path(), content.clone())))
         };
         let put_data = put_object(ObjectKind::DataFile, &file.path, &rows.content);
         let put_index = async {

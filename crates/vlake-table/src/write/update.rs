@@ -291,6 +291,6 @@ impl Staging<'_> {
         let mut columns = head.get_columns().clone();
         rows.file = remove_known_columns(std::mem::take(&mut rows.file), &mut columns);
         head.check_attribute_types(&columns)?;
-        writer.stage_rows(table, head, &rows, self.sends_hints).await
+        writer.stage_rows(table, head, &rows, self.sends_hints, true).await
     }
 }

@@ -34,6 +34,9 @@ const COMPETITOR_EXPIRY: Duration = Duration::from_secs(5);
 /// The first put is the first estimate of the usual one, up to this duration.
 const MAX_FIRST_PUT_DURATION: Duration = Duration::from_millis(250);
 
+/// On MinIO, the put of a log entry takes as long as this many posts.
+const MINIO_POSTS_PER_PUT: u32 = 3;
+
 /// What a node knows about the competition for the log of one table.
 #[derive(Default)]
 pub(crate) struct Observations(Mutex<ObservationState>);
@@ -215,15 +218,28 @@ impl TableWriter {
         let (sender, release) = oneshot::channel();
         let previous_post = contender.post.replace((head.id, sender));
         metrics::counter!("vlake_catalog_posts_total").increment(1);
+        let (path, names) = (name.path.clone(), Arc::new(Mutex::new(vec![name])));
+        let create_post = {
+            let (log, head, names, content) =
+                (self.inner.log.clone(), head.clone(), names.clone(), content.clone());
+            move || {
+                let name = log.create_post_name(&head, kind);
+                names.lock().push(name.clone());
+                (name.path, content.clone())
+            }
+        };
         self.get_environment().spawn(async move {
             let (log, started_at) = (&table.inner.log, Instant::now());
-            let put = log.run_request(&name.path, log.objects.store.put(&name.path, content));
-            if put.await.is_ok() {
-                table.committer.observations.record_put(started_at.elapsed());
+            // A post need not be durable.
+            let put =
+                log.objects.store.put_unsynced((path.clone(), content), Box::new(create_post));
+            if log.run_request(&path, put).await.is_ok() {
+                let factor = if table.has_entry_locks() { MINIO_POSTS_PER_PUT } else { 1 };
+                table.committer.observations.record_put(started_at.elapsed() * factor);
             }
             drop(previous_post);
             release.await.ok();
-            table.start_deletion(name);
+            names.lock().drain(..).for_each(|name| table.start_deletion(name));
         });
     }
 

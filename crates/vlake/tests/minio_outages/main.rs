@@ -1,5 +1,7 @@
 //! Faults that need a MinIO of several servers, on a mock of what such a deployment was seen to do.
 
+mod slow_writes;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +11,7 @@ use axum::extract::{Query, State};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use tokio::net::TcpListener;
-use tokio::sync::{Mutex, oneshot};
+use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use vlake_catalog::{Catalog, CatalogOptions, Operation, Receipt, Table, TableSettings};
 use vlake_core::{Environment, ErrorKind, Result, RowId};
@@ -39,6 +41,9 @@ struct MockMinio {
     start_error: Option<(StatusCode, &'static str)>,
     /// Delays the next completion of [`ENTRY_PATH`], and gets the sender that ends the delay.
     completion_delay: Option<oneshot::Sender<oneshot::Sender<()>>>,
+    write_latency: Duration,
+    /// Gets each write before it takes effect.
+    held_requests: Option<mpsc::UnboundedSender<slow_writes::HeldRequest>>,
 }
 
 fn create_error(status: StatusCode, code: &str) -> Response {
@@ -131,6 +136,7 @@ async fn handle_request(
         delay.send(sender).unwrap();
         receiver.await.ok();
     }
+    slow_writes::delay_request(&server, &method, key, &parameters).await;
     let mut server = server.lock().await;
     let mut response = StatusCode::OK.into_response();
     match (method, upload_id) {
@@ -141,7 +147,7 @@ async fn handle_request(
         (Method::POST, None) => {
             server.unsynced_keys.remove(key);
             let id = server.uploads.len();
-            server.uploads.push(None);
+            server.uploads.push(Some((key.into(), Bytes::new())));
             response = format!("<Result><UploadId>{id}</UploadId></Result>").into_response();
         }
         (Method::DELETE, Some(_)) if server.ignores_aborts => {}
@@ -197,16 +203,14 @@ const ENTRY_PATH: &str = "media/log/0/000/2";
 
 /// Returns one table on two nodes without peers.
 async fn open_two_writers(store: &Arc<dyn Store>) -> (Table, Table) {
-    let create_catalog = || {
-        Catalog::new(
-            Environment::for_system(1),
-            limit_store(store),
-            None,
-            CatalogOptions::default(),
-        )
-    };
-    let table = create_catalog().create_table("media", TableSettings::new(8), None).await.unwrap();
-    (table, create_catalog().open_table("media").await.unwrap())
+    let create_catalog =
+        |options| Catalog::new(Environment::for_system(1), limit_store(store), None, options);
+    let catalog = create_catalog(CatalogOptions::default());
+    let table = catalog.create_table("media", TableSettings::new(8), None).await.unwrap();
+    // A hedged probe would outlive the opening, and could read the next entry before the test expects it.
+    let options =
+        CatalogOptions { probe_hedge_delay: Duration::from_secs(5), ..Default::default() };
+    (table, create_catalog(options).open_table("media").await.unwrap())
 }
 
 async fn delete_row(table: &Table, id: i64) -> Result<Receipt> {
