@@ -40,7 +40,7 @@ Each round of the history check now ends with 8 s in which no node's cache write
 
 ## Open
 
-A store whose own writes take several tenths of a second still gives 503, and on MinIO [an append now takes six of them](minio-durability.md). The history checks still have no latency limit in CI.
+A MinIO whose own writes take [over about 0.3 s](minio-slow-writes.md) still gives 503. The history checks still have no latency limit in CI.
 
 The checks still fail at times on a machine with no other build. Of two full CI runs, one passed. In the other, the check on MinIO had 34 responses 503 while 547 requests to MinIO stalled for up to 1 s, and the check on Ceph had 2. No answer was wrong and no row was lost. Another MinIO used the same disk for the first 25 s, which is a possible cause and not a proven one.
 

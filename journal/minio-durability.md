@@ -43,16 +43,10 @@ The check at a node's start races two puts on purpose, and failed in a test on a
 
 ## Cost
 
-An append takes six writing requests in sequence in place of four, and each put takes two more requests in all. Nothing changes on other stores.
+An append took six writing requests in sequence in place of four, and each put takes two more requests in all. [A later change](minio-slow-writes.md) brought it back to four. Nothing changes on other stores.
 In a tester's script with a distant MinIO, the median append rose from 0.27 s in one run to 0.47 to 0.50 s in three, and the slowest beside a slow committer from 1.5 s to 2.0 to 2.2 s. On a loaded machine, 3 of 240 then got 503.
 **At 120 ms, a node that is cut off from its busy peer got 503 for 6 of 11 appends, and with 6ef9239c for none.** That is [open again](bugs/commits/cut-off-node-starves-behind-busy-committer.md). The fix stays, because a lost commit is worse.
 The median's rise is more than two round trips explain. The listing of competing uploads probably finds the new request's own upload, and aborts it too. [Creations](bugs/s3-servers/creation-misses-deadline-on-distant-minio.md) suffer most.
 
 `Store::sync_all` cannot name the keys that others have written or deleted, so it starts 64 uploads with fixed keys. If the hash is uniform, that misses one of 8 erasure sets once in 600 calls,
 and one of 16 once in 4. On such a deployment only `dirsync` makes a copy or a deletion durable at once.
-
-## Open: an unreadable entry is at times taken for absent
-
-`minio_entry_whose_drives_are_offline_is_neither_absent_nor_replaced` failed in one of three CI runs and in 1 of 16 parallel repeats: one of its three calls succeeded although the last log entry had no read quorum. Which call is not known.
-
-The first guess was that the test starts before MinIO has noticed both offline drives. With a wait for 20 consecutive listings that show the entry, 13 of the 25 runs that finished failed (40 in parallel, so also under more load). That does not support the guess, and the wait was removed.

@@ -44,3 +44,5 @@ Another reader (a model) approved it on the condition, now met, that a 503 after
 whose committer lost a MinIO 120 ms away. Both were about the same before and after the fix.
 
 **The exception is gone.** With [the hand-over](../../committer-hand-over.md) and [fewer requests](../../append-request-chain.md), the check excuses no 503 again. It still measures the stalls, and names them in its report.
+
+**Again, and shorter again.** Durable puts added two writes to the chain, and the check failed once in CI with 34 responses 503. [The second shortening](../../minio-slow-writes.md) has the causes, the figures and the tests.

@@ -239,31 +239,26 @@ impl Objects {
     }
 
     pub fn create_path<T: StoredObject>(&self, seen: &State) -> Arc<str> {
-        let random = self.environment.generate_u64();
-        seen.get_namespace().format_staged_path(
-            seen.id,
-            random,
-            &format!("{HASHED_PREFIX}{}", T::EXTENSION),
-        )
+        create_path::<T>(&self.environment, seen)
     }
 
     /// Writes `value` to a new path under `seen`.
     pub async fn stage<T: StoredObject>(&self, seen: &State, value: Arc<T>) -> Result<Arc<str>> {
-        let path = self.create_path::<T>(seen);
-        self.write(&path, value).await?;
-        Ok(path)
+        let path = self.stage_unsynced(seen, value).await?;
+        self.store.flush_object(&path).await.map(|()| path)
     }
 
-    /// As [`Self::stage`], for an object that the committer makes durable with the entry that names it.
+    /// As [`Self::stage`], for an object that the committer makes durable before the entry that names it.
     pub async fn stage_unsynced<T: StoredObject>(
-        self: &Arc<Self>,
+        &self,
         seen: &State,
         value: Arc<T>,
     ) -> Result<Arc<str>> {
-        let (path, objects, seen) = (self.create_path::<T>(seen), self.clone(), seen.clone());
+        let path = self.create_path::<T>(seen);
         let encode = move |path: Arc<str>| (path.clone(), value.encode(&path));
         let (object, encode) = self.run_job(true, move || (encode(path), encode)).await;
-        let create_object = move || encode(objects.create_path::<T>(&seen));
+        let (environment, seen) = (self.environment.clone(), seen.clone());
+        let create_object = move || encode(create_path::<T>(&environment, &seen));
         self.store.put_unsynced(object, Box::new(create_object)).await
     }
 
@@ -275,6 +270,11 @@ impl Objects {
         self.store.put(path, content).await?;
         Ok(size_bytes)
     }
+}
+
+fn create_path<T: StoredObject>(environment: &Environment, seen: &State) -> Arc<str> {
+    let extension = format!("{HASHED_PREFIX}{}", T::EXTENSION);
+    seen.get_namespace().format_staged_path(seen.id, environment.generate_u64(), &extension)
 }
 
 /// The encoded size of `value` without the names of its fields, which take no memory.
