@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use rand::RngExt;
 use vlake_core::{Environment, Priority, ReadMode};
 use vlake_storage::{CacheKey, DiskCache};
@@ -273,4 +274,40 @@ async fn hung_disk_is_failing_and_keeps_no_writer_waiting() {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
     assert!(cache.put(&keys[2], value).await);
+}
+
+/// The blocking threads of a node with the smallest memory limit.
+const BLOCKING_THREAD_COUNT: usize = 16;
+
+fn create_small_runtime() -> tokio::runtime::Runtime {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_time().max_blocking_threads(BLOCKING_THREAD_COUNT).build().unwrap()
+}
+
+#[test]
+fn burst_of_writes_to_a_hung_disk_leaves_threads_for_the_store() {
+    let directory = tempfile::tempdir().unwrap();
+    let cache = DiskCache::open(directory.path(), CAPACITY_BYTES).unwrap();
+    cache.set_write_hang(true);
+    let runtime = create_small_runtime();
+    let result = runtime.block_on(async {
+        let write_value = async |index| {
+            cache.run_unless_hung(cache.put(&create_key(index), create_value(0, 100))).await
+        };
+        join_all((0..4 * BLOCKING_THREAD_COUNT).map(write_value)).await;
+        tokio::time::timeout(Duration::from_secs(30), tokio::task::spawn_blocking(|| ())).await
+    });
+    cache.set_write_hang(false);
+    assert!(result.is_ok(), "the writes hold every blocking thread");
+}
+
+#[test]
+fn queued_reads_are_misses_once_the_disk_is_stalled() {
+    let directory = tempfile::tempdir().unwrap();
+    let (cache, key) = (DiskCache::open(directory.path(), CAPACITY_BYTES).unwrap(), create_key(0));
+    assert!(cache.write_value(&key, &create_value(0, 100)));
+    cache.set_read_delay(Duration::from_millis(100));
+    let reads = join_all((0..4 * BLOCKING_THREAD_COUNT).map(|_| cache.get(&key)));
+    let read_count = create_small_runtime().block_on(reads).iter().flatten().count();
+    assert!((1..BLOCKING_THREAD_COUNT).contains(&read_count), "{read_count} reads used the disk");
 }

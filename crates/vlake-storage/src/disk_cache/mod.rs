@@ -20,6 +20,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use rustix::process::{Resource, getrlimit};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use vlake_core::{Error, Priority, ReadMode, Result};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -35,6 +36,10 @@ const MAX_OPEN_FILE_COUNT: u64 = 1 << 18;
 /// A large value is read in pieces of this size, so that none counts as slow.
 const MAX_READ_SIZE_BYTES: usize = 256 << 10;
 const HANG_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The blocking threads that the reads may take by default, and that the writes may take. A directory store needs the others.
+const THREAD_COUNT: usize = 4;
+/// A read is a miss if it has waited this long for a thread.
+const MAX_READ_QUEUE_TIME: Duration = Duration::from_secs(1);
 
 /// Names the part of an immutable object that starts at an offset.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +62,8 @@ impl CacheKey {
 #[derive(Clone)]
 pub struct DiskCache {
     shared: Arc<Shared>,
+    read_permits: Arc<Semaphore>,
+    write_permits: Arc<Semaphore>,
 }
 
 struct Shared {
@@ -100,7 +107,13 @@ impl DiskCache {
                     .with_source(error)
             })?;
         shared.reserve(0);
-        Ok(Self { shared: Arc::new(shared) })
+        let [read_permits, write_permits] = [THREAD_COUNT; 2].map(Semaphore::new).map(Arc::new);
+        Ok(Self { shared: Arc::new(shared), read_permits, write_permits })
+    }
+
+    /// Sets how many of the runtime's blocking threads [`Self::get`] may take at once.
+    pub fn with_read_thread_count(self, thread_count: usize) -> Self {
+        Self { read_permits: Arc::new(Semaphore::new(thread_count)), ..self }
     }
 
     pub fn get_capacity_bytes(&self) -> u64 {
@@ -128,11 +141,14 @@ impl DiskCache {
     }
 
     /// Waits for `write`, which only fills this cache, and drops it if the disk is hung.
-    pub async fn run_unless_hung(&self, write: impl Future<Output = ()>) {
+    pub async fn run_unless_hung<T>(&self, write: impl Future<Output = T>) -> Option<T> {
         let mut write = std::pin::pin!(write);
-        while !self.shared.health.is_hung()
-            && timeout(HANG_POLL_INTERVAL, &mut write).await.is_err()
-        {}
+        while !self.shared.health.is_hung() {
+            if let Ok(output) = timeout(HANG_POLL_INTERVAL, &mut write).await {
+                return Some(output);
+            }
+        }
+        None
     }
 
     /// The fault hook of tests: no write or removal ends while `is_hung`.
@@ -152,8 +168,12 @@ impl DiskCache {
 
     /// Returns whether the value is now cached. It is not if the disk is full, failing or hung.
     pub async fn put(&self, key: &CacheKey, value: Bytes) -> bool {
+        if self.contains(key) {
+            return true;
+        }
+        let permit = self.run_unless_hung(self.write_permits.clone().acquire_owned()).await;
         let (cache, key) = (self.clone(), *key);
-        self.contains(&key) || run_blocking(move || cache.write_value(&key, &value)).await
+        permit.is_some() && run_with_permit(permit, move || cache.write_value(&key, &value)).await
     }
 
     /// As [`Self::put`], but blocks.
@@ -166,7 +186,10 @@ impl DiskCache {
     pub async fn get(&self, key: &CacheKey) -> Option<Bytes> {
         let (cache, key) = (self.clone(), *key);
         self.shared.find(&key).filter(|_| !self.is_stalled())?;
-        run_blocking(move || cache.read_value(&key)).await
+        let permit = self.read_permits.clone().acquire_owned();
+        let permit =
+            timeout(MAX_READ_QUEUE_TIME, permit).await.ok().filter(|_| !self.is_stalled())?;
+        run_with_permit(permit, move || cache.read_value(&key)).await
     }
 
     /// Blocks.
@@ -448,6 +471,14 @@ impl Shared {
         }
         result
     }
+}
+
+/// Keeps `permit` until `job` has ended, also if this future is dropped.
+async fn run_with_permit<T: Send + 'static>(
+    permit: impl Send + 'static,
+    job: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    run_blocking(move || (job(), drop(permit)).0).await
 }
 
 /// An operator may wipe the directory of a running node.

@@ -210,7 +210,8 @@ async fn start_services(
         options.cache_lease_duration = Duration::from_secs(seconds);
     }
     if let Some(directory) = &arguments.cache_dir {
-        options.disk_cache = Some(DiskCache::open(directory, arguments.cache_size.0)?);
+        let cache = DiskCache::open(directory, arguments.cache_size.0)?;
+        options.disk_cache = Some(cache.with_read_thread_count(limits.file_thread_count / 4));
     }
     let disk_cache = options.disk_cache.clone();
     let first_generation_row_count = options.indexer.first_generation_row_count;
