@@ -90,14 +90,7 @@ proptest! {
 async fn search_finds_every_head_from_every_hint() {
     let store = Arc::new(MemoryStore::new());
     let objects = Objects::new(Environment::for_test(0), store.clone(), CatalogOptions::default());
-    let log = Log {
-        table: "media".into(),
-        objects: Arc::new(objects),
-        backup_record: Arc::default(),
-        checked_entry: Arc::default(),
-        slow_check_count: Arc::default(),
-        head_markers: Default::default(),
-    };
+    let log = Log::new("media", Arc::new(objects));
     for head in 1..=600 {
         store.put(&format_entry_path("media", head), "".into()).await.unwrap();
         for known in [0, head / 2, head] {

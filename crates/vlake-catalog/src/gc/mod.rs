@@ -21,6 +21,7 @@ use crate::commit::lifecycle::DroppedTable;
 use crate::gc::deletions::Deletions;
 use crate::gc::lease::Leases;
 use crate::inspection::reachability::{Extent, Reachability};
+use crate::log::applied_entries::ReplayPurpose;
 use crate::log::head::Head;
 use crate::reader::age::Ages;
 use crate::state::Watermarks;
@@ -219,7 +220,8 @@ impl TableWriter {
     }
 
     async fn sweep_objects(&self, head: &Snapshot, swept_fence: SnapshotId) -> Result<Deletions> {
-        let reachability = Reachability::compute(&self.inner.log, head, Extent::Fence).await?;
+        let log = self.inner.log.with_purpose(ReplayPurpose::Collection);
+        let reachability = Reachability::compute(&log, head, Extent::Fence).await?;
         let namespace = head.get_state().get_namespace();
         let directory = namespace.get_object_directory();
         let mut deletions = self.sweep_directory(head, &reachability, &directory).await?;

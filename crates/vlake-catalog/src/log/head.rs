@@ -192,6 +192,7 @@ impl HeadCache {
                 previous.get_state().tombstones.measure_replaced_bytes(&next.tombstones);
         }
         let snapshot = state.map(|state| Snapshot::new(state, objects.clone()));
+        entry.iter().for_each(|entry| self.log.record_applied_entry(entry));
         let mut history = self.history.write();
         if id <= history.head.id {
             return;
@@ -361,14 +362,19 @@ impl HeadCache {
         .await?;
         let last_id = entries.iter().flatten().last().map_or(0, |entry| entry.snapshot);
         let last_id = if has_more { end_id } else { last_id.max(first_id - 1) };
-        for entry in entries.into_iter().map_while(|entry| entry) {
-            // The writer of a later entry has synced this one.
-            if entry.snapshot == last_id && last_id > self.get_id() {
-                self.sync_entry(last_id).await?;
+        let entries = Vec::from_iter(entries.into_iter().map_while(|entry| entry));
+        let paths = self.log.list_prefetch_paths(&entries, self.get_id());
+        let apply_entries = async {
+            for entry in entries {
+                // The writer of a later entry has synced this one.
+                if entry.snapshot == last_id && last_id > self.get_id() {
+                    self.sync_entry(last_id).await?;
+                }
+                self.advance_unless_expired(entry).await?;
             }
-            self.advance_unless_expired(entry).await?;
-        }
-        Ok((last_id, has_more))
+            Ok((last_id, has_more))
+        };
+        self.log.run_with_prefetch(paths, apply_entries).await
     }
 
     /// An entry that has been the head of any node is durable already.

@@ -3,6 +3,7 @@
 //! No entry is ever deleted. So a paused writer cannot create an old entry again, and the absence of
 //! entry N+1 proves that N is the head. `log_checks` notices where that assumption fails.
 
+pub(crate) mod applied_entries;
 pub(crate) mod checkpoint;
 pub(crate) mod checks;
 pub(crate) mod clock;
@@ -14,6 +15,7 @@ pub(crate) mod keys;
 pub(crate) mod names;
 pub(crate) mod objects;
 pub(crate) mod path_table;
+mod prefetch;
 pub(crate) mod replay_queue;
 pub(crate) mod snapshot_caches;
 pub(crate) mod tombstone_chunks;
@@ -37,6 +39,7 @@ use vlake_core::{Error, ErrorKind, MemoryBudget, Result, SnapshotId};
 use vlake_storage::{ObjectMetadata, PutOutcome, SyncCaller, is_damaged_or_unreadable};
 
 use crate::legacy::{FIRST_TAGGED_VERSION, LegacyObject};
+use crate::log::applied_entries::{AppliedEntries, ReplayPurpose};
 use crate::log::import::BackupRecord;
 use crate::log::objects::{FORMAT_VERSION, Objects, REQUEST_CONCURRENCY, StoredObject};
 use crate::log::replay_queue::{wait_for_replay_memory, yield_inspection_lock};
@@ -120,9 +123,26 @@ pub(crate) struct Log {
     /// The number of the last checks of a parent entry that took longer than a put waits for one.
     pub slow_check_count: Arc<AtomicU64>,
     pub head_markers: head_markers::HeadMarkers,
+    purpose: ReplayPurpose,
+    applied_entries: Arc<AppliedEntries>,
+    prefetch_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Log {
+    pub fn new(table: &str, objects: Arc<Objects>) -> Self {
+        Self {
+            table: table.into(),
+            objects,
+            backup_record: Arc::default(),
+            checked_entry: Arc::default(),
+            slow_check_count: Arc::default(),
+            head_markers: Default::default(),
+            purpose: ReplayPurpose::default(),
+            applied_entries: Arc::default(),
+            prefetch_lock: Arc::default(),
+        }
+    }
+
     pub fn get_path(&self, id: SnapshotId) -> String {
         paths::format_entry_path(&self.table, id)
     }
@@ -156,6 +176,9 @@ impl Log {
 
     /// Reads an entry that is known to exist.
     pub async fn read(&self, id: SnapshotId) -> Result<Entry> {
+        if let Some(entry) = self.find_applied_entry(id) {
+            return Ok(entry);
+        }
         self.probe_entry(id).await?.ok_or_else(|| self.create_missing_entry_error(id))
     }
 
@@ -474,7 +497,9 @@ impl Log {
                     "{root} is not a valid state of snapshot {id}"
                 )));
             }
-            state.tombstones = crate::log::tombstone_chunks::read_chunks(self, &state).await?;
+            if self.purpose != ReplayPurpose::Collection {
+                state.tombstones = crate::log::tombstone_chunks::read_chunks(self, &state).await?;
+            }
             return Ok(state);
         }
         let entry = LoadedEntry { entry: self.read(checkpoint.snapshot).await?, commands: vec![] };

@@ -7,12 +7,16 @@ use vlake_core::envelope::Format;
 use vlake_core::{Error, Result, SnapshotId};
 
 use crate::log::Log;
-use crate::log::objects::{FORMAT_VERSION, Objects, StoredObject};
+use crate::log::applied_entries::ReplayPurpose;
+use crate::log::objects::{FORMAT_VERSION, Objects, StoredObject, measure_content_bytes};
+use crate::log::replay_queue::charge_replay;
 use crate::state::State;
 use crate::state::checkpoint::TombstoneChunk;
 use crate::state::tombstones::{TombstoneBatch, Tombstones};
 
 const CHUNK_CONCURRENCY: usize = 8;
+/// A cached chunk takes at most one part in this many of the cache. A larger one would evict what searches of the head need.
+const CACHE_DIVISOR: usize = 32;
 
 impl StoredObject for Vec<TombstoneBatch> {
     const FORMAT: Format =
@@ -110,10 +114,34 @@ pub(crate) async fn write_chunks(
     Ok((chunks, rest))
 }
 
+async fn load_batches(log: &Log, chunk: &TombstoneChunk) -> Result<Vec<TombstoneBatch>> {
+    if log.purpose != ReplayPurpose::Read {
+        return chunk.read_batches(log).await;
+    }
+    let get_size_bytes = |batches: &Vec<TombstoneBatch>| {
+        measure_content_bytes(batches) * <Vec<TombstoneBatch>>::MEMORY_FACTOR as usize
+    };
+    if let Some(batches) = log.objects.find_cached::<Vec<TombstoneBatch>>(&chunk.path) {
+        let copy_batches = move || (get_size_bytes(&batches), batches.to_vec());
+        let (size_bytes, batches) = log.objects.run_job(true, copy_batches).await;
+        charge_replay(size_bytes).await;
+        return Ok(batches);
+    }
+    let batches = chunk.read_batches(log).await?;
+    let (objects, path) = (log.objects.clone(), chunk.path.clone());
+    let cache_batches = move || {
+        if get_size_bytes(&batches) <= objects.options.cache_size_bytes / CACHE_DIVISOR {
+            objects.insert(path, Arc::new(batches.clone()));
+        }
+        batches
+    };
+    Ok(log.objects.run_job(true, cache_batches).await)
+}
+
 /// Returns all tombstones of `root`, a decoded checkpoint root.
 pub(crate) async fn read_chunks(log: &Log, root: &State) -> Result<Tombstones> {
     let read_chunk = move |chunk: TombstoneChunk| async move {
-        let mut batches = chunk.read_batches(log).await?;
+        let mut batches = load_batches(log, &chunk).await?;
         let retired_count = batches.len().checked_sub(chunk.live_batch_count).ok_or_else(|| {
             Error::corrupt(format!("{} has fewer batches than its checkpoint records", chunk.path))
         })?;

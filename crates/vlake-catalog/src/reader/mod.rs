@@ -22,6 +22,7 @@ use tokio::time::Instant;
 use vlake_cluster::Cluster;
 use vlake_core::{Environment, Error, ErrorKind, FileId, Result, SnapshotId, catch_panic};
 
+use crate::log::applied_entries::ReplayPurpose;
 use crate::log::head::HeadCache;
 use crate::log::objects::{Objects, REQUEST_CONCURRENCY};
 use crate::log::replay_queue::ReplayQueue;
@@ -75,14 +76,7 @@ pub struct SnapshotSummary {
 impl TableReader {
     pub(crate) fn new(name: &str, objects: Arc<Objects>, cluster: Option<Cluster>) -> Self {
         objects.table_count.fetch_add(1, Ordering::Relaxed);
-        let log = Log {
-            table: name.into(),
-            objects,
-            backup_record: Arc::default(),
-            checked_entry: Arc::default(),
-            slow_check_count: Arc::default(),
-            head_markers: Default::default(),
-        };
+        let log = Log::new(name, objects);
         let replay_queue = ReplayQueue::new(log.objects.replay_limits.clone());
         let inner = ReaderInner {
             peers: cluster.map(|cluster| Peers::new(cluster, name)),
@@ -142,6 +136,7 @@ impl TableReader {
         let objects = &self.inner.log.objects;
         let kept_count = objects.compute_snapshot_share();
         self.inner.head.release_snapshots(kept_count, HISTORY_RELEASE_DELAY);
+        self.inner.log.trim_applied_entries();
         let mut old_snapshots = self.inner.old_snapshots.lock();
         let exceeds_size_share = exceeds_size(&old_snapshots, objects.compute_table_share_bytes());
         let exceeds_share =
@@ -225,7 +220,7 @@ impl TableReader {
             .filter(|snapshot| snapshot.get_id() < id)
             .max_by_key(|snapshot| snapshot.get_id())
             .map(|snapshot| snapshot.get_state().clone());
-        let snapshot = match log.load_state(id, nearest).await {
+        let snapshot = match log.with_purpose(ReplayPurpose::Read).load_state(id, nearest).await {
             Ok(state) => Snapshot::new(state, log.objects.clone()),
             Err(error) => return Err(self.explain_missing_object(id, error).await),
         };
@@ -302,7 +297,7 @@ impl TableReader {
         &self,
         ids: RangeInclusive<SnapshotId>,
     ) -> Result<Vec<Vec<&'static str>>> {
-        let (log, mut names) = (&self.inner.log, Vec::new());
+        let (log, mut names) = (self.inner.log.with_purpose(ReplayPurpose::Read), Vec::new());
         let listing = log.stream_entries(ids.clone()).try_for_each(|loaded| {
             names.push(match loaded.entry.body {
                 Body::CreateTable { .. } => vec!["create_table"],

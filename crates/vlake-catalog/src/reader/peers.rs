@@ -126,12 +126,16 @@ impl TableReader {
             peers.record_claim(claim);
         }
         self.inner.head.record_reported_head(update.head);
-        for entry in update.entries {
-            if self.inner.head.advance(entry).await.is_err() {
-                break;
+        let (log, head) = (&self.inner.log, &self.inner.head);
+        let paths = log.list_prefetch_paths(&update.entries, head.get_id());
+        let apply_entries = async {
+            for entry in update.entries {
+                if head.advance(entry).await.is_err() {
+                    break;
+                }
             }
-        }
-        let head = &self.inner.head;
+        };
+        log.run_with_prefetch(paths, apply_entries).await;
         if head.get_id() < update.head {
             head.read_ahead(head.get_id(), None).await?;
         }

@@ -13,6 +13,7 @@ mod log_damage;
 mod model;
 mod pending;
 mod removal;
+mod replay_requests;
 mod rules;
 mod slow_loads;
 mod snapshots;

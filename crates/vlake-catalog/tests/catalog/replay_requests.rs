@@ -1,0 +1,86 @@
+//! The store requests of replays, which decide their latency on a slow store.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use vlake_catalog::CatalogOptions;
+use vlake_storage::{Fault, RequestKind};
+
+use crate::harness::*;
+
+const ROUND_TRIP: Duration = Duration::from_millis(100);
+
+/// Each delete has a side object, and fills a tombstone chunk.
+async fn commit_deletes(node: &Node, count: i64) {
+    for index in 0..count {
+        node.delete(&Vec::from_iter((0..200).map(|id| (index << 32) + id))).await;
+        sleep(Duration::from_millis(10)).await;
+    }
+}
+
+/// Returns the paths whose content `node` reads from now on.
+fn record_reads(node: &Node) -> Arc<Mutex<Vec<String>>> {
+    let paths = Arc::new(Mutex::new(Vec::new()));
+    let hook_paths = paths.clone();
+    node.store.set_fault_hook(move |request| {
+        hook_paths
+            .lock()
+            .extend((request.kind == RequestKind::Get).then(|| request.path.to_owned()));
+        None
+    });
+    paths
+}
+
+fn count_matches(paths: &Mutex<Vec<String>>, pattern: &str) -> usize {
+    std::mem::take(&mut *paths.lock()).iter().filter(|path| path.contains(pattern)).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn replay_of_an_earlier_snapshot_reads_no_applied_entry_and_each_chunk_once() {
+    let node = Fixture::new().await.start_node().await;
+    node.append(&[1]).await;
+    commit_deletes(&node, 60).await;
+    sleep(Duration::from_secs(1)).await;
+    let (paths, head_id) = (record_reads(&node), node.get_head().await.get_id());
+    paths.lock().clear();
+    node.table.get_snapshot(head_id - 10).await.unwrap();
+    assert!(paths.lock().iter().all(|path| !path.contains("/log/")), "{paths:?}");
+    assert!(count_matches(&paths, ".tombstones") > 16);
+    // An earlier snapshot cannot be replayed from the first one.
+    node.table.get_snapshot(head_id - 11).await.unwrap();
+    assert_eq!(count_matches(&paths, ".tombstones"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn garbage_collection_reads_no_tombstone_chunk() {
+    let fixture = Fixture::new().await;
+    let node = fixture.start_node().await;
+    node.append(&[1]).await;
+    commit_deletes(&node, 40).await;
+    node.expire_history().await;
+    assert!(fixture.list_paths(".tombstones").await.len() > 16);
+    let paths = record_reads(&node);
+    node.table.collect_garbage().await.unwrap();
+    assert!(!paths.lock().is_empty());
+    assert_eq!(count_matches(&paths, ".tombstones"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_is_behind_loads_the_side_objects_of_its_entries_together() {
+    const ENTRY_COUNT: u32 = 24;
+    let options = CatalogOptions {
+        checkpoint_interval: 1000,
+        ..CatalogOptions::default().with_small_thresholds()
+    };
+    let fixture = Fixture::with_options(0, options, RETENTION).await;
+    let (reader, writer) = (fixture.start_node().await, fixture.start_node().await);
+    commit_deletes(&writer, ENTRY_COUNT.into()).await;
+    assert_eq!(fixture.list_paths(".change").await.len(), ENTRY_COUNT as usize);
+    reader.store.set_fault_hook(|_| Some(Fault::PauseBefore(sleep(ROUND_TRIP).boxed())));
+    let started_at = Instant::now();
+    assert_eq!(reader.get_head().await.get_id(), u64::from(ENTRY_COUNT) + 1);
+    assert!(started_at.elapsed() <= ROUND_TRIP * ENTRY_COUNT / 2, "{:?}", started_at.elapsed());
+}
