@@ -5,14 +5,18 @@
 //! is cut off blocks that key for 30 s. The completion of a multipart upload takes the lock only after
 //! the whole request has arrived. See journal/key-locks.md.
 
+use std::pin::pin;
 use std::sync::{Arc, Once, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future;
+use futures::{FutureExt, future};
 use object_store::client::{HttpRequest, HttpResponse};
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use object_store::{GetOptions, MultipartId, ObjectStore};
+use tokio::sync::oneshot;
+use tokio::time::sleep;
 use vlake_core::{Error, Result};
 
 use super::S3Store;
@@ -22,6 +26,7 @@ use crate::{Multipart, Part, PutCompletion, PutOutcome, SyncCaller};
 
 /// No object has this path.
 const DETECTION_PATH: &str = "_checks/server";
+const READ_HEDGE_DELAY: Duration = Duration::from_millis(100);
 const REFUSAL_CODES: [&str; 4] =
     ["AccessDenied", "SlowDownWrite", "XMinioAdminBucketQuotaExceeded", "XMinioStorageFull"];
 
@@ -92,6 +97,22 @@ fn is_aborted(error: &Error) -> bool {
     error.get_source().is_some_and(|it| has_code(it, "NoSuchUpload"))
 }
 
+/// Repeats a read that is silent for [`READ_HEDGE_DELAY`] after the end of `write`. The caller's hedge would
+/// come after three writes, and repeat `write` too.
+async fn join_with_hedged_read<W, F: Future>(
+    write: impl Future<Output = W>,
+    create_read: impl Fn() -> F,
+) -> (W, F::Output) {
+    let (sender, write_end) = oneshot::channel();
+    let hedge = async {
+        write_end.await.ok();
+        sleep(READ_HEDGE_DELAY).await;
+        create_read().await
+    };
+    let read = async { future::select(pin!(create_read()), pin!(hedge)).await.factor_first().0 };
+    future::join(write.inspect(|_| sender.send(()).unwrap_or(())), read).await
+}
+
 impl S3Store {
     /// Asks the server, unless it has answered before.
     pub(super) async fn detect_key_locks(&self) -> Result<bool> {
@@ -128,15 +149,17 @@ impl S3Store {
         let upload = Arc::new(self.take_or_start_upload(path).await?);
         // For the condition, MinIO takes an object that too few online drives hold for absent. The listing
         // follows the start, so it has the object unless that object's writer can list this upload.
-        let is_taken = async {
+        let is_taken = || async {
             Result::<_>::Ok(
                 matches!(condition, Condition::IsAbsent)
                     && self.find_listed_etag(path).await?.is_some(),
             )
         };
         let put_part = upload.put_part(Part { index: 0, offset: 0, content });
-        match futures::try_join!(put_part, self.check_no_pool_is_added(), is_taken) {
-            Ok(((), (), false)) => {}
+        let run_checks = || future::try_join(self.check_no_pool_is_added(), is_taken());
+        let (stored, checks) = join_with_hedged_read(put_part, run_checks).await;
+        match stored.and(checks) {
+            Ok(((), false)) => {}
             Err(error) if !is_aborted(&error) => return Err(error),
             _ => return Ok(None),
         }
@@ -160,8 +183,9 @@ impl S3Store {
         caller: SyncCaller,
     ) -> Result<()> {
         let key = self.get_key(path)?;
+        let list_uploads = || list_upload_ids(&self.client, &key);
         let (flush_id, ids) =
-            future::join(self.start_empty_upload(&key), list_upload_ids(&self.client, &key)).await;
+            join_with_hedged_read(self.start_empty_upload(&key), list_uploads).await;
         let abort = async |id| match self.client.abort_multipart(&key, &id).await {
             Err(error) if has_code(&error, "NoSuchUpload") => Ok(()),
             result => result,

@@ -162,6 +162,17 @@ async fn sync_of_an_entry_does_not_wait_for_the_abort_of_its_own_upload() {
     steps.await.expect("the sync waits for an abort").0.unwrap();
 }
 
+/// The store has no limiter, which would repeat the whole call.
+#[tokio::test]
+async fn lost_listing_beside_a_write_is_repeated_by_itself() {
+    let (server, store) = start_server().await;
+    let mut requests = Requests::intercept(&server).await;
+    let lose_listing = async move { requests.find_request(|step| step == "list entry").await };
+    let sync = timeout(TIMEOUT / 2, store.sync_immutable(ENTRY_PATH, SyncCaller::Writer));
+    let (result, _lost) = tokio::join!(sync, lose_listing);
+    result.expect("the listing was not repeated").unwrap();
+}
+
 #[tokio::test]
 async fn post_of_a_writer_that_has_lost_an_entry_is_one_request() {
     let (server, store) = start_server().await;
