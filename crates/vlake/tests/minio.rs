@@ -73,7 +73,7 @@ impl Server {
         // The store retries until the server answers. The bucket is missing until a new pool has it too.
         let (store, started_at) = (self.open_store(), tokio::time::Instant::now());
         while let Err(error) = store.put("restarted", "".into()).await {
-            assert!(started_at.elapsed() < Duration::from_secs(60), "{error}");
+            assert!(started_at.elapsed() < Duration::from_secs(180), "{error}");
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     }
