@@ -116,13 +116,21 @@ pub async fn build_delta(
     let omitted_files = head.get_removed_files().intersect(&file_ids);
     let range = range.skip_files(&omitted_files);
     let create_run_path = || create_path(&head);
-    let encoded = encode_rows(context, resources, encoder, range, EntryUse::Delta, create_run_path);
+    let (entry_use, block_size_bytes) = (EntryUse::Delta, context.node.options.block_size_bytes);
+    let encoded = encode_rows(
+        context,
+        resources,
+        encoder,
+        range,
+        entry_use,
+        block_size_bytes,
+        create_run_path,
+    );
     let encoded = encoded.await?;
 
     // A delta holds whole files, so a file that exceeds the buffer needs an external sort.
-    let block_size_bytes = context.node.options.block_size_bytes;
     let max_fan_in = resources.memory.get_max_fan_in(block_size_bytes);
-    let mut runs = encoded.runs;
+    let mut runs = Vec::from_iter(encoded.runs.into_iter().map(|run| run.object));
     while runs.len() > 1 {
         let mut merged_runs = Vec::new();
         for inputs in runs.chunks(max_fan_in) {

@@ -31,6 +31,7 @@ mod resources;
 mod rows;
 mod run;
 mod scheduler;
+mod task_memory;
 mod tombstones;
 mod verify;
 

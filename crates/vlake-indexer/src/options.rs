@@ -186,17 +186,12 @@ impl Default for BuildOptions {
             max_slot_task_count: 4,
             min_task_size_bytes: 16 << 20,
             local_spill_size_bytes: 256 << 20,
-            max_fan_in: 1024,
+            max_fan_in: 8192,
         }
     }
 }
 
 impl IndexerOptions {
-    /// The leader holds two cell maps during a rebuild. A table whose map would be larger gets one of coarser cells.
-    pub(crate) fn get_max_cell_map_size_bytes(&self) -> usize {
-        self.memory_bytes / 6
-    }
-
     /// Thresholds at which a table of about `row_count` rows has several branches, shards, tasks
     /// and merge passes, and folds often. For fault tests, which must reach every code path.
     pub fn with_small_thresholds(self, row_count: u64, dimension: usize) -> Self {

@@ -15,6 +15,7 @@ use vlake_core::{Environment, MemoryBudget, Priority, Reservation, Result};
 use vlake_storage::{Store, Upload};
 
 use crate::rebuild::Activity;
+use crate::task_memory::TaskMemory;
 
 /// Below this size, without its upload, a task's reads and spills are too small to be efficient.
 const MIN_TASK_SIZE_BYTES: usize = 56 << 20;
@@ -26,8 +27,14 @@ const UPLOADS_PER_THREAD: usize = 2;
 /// The parts that an upload has in flight take this share of a task, up to the size below.
 const UPLOAD_MEMORY_DIVISOR: usize = 8;
 const MAX_UPLOAD_SIZE_BYTES: usize = 128 << 20;
-/// Above this size a task is no faster, and a crash loses more work.
+/// Above this size a task is no faster, unless it is part of a large shuffle, and a crash loses more work.
 const MAX_TASK_SIZE_BYTES: usize = 1 << 30;
+/// A pool holds at least this many [`LargeTasks`], so that one computes while another uploads.
+const MIN_LARGE_TASK_COUNT: usize = 2;
+/// The row jobs of a task are small enough that this many fit in its memory at once.
+const MIN_JOB_COUNT: usize = 6;
+/// A job also waits for its read and for the jobs before it.
+const JOBS_PER_THREAD: usize = 2;
 /// Spills in memory take at most three quarters of a pool's capacity beyond this size.
 const MIN_TASK_CAPACITY_BYTES: usize = 512 << 20;
 /// Verifying and parsing this many bytes takes about 50 µs.
@@ -35,14 +42,6 @@ const MAX_INLINE_SIZE_BYTES: usize = 512 << 10;
 /// The most store requests or jobs that one task keeps in flight. Its memory and the node's store
 /// limiter often allow fewer.
 pub const REQUEST_CONCURRENCY: usize = 128;
-/// A merge holds one read in flight and one that it is consuming, for each of its inputs.
-pub const READS_PER_SOURCE: usize = 2;
-/// A merge takes memory from its jobs while its reads would be smaller than this.
-const MIN_EFFICIENT_READ_SIZE_BYTES: usize = 64 << 10;
-/// Larger reads are no faster.
-pub const MAX_READ_SIZE_BYTES: usize = 4 << 20;
-/// A merge's jobs are no faster with more memory than this, so its reads may take the rest.
-const MAX_USEFUL_JOB_SIZE_BYTES: usize = 192 << 20;
 /// The merges of a node have this many bytes of reads in flight for each thread, and a read counts at least
 /// [`MIN_READ_COST_BYTES`]. Each has a connection, and a merge of 1,000 runs would start 2,000 at once.
 const THREAD_READ_SIZE_BYTES: usize = 16 << 20;
@@ -50,56 +49,13 @@ const MIN_READ_COST_BYTES: usize = 1 << 20;
 /// Fewer threads count as this many, because small merges wait mostly for the store's latency.
 const MIN_READ_THREAD_COUNT: usize = 4;
 
-/// How a task divides the memory that its upload leaves:
-///
-/// ```text
-/// reading rows:  | buffer: 2/3            | row jobs: 1/3 |
-/// merging runs:  | read-ahead: 1/4 | cluster jobs: 3/4    |
-/// of many runs:  | read-ahead: 1/2   | cluster jobs: 1/2  |   the jobs of a large task get less
-/// ```
-#[derive(Clone, Copy)]
-pub struct TaskMemory {
-    size_bytes: usize,
-    upload_size_bytes: usize,
-}
-
-impl TaskMemory {
-    /// For a spill or a sample.
-    pub fn get_buffer_size_bytes(self) -> usize {
-        self.size_bytes / 3 * 2
-    }
-
-    pub fn get_row_job_size_bytes(self) -> usize {
-        self.size_bytes / 3
-    }
-
-    pub fn get_read_ahead_size_bytes(self, source_count: usize) -> usize {
-        let read_count = source_count * READS_PER_SOURCE;
-        let spare_size_bytes = self.size_bytes.saturating_sub(MAX_USEFUL_JOB_SIZE_BYTES);
-        (read_count * MIN_EFFICIENT_READ_SIZE_BYTES)
-            .clamp(self.size_bytes / 4, self.size_bytes / 2)
-            .max(spare_size_bytes.min(read_count * MAX_READ_SIZE_BYTES))
-    }
-
-    /// For the jobs that build segments beside the read-ahead of `source_count` runs.
-    pub fn get_segment_job_size_bytes(self, source_count: usize) -> usize {
-        self.size_bytes - self.get_read_ahead_size_bytes(source_count)
-    }
-
-    /// For the jobs that train clusters.
-    pub fn get_cluster_job_size_bytes(self) -> usize {
-        self.size_bytes / 4 * 3
-    }
-
-    /// The rows that fit in the buffer, with room for their sort keys and for short string ids.
-    pub fn get_spill_row_count(self, entry_size_bytes: u64) -> u64 {
-        (self.get_buffer_size_bytes() as u64 / (entry_size_bytes + 24)).max(1)
-    }
-
-    /// The number of runs that can be merged at once.
-    pub fn get_max_fan_in(self, block_size_bytes: usize) -> usize {
-        (self.size_bytes / 2 / (READS_PER_SOURCE * block_size_bytes)).max(2)
-    }
+/// A division of a pool into tasks that have more memory than its ordinary ones. See journal/shuffle-sizing.md.
+#[derive(Clone, Copy, Debug)]
+pub struct LargeTasks {
+    /// The tasks that fit in the pool at once.
+    pub count: usize,
+    /// What the held memory leaves of each task's reservation.
+    usable_size_bytes: usize,
 }
 
 /// The share of the node's budget for the work of one priority.
@@ -115,7 +71,7 @@ pub struct ResourcePool {
     /// See [`Resources::read_run`].
     read_budget: MemoryBudget,
     /// The sum of all [`HeldMemory`].
-    held_size_bytes: AtomicUsize,
+    held_size_bytes: Arc<AtomicUsize>,
 }
 
 impl ResourcePool {
@@ -135,7 +91,7 @@ impl ResourcePool {
             budget: MemoryBudget::new(capacity_bytes),
             spill_budget: MemoryBudget::new(spill_capacity_bytes),
             encoding_budget: MemoryBudget::new(capacity_bytes),
-            held_size_bytes: AtomicUsize::new(0),
+            held_size_bytes: Arc::default(),
         };
         pool.encoding_budget =
             MemoryBudget::new(pool.get_computing_task_count() * pool.get_task_size_bytes());
@@ -176,6 +132,32 @@ impl ResourcePool {
         self.subtract_upload(self.get_usable_task_size_bytes())
     }
 
+    /// The memory of the largest task that [`Self::plan_large_tasks`] allows.
+    pub fn get_max_task_memory(&self) -> TaskMemory {
+        let tasks = self.plan_large_tasks(TaskMemory { size_bytes: usize::MAX });
+        tasks.map_or(self.get_task_memory(), |tasks| self.subtract_upload(tasks.usable_size_bytes))
+    }
+
+    /// Divides the pool into tasks that have `memory`, or as much of it as fits. `None` if an ordinary task has that.
+    pub fn plan_large_tasks(&self, memory: TaskMemory) -> Option<LargeTasks> {
+        let (capacity_bytes, mut max_count) =
+            (self.budget.get_capacity_bytes(), self.get_task_concurrency());
+        // Such tasks are long, and no idle node can take over those that wait here for their turn.
+        if memory.size_bytes > MAX_TASK_SIZE_BYTES {
+            max_count = max_count.min(self.get_computing_task_count());
+        }
+        let free_bytes =
+            capacity_bytes.saturating_sub(self.held_size_bytes.load(Ordering::Relaxed));
+        let upload_size_bytes =
+            self.clamp_upload_size(memory.size_bytes.div_ceil(UPLOAD_MEMORY_DIVISOR - 1));
+        let count = (free_bytes / memory.size_bytes.saturating_add(upload_size_bytes).max(1))
+            .clamp(MIN_LARGE_TASK_COUNT.min(max_count), max_count);
+        let usable_size_bytes = free_bytes / count;
+        let is_larger = memory > self.get_task_memory()
+            && usable_size_bytes > self.get_usable_task_size_bytes();
+        is_larger.then_some(LargeTasks { count, usable_size_bytes })
+    }
+
     /// What the held memory leaves of a task's reservation: at least a quarter.
     fn get_usable_task_size_bytes(&self) -> usize {
         let held_size_bytes = self.held_size_bytes.load(Ordering::Relaxed);
@@ -198,18 +180,25 @@ impl ResourcePool {
     }
 
     /// Counts `size_bytes` that are already allocated, such as tombstones, against later tasks.
-    pub fn hold_memory(&self, size_bytes: usize) -> HeldMemory<'_> {
+    pub fn hold_memory(&self, size_bytes: usize) -> HeldMemory {
         self.held_size_bytes.fetch_add(size_bytes, Ordering::Relaxed);
-        HeldMemory { pool: self, size_bytes }
+        HeldMemory { total_size_bytes: self.held_size_bytes.clone(), size_bytes }
+    }
+
+    /// The most held memory for which the tasks make room.
+    pub fn get_max_held_size_bytes(&self) -> usize {
+        self.budget.get_capacity_bytes() / 4 * 3
+    }
+
+    fn clamp_upload_size(&self, size_bytes: usize) -> usize {
+        size_bytes.min(MAX_UPLOAD_SIZE_BYTES).max(get_min_upload_size_bytes(&*self.store))
     }
 
     /// A small task writes too little to fill the upload's buffer.
     fn subtract_upload(&self, size_bytes: usize) -> TaskMemory {
-        let upload_size_bytes = (size_bytes / UPLOAD_MEMORY_DIVISOR)
-            .min(MAX_UPLOAD_SIZE_BYTES)
-            .max(get_min_upload_size_bytes(&*self.store))
-            .min(size_bytes / 3);
-        TaskMemory { size_bytes: size_bytes - upload_size_bytes, upload_size_bytes }
+        let upload_size_bytes =
+            self.clamp_upload_size(size_bytes / UPLOAD_MEMORY_DIVISOR).min(size_bytes / 3);
+        TaskMemory { size_bytes: size_bytes - upload_size_bytes }
     }
 
     /// Waits for the memory of one task that reads about `input_size_bytes`.
@@ -227,19 +216,60 @@ impl ResourcePool {
         let input_size_bytes = usize::try_from(input_size_bytes).unwrap_or(usize::MAX);
         let size_bytes = input_size_bytes.saturating_mul(16).saturating_add(1 << 20);
         let size_bytes = size_bytes.min(self.get_task_size_bytes());
+        let reservations = vec![self.budget.reserve(size_bytes).await];
+        let usable_size_bytes = size_bytes.min(self.get_usable_task_size_bytes());
+        let resources = self.create_resources(reservations, usable_size_bytes, activity);
+        Arc::new(Resources { encoding_size_bytes: size_bytes, spill_store, ..resources })
+    }
+
+    /// Waits for the memory of one of `tasks`. The caller must not hold a [`SpillReservation`].
+    pub async fn reserve_large_task(
+        &self,
+        tasks: LargeTasks,
+        activity: Activity,
+    ) -> Arc<Resources> {
+        // Spills in memory can leave less than the task needs. If it then waited in the queue of `budget`, it would
+        // block the tasks of the build that has those spills.
+        let reserve_share =
+            async |budget: &MemoryBudget| budget.reserve(divide_budget(budget, tasks.count)).await;
+        let reservations =
+            vec![reserve_share(&self.spill_budget).await, reserve_share(&self.budget).await];
+        let computing_count = (tasks.count / 2).clamp(1, self.get_computing_task_count());
+        let job_count = JOBS_PER_THREAD * self.environment.get_compute().get_thread_count();
         Arc::new(Resources {
-            _reservation: self.budget.reserve(size_bytes).await,
-            size_bytes,
+            encoding_size_bytes: divide_budget(&self.encoding_budget, computing_count),
+            min_job_count: job_count.div_ceil(computing_count).max(MIN_JOB_COUNT),
+            ..self.create_resources(reservations, tasks.usable_size_bytes, activity)
+        })
+    }
+
+    fn create_resources(
+        &self,
+        reservations: Vec<Reservation>,
+        usable_size_bytes: usize,
+        activity: Activity,
+    ) -> Resources {
+        let memory = self.subtract_upload(usable_size_bytes);
+        Resources {
+            _reservations: reservations,
+            encoding_size_bytes: usable_size_bytes,
+            upload_size_bytes: usable_size_bytes - memory.size_bytes,
+            min_job_count: MIN_JOB_COUNT,
             encoding_budget: self.encoding_budget.clone(),
             read_budget: self.read_budget.clone(),
             environment: self.environment.clone(),
             store: self.store.clone(),
-            spill_store,
+            spill_store: self.store.clone(),
             activity,
             priority: self.priority,
-            memory: self.subtract_upload(size_bytes.min(self.get_usable_task_size_bytes())),
-        })
+            memory,
+        }
     }
+}
+
+/// The size of which `count` reservations fit in `budget`. It rounds each up to a whole KiB.
+fn divide_budget(budget: &MemoryBudget, count: usize) -> usize {
+    budget.get_capacity_bytes() / count / 1024 * 1024
 }
 
 /// Two parts in flight, and one that is being filled.
@@ -249,21 +279,25 @@ fn get_min_upload_size_bytes(store: &dyn Store) -> usize {
 
 pub type SpillReservation = [Reservation; 2];
 
-pub struct HeldMemory<'a> {
-    pool: &'a ResourcePool,
+pub struct HeldMemory {
+    total_size_bytes: Arc<AtomicUsize>,
     size_bytes: usize,
 }
 
-impl Drop for HeldMemory<'_> {
+impl Drop for HeldMemory {
     fn drop(&mut self) {
-        self.pool.held_size_bytes.fetch_sub(self.size_bytes, Ordering::Relaxed);
+        self.total_size_bytes.fetch_sub(self.size_bytes, Ordering::Relaxed);
     }
 }
 
 /// What one task may use. The memory returns to the pool when the task's last job has ended.
 pub struct Resources {
-    _reservation: Reservation,
-    size_bytes: usize,
+    _reservations: Vec<Reservation>,
+    /// What the task takes of `encoding_budget`.
+    encoding_size_bytes: usize,
+    upload_size_bytes: usize,
+    /// This many row jobs at once keep the task's share of the threads busy.
+    pub min_job_count: usize,
     encoding_budget: MemoryBudget,
     read_budget: MemoryBudget,
     pub environment: Environment,
@@ -285,7 +319,7 @@ impl Resources {
     /// Waits until few other tasks fill their buffers. Tasks that all shared the threads would end together, and
     /// then upload together while the threads are idle. Drop the result before the upload.
     pub async fn reserve_threads(&self) -> Reservation {
-        self.encoding_budget.reserve(self.size_bytes).await
+        self.encoding_budget.reserve(self.encoding_size_bytes).await
     }
 
     /// Reads `range` of an input of a merge, when the node has few such reads in flight. The read is a task, because
@@ -305,7 +339,7 @@ impl Resources {
     }
 
     pub fn create_upload(&self, store: &Arc<dyn Store>, path: &str) -> Upload {
-        Upload::new(&self.environment, store.clone(), path, self.memory.upload_size_bytes)
+        Upload::new(&self.environment, store.clone(), path, self.upload_size_bytes)
     }
 
     /// Stores the concatenation of `pieces`, which may exceed what one request to S3 can carry.
@@ -403,8 +437,8 @@ mod tests {
         let pool =
             ResourcePool::new(Environment::for_test(0), store, Priority::Background, 240 << 20);
         let measure_task = async || {
-            let memory = pool.reserve(u64::MAX).await.memory;
-            (memory.size_bytes + memory.upload_size_bytes) >> 20
+            let resources = pool.reserve(u64::MAX).await;
+            (resources.memory.size_bytes + resources.upload_size_bytes) >> 20
         };
         let held = pool.hold_memory(40 << 20);
         assert_eq!(measure_task().await, 100);
@@ -412,6 +446,32 @@ mod tests {
         assert_eq!(measure_task().await, 30);
         drop((held, excess));
         assert_eq!(measure_task().await, 120);
+    }
+
+    #[tokio::test]
+    async fn large_tasks_divide_the_free_memory_and_block_no_build_with_spills_in_memory() {
+        let (environment, store) = (Environment::for_system(8), Arc::new(MemoryStore::new()));
+        let pool = ResourcePool::new(environment, store, Priority::Background, 2240 << 20);
+        let _held = pool.hold_memory(440 << 20);
+        assert!(pool.plan_large_tasks(pool.get_task_memory()).is_none());
+        for (size_bytes, expected_count) in [(300 << 20, 5), (1 << 40, 2)] {
+            let memory = TaskMemory { size_bytes };
+            let tasks = pool.plan_large_tasks(memory).unwrap();
+            let reserve = || pool.reserve_large_task(tasks, Activity::default());
+            let running = Vec::from_iter(std::iter::from_fn(|| reserve().now_or_never()));
+            assert_eq!([running.len(), tasks.count], [expected_count; 2]);
+            assert!(running[0].memory >= memory.min(pool.get_max_task_memory()));
+            let task_size_bytes = running[0].memory.size_bytes + running[0].upload_size_bytes;
+            assert_eq!(expected_count * task_size_bytes, 1800 << 20);
+            drop(running);
+
+            let spills = pool.reserve_spills(pool.get_spill_capacity_bytes() as u64).await;
+            let mut waiting_task = std::pin::pin!(reserve());
+            assert!(waiting_task.as_mut().now_or_never().is_none());
+            assert!(pool.reserve(u64::MAX).now_or_never().is_some());
+            drop(spills);
+            assert!(waiting_task.now_or_never().is_some());
+        }
     }
 
     #[tokio::test]

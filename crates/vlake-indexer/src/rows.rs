@@ -23,8 +23,6 @@ const PIECE_CONCURRENCY: usize = 32;
 const PIECE_OVERHEAD_BYTES: usize = 2 << 10;
 /// The text of an id or an attribute value is decoded, and then copied to the output.
 const ID_COPY_COUNT: usize = 2;
-/// Jobs are small enough that this many fit in memory at once.
-const MIN_JOB_COUNT: usize = 6;
 /// Opening a file costs about as much as this many rows.
 pub const FILE_COST_ROW_COUNT: u64 = 16;
 
@@ -253,7 +251,7 @@ pub fn map_batches<T: Send + 'static>(
         .with_attributes(if sizes.has_attributes { attributes } else { &[] });
     let vector_size_bytes = settings.dimension * size_of::<f32>();
     let capacity_bytes = resources.memory.get_row_job_size_bytes();
-    let max_job_size_bytes = capacity_bytes / MIN_JOB_COUNT;
+    let max_job_size_bytes = capacity_bytes / resources.min_job_count;
     let scratch_row_size_bytes = vector_size_bytes + sizes.scratch_row_size_bytes;
     let batch_row_count =
         sizes.row_count.min(max_job_size_bytes / 2 / scratch_row_size_bytes).max(1);

@@ -9,6 +9,8 @@ use vlake_test_store::StoreAddresses;
 
 pub const STORE_PORT: u16 = 9000;
 pub const NODE_PORT: u16 = 7700;
+/// Of the index node that a query host runs with `--separate-indexers`.
+pub const INDEXER_PORT: u16 = 7701;
 
 /// In the order of the hosts.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -69,6 +69,11 @@ pub struct Arguments {
     /// run measures it, and needs only one index host.
     #[arg(long)]
     build_only: bool,
+    /// Gives that role to a second process on each query host. Its indexer has about six times the memory, and so a
+    /// finer cell map and fewer reads. It is off because both processes have the host's memory limit. Use it for a
+    /// first build, which leaves the query nodes empty until it ends. See journal/shuffle-sizing.md.
+    #[arg(long, requires = "build_only")]
+    separate_indexers: bool,
     /// The queries of each class that `calibrate` gets. The measured searches use none of them.
     #[arg(long, default_value_t = 10_000)]
     calibration_queries: usize,

@@ -37,6 +37,11 @@ const MIN_CLUSTER_COUNT: usize = 16;
 /// The cells of a cluster have the labels from 1 to this many blocks' worth.
 const MAX_BLOCK_COUNT: usize = FIRST_SEGMENT_LABEL as usize / BLOCK_ROW_COUNT - 1;
 
+/// Every cluster has one block at this size of a cell.
+const COARSEST_CELL_ROW_COUNT: usize = usize::MAX;
+/// A cluster's block count and block range.
+const CLUSTER_SIZE_BYTES: usize = size_of::<u16>() + size_of::<Range<u32>>();
+
 /// The nearest clusters of a row, nearest first, with scores of `-squared_distance / 2`. Absent ones have a score
 /// of minus infinity.
 pub(crate) type Candidates = [Match; CANDIDATE_COUNT];
@@ -64,10 +69,21 @@ impl Placement {
 }
 
 impl IndexOptions {
-    /// What the cell map of `row_count` rows takes at most with cells of the target size.
-    pub fn estimate_cell_map_size_bytes(&self, row_count: u64, dimension: usize) -> usize {
+    /// What the cell map of `row_count` rows takes at most: with one block a cluster, and with cells of the target size.
+    pub fn estimate_cell_map_sizes(&self, row_count: u64, dimension: usize) -> Range<usize> {
         let code_size_bytes = dimension.next_multiple_of(DIMENSION_ALIGNMENT) / 4 + 4;
-        (row_count as usize).div_ceil(self.cell_row_count) * code_size_bytes
+        let estimate = |cell_row_count| {
+            (row_count as usize).div_ceil(self.cluster_row_count)
+                * self.measure_mapped_cluster(BLOCK_ROW_COUNT * code_size_bytes, cell_row_count)
+        };
+        estimate(COARSEST_CELL_ROW_COUNT)..estimate(self.cell_row_count)
+    }
+
+    /// The mean size of a cluster in a cell map.
+    fn measure_mapped_cluster(&self, block_size_bytes: usize, cell_row_count: usize) -> usize {
+        // A cluster's last block is half empty on average.
+        let cell_count = self.cluster_row_count / cell_row_count + BLOCK_ROW_COUNT / 2;
+        cell_count.max(BLOCK_ROW_COUNT) * block_size_bytes / BLOCK_ROW_COUNT + CLUSTER_SIZE_BYTES
     }
 }
 
@@ -86,9 +102,11 @@ pub struct CellMapPart {
 }
 
 impl CellMapPart {
-    /// Trains the cells of one cluster on `entries`, with about `cell_row_count` of them in each.
+    /// Trains the cells of one cluster on `entries`, with about `cell_row_count` of them in each. Cells that are coarser
+    /// than the model's are as many as fill their last block.
     pub fn train(model: &Model, entries: &Entries, cell_row_count: usize) -> Self {
-        let cell_count = entries.len().div_ceil(cell_row_count);
+        let cell_count = (entries.len().div_ceil(cell_row_count).next_multiple_of(BLOCK_ROW_COUNT))
+            .min(entries.len().div_ceil(model.options.cell_row_count));
         let blocks =
             encode_cell_means(model, entries, cell_count.min(MAX_BLOCK_COUNT * BLOCK_ROW_COUNT));
         let block_count = blocks.len() / model.transform.get_scan_codec().get_block_size_bytes();
@@ -121,18 +139,33 @@ impl CellMap {
     }
 
     /// The smallest size of a cell, from the model's on, at which a map takes at most about `max_size_bytes`. `None` if
-    /// the model has too few clusters to gain from a map, or if no useful one fits.
+    /// the model has too few clusters to gain from a map, or if one block a cluster does not fit.
     pub fn choose_cell_row_count(model: &Model, max_size_bytes: usize) -> Option<usize> {
         let IndexOptions { cluster_row_count, cell_row_count, .. } = model.options;
         let block_size_bytes = model.transform.get_scan_codec().get_block_size_bytes();
         let cluster_size_bytes = max_size_bytes / model.get_cluster_count();
-        // A cluster's last block is half empty on average.
-        let padding_size_bytes = block_size_bytes / 2 + size_of::<Range<u32>>();
+        let padding_size_bytes = block_size_bytes / 2 + CLUSTER_SIZE_BYTES;
         let max_cell_count = cluster_size_bytes.saturating_sub(padding_size_bytes)
             * BLOCK_ROW_COUNT
             / block_size_bytes;
-        (Self::is_useful_for(model) && max_cell_count >= BLOCK_ROW_COUNT)
-            .then(|| cluster_row_count.div_ceil(max_cell_count).max(cell_row_count))
+        let cell_row_count = match max_cell_count {
+            BLOCK_ROW_COUNT.. => cluster_row_count.div_ceil(max_cell_count).max(cell_row_count),
+            _ => COARSEST_CELL_ROW_COUNT,
+        };
+        (Self::is_useful_for(model) && Self::estimate_min_size_bytes(model) <= max_size_bytes)
+            .then_some(cell_row_count)
+    }
+
+    /// The size of a map whose cells have `cell_row_count` rows.
+    pub fn estimate_size_bytes(model: &Model, cell_row_count: usize) -> usize {
+        let block_size_bytes = model.transform.get_scan_codec().get_block_size_bytes();
+        model.get_cluster_count()
+            * model.options.measure_mapped_cluster(block_size_bytes, cell_row_count)
+    }
+
+    /// The size of a map with one block a cluster.
+    pub fn estimate_min_size_bytes(model: &Model) -> usize {
+        Self::estimate_size_bytes(model, COARSEST_CELL_ROW_COUNT)
     }
 
     /// `parts` are the results of [`CellMapPart::encode`] for all shards.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use vlake_core::{ErrorKind, FileId, Metric, RowIdRef};
-use vlake_index::{CellMap, Entries, Model, ShardMap, SourceRow};
+use vlake_index::{CellMap, CellMapPart, Entries, Model, ShardMap, SourceRow};
 use vlake_workload::{Generator, GroundTruth, Stream, Vectors};
 
 use crate::filters::list_numbers;
@@ -98,6 +98,16 @@ fn map_has_coarser_cells_or_is_omitted_to_fit_its_size_limit() {
     assert_eq!(choose(2 * size_bytes), Some(model.get_options().cell_row_count));
     assert!((50..=75).contains(&choose(size_bytes / 2).unwrap()), "{:?}", choose(size_bytes / 2));
     assert_eq!(choose(size_bytes / 8), None);
+
+    let min_size_bytes = CellMap::estimate_min_size_bytes(&model);
+    let cell_row_count = choose(min_size_bytes).unwrap();
+    let cluster: Entries = entries.iter().filter(|entry| entry.cluster == 0).collect();
+    let encode_part = |entries: &Entries, cell_row_count| {
+        CellMapPart::train(&model, entries, cell_row_count).encode(&model, 0)
+    };
+    let full_block = encode_part(&cluster, cluster.len().div_ceil(16));
+    assert_eq!(encode_part(&cluster, cell_row_count), full_block);
+    assert_eq!(choose(min_size_bytes - 1), None);
 }
 
 #[test]

@@ -112,23 +112,14 @@ fn start_task(
     }
 }
 
-/// The bytes of the table's tombstones and models, which count against the memory of background work.
+/// The bytes of the table's tombstones and current model, which count against the memory of background work.
 fn count_held_memory(context: &Context, head: &Snapshot) -> usize {
     if let Some(current) = head.get_generation() {
         context.node.models.remove_replaced_model(head.get_uuid(), &current.model);
     }
-    // Training holds the models of two rounds, and then one with its encoded form.
-    let training_size_bytes = head.get_build().map_or(0, |build| {
-        let (options, dimension) =
-            (&context.node.options.build.index, head.get_settings().dimension);
-        let cell_map_size_bytes = options.estimate_cell_map_size_bytes(build.row_count, dimension);
-        2 * options.estimate_model_size_bytes(build.row_count, dimension)
-            + cell_map_size_bytes.min(context.node.options.get_max_cell_map_size_bytes())
-    });
     // A commit can rebuild the tombstones' hash table, and GC can decode their ids again.
     // Each is half of their size.
     context.table.measure_tombstone_bytes()
         + head.get_tombstone_size_bytes() / 2
-        + training_size_bytes
         + context.node.models.get_model_size_bytes(head.get_uuid()) as usize
 }

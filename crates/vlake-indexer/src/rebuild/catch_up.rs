@@ -98,7 +98,8 @@ impl Rebuild {
                 rebuild.select_catch_up_files(head, base_files, files)
             };
             let (name, task_count) = (format!("catch-up-{round}"), ranges.len());
-            let step = Step { name, phase: Phase::Publish, fractions: 0.97..0.97, task_count };
+            let step = Step::new(name, Phase::Publish, 0.97..0.97, task_count)
+                .with_task_memory(self.measure_assignment_memory(&encoder.model, &ranges));
             let deltas;
             (deltas, files) = self.run_step_and_select_files(step, select_files, build).await?;
             output.deltas.extend(deltas);

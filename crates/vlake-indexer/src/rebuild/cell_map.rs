@@ -7,21 +7,40 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use vlake_catalog::{ObjectKind, ObjectRef, RunObject};
+use serde::{Deserialize, Serialize};
+use vlake_catalog::{ObjectKind, ObjectRef};
 use vlake_core::{Priority, Result};
 use vlake_index::{CellMap, Model, ShardId};
 
-use super::spill_merge::{Partition, open_shard};
+use super::plan::Parameters;
+use super::spill_merge::{Partition, measure_shard_memory, open_shard};
 use super::tasks::Step;
 use super::{Phase, Rebuild};
 use crate::rows::RowRange;
-use crate::run::{Encoder, EntryUse, encode_rows, train_cell_map_part};
+use crate::run::{BlockRun, Encoder, EntryUse, train_cell_map_part};
 
 /// The part of the rebuild's duration that all passes take.
 const FRACTIONS: Range<f64> = 0.2..0.42;
 
-fn create_step(name: String, fractions: Range<f64>, task_count: usize) -> Step {
-    Step { name, phase: Phase::Train, fractions, task_count }
+/// What the cell map may take on each node. The leader holds two maps during a rebuild.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct CellMapLimits {
+    /// A table whose map would be larger gets one of coarser cells.
+    size_bytes: usize,
+    /// For the coarsest map, which has one block a cluster.
+    coarsest_size_bytes: usize,
+}
+
+impl CellMapLimits {
+    /// For an indexer with `memory_bytes`.
+    pub fn new(memory_bytes: usize) -> Self {
+        Self { size_bytes: memory_bytes / 6, coarsest_size_bytes: memory_bytes / 7 * 2 }
+    }
+
+    /// For a table whose coarsest map has `min_size_bytes`.
+    pub fn get_max_size_bytes(self, min_size_bytes: usize) -> usize {
+        self.size_bytes.max(min_size_bytes.min(self.coarsest_size_bytes))
+    }
 }
 
 impl Rebuild {
@@ -33,30 +52,24 @@ impl Rebuild {
     ) -> Result<Encoder> {
         let parameters = &self.plan.parameters;
         let mut encoder = Encoder { model: model.clone(), cell_map: None };
-        let max_size_bytes = parameters.max_cell_map_size_bytes;
-        let Some(cell_row_count) = CellMap::choose_cell_row_count(&model, max_size_bytes) else {
-            if CellMap::is_useful_for(&model) {
-                tracing::warn!(
-                    table = self.context.table.get_name(),
-                    cluster_count = model.get_cluster_count(),
-                    max_size_bytes,
-                    "the build omits the cell map, so searches will scan more rows: raise \
-                     --memory-limit of the index nodes, and rebuild"
-                );
-            }
-            return Ok(encoder);
-        };
+        let cell_row_count = self.choose_cell_row_count(&model);
+        let size_bytes = cell_row_count.map_or(0, |it| CellMap::estimate_size_bytes(&model, it));
+        self.hold_model_memory(model.get_size_bytes() + size_bytes).await;
+        let Some(cell_row_count) = cell_row_count else { return Ok(encoder) };
         let pass_count = parameters.options.cell_pass_count;
         let get_fraction = |position: f64| {
             FRACTIONS.start + (FRACTIONS.end - FRACTIONS.start) * position / pass_count as f64
         };
         for pass in 0..pass_count {
             let [start, middle, end] = [0.0, 0.6, 1.0].map(|it| get_fraction(pass as f64 + it));
-            let step = create_step(format!("cell-assign-{pass}"), start..middle, ranges.len());
+            let step =
+                Step::new(format!("cell-assign-{pass}"), Phase::Train, start..middle, ranges.len())
+                    .with_task_memory(self.measure_assignment_memory(&model, ranges));
             let spills = self.spill_rows(step, encoder, ranges).await?;
             let merge = (&*format!("cell-merge-{pass}"), Phase::Train, middle);
             let partitions: Arc<[Partition]> =
                 self.merge_spills(merge, &model, spills).await?.into();
+            let _held_memory = self.hold_block_indexes(&partitions);
             let train = |shard: usize, resources| {
                 let (model, partitions) = (model.clone(), partitions.clone());
                 async move {
@@ -65,7 +78,13 @@ impl Rebuild {
                     Ok(part.await?.encode(&model, shard as ShardId))
                 }
             };
-            let step = create_step(format!("cells-{pass}"), middle..end, model.get_shard_count());
+            let step = Step::new(
+                format!("cells-{pass}"),
+                Phase::Train,
+                middle..end,
+                model.get_shard_count(),
+            )
+            .with_task_memory(measure_shard_memory(&partitions));
             let parts: Vec<Bytes> = self.run_step(step, train).await?;
             self.release_spills(&partitions).await;
             let (compute, shared_model) =
@@ -75,6 +94,41 @@ impl Rebuild {
             encoder = Encoder { model: model.clone(), cell_map: Some(cell_map) };
         }
         Ok(encoder)
+    }
+
+    /// `None` if the generation has no cell map.
+    fn choose_cell_row_count(&self, model: &Model) -> Option<usize> {
+        let Parameters { options, cell_map_limits, .. } = &self.plan.parameters;
+        if options.cell_pass_count == 0 || !CellMap::is_useful_for(model) {
+            return None;
+        }
+        let max_size_bytes =
+            cell_map_limits.get_max_size_bytes(CellMap::estimate_min_size_bytes(model));
+        let cell_row_count = CellMap::choose_cell_row_count(model, max_size_bytes);
+        let size_bytes = CellMap::estimate_size_bytes(model, options.index.cell_row_count);
+        if cell_row_count.is_none() || size_bytes > max_size_bytes {
+            let action = if cell_row_count.is_some() { "coarsens" } else { "omits" };
+            self.report_quality_loss("cell_map", format_args!("{action} the cell map, which needs {size_bytes} bytes and may take {max_size_bytes}"));
+        }
+        cell_row_count
+    }
+
+    /// Counts `size_bytes` against the memory of tasks for the rest of the build. The node that began it chose that
+    /// size, so a much smaller node leaves the remaining steps to the others unless it is the leader.
+    async fn hold_model_memory(&self, size_bytes: usize) {
+        let (context, pool) = (&self.context, &self.context.node.background);
+        let max_size_bytes = pool.get_max_held_size_bytes();
+        if size_bytes > max_size_bytes && !context.is_leader() {
+            tracing::warn!(
+                table = context.table.get_name(),
+                size_bytes,
+                max_size_bytes,
+                "this node leaves a build to the others, because its model and cell map do not fit: \
+                 raise --memory-limit"
+            );
+            context.wait_until(|| context.is_leader()).await;
+        }
+        *self.held_memory.lock() = pool.hold_memory(size_bytes);
     }
 
     /// Only the table's leader reads the object, and only after the publication.
@@ -91,15 +145,14 @@ impl Rebuild {
         step: Step,
         encoder: Encoder,
         ranges: &[RowRange],
-    ) -> Result<Vec<RunObject>> {
+    ) -> Result<Vec<BlockRun>> {
         let assign = |index: usize, resources| {
             let (rebuild, encoder, range) = (self.clone(), encoder.clone(), ranges[index].clone());
             async move {
-                let (context, entry_use) = (&rebuild.context, EntryUse::Training);
-                let create_path = || rebuild.create_scratch_path("spill");
-                let rows =
-                    encode_rows(context, &resources, &encoder, range, entry_use, create_path);
-                Ok(rows.await?.runs)
+                Ok(rebuild
+                    .write_spills(&resources, &encoder, range, EntryUse::Training)
+                    .await?
+                    .runs)
             }
         };
         Ok(self.run_step(step, assign).await?.concat())

@@ -13,6 +13,7 @@ use vlake_core::{ErrorKind, Metric, Result};
 use vlake_index::{Branch, Transform};
 use vlake_storage::{MemoryStore, Store};
 
+use super::cell_map::CellMapLimits;
 use super::plan::{PARAMETERS_FORMAT, Parameters, Plan};
 use super::progress::PROGRESS_FORMAT;
 use super::sample::Sample;
@@ -22,6 +23,7 @@ use super::train::Root;
 use super::{Phase, Progress};
 use crate::BuildOptions;
 use crate::backlog::FilePrefix;
+use crate::task_memory::TaskMemory;
 
 const CASE_COUNT: usize = 3000;
 
@@ -73,11 +75,13 @@ fn plan_is_usable_or_rejected() {
     let parameters = PARAMETERS_FORMAT.encode(&Parameters {
         max_merge_size_bytes: 1 << 30,
         seed: 1,
-        buffer_size_bytes: 100 << 20,
+        task_memory: TaskMemory { size_bytes: 150 << 20 },
+        max_task_memory: TaskMemory { size_bytes: 1 << 30 },
+        node_count: 4,
         row_task_count: 64,
-        max_fan_in: 100,
+        block_size_bytes: 32 << 10,
         max_local_size_bytes: 1 << 30,
-        max_cell_map_size_bytes: 1 << 30,
+        cell_map_limits: CellMapLimits::new(6 << 30),
         options: BuildOptions::default(),
     });
     for row_count in [1, 4_000_000_000] {
@@ -96,7 +100,7 @@ fn plan_is_usable_or_rejected() {
                     && plan.branch_count > 0
                     && plan.sample_stride > 0
             );
-            assert!(plan.sample_rate > 0.0 && plan.parameters.max_fan_in >= 2);
+            assert!(plan.sample_rate > 0.0 && plan.shuffle.max_fan_in >= 2);
             assert!(plan.compute_shard_count(plan.compute_cluster_count(100)) > 0);
             Ok(())
         });
@@ -122,7 +126,7 @@ fn markers_of_training_and_of_runs_are_decoded_or_rejected() {
     let run = RunObject { path: "table/run".into(), size_bytes: 5000, directory_size_bytes: 50 };
     check_marker(&object, drop);
     let files = FilePrefix { file_id_end: 300, row_count: 9000 };
-    let (spills, deletion_vectors) = (vec![run.clone(); 2], vec![object]);
+    let (spills, deletion_vectors) = (vec![run.clone().into(); 2], vec![object]);
     check_marker(
         &(
             Assignment {

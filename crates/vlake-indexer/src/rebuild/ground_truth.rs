@@ -74,12 +74,7 @@ impl TaskScan {
 impl Rebuild {
     /// Chooses sampled rows and live queries, which all nodes then use.
     pub(super) async fn select_queries(self: &Arc<Self>, samples: &[Sample]) -> Result<QueryScan> {
-        let step = Step {
-            name: "queries".into(),
-            phase: Phase::Train,
-            fractions: 0.1..0.1,
-            task_count: 1,
-        };
+        let step = Step::new("queries", Phase::Train, 0.1..0.1, 1);
         let collect = |_, resources| self.clone().collect_queries(resources, samples.to_vec());
         let queries: Vec<TestQuery> = self.run_step(step, collect).await?.remove(0);
         let scan = Arc::new(NeighborScan::new(self.snapshot.get_settings().metric, &queries));

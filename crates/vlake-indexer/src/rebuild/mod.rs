@@ -22,12 +22,17 @@ mod sample;
 #[cfg(test)]
 mod scale_tests;
 mod shards;
+mod shuffle;
+#[cfg(test)]
+mod shuffle_tests;
 mod spill_merge;
 mod spill_store;
 mod tasks;
 mod train;
 mod trigger;
 
+use std::collections::BTreeSet;
+use std::fmt::Arguments;
 use std::sync::Arc;
 
 pub(crate) use activity::Activity;
@@ -54,6 +59,7 @@ use self::tasks::Step;
 use self::trigger::is_outgrown;
 use crate::backlog::FilePrefix;
 use crate::context::{Backoff, Context, catch_panic};
+use crate::resources::HeldMemory;
 use crate::rows::{Boundary, split_rows};
 
 /// One node's part in a registered build.
@@ -72,6 +78,10 @@ struct Rebuild {
     /// Present if the build is not shared.
     _permit: Option<OwnedSemaphorePermit>,
     spills: SpillStore,
+    /// For the models and the cell map.
+    held_memory: Mutex<HeldMemory>,
+    /// The parts for which [`Self::report_quality_loss`] has logged a warning.
+    reported_losses: Mutex<BTreeSet<&'static str>>,
 }
 
 /// What a node remembers from one build of a table to the next.
@@ -185,7 +195,12 @@ impl Rebuild {
         let memory_size_bytes =
             plan.spill_size_bytes.filter(|_| !plan.is_shared && head.get_attributes().is_empty());
         let spills = SpillStore::new(context.clone(), memory_size_bytes).await;
+        // Training holds the models of two rounds, and then one with its encoded form.
+        let (index, dimension) = (&plan.parameters.options.index, head.get_settings().dimension);
+        let model_size_bytes = index.estimate_model_size_bytes(build.row_count, dimension);
         Ok(Arc::new(Self {
+            held_memory: context.node.background.hold_memory(2 * model_size_bytes).into(),
+            reported_losses: Mutex::default(),
             context: context.clone(),
             build: build.clone(),
             plan,
@@ -215,8 +230,7 @@ impl Rebuild {
             let model = self.context.read_model(&model_object).await?;
             self.spills.fit_next_step(self.measure_spills(&model, self.build.row_count)).await;
             let encoder = self.train_cell_map(model, &ranges).await?;
-            let (name, task_count) = ("assign".into(), ranges.len());
-            let step = Step { name, phase: Phase::Assign, fractions: 0.42..0.68, task_count };
+            let step = Step::new("assign", Phase::Assign, 0.42..0.68, ranges.len());
             let assignment = self.assign_rows(step, &encoder, &scan, &ranges).await?;
             Result::<_>::Ok((assignment, model_object, encoder, scan))
         };
@@ -269,6 +283,18 @@ impl Rebuild {
         let (table, row_count) = (self.context.table.get_name(), self.build.row_count);
         tracing::info!(table, row_count, "restarting a build that the table has outgrown");
         self.context.commit(Operation::AbandonBuild { build_id: self.build.id }).await
+    }
+
+    /// Warns, once for each `part` of the index, that a lack of memory makes searches scan more rows.
+    fn report_quality_loss(&self, part: &'static str, action: Arguments<'_>) {
+        if self.reported_losses.lock().insert(part) {
+            tracing::warn!(
+                table = self.context.table.get_name(),
+                part,
+                "the build {action}, so searches will scan more rows: raise --memory-limit of the \
+                 index nodes, or give them only the index role, and rebuild"
+            );
+        }
     }
 
     fn get_trained_files(&self) -> FilePrefix {

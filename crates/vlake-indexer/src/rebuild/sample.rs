@@ -17,11 +17,14 @@ use crate::resources::Resources;
 use crate::rows::{
     BatchSizes, Deletes, FileRows, RowRange, Subsample, hash_position, iterate_rows, map_batches,
 };
+use crate::task_memory::TaskMemory;
 
 const SECTION_FORMAT: Format = Format { name: "sample section", magic: *b"VLSM", version: 1 };
-/// The section of a task's sample that trains the root. The other one holds the rest.
+/// The section of a task's sample that trains the root. The others hold the rest.
 pub(super) const ROOT_SECTION: usize = 0;
 const BRANCH_SECTION: usize = 1;
+/// Each of the other sections is one job of a `partition` task, so it ends when it has this size.
+const SECTION_SIZE_BYTES: usize = 2 << 20;
 /// Decoded rows of this size stay in the L2 cache.
 const BATCH_SIZE_BYTES: usize = 256 << 10;
 
@@ -33,7 +36,10 @@ pub(super) struct Sample {
 }
 
 impl Sample {
-    pub async fn write(mut upload: Upload, vectors: Vec<Vec<f32>>) -> Result<Self> {
+    pub async fn write(
+        mut upload: Upload,
+        vectors: impl IntoIterator<Item = Vec<f32>>,
+    ) -> Result<Self> {
         let path = upload.get_path().into();
         let mut sections: Vec<Range<u64>> = Vec::new();
         for values in vectors {
@@ -57,6 +63,10 @@ impl Sample {
         (size_bytes as usize).saturating_sub(TRAILER_SIZE_BYTES) / size_of::<f32>()
     }
 
+    pub fn count_all_values(&self) -> usize {
+        (0..self.sections.len()).map(|section| self.get_value_count(section)).sum()
+    }
+
     pub async fn read_section(&self, store: &dyn Store, section: usize) -> Result<Vec<f32>> {
         if self.get_value_count(section) == 0 {
             return Ok(Vec::new());
@@ -70,9 +80,11 @@ impl Sample {
 
 impl Rebuild {
     pub(super) async fn sample_rows(self: &Arc<Self>, ranges: &[RowRange]) -> Result<Vec<Sample>> {
-        let task_count = ranges.len();
-        let step =
-            Step { name: "sample".into(), phase: Phase::Sample, fractions: 0.0..0.1, task_count };
+        let row_count = ranges.iter().map(|range| range.row_count).max().unwrap_or(0);
+        let size_bytes =
+            self.plan.measure_points((row_count as f64 * self.plan.sample_rate) as usize);
+        let step = Step::new("sample", Phase::Sample, 0.0..0.1, ranges.len())
+            .with_task_memory(TaskMemory::from_buffer_size(size_bytes));
         let sample =
             |index: usize, resources| self.clone().sample_range(resources, ranges[index].clone());
         let samples = self.run_step(step, sample).await?;
@@ -80,12 +92,7 @@ impl Rebuild {
             return Ok(samples);
         }
         // Training needs a row even if all are deleted, and must not see a deleted one.
-        let step = Step {
-            name: "placeholder".into(),
-            phase: Phase::Sample,
-            fractions: 0.1..0.1,
-            task_count: 1,
-        };
+        let step = Step::new("placeholder", Phase::Sample, 0.1..0.1, 1);
         let write_placeholder = |_, resources: Arc<Resources>| {
             let vector = vec![1.0; self.snapshot.get_settings().dimension];
             let upload = resources
@@ -131,8 +138,14 @@ impl Rebuild {
         )?;
         let mut sections = vec![Vec::new(), Vec::new()];
         while let Some((batches, _reservation)) = jobs.try_next().await? {
-            for batch in batches {
-                sections.iter_mut().zip(batch).for_each(|(all, new)| all.extend(new));
+            for [root_values, values] in batches {
+                sections[ROOT_SECTION].extend(root_values);
+                let last = sections.last_mut().expect("there are at least two sections");
+                last.extend(values);
+                if size_of_val(last.as_slice()) >= SECTION_SIZE_BYTES {
+                    last.shrink_to_fit();
+                    sections.push(Vec::new());
+                }
             }
         }
         let path = self.create_scratch_path("sample");

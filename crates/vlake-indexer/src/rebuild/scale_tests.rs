@@ -4,12 +4,14 @@
 
 use vlake_catalog::{Build, RunObject, TableSettings};
 
+use super::cell_map::CellMapLimits;
 use super::plan::{PARAMETERS_FORMAT, Parameters, Plan};
 use super::spill_merge::{MergeTask, Partition, collect_partitions, plan_pass};
 use crate::IndexerOptions;
 use crate::backlog::estimate_entry_size_bytes;
 use crate::fold::compute_loading_shard_count;
 use crate::maintenance::compute_fold_tombstone_count;
+use crate::task_memory::TaskMemory;
 
 const DIMENSION: usize = 768;
 const GIB: u64 = 1 << 30;
@@ -21,15 +23,19 @@ const S3_BYTES_PER_SECOND: u64 = 80_000_000;
 const BASE_ENTRY_SIZE_BYTES: u64 = 900;
 
 fn create_plan(row_count: u64, buffer_size_bytes: usize, max_fan_in: usize) -> Plan {
-    let options = IndexerOptions::default();
+    let mut options = IndexerOptions::default();
+    options.build.max_fan_in = max_fan_in;
+    let task_memory = TaskMemory::from_buffer_size(buffer_size_bytes);
     let parameters = PARAMETERS_FORMAT.encode(&Parameters {
         seed: 0,
-        buffer_size_bytes,
+        task_memory,
+        max_task_memory: task_memory,
+        node_count: 1,
         row_task_count: options.build.preferred_task_count,
-        max_fan_in,
+        block_size_bytes: options.block_size_bytes,
         max_merge_size_bytes: options.max_merge_size_bytes,
         max_local_size_bytes: 0,
-        max_cell_map_size_bytes: 1 << 30,
+        cell_map_limits: CellMapLimits::new(6 << 30),
         options: options.build,
     });
     let file_id_end = (row_count / 1000) as u32;
@@ -61,10 +67,10 @@ fn no_object_or_task_of_a_rebuild_grows_with_the_table() {
             check_task_output(row_count / shard_count as u64 * BASE_ENTRY_SIZE_BYTES);
 
             let spill_count = row_count.div_ceil(task_row_count) as usize;
-            let spills = vec![create_spill(task_row_count * entry_size_bytes); spill_count];
+            let spills = vec![create_spill(task_row_count * entry_size_bytes).into(); spill_count];
             let mut partitions = vec![Partition { shards: 0..shard_count, spills: spills.into() }];
             let mut pass_count = 0;
-            while let tasks = plan_pass(&plan.parameters, &partitions)
+            while let tasks = plan_pass(&plan, &partitions)
                 && !tasks.is_empty()
             {
                 let run_task = |task: &MergeTask| {
@@ -80,7 +86,7 @@ fn no_object_or_task_of_a_rebuild_grows_with_the_table() {
             let shards = partitions.iter().flat_map(|partition| partition.shards.clone());
             assert!(shards.eq(0..shard_count));
             let spills = partitions.iter().flat_map(|partition| partition.spills.iter());
-            let size_bytes: u64 = spills.map(|spill| spill.size_bytes).sum();
+            let size_bytes: u64 = spills.map(|spill| spill.object.size_bytes).sum();
             assert!((size_bytes as f64 / (row_count * entry_size_bytes) as f64 - 1.0).abs() < 0.01);
         }
     }
@@ -105,10 +111,10 @@ fn fold_of_a_large_table_has_bounded_tasks_and_is_not_begun_by_a_day_of_upserts(
 
 #[test]
 fn pass_merges_few_spills_if_they_barely_exceed_the_fan_in() {
-    let plan = create_plan(100_000_000, 40 << 20, 450);
+    let plan = create_plan(100_000_000, 60 << 20, 450);
     let spill = RunObject { path: "".into(), size_bytes: 32 << 20, directory_size_bytes: 0 };
-    let partition = Partition { shards: 0..64, spills: vec![spill; 480].into() };
-    let tasks = plan_pass(&plan.parameters, &[partition]);
+    let partition = Partition { shards: 0..64, spills: vec![spill.into(); 480].into() };
+    let tasks = plan_pass(&plan, &[partition]);
     let input_counts = tasks.iter().map(|task| task.inputs.len());
     assert_eq!(input_counts.clone().sum::<usize>(), 480);
     assert_eq!((tasks.len(), input_counts.filter(|count| *count > 1).sum::<usize>()), (445, 40));

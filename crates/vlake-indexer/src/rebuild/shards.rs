@@ -8,19 +8,23 @@ use vlake_core::{FileId, OutlyingClusters, Result};
 use vlake_index::Model;
 
 use super::ground_truth::{FoundRows, QueryScan, TaskScan};
-use super::spill_merge::{Partition, open_shard};
+use super::spill_merge::{Partition, measure_shard_memory, open_shard};
 use super::tasks::Step;
 use super::{Phase, Rebuild};
 use crate::backlog::{FilePrefix, estimate_entry_size_bytes};
 use crate::resources::Resources;
 use crate::rows::{Boundary, RowRange, estimate_cost, split_rows};
-use crate::run::{EncodedRows, Encoder, EntryUse, encode_rows, write_base_run};
+use crate::run::{BlockRun, EncodedRows, Encoder, EntryUse, encode_rows, write_base_run};
+use crate::task_memory::TaskMemory;
+
+/// The spills of one task that can have a block index.
+const MAX_TASK_INDEX_COUNT: usize = 2;
 
 /// The result of assigning consecutive rows.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Assignment {
     /// In row order.
-    pub spills: Vec<RunObject>,
+    pub spills: Vec<BlockRun>,
     /// Of the rows that were dropped.
     pub deletion_vectors: Vec<ObjectRef>,
     pub squared_error_sum: f64,
@@ -56,6 +60,7 @@ impl Rebuild {
             )
         };
         let select_files = |_: &Self, head: &Snapshot| FilePrefix::from_all_files(head);
+        let step = step.with_task_memory(self.measure_assignment_memory(&encoder.model, ranges));
         let (outputs, files) = self.run_step_and_select_files(step, select_files, assign).await?;
         let mut assignment = Assignment::default();
         outputs.into_iter().for_each(|output| assignment.append(output));
@@ -81,8 +86,7 @@ impl Rebuild {
         let file_count = file_ids.len() as FileId;
         let task_row_count = self.plan.compute_task_row_count(estimate_cost(&file_ids, row_count));
         let ranges = split_rows(&self.context, file_ids, task_row_count, Boundary::Row).await?;
-        let (name, task_count) = ("extend".into(), ranges.len());
-        let step = Step { name, phase: Phase::Assign, fractions: 0.68..0.68, task_count };
+        let step = Step::new("extend", Phase::Assign, 0.68..0.68, ranges.len());
         let (added, _) = self.assign_rows(step, encoder, scan, &ranges).await?;
         let squared_error_sum = added.squared_error_sum;
         assignment.append(added);
@@ -95,6 +99,42 @@ impl Rebuild {
         row_count * planned_size_bytes.max(model.get_entry_size_bytes() as u64)
     }
 
+    /// The memory with which a task writes the entries of any of `ranges` as one run.
+    pub(super) fn measure_assignment_memory(
+        &self,
+        model: &Model,
+        ranges: &[RowRange],
+    ) -> TaskMemory {
+        let row_count = ranges.iter().map(|range| range.row_count).max().unwrap_or(0);
+        TaskMemory::from_buffer_size(self.measure_spills(model, row_count) as usize)
+    }
+
+    pub(super) async fn write_spills(
+        &self,
+        resources: &Arc<Resources>,
+        encoder: &Encoder,
+        range: RowRange,
+        entry_use: EntryUse,
+    ) -> Result<EncodedRows> {
+        let (context, layout) = (&self.context, self.plan.shuffle);
+        let (block_size_bytes, create_path) =
+            (layout.block_size_bytes, || self.create_scratch_path("spill"));
+        let mut rows = encode_rows(
+            context,
+            resources,
+            encoder,
+            range,
+            entry_use,
+            block_size_bytes,
+            create_path,
+        )
+        .await?;
+        // A node with less memory writes more spills than the plan has allowed indexes for.
+        let index_count = usize::from(layout.has_block_indexes) * MAX_TASK_INDEX_COUNT;
+        rows.runs.iter_mut().skip(index_count).for_each(|run| run.index = None);
+        Ok(rows)
+    }
+
     async fn assign_range(
         self: Arc<Self>,
         resources: Arc<Resources>,
@@ -102,16 +142,8 @@ impl Rebuild {
         scan: Arc<TaskScan>,
         range: RowRange,
     ) -> Result<Assignment> {
-        let create_path = || self.create_scratch_path("spill");
-        let EncodedRows { runs, hidden_rows, squared_error_sum, outlying_clusters } = encode_rows(
-            &self.context,
-            &resources,
-            &encoder,
-            range,
-            EntryUse::Base(scan.clone()),
-            create_path,
-        )
-        .await?;
+        let EncodedRows { runs, hidden_rows, squared_error_sum, outlying_clusters } =
+            self.write_spills(&resources, &encoder, range, EntryUse::Base(scan.clone())).await?;
         let mut deletion_vectors = Vec::new();
         if !hidden_rows.is_empty() {
             let path = self.create_output_path(ObjectKind::DeletionVectors);
@@ -135,18 +167,26 @@ impl Rebuild {
         base_files: FilePrefix,
     ) -> Result<(Vec<(RunObject, u64)>, FilePrefix)> {
         let partitions: Arc<[Partition]> = partitions.into();
+        let _held_memory = self.hold_block_indexes(&partitions);
         let finish = |shard: usize, resources| {
-            let (model, partitions) = (model.clone(), partitions.clone());
+            let (rebuild, model, partitions) = (self.clone(), model.clone(), partitions.clone());
             let path = self.create_output_path(ObjectKind::BaseRun);
             async move {
                 let merger = open_shard(&resources, &model, &partitions, shard).await?;
                 let base = write_base_run(&resources, &model, merger, None, path).await?;
+                if base.has_split_cluster {
+                    rebuild.report_quality_loss(
+                        "segments",
+                        format_args!(
+                            "divides large clusters of shard {shard} into several segments"
+                        ),
+                    );
+                }
                 Ok((base.object, base.row_count))
             }
         };
-        let task_count = model.get_shard_count();
-        let step =
-            Step { name: "finish".into(), phase: Phase::Finish, fractions: 0.68..0.97, task_count };
+        let step = Step::new("finish", Phase::Finish, 0.68..0.97, model.get_shard_count())
+            .with_task_memory(measure_shard_memory(&partitions));
         let select_files = move |rebuild: &Self, head: &Snapshot| {
             rebuild.select_catch_up_files(head, base_files, base_files)
         };

@@ -23,7 +23,8 @@ use vlake_core::envelope::Format;
 use super::claims::{Claim, Listing, read_listing};
 use super::{Phase, Rebuild, WORK};
 use crate::backlog::{FilePrefix, estimate_table_size_bytes};
-use crate::resources::Resources;
+use crate::resources::{LargeTasks, Resources};
+use crate::task_memory::TaskMemory;
 
 pub(super) const MARKER_FORMAT: Format =
     Format { name: "task marker", magic: *b"VLTM", version: 1 };
@@ -43,6 +44,23 @@ pub(super) struct Step {
     /// The step's part of the rebuild's duration.
     pub fractions: Range<f64>,
     pub task_count: usize,
+    /// A node runs fewer tasks at once if its ordinary ones have less.
+    pub task_memory: TaskMemory,
+}
+
+impl Step {
+    pub fn new(
+        name: impl Into<String>,
+        phase: Phase,
+        fractions: Range<f64>,
+        task_count: usize,
+    ) -> Self {
+        Self { name: name.into(), phase, fractions, task_count, task_memory: TaskMemory::default() }
+    }
+
+    pub fn with_task_memory(self, task_memory: TaskMemory) -> Self {
+        Self { task_memory, ..self }
+    }
 }
 
 pub(super) trait Output: Serialize + DeserializeOwned + Send + 'static {}
@@ -152,15 +170,20 @@ impl<'a, T: Output> StepRunner<'a, T> {
                 let (start, spill_store) = (next_start, self.rebuild.spills.get_store());
                 let size_bytes = estimate_table_size_bytes(&self.rebuild.context.get_head()?);
                 let (activity, is_idle) = (&self.rebuild.activity, running.is_empty());
+                let large_tasks = self.plan_large_tasks();
                 reservation = Some(Box::pin(async move {
                     if !start_interval.is_zero() {
                         activity.run_wait(sleep_until(start + start_interval)).await;
                     }
-                    let resources = node.background.reserve_for_build(
-                        size_bytes,
-                        spill_store,
-                        activity.clone(),
-                    );
+                    let (pool, task_activity) = (&node.background, activity.clone());
+                    let resources = async move {
+                        match large_tasks {
+                            Some(tasks) => pool.reserve_large_task(tasks, task_activity).await,
+                            None => {
+                                pool.reserve_for_build(size_bytes, spill_store, task_activity).await
+                            }
+                        }
+                    };
                     // A task of this build that hangs also holds memory.
                     if is_idle { activity.run_wait(resources).await } else { resources.await }
                 }));
@@ -218,7 +241,14 @@ impl<'a, T: Output> StepRunner<'a, T> {
         let node = &self.rebuild.context.node;
         let node_count = if self.rebuild.plan.is_shared { node.count_index_nodes() } else { 1 };
         let share = (self.step.task_count - self.done_count).div_ceil(node_count.max(1));
-        node.background.get_task_concurrency().min(share)
+        let count = self.plan_large_tasks().map(|tasks| tasks.count);
+        count.unwrap_or(node.background.get_task_concurrency()).min(share)
+    }
+
+    /// A build that is not shared is small, and may have its spills in memory.
+    fn plan_large_tasks(&self) -> Option<LargeTasks> {
+        let Rebuild { context, plan, .. } = self.rebuild;
+        context.node.background.plan_large_tasks(self.step.task_memory).filter(|_| plan.is_shared)
     }
 
     /// The delay before each task that keeps this node within `max_rebuild_row_rate`.

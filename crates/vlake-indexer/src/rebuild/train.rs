@@ -25,16 +25,17 @@ use vlake_index::{Branch, IndexOptions, Model, Transform};
 use vlake_vector::{assign_points, train_kmeans};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::plan::Plan;
 use super::sample::{ROOT_SECTION, Sample};
 use super::tasks::Step;
 use super::{Phase, Rebuild};
 use crate::resources::{Job, Resources};
+use crate::task_memory::TaskMemory;
 
 const ROOT_ITERATION_COUNT: usize = 8;
 
 /// The most rows that train the transform.
 const TRANSFORM_ROW_COUNT: usize = 8192;
-const MAX_TASK_POINT_COUNT: u64 = 1 << 18;
 const SECTION_READ_CONCURRENCY: usize = 8;
 
 #[derive(Serialize, Deserialize)]
@@ -71,26 +72,38 @@ impl Tree {
 }
 
 fn create_step(name: &str, fractions: Range<f64>, task_count: usize) -> Step {
-    Step { name: name.into(), phase: Phase::Train, fractions, task_count }
+    Step::new(name, Phase::Train, fractions, task_count)
 }
 
 impl Rebuild {
     pub(super) async fn train_model(self: &Arc<Self>, samples: &[Sample]) -> Result<ObjectRef> {
         let samples: Arc<[Sample]> = samples.into();
+        let root_memory = self.plan.get_root_memory();
+        let Plan { root_row_count, min_root_row_count, .. } = self.plan;
+        if root_row_count < min_root_row_count {
+            self.report_quality_loss(
+                "root",
+                format_args!(
+                    "trains the root on {root_row_count} of {min_root_row_count} sampled rows"
+                ),
+            );
+        }
         if self.plan.branch_count == 1 {
             let train = |_, resources| self.clone().train_flat_model(resources, samples.clone());
-            return Ok(self.run_step(create_step("model", 0.1..0.2, 1), train).await?.remove(0));
+            let step = create_step("model", 0.1..0.2, 1).with_task_memory(root_memory);
+            return Ok(self.run_step(step, train).await?.remove(0));
         }
 
         let train = |_, resources| self.clone().train_root(resources, samples.clone());
-        let root =
-            Arc::new(self.run_step(create_step("root", 0.1..0.11, 1), train).await?.remove(0));
+        let step = create_step("root", 0.1..0.11, 1).with_task_memory(root_memory);
+        let root = Arc::new(self.run_step(step, train).await?.remove(0));
 
-        // A sample is at most `sample_rate` of a buffer's rows, and points are twice the size of codes.
-        let max_group_size = (0.25 / self.plan.sample_rate) as usize;
-        let groups: Vec<_> = samples
-            .chunks(self.compute_group_size(samples.len()).min(max_group_size).max(1))
-            .collect();
+        let max_value_count = samples.iter().map(Sample::count_all_values).max().unwrap_or(0);
+        let max_point_count = max_value_count / self.snapshot.get_settings().dimension;
+        let group_size = self.plan.compute_partition_group_size(samples.len(), max_point_count);
+        let groups: Vec<_> = samples.chunks(group_size).collect();
+        let partition_memory =
+            TaskMemory::from_buffer_size(self.plan.measure_points(group_size * max_point_count));
         let round_count = 1 + self.plan.parameters.options.refinement_round_count;
         let get_fraction = |position: f64| 0.11 + 0.08 * position / round_count as f64;
         let mut model: Option<Arc<Model>> = None;
@@ -101,17 +114,21 @@ impl Rebuild {
             let partition = |index: usize, resources| {
                 self.clone().partition_samples(resources, tree.clone(), groups[index].to_vec())
             };
-            let step = create_step(&format!("partition-{round}"), start..middle, groups.len());
+            let step = create_step(&format!("partition-{round}"), start..middle, groups.len())
+                .with_task_memory(partition_memory);
             let partitions: Arc<[Sample]> = self.run_step(step, partition).await?.into();
 
             let branch_count = tree.get_branch_count();
-            let group_size = self.compute_group_size(branch_count);
+            let sizes =
+                Vec::from_iter((0..branch_count).map(|it| measure_section(&partitions, it)));
+            let (group_size, branch_memory) = self.plan.plan_branch_tasks(&sizes);
             let train = |index: usize, resources| {
                 let branches = index * group_size..branch_count.min((index + 1) * group_size);
                 self.clone().train_branches(resources, tree.clone(), partitions.clone(), branches)
             };
             let task_count = branch_count.div_ceil(group_size);
-            let step = create_step(&format!("branch-{round}"), middle..end, task_count);
+            let step = create_step(&format!("branch-{round}"), middle..end, task_count)
+                .with_task_memory(branch_memory);
             let branches: Vec<Vec<Branch>> = self.run_step(step, train).await?;
             self.release_samples(&partitions).await;
             model =
@@ -121,15 +138,6 @@ impl Rebuild {
         let model = model.expect("there is at least one round");
         let write = |_, resources| self.clone().write_model(resources, model.clone());
         Ok(self.run_step(create_step("model", 0.19..0.2, 1), write).await?.remove(0))
-    }
-
-    /// Training is a small part of a rebuild, so its steps have a quarter of the usual tasks, unless
-    /// the sample is large enough to occupy more nodes.
-    fn compute_group_size(&self, item_count: usize) -> usize {
-        let point_count = (self.build.row_count as f64 * self.plan.sample_rate) as u64;
-        let task_count = (self.plan.parameters.options.preferred_task_count.div_ceil(4))
-            .max(point_count / MAX_TASK_POINT_COUNT);
-        item_count.div_ceil(task_count as usize)
     }
 
     async fn train_flat_model(
@@ -217,12 +225,22 @@ impl Rebuild {
         }
         let mut outputs =
             pin!(resources.run_jobs(resources.memory.get_row_job_size_bytes(), stream::iter(jobs)));
-        let mut sections = vec![Vec::new(); tree.get_branch_count()];
+        // Each section is gathered when it is written, because growing ones would take up to twice their size.
+        let (mut batches, mut positions) = (Vec::new(), vec![Vec::new(); tree.get_branch_count()]);
         while let Some(((branches, points), _reservation)) = outputs.try_next().await? {
-            for (branch, point) in branches.into_iter().zip(points.chunks_exact(dimension)) {
-                sections[branch as usize].extend_from_slice(point);
+            for (row, branch) in (0..).zip(branches) {
+                positions[branch as usize].push((batches.len() as u32, row));
             }
+            batches.push(points);
         }
+        let sections = positions.into_iter().map(move |positions: Vec<(u32, u32)>| {
+            let mut points = Vec::with_capacity(positions.len() * dimension);
+            for (batch, row) in positions {
+                let batch: &[f32] = &batches[batch as usize];
+                points.extend_from_slice(&batch[row as usize * dimension..][..dimension]);
+            }
+            points
+        });
         let path = self.create_scratch_path("points");
         Sample::write(resources.create_upload(&resources.spill_store, &path), sections).await
     }
@@ -239,13 +257,17 @@ impl Rebuild {
         let capacity_bytes = resources.memory.get_cluster_job_size_bytes();
         let mut jobs = Vec::new();
         for branch in branches {
-            let value_count: usize =
-                partitions.iter().map(|sample| sample.get_value_count(branch)).sum();
-            if value_count == 0 {
+            let size_bytes = measure_section(&partitions, branch);
+            if size_bytes == 0 {
                 continue;
             }
-            let size_bytes = value_count * size_of::<f32>();
             let stride = size_bytes.div_ceil(capacity_bytes);
+            if stride > 1 {
+                self.report_quality_loss(
+                    "branch",
+                    format_args!("trains branch {branch} on one in {stride} of its sampled rows"),
+                );
+            }
             let (rebuild, resources) = (self.clone(), resources.clone());
             let (tree, partitions) = (tree.clone(), partitions.clone());
             let future = async move {
@@ -309,6 +331,11 @@ impl Rebuild {
     }
 }
 
+/// The size of the vectors of `section`, over all `samples`.
+fn measure_section(samples: &[Sample], section: usize) -> usize {
+    samples.iter().map(|sample| sample.get_value_count(section)).sum::<usize>() * size_of::<f32>()
+}
+
 /// Returns every `stride`-th vector of `section`, over all `samples`.
 async fn read_sections(
     resources: &Resources,
@@ -317,7 +344,7 @@ async fn read_sections(
     dimension: usize,
     stride: usize,
 ) -> Result<Vec<f32>> {
-    let value_count: usize = samples.iter().map(|sample| sample.get_value_count(section)).sum();
+    let value_count = measure_section(samples, section) / size_of::<f32>();
     let mut vectors = Vec::with_capacity(value_count / stride + samples.len() * dimension);
     let reads: Vec<_> = samples
         .iter()

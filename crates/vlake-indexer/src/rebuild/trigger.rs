@@ -131,16 +131,17 @@ pub async fn begin_build(
     // A draw from the node's generator would depend on the order of concurrent tasks.
     let generation_number = head.get_generation().map_or(0, |generation| generation.number);
     let seed = head.get_uuid() as u64 ^ generation_number;
+    let row_count = FilePrefix::from_all_files(&head).row_count;
     let operation = Operation::BeginBuild {
         replaced_generation: head.get_generation().map(|generation| generation.number),
         parameters: Parameters::encode_for_node(
             &context.node,
+            (row_count, head.get_settings().dimension),
             select_precision(&context, &head, reason),
             seed,
         ),
     };
     context.commit(operation).await?;
-    let row_count = FilePrefix::from_all_files(&head).row_count;
     tracing::info!(table = context.table.get_name(), reason, row_count, "rebuild began");
     metrics::counter!("vlake_indexer_rebuilds_total", "reason" => reason).increment(1);
     Ok(())

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use futures::stream::{self, TryStreamExt};
-use vlake_catalog::{DeletionVectors, RunObject, Snapshot};
+use vlake_catalog::{DeletionVectors, Snapshot};
 use vlake_core::{IdType, OutlyingClusters, Result, RowIdRef};
 use vlake_index::{CellMap, Entries, Model, SourceRow};
 
-use super::Slice;
 use super::writer::write_block_run;
+use super::{BlockRun, Slice};
 use crate::context::Context;
 use crate::rebuild::TaskScan;
 use crate::resources::Resources;
@@ -43,7 +43,7 @@ impl EntryUse {
 #[derive(Default)]
 pub struct EncodedRows {
     /// At least one, in row order.
-    pub runs: Vec<RunObject>,
+    pub runs: Vec<BlockRun>,
     /// The rows that were dropped because a tombstone hides them.
     pub hidden_rows: DeletionVectors,
     pub squared_error_sum: f64,
@@ -65,6 +65,7 @@ pub async fn encode_rows(
     encoder: &Encoder,
     range: RowRange,
     entry_use: EntryUse,
+    block_size_bytes: usize,
     create_path: impl Fn() -> Arc<str>,
 ) -> Result<EncodedRows> {
     let (model, deletes) = (&encoder.model, entry_use.get_deletes());
@@ -80,7 +81,8 @@ pub async fn encode_rows(
         let size_bytes = if has_variable_size { usize::MAX } else { row_count * entry_size_bytes };
         Entries::with_capacity(size_bytes.min(buffer_size_bytes))
     };
-    let write_run = |buffer| write_buffer(context, resources, model, buffer, create_path());
+    let write_run =
+        |buffer| write_buffer(resources, model, buffer, create_path(), block_size_bytes);
 
     let encoder = encoder.clone();
     let encode = move |batch: &[FileRows]| encode_batch(&encoder, &head, &entry_use, batch);
@@ -186,18 +188,17 @@ fn encode_attributes(batch: &[FileRows]) -> (Vec<u8>, Vec<usize>) {
 }
 
 async fn write_buffer(
-    context: &Context,
     resources: &Arc<Resources>,
     model: &Arc<Model>,
     mut buffer: Entries,
     path: Arc<str>,
-) -> Result<RunObject> {
+    block_size_bytes: usize,
+) -> Result<BlockRun> {
     let sort = move || {
         buffer.sort();
         Arc::new(buffer)
     };
     let buffer = resources.compute(sort).await;
     let batch = (!buffer.is_empty()).then(|| Ok(vec![Slice::new(&buffer, 0..buffer.len())]));
-    let block_size_bytes = context.node.options.block_size_bytes;
     write_block_run(resources, model, stream::iter(batch), path, block_size_bytes).await
 }

@@ -11,10 +11,10 @@ use vlake_catalog::RunObject;
 use vlake_core::Result;
 use vlake_index::{ClusterId, Model};
 
-use super::Slice;
 use super::reader::{Source, open_base_run, open_block_run};
 use super::writer::write_block_run;
-use crate::resources::{MAX_READ_SIZE_BYTES, READS_PER_SOURCE, REQUEST_CONCURRENCY, Resources};
+use super::{BlockRun, Slice};
+use crate::resources::{REQUEST_CONCURRENCY, Resources};
 
 /// Small clusters are batched up to this size, which amortizes the cost of a job.
 const MIN_BATCH_SIZE_BYTES: usize = 512 << 10;
@@ -27,14 +27,14 @@ pub fn get_all_clusters(model: &Model) -> Range<ClusterId> {
 pub async fn merge_block_runs(
     resources: &Arc<Resources>,
     model: &Arc<Model>,
-    runs: &[RunObject],
+    runs: &[impl Clone + Into<BlockRun>],
     clusters: Range<ClusterId>,
     path: Arc<str>,
     block_size_bytes: usize,
 ) -> Result<RunObject> {
     let merger = Merger::open(resources, model, None, runs, clusters).await?;
     let batches = merger.into_batches(usize::MAX, MIN_BATCH_SIZE_BYTES);
-    write_block_run(resources, model, batches, path, block_size_bytes).await
+    Ok(write_block_run(resources, model, batches, path, block_size_bytes).await?.object)
 }
 
 /// Orders entries by cluster, and within a cluster by run.
@@ -76,20 +76,19 @@ impl Merger {
         resources: &Arc<Resources>,
         model: &Arc<Model>,
         base: Option<&RunObject>,
-        block_runs: &[RunObject],
+        block_runs: &[impl Clone + Into<BlockRun>],
         clusters: Range<ClusterId>,
     ) -> Result<Self> {
         let source_count = (block_runs.len() + usize::from(base.is_some())).max(1);
-        let read_size_bytes = resources.memory.get_read_ahead_size_bytes(source_count)
-            / (READS_PER_SOURCE * source_count);
-        let read_size_bytes = read_size_bytes.min(MAX_READ_SIZE_BYTES);
+        let read_size_bytes = resources.memory.get_read_size_bytes(source_count);
         let mut sources: Vec<BoxFuture<'static, Result<Source>>> = Vec::new();
         sources.extend(base.map(|run| {
             open_base_run(resources.clone(), model.clone(), run.clone(), read_size_bytes).boxed()
         }));
         sources.extend(block_runs.iter().map(|run| {
             let (resources, model) = (resources.clone(), model.clone());
-            open_block_run(resources, model, run.clone(), clusters.clone(), read_size_bytes).boxed()
+            open_block_run(resources, model, run.clone().into(), clusters.clone(), read_size_bytes)
+                .boxed()
         }));
         let cursors: Vec<_> = sources.into_iter().map(open_cursor).collect();
         let cursors: Vec<Cursor> =

@@ -5,6 +5,7 @@
 //!                        block runs + a base run     --merge--> a base run
 //! ```
 
+mod block_run;
 mod encoder;
 mod groups;
 mod merger;
@@ -14,6 +15,7 @@ mod writer;
 use std::ops::Range;
 use std::sync::Arc;
 
+pub use block_run::{BlockIndex, BlockRun};
 pub use encoder::{EncodedRows, Encoder, EntryUse, encode_rows};
 pub use merger::{Merger, get_all_clusters, merge_block_runs};
 pub use reader::{read_cell_map, read_model, read_segment_directory};

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::RemoteHandle;
 use futures::stream::{self, BoxStream, StreamExt};
 use vlake_catalog::{ObjectRef, RunObject};
 use vlake_core::{Environment, Priority, Result};
@@ -13,10 +14,16 @@ use vlake_index::{
 };
 use vlake_storage::Store;
 
-use super::Slice;
-use crate::resources::{READS_PER_SOURCE, Resources};
+use super::{BlockRun, Slice};
+use crate::resources::Resources;
+use crate::task_memory::READS_PER_SOURCE;
 
-/// Yields the entries of one store read at a time. Each slice lies within one cluster.
+/// Smaller reads cost mostly their requests, so a source makes one at a time, with most of its memory.
+const MIN_PARALLEL_READ_SIZE_BYTES: usize = 1 << 20;
+/// Such a read starts when the previous one has one part in this many of that memory left.
+const TAIL_DIVISOR: usize = 4;
+
+/// Yields the entries of at most one store read at a time. Each slice lies within one cluster.
 pub(super) type Source = BoxStream<'static, Result<Vec<Slice>>>;
 
 pub async fn read_model(
@@ -58,15 +65,22 @@ fn get_directory_range(run: &RunObject) -> Range<u64> {
 pub(super) async fn open_block_run(
     resources: Arc<Resources>,
     model: Arc<Model>,
-    run: RunObject,
+    BlockRun { object: run, index }: BlockRun,
     clusters: Range<ClusterId>,
     read_size_bytes: usize,
 ) -> Result<Source> {
     let store = resources.spill_store.clone();
-    let read_range = |range| resources.read_run(&store, &run.path, range);
-    let directory = BlockDirectory::read(get_directory_range(&run), clusters.clone(), read_range);
-    let directory = directory.await.map_err(|error| error.with_context(&run.path))?;
-    let blocks = directory.get_blocks(clusters).iter().map(|block| (block.range.clone(), ()));
+    let list_blocks = async {
+        if let Some(index) = index {
+            return index.list_blocks(&model, &clusters);
+        }
+        let read_range = |range| resources.read_run(&store, &run.path, range);
+        let directory =
+            BlockDirectory::read(get_directory_range(&run), clusters.clone(), read_range).await?;
+        Ok(directory.get_blocks(clusters).iter().map(|block| block.range.clone()).collect())
+    };
+    let blocks = list_blocks.await.map_err(|error| error.with_context(&run.path))?;
+    let blocks = blocks.into_iter().map(|range| (range, ()));
     let decode = move |(): &(), bytes| Entries::decode_block(&model, bytes);
     Ok(stream_sections(resources, store, run, blocks.collect(), read_size_bytes, decode))
 }
@@ -109,7 +123,7 @@ pub(super) async fn open_base_run(
     Ok(stream_sections(resources, store, run, sections, read_size_bytes, decode))
 }
 
-/// Reads `sections`, which are in ascending order, in requests of about `read_size_bytes`.
+/// Reads `sections`, which are in ascending order, into the memory of [`READS_PER_SOURCE`] reads of `read_size_bytes`.
 fn stream_sections<Info: Send + 'static>(
     resources: Arc<Resources>,
     store: Arc<dyn Store>,
@@ -120,13 +134,19 @@ fn stream_sections<Info: Send + 'static>(
 ) -> Source {
     // Sections that fit in the memory of all reads take one request.
     let size_bytes: u64 = sections.iter().map(|(range, _)| range.end - range.start).sum();
-    let is_single_read = size_bytes <= (READS_PER_SOURCE * read_size_bytes) as u64;
-    let read_size_bytes = read_size_bytes * if is_single_read { READS_PER_SOURCE } else { 1 };
+    let window_size_bytes = READS_PER_SOURCE * read_size_bytes;
+    let is_serial =
+        size_bytes <= window_size_bytes as u64 || read_size_bytes < MIN_PARALLEL_READ_SIZE_BYTES;
+    let tail_size_bytes = window_size_bytes / TAIL_DIVISOR;
+    let (mut max_size_bytes, later_size_bytes) = match is_serial {
+        true => (window_size_bytes, window_size_bytes - tail_size_bytes),
+        false => (read_size_bytes, read_size_bytes),
+    };
     let mut sections = sections.into_iter().peekable();
     let reads = std::iter::from_fn(move || {
         let mut group = vec![sections.next()?];
         let start = group[0].0.start;
-        let max_end = start + read_size_bytes as u64;
+        let max_end = start + std::mem::replace(&mut max_size_bytes, later_size_bytes) as u64;
         group.extend(std::iter::from_fn(|| sections.next_if(|(range, _)| range.end <= max_end)));
         let end = group.iter().map(|(range, _)| range.end).fold(start, u64::max);
         let (owner, store) = (resources.clone(), store.clone());
@@ -147,7 +167,36 @@ fn stream_sections<Info: Send + 'static>(
                 .map_err(|error| error.with_context(&path))
         }))
     });
-    stream::iter(reads).buffered(READS_PER_SOURCE).boxed()
+    match is_serial {
+        true => stream_serial_reads(reads, tail_size_bytes),
+        false => stream::iter(reads).buffered(READS_PER_SOURCE).boxed(),
+    }
+}
+
+/// Starts each of `reads` when all but `tail_size_bytes` of the previous one are consumed.
+fn stream_serial_reads(
+    mut reads: impl Iterator<Item = RemoteHandle<Result<Vec<Slice>>>> + Send + 'static,
+    tail_size_bytes: usize,
+) -> Source {
+    let first_read = reads.next();
+    let state = (reads, first_read, None);
+    let take_slices = move |(mut reads, read, tail): (_, Option<RemoteHandle<_>>, _)| async move {
+        if let Some(tail) = tail {
+            let read = Iterator::next(&mut reads);
+            return Ok(Some((tail, (reads, read, None))));
+        }
+        let Some(read) = read else { return Ok(None) };
+        let mut slices: Vec<Slice> = read.await?;
+        let mut size_bytes = 0;
+        let exceeds_tail = |slice: &Slice| {
+            size_bytes += slice.get_size_bytes();
+            size_bytes > tail_size_bytes
+        };
+        let tail = slices.split_off(slices.iter().rposition(exceeds_tail).map_or(0, |it| it + 1));
+        slices.shrink_to_fit();
+        Result::<_>::Ok(Some((slices, (reads, None, Some(tail)))))
+    };
+    stream::try_unfold(state, take_slices).boxed()
 }
 
 fn split_by_cluster(entries: Entries, slices: &mut Vec<Slice>) {

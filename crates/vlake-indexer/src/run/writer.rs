@@ -8,11 +8,13 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use vlake_catalog::{DeletionVectors, RunObject, Snapshot};
 use vlake_core::{FileId, Reservation, Result};
-use vlake_index::{BlockWriter, CellMapPart, Entries, Model, Segment, SegmentDirectory};
+use vlake_index::{
+    BlockDirectory, BlockWriter, CellMapPart, Entries, Model, Segment, SegmentDirectory,
+};
 use vlake_storage::Upload;
 
 use super::groups::{EncodedGroup, GroupEncoder};
-use super::{Merger, Slice};
+use super::{BlockIndex, BlockRun, Merger, Slice, get_all_clusters};
 use crate::resources::{Job, Resources};
 
 /// Building a segment takes this many times the size of its entries.
@@ -80,7 +82,7 @@ pub(super) async fn write_block_run(
     batches: impl Stream<Item = Result<Vec<Slice>>>,
     path: Arc<str>,
     block_size_bytes: usize,
-) -> Result<RunObject> {
+) -> Result<BlockRun> {
     let mut upload = RunUpload::new(resources.create_upload(&resources.spill_store, &path));
     let mut writer = BlockWriter::new(block_size_bytes);
     let mut batches = pin!(batches);
@@ -101,8 +103,10 @@ pub(super) async fn write_block_run(
         }
     }
     let (tail, directory_size_bytes) = writer.finish();
-    let content = [content, tail].concat().into();
-    upload.finish(content, directory_size_bytes).await
+    let directory = BlockDirectory::decode(&tail[tail.len() - directory_size_bytes as usize..])?;
+    let index = BlockIndex::new(model, directory.get_blocks(get_all_clusters(model)));
+    let object = upload.finish([content, tail].concat().into(), directory_size_bytes).await?;
+    Ok(BlockRun { object, index: Some(Arc::new(index)) })
 }
 
 /// Removes entries from `slices` until their blocks are large enough for one write.
@@ -129,6 +133,8 @@ pub struct WrittenBase {
     pub row_count: u64,
     /// The entries that were dropped because a tombstone hides them.
     pub hidden_rows: DeletionVectors,
+    /// Whether a cluster has further segments only because the task had too little memory.
+    pub has_split_cluster: bool,
 }
 
 /// Writes the entries of `merger` that `tombstones` does not hide as a base run.
@@ -149,8 +155,14 @@ pub async fn write_base_run(
     let mut upload = RunUpload::new(resources.create_upload(&resources.store, &path));
     let mut directory = SegmentDirectory::default();
     let (mut row_count, mut hidden_rows) = (0, DeletionVectors::new());
+    let is_memory_short = get_max_segment_size_bytes(model, capacity_bytes)
+        < get_max_segment_size_bytes(model, usize::MAX);
+    let (mut open_cluster, mut has_split_cluster) = (None, false);
     while let Some(((segments, positions), _reservation)) = outputs.try_next().await? {
         for segment in segments {
+            has_split_cluster |= is_memory_short && open_cluster == Some(segment.cluster);
+            let is_full = segment.row_count as usize == model.get_max_segment_row_count();
+            open_cluster = (!is_full).then_some(segment.cluster);
             directory.push(&segment);
             row_count += u64::from(segment.row_count);
             upload.write_buffered(segment.scan).await?;
@@ -169,7 +181,7 @@ pub async fn write_base_run(
     let directory = directory.encode();
     let directory_size_bytes = directory.len() as u64;
     let object = upload.finish(directory, directory_size_bytes).await?;
-    Ok(WrittenBase { object, row_count, hidden_rows })
+    Ok(WrittenBase { object, row_count, hidden_rows, has_split_cluster })
 }
 
 /// Trains the cells of the entries of `merger`. Each cell gets about `cell_row_count` of them.
@@ -202,10 +214,7 @@ fn map_clusters<T: Send + 'static>(
     capacity_bytes: usize,
     process: impl FnOnce(Vec<Slice>) -> T + Clone + Send + 'static,
 ) -> impl Stream<Item = Result<(T, Reservation)>> + Send {
-    // A fold reads whole segments, so long string ids must not make them much larger.
-    let max_segment_size_bytes = (model.get_max_segment_row_count() * model.get_entry_size_bytes())
-        .saturating_add(MAX_SEGMENT_ID_SIZE_BYTES)
-        .min(capacity_bytes / SEGMENT_MEMORY_FACTOR);
+    let max_segment_size_bytes = get_max_segment_size_bytes(model, capacity_bytes);
     let batches = merger.into_batches(model.get_max_segment_row_count(), max_segment_size_bytes);
     let jobs = batches.map_ok(move |batch| {
         let size_bytes = batch.iter().map(Slice::get_size_bytes).sum::<usize>();
@@ -214,6 +223,13 @@ fn map_clusters<T: Send + 'static>(
         Job { size_bytes: SEGMENT_MEMORY_FACTOR * size_bytes, future }
     });
     resources.run_jobs(capacity_bytes, jobs)
+}
+
+/// A fold reads whole segments, so long string ids must not make them much larger.
+fn get_max_segment_size_bytes(model: &Model, capacity_bytes: usize) -> usize {
+    (model.get_max_segment_row_count() * model.get_entry_size_bytes())
+        .saturating_add(MAX_SEGMENT_ID_SIZE_BYTES)
+        .min(capacity_bytes / SEGMENT_MEMORY_FACTOR)
 }
 
 async fn write_group(

@@ -8,4 +8,5 @@ mod harness;
 mod long_rebuild;
 mod maintenance;
 mod rebuild;
+mod shuffle;
 mod warnings;
