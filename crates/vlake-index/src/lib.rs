@@ -28,8 +28,8 @@ pub use classes::{
     normalize_query,
 };
 pub use model::{
-    Branch, CellMap, CellMapPart, IndexOptions, MAX_PRECISION, Model, ShardMap, SourceRow,
-    Transform,
+    Branch, CellMap, CellMapPart, IndexOptions, MAX_PRECISION, Model, Routes, Routing, ShardMap,
+    SourceRow, Transform,
 };
 pub use run::{
     AttributeTable, BlockDirectory, BlockInfo, BlockWriter, ColumnInfo, Entries, Entry,

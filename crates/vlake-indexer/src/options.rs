@@ -127,6 +127,9 @@ pub struct BuildOptions {
     pub local_spill_size_bytes: u64,
     /// The most spills that one task merges, if memory allows as many.
     pub max_fan_in: usize,
+    /// A shared build routes each row once if its dimension times the square root of its cluster count reaches this.
+    /// See journal/kept-routes.md.
+    pub min_kept_routing_cost: usize,
 }
 
 impl Default for IndexerOptions {
@@ -187,6 +190,7 @@ impl Default for BuildOptions {
             min_task_size_bytes: 16 << 20,
             local_spill_size_bytes: 256 << 20,
             max_fan_in: 8192,
+            min_kept_routing_cost: 32_768,
         }
     }
 }

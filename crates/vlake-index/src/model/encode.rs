@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::batch_routing::{VISIT_SIZE_BYTES, find_nearest_in_batch, is_routed_by_groups};
 use super::cell_map::Placement;
-use super::{CANDIDATE_COUNT, Candidates, CellMap, Model};
+use super::{CANDIDATE_COUNT, Candidates, CellMap, Model, Routing};
 use crate::run::{Detail, DetailKind};
 use crate::search::find_nearest_clusters;
 use crate::{Entries, Entry};
@@ -81,9 +81,20 @@ impl Model {
         cell_map: Option<&CellMap>,
         entries: &mut Entries,
     ) -> f64 {
+        self.encode_routed_rows(rows, cell_map, Routing::Compute, entries)
+    }
+
+    /// As [`Self::encode_rows`], with the candidate clusters from `routing`.
+    pub fn encode_routed_rows(
+        &self,
+        rows: &[SourceRow<'_>],
+        cell_map: Option<&CellMap>,
+        routing: Routing<'_>,
+        entries: &mut Entries,
+    ) -> f64 {
         let dimension = self.transform.get_point_dimension();
         let mut points = self.transform.apply_to_rows(rows.iter().map(|row| row.vector));
-        let placements = self.place_rows(&points, cell_map);
+        let placements = self.place_rows(rows, &points, cell_map, routing);
         let mut codes = vec![0; 2 * dimension];
         let (code, fine_code) = codes.split_at_mut(dimension);
         let (mut squared_error_sum, mut padded_vector) = (0.0, vec![0.0; dimension]);
@@ -124,11 +135,13 @@ impl Model {
         &self,
         rows: &[SourceRow<'_>],
         cell_map: Option<&CellMap>,
+        routing: Routing<'_>,
         entries: &mut Entries,
     ) {
         let dimension = self.transform.get_point_dimension();
         let mut points = self.transform.apply_to_rows(rows.iter().map(|row| row.vector));
-        let (placements, mut code) = (self.place_rows(&points, cell_map), vec![0; dimension]);
+        let (placements, mut code) =
+            (self.place_rows(rows, &points, cell_map, routing), vec![0; dimension]);
         for (Placement { cluster, cell_label, .. }, residual) in
             placements.into_iter().zip(points.chunks_exact_mut(dimension))
         {
@@ -192,17 +205,32 @@ impl Model {
         nearest.map(|[cluster]| self.locations[cluster.index as usize].0).collect()
     }
 
-    fn place_rows(&self, points: &[f32], cell_map: Option<&CellMap>) -> Vec<Placement> {
+    fn place_rows(
+        &self,
+        rows: &[SourceRow<'_>],
+        points: &[f32],
+        cell_map: Option<&CellMap>,
+        routing: Routing<'_>,
+    ) -> Vec<Placement> {
         let codes = CodeMatrix::quantize(points, self.transform.get_point_dimension());
         let mut coordinates = self.project_if(cell_map.is_some(), &codes);
-        let Some(cell_map) = cell_map else {
-            let nearest = self.find_candidates(points, &codes, &coordinates).into_iter();
-            return nearest
-                .map(|[cluster]| Placement::from_nearest_cluster(cluster.index))
-                .collect();
+        let find_candidates = || self.find_candidates(points, &codes, &coordinates);
+        let candidates: Vec<Candidates> = match routing {
+            Routing::Compute if cell_map.is_none() => {
+                return place_in_nearest(&self.find_candidates::<1>(points, &codes, &coordinates));
+            }
+            Routing::Compute => find_candidates(),
+            Routing::Record(routes) => {
+                let candidates = find_candidates();
+                routes.push_rows(rows, &candidates);
+                candidates
+            }
+            Routing::Reuse(routes) => routes.find_candidates(rows).unwrap_or_else(find_candidates),
         };
-        let candidates: Vec<Candidates> = self.find_candidates(points, &codes, &coordinates);
-        cell_map.place_rows(self, &mut coordinates, &candidates)
+        match cell_map {
+            Some(cell_map) => cell_map.place_rows(self, &mut coordinates, &candidates),
+            None => place_in_nearest(&candidates),
+        }
     }
 
     /// The coordinates of `codes` in the scan space, if `is_needed` or if [`Self::find_candidates`] reads them.
@@ -232,6 +260,10 @@ impl Model {
         }
         nearest
     }
+}
+
+fn place_in_nearest<const N: usize>(candidates: &[[Match; N]]) -> Vec<Placement> {
+    candidates.iter().map(|clusters| Placement::from_nearest_cluster(clusters[0].index)).collect()
 }
 
 /// Replaces the lowest bits of the first eight values by a hash of `vector`. Vectors that differ by less

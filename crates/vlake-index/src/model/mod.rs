@@ -5,6 +5,7 @@ mod cell_map;
 mod encode;
 mod level;
 mod query_axes;
+mod routes;
 mod scan_space;
 mod tails;
 mod transform;
@@ -25,6 +26,7 @@ pub(crate) use self::cell_map::{CANDIDATE_COUNT, Candidates, compute_min_candida
 pub use self::cell_map::{CellMap, CellMapPart};
 pub use self::encode::SourceRow;
 pub(crate) use self::level::Level;
+pub use self::routes::{Routes, Routing};
 pub(crate) use self::scan_space::{Projection, RETAINED_VARIANCE, ScanSpace};
 pub use self::transform::Transform;
 pub(crate) use self::transform::{DistanceScale, MAX_QUERY_SCALE, MAX_RELIABLE_NORM};

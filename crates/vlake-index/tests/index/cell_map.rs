@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use vlake_core::{ErrorKind, FileId, Metric, RowIdRef};
-use vlake_index::{CellMap, CellMapPart, Entries, Model, ShardMap, SourceRow};
+use vlake_index::{CellMap, CellMapPart, Entries, Model, Routes, Routing, ShardMap, SourceRow};
 use vlake_workload::{Generator, GroundTruth, Stream, Vectors};
 
 use crate::filters::list_numbers;
@@ -133,4 +133,38 @@ fn damaged_map_is_rejected_or_usable() {
         assign_rows(&model, Some(&cell_map), &rows[..50 * DIMENSION]);
         Ok(())
     });
+}
+
+#[test]
+fn rows_take_their_recorded_routes_and_rows_without_one_are_routed() {
+    let (model, cell_map, values) = create_small_map();
+    let create_rows = |values| {
+        let vectors = <[f32]>::chunks_exact(values, DIMENSION);
+        let create_row = |(row, vector)| SourceRow {
+            id: RowIdRef::Int64(0),
+            file_id: 1,
+            row,
+            vector,
+            attributes: &[],
+        };
+        Vec::from_iter((0..500).zip(vectors).map(create_row))
+    };
+    let list_clusters = |rows: &[SourceRow<'_>], cell_map, routing: Routing<'_>| {
+        let mut entries = Entries::default();
+        model.encode_routed_rows(rows, cell_map, routing, &mut entries);
+        Vec::from_iter(entries.iter().map(|entry| entry.cluster))
+    };
+    let (rows, other_rows) = (create_rows(&values), create_rows(&values[500 * DIMENSION..]));
+    let mut routes = Routes::default();
+    let nearest = list_clusters(&rows[..400], None, Routing::Record(&mut routes));
+    let object = routes.encode();
+    assert!(Routes::decode(&model, object.slice(1..)).is_err_and(|error| error.is_damage()));
+    let routes = Routes::decode(&model, object).unwrap();
+    // Other vectors at the same positions show that no row was routed again.
+    assert_eq!(list_clusters(&other_rows[7..400], None, Routing::Reuse(&routes)), nearest[7..]);
+    let sparse_rows = Vec::from_iter(rows[..400].iter().copied().step_by(3));
+    for rows in [&sparse_rows, &other_rows] {
+        let expected = list_clusters(rows, Some(&cell_map), Routing::Compute);
+        assert_eq!(list_clusters(rows, Some(&cell_map), Routing::Reuse(&routes)), expected);
+    }
 }

@@ -13,11 +13,13 @@ use vlake_core::{Priority, Result};
 use vlake_index::{CellMap, Model, ShardId};
 
 use super::plan::Parameters;
+use super::routes::{RoutesPath, read_routes};
 use super::spill_merge::{Partition, measure_shard_memory, open_shard};
 use super::tasks::Step;
 use super::{Phase, Rebuild};
+use crate::resources::Resources;
 use crate::rows::RowRange;
-use crate::run::{BlockRun, Encoder, EntryUse, train_cell_map_part};
+use crate::run::{BlockRun, Encoder, EntryUse, RouteUse, train_cell_map_part};
 
 /// The part of the rebuild's duration that all passes take.
 const FRACTIONS: Range<f64> = 0.2..0.42;
@@ -44,18 +46,19 @@ impl CellMapLimits {
 }
 
 impl Rebuild {
-    /// Returns the encoder of the new generation.
+    /// Returns the encoder of the new generation, and the routes of `ranges` if there was a pass.
     pub(super) async fn train_cell_map(
         self: &Arc<Self>,
         model: Arc<Model>,
         ranges: &[RowRange],
-    ) -> Result<Encoder> {
+    ) -> Result<(Encoder, Vec<RoutesPath>)> {
         let parameters = &self.plan.parameters;
         let mut encoder = Encoder { model: model.clone(), cell_map: None };
         let cell_row_count = self.choose_cell_row_count(&model);
         let size_bytes = cell_row_count.map_or(0, |it| CellMap::estimate_size_bytes(&model, it));
         self.hold_model_memory(model.get_size_bytes() + size_bytes).await;
-        let Some(cell_row_count) = cell_row_count else { return Ok(encoder) };
+        let mut routes = Vec::new();
+        let Some(cell_row_count) = cell_row_count else { return Ok((encoder, routes)) };
         let pass_count = parameters.options.cell_pass_count;
         let get_fraction = |position: f64| {
             FRACTIONS.start + (FRACTIONS.end - FRACTIONS.start) * position / pass_count as f64
@@ -65,7 +68,8 @@ impl Rebuild {
             let step =
                 Step::new(format!("cell-assign-{pass}"), Phase::Train, start..middle, ranges.len())
                     .with_task_memory(self.measure_assignment_memory(&model, ranges));
-            let spills = self.spill_rows(step, encoder, ranges).await?;
+            let spills;
+            (spills, routes) = self.spill_rows(step, encoder, ranges, &routes).await?;
             let merge = (&*format!("cell-merge-{pass}"), Phase::Train, middle);
             let partitions: Arc<[Partition]> =
                 self.merge_spills(merge, &model, spills).await?.into();
@@ -93,7 +97,7 @@ impl Rebuild {
             let cell_map = Arc::new(compute.run(Priority::Background, join).await?);
             encoder = Encoder { model: model.clone(), cell_map: Some(cell_map) };
         }
-        Ok(encoder)
+        Ok((encoder, routes))
     }
 
     /// `None` if the generation has no cell map.
@@ -140,21 +144,31 @@ impl Rebuild {
         Ok(Some(resources.write_object(path, cell_map.encode()).await?))
     }
 
+    /// `routes` are empty in the first pass, which returns those of each range.
     async fn spill_rows(
         self: &Arc<Self>,
         step: Step,
         encoder: Encoder,
         ranges: &[RowRange],
-    ) -> Result<Vec<BlockRun>> {
-        let assign = |index: usize, resources| {
+        routes: &[RoutesPath],
+    ) -> Result<(Vec<BlockRun>, Vec<RoutesPath>)> {
+        let assign = |index: usize, resources: Arc<Resources>| {
             let (rebuild, encoder, range) = (self.clone(), encoder.clone(), ranges[index].clone());
+            let is_recorded = routes.is_empty() && self.should_record_routes(&resources, &range);
+            let mut path = routes.get(index).cloned().flatten();
             async move {
-                Ok(rebuild
-                    .write_spills(&resources, &encoder, range, EntryUse::Training)
-                    .await?
-                    .runs)
+                let entry_use = EntryUse::Training(match is_recorded {
+                    true => RouteUse::Record,
+                    false => read_routes(&resources, &encoder.model, &range, path.clone()).await?,
+                });
+                let rows = rebuild.write_spills(&resources, &encoder, range, entry_use).await?;
+                if is_recorded {
+                    path = Some(rebuild.write_routes(&resources, rows.routes).await?);
+                }
+                Ok((rows.runs, path))
             }
         };
-        Ok(self.run_step(step, assign).await?.concat())
+        let (spills, routes): (Vec<_>, _) = self.run_step(step, assign).await?.into_iter().unzip();
+        Ok((spills.concat(), routes))
     }
 }

@@ -18,6 +18,7 @@ mod ground_truth;
 mod plan;
 mod progress;
 mod publish;
+mod routes;
 mod sample;
 #[cfg(test)]
 mod scale_tests;
@@ -229,9 +230,10 @@ impl Rebuild {
             self.release_samples(&samples).await;
             let model = self.context.read_model(&model_object).await?;
             self.spills.fit_next_step(self.measure_spills(&model, self.build.row_count)).await;
-            let encoder = self.train_cell_map(model, &ranges).await?;
+            let (encoder, routes) = self.train_cell_map(model, &ranges).await?;
             let step = Step::new("assign", Phase::Assign, 0.42..0.68, ranges.len());
-            let assignment = self.assign_rows(step, &encoder, &scan, &ranges).await?;
+            let assignment = self.assign_rows(step, &encoder, &scan, &ranges, &routes).await?;
+            self.release_routes(routes).await;
             Result::<_>::Ok((assignment, model_object, encoder, scan))
         };
         let ((mut assignment, files), model_object, encoder, scan) = tokio::select! {

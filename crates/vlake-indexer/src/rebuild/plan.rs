@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use vlake_catalog::{Build, TableSettings};
 use vlake_core::envelope::Format;
 use vlake_core::{Error, IdType, Result};
-use vlake_index::IndexOptions;
+use vlake_index::{IndexOptions, Routes};
 use vlake_vector::DIMENSION_ALIGNMENT;
 
 use super::cell_map::CellMapLimits;
@@ -27,6 +27,8 @@ const ROOT_COPY_COUNT: usize = 3;
 const MAX_LOCAL_TASK_COUNT: u64 = 4;
 /// A task of a training step has about this many points, unless the step then has too few or too many tasks.
 const MAX_TASK_POINT_COUNT: u64 = 1 << 18;
+/// Routes are not kept if their memory would leave a spill less than this share of its rows.
+const MIN_ROUTED_SPILL_RATIO: f64 = 0.85;
 const MAX_PARAMETER_COUNT: u64 = 1 << 30;
 
 /// What the node that begins a build records in the catalog.
@@ -143,6 +145,8 @@ pub struct Plan {
     /// A bound on the size of the samples and spills that are held at once. String ids have none.
     pub spill_size_bytes: Option<u64>,
     pub shuffle: ShuffleLayout,
+    /// What the route of a row takes in a task's buffer. 0 if each pass routes the rows again.
+    pub route_size_bytes: u64,
     /// The rows of one task that reads data files.
     pub min_task_row_count: u64,
     max_task_row_count: u64,
@@ -188,6 +192,18 @@ impl Plan {
             if is_shared { parameters.max_task_memory } else { parameters.task_memory };
         let shard_count = compute_shard_count(options, cluster_count);
         let shuffle = ShuffleLayout::new(&parameters, max_memory, size_bytes, shard_count);
+        let count_task_rows = |route_size_bytes: u64| {
+            let max_row_count =
+                max_memory.get_buffer_size_bytes() as u64 / (entry_size_bytes + route_size_bytes);
+            max_row_count.min(shuffle.buffer_size_bytes as u64 / entry_size_bytes).max(1)
+        };
+        let route_size_bytes = Routes::ROW_SIZE_BYTES as u64;
+        let task_row_count = count_task_rows(0).min(row_count.div_ceil(parameters.row_task_count));
+        let has_routes = is_shared
+            && point_dimension * cluster_count.isqrt() >= options.min_kept_routing_cost
+            && count_task_rows(route_size_bytes) as f64
+                >= MIN_ROUTED_SPILL_RATIO * task_row_count as f64;
+        let route_size_bytes = if has_routes { route_size_bytes } else { 0 };
 
         let count_points =
             |memory: TaskMemory| (memory.size_bytes / ROOT_COPY_COUNT / point_size_bytes).max(1);
@@ -211,9 +227,10 @@ impl Plan {
                 .clamp(1, options.max_sample_stride),
             is_shared,
             shuffle,
+            route_size_bytes,
             spill_size_bytes,
             min_task_row_count,
-            max_task_row_count: (shuffle.buffer_size_bytes as u64 / entry_size_bytes).max(1),
+            max_task_row_count: count_task_rows(route_size_bytes),
             sample_rate,
             root_sample_rate,
             root_row_count,

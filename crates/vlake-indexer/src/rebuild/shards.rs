@@ -8,6 +8,7 @@ use vlake_core::{FileId, OutlyingClusters, Result};
 use vlake_index::Model;
 
 use super::ground_truth::{FoundRows, QueryScan, TaskScan};
+use super::routes::{RoutesPath, read_routes};
 use super::spill_merge::{Partition, measure_shard_memory, open_shard};
 use super::tasks::Step;
 use super::{Phase, Rebuild};
@@ -50,6 +51,7 @@ impl Rebuild {
         encoder: &Encoder,
         scan: &QueryScan,
         ranges: &[RowRange],
+        routes: &[RoutesPath],
     ) -> Result<(Assignment, FilePrefix)> {
         let assign = |index: usize, resources| {
             self.clone().assign_range(
@@ -57,6 +59,7 @@ impl Rebuild {
                 encoder.clone(),
                 scan.start_task(),
                 ranges[index].clone(),
+                routes.get(index).cloned().flatten(),
             )
         };
         let select_files = |_: &Self, head: &Snapshot| FilePrefix::from_all_files(head);
@@ -87,7 +90,7 @@ impl Rebuild {
         let task_row_count = self.plan.compute_task_row_count(estimate_cost(&file_ids, row_count));
         let ranges = split_rows(&self.context, file_ids, task_row_count, Boundary::Row).await?;
         let step = Step::new("extend", Phase::Assign, 0.68..0.68, ranges.len());
-        let (added, _) = self.assign_rows(step, encoder, scan, &ranges).await?;
+        let (added, _) = self.assign_rows(step, encoder, scan, &ranges, &[]).await?;
         let squared_error_sum = added.squared_error_sum;
         assignment.append(added);
         Ok(BaseExtension { file_count, row_count, squared_error_sum })
@@ -106,7 +109,9 @@ impl Rebuild {
         ranges: &[RowRange],
     ) -> TaskMemory {
         let row_count = ranges.iter().map(|range| range.row_count).max().unwrap_or(0);
-        TaskMemory::from_buffer_size(self.measure_spills(model, row_count) as usize)
+        let size_bytes =
+            self.measure_spills(model, row_count) + row_count * self.plan.route_size_bytes;
+        TaskMemory::from_buffer_size(size_bytes as usize)
     }
 
     pub(super) async fn write_spills(
@@ -141,9 +146,12 @@ impl Rebuild {
         encoder: Encoder,
         scan: Arc<TaskScan>,
         range: RowRange,
+        routes: RoutesPath,
     ) -> Result<Assignment> {
-        let EncodedRows { runs, hidden_rows, squared_error_sum, outlying_clusters } =
-            self.write_spills(&resources, &encoder, range, EntryUse::Base(scan.clone())).await?;
+        let route_use = read_routes(&resources, &encoder.model, &range, routes).await?;
+        let EncodedRows { runs, hidden_rows, squared_error_sum, outlying_clusters, .. } = self
+            .write_spills(&resources, &encoder, range, EntryUse::Base(scan.clone(), route_use))
+            .await?;
         let mut deletion_vectors = Vec::new();
         if !hidden_rows.is_empty() {
             let path = self.create_output_path(ObjectKind::DeletionVectors);

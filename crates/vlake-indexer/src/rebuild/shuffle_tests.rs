@@ -62,6 +62,9 @@ fn count_reads(row_count: u64, dimension: usize, cluster: &Cluster) -> Reads {
     let plan = Plan::new(&build, &TableSettings::new(dimension)).unwrap();
     assert!(plan.shuffle.has_block_indexes && plan.root_row_count >= plan.min_root_row_count);
 
+    // Routes would take a quarter of the spills' memory only at 64 dimensions in a small indexer.
+    assert_eq!(plan.route_size_bytes > 0, dimension > 64 || cluster.memory_bytes > 4 * GIB);
+
     let task_row_count = plan.compute_task_row_count(row_count);
     let spill_count = row_count.div_ceil(task_row_count) as usize;
     let point_count = (task_row_count as f64 * plan.sample_rate) as usize;
@@ -71,7 +74,10 @@ fn count_reads(row_count: u64, dimension: usize, cluster: &Cluster) -> Reads {
     let mut sizes = vec![branch_size_bytes; plan.branch_count];
     sizes[0] *= 6;
     let (group_size, memory) = plan.plan_branch_tasks(&sizes);
-    assert!(memory <= pool.get_max_task_memory() && group_size >= 6, "{group_size} {memory:?}");
+    assert!(
+        memory <= pool.get_max_task_memory() && (group_size >= 6 || memory <= task_memory),
+        "{group_size} {memory:?}"
+    );
 
     let shard_count =
         plan.compute_shard_count(plan.compute_cluster_count(spill_count * point_count));

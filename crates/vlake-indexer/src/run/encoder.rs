@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::stream::{self, TryStreamExt};
 use vlake_catalog::{DeletionVectors, Snapshot};
 use vlake_core::{IdType, OutlyingClusters, Result, RowIdRef};
-use vlake_index::{CellMap, Entries, Model, SourceRow};
+use vlake_index::{CellMap, Entries, Model, Routes, Routing, SourceRow};
 
 use super::writer::write_block_run;
 use super::{BlockRun, Slice};
@@ -29,14 +29,29 @@ pub enum EntryUse {
     /// They include deleted rows.
     Delta,
     /// The scan gets the encoded rows too.
-    Base(Arc<TaskScan>),
+    Base(Arc<TaskScan>, RouteUse),
     /// They train cells, and have no ids, attribute values or details.
-    Training,
+    Training(RouteUse),
+}
+
+/// What a pass of a build does with the routes of its rows.
+#[derive(Clone)]
+pub enum RouteUse {
+    Discard,
+    Record,
+    Reuse(Arc<Routes>),
 }
 
 impl EntryUse {
     fn get_deletes(&self) -> Deletes {
         if matches!(self, Self::Delta) { Deletes::Ignore } else { Deletes::Apply }
+    }
+
+    fn get_route_use(&self) -> &RouteUse {
+        match self {
+            Self::Delta => &RouteUse::Discard,
+            Self::Base(_, route_use) | Self::Training(route_use) => route_use,
+        }
     }
 }
 
@@ -48,6 +63,8 @@ pub struct EncodedRows {
     pub hidden_rows: DeletionVectors,
     pub squared_error_sum: f64,
     pub outlying_clusters: OutlyingClusters,
+    /// Empty without [`RouteUse::Record`].
+    pub routes: Routes,
 }
 
 #[derive(Default)]
@@ -56,9 +73,11 @@ struct EncodedBatch {
     hidden_rows: DeletionVectors,
     squared_error_sum: f64,
     outlying_clusters: OutlyingClusters,
+    routes: Routes,
 }
 
-/// Encodes the rows of `range`, and writes a run to `create_path()` whenever the buffer is full.
+/// Encodes the rows of `range`, and writes a run to `create_path()` whenever the buffer is full. Routes take a
+/// part of the buffer.
 pub async fn encode_rows(
     context: &Arc<Context>,
     resources: &Arc<Resources>,
@@ -69,10 +88,17 @@ pub async fn encode_rows(
     create_path: impl Fn() -> Arc<str>,
 ) -> Result<EncodedRows> {
     let (model, deletes) = (&encoder.model, entry_use.get_deletes());
-    let has_attributes = !matches!(entry_use, EntryUse::Training);
+    let has_attributes = !matches!(entry_use, EntryUse::Training(_));
     let entry_size_bytes = model.get_entry_size_bytes();
-    let buffer_size_bytes = resources.memory.get_buffer_size_bytes();
     let mut remaining_row_count = range.row_count as usize;
+    let mut buffer_size_bytes = resources.memory.get_buffer_size_bytes();
+    let mut output = EncodedRows::default();
+    if !matches!(entry_use.get_route_use(), RouteUse::Discard) {
+        buffer_size_bytes -= remaining_row_count * Routes::ROW_SIZE_BYTES;
+    }
+    if matches!(entry_use.get_route_use(), RouteUse::Record) {
+        output.routes = Routes::with_capacity(remaining_row_count);
+    }
     let head = context.get_head()?;
     let has_variable_size =
         head.get_settings().id_type == IdType::String || !head.get_attributes().is_empty();
@@ -95,10 +121,11 @@ pub async fn encode_rows(
     let threads = resources.reserve_threads().await;
     let mut jobs =
         map_batches(context, resources, range, deletes, Subsample::ALL_ROWS, sizes, encode)?;
-    let mut output = EncodedRows::default();
     let mut buffer = create_buffer(remaining_row_count);
     while let Some((batches, _reservation)) = jobs.try_next().await? {
-        for EncodedBatch { entries, hidden_rows, squared_error_sum, outlying_clusters } in batches {
+        for EncodedBatch { entries, hidden_rows, squared_error_sum, outlying_clusters, routes } in
+            batches
+        {
             let size_bytes = buffer.get_size_bytes() + entries.get_size_bytes();
             if size_bytes > buffer_size_bytes && !buffer.is_empty() {
                 output.runs.push(write_run(buffer).await?);
@@ -106,6 +133,7 @@ pub async fn encode_rows(
             }
             remaining_row_count -= entries.len();
             buffer.append(&entries);
+            output.routes.append(&routes);
             output.squared_error_sum += squared_error_sum;
             output.outlying_clusters.extend(outlying_clusters.iter());
             for (file_id, rows) in hidden_rows {
@@ -156,17 +184,23 @@ fn encode_batch(
         }
     }
     let (mut entries, cell_map) = (Entries::with_capacity(size_bytes), cell_map.as_deref());
+    let mut routes = Routes::default();
+    let routing = match entry_use.get_route_use() {
+        RouteUse::Discard => Routing::Compute,
+        RouteUse::Record => Routing::Record(&mut routes),
+        RouteUse::Reuse(routes) => Routing::Reuse(routes),
+    };
     match entry_use {
         EntryUse::Delta => {}
-        EntryUse::Base(scan) => scan.scan_rows(&rows),
-        EntryUse::Training => {
-            model.encode_training_rows(&rows, cell_map, &mut entries);
-            return EncodedBatch { entries, ..EncodedBatch::default() };
+        EntryUse::Base(scan, _) => scan.scan_rows(&rows),
+        EntryUse::Training(_) => {
+            model.encode_training_rows(&rows, cell_map, routing, &mut entries);
+            return EncodedBatch { entries, routes, ..EncodedBatch::default() };
         }
     }
-    let squared_error_sum = model.encode_rows(&rows, cell_map, &mut entries);
+    let squared_error_sum = model.encode_routed_rows(&rows, cell_map, routing, &mut entries);
     let outlying_clusters = model.find_outlying_clusters(&entries);
-    EncodedBatch { entries, hidden_rows, squared_error_sum, outlying_clusters }
+    EncodedBatch { entries, hidden_rows, squared_error_sum, outlying_clusters, routes }
 }
 
 /// Returns the encoded values of all rows, and the offset of each row's and of their end. A row of a file

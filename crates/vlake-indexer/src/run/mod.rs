@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub use block_run::{BlockIndex, BlockRun};
-pub use encoder::{EncodedRows, Encoder, EntryUse, encode_rows};
+pub use encoder::{EncodedRows, Encoder, EntryUse, RouteUse, encode_rows};
 pub use merger::{Merger, get_all_clusters, merge_block_runs};
 pub use reader::{read_cell_map, read_model, read_segment_directory};
 use vlake_index::{ClusterId, Entries, Entry};

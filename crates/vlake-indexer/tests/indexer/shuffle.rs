@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
+use vlake_index::Entry;
 use vlake_indexer::IndexerOptions;
 use vlake_storage::{LatencyProfile, RequestKind};
 
+use crate::contents::visit_entries;
 use crate::harness::{Harness, count_requests, create_manual_options};
 
 /// Returns the number of reads of each spill of a first build, and the number of shards.
@@ -62,7 +65,41 @@ async fn node_without_memory_for_the_cell_map_leaves_the_build_to_the_others() {
         let put_count = count_requests(&small_node, RequestKind::PutIfAbsent, "/tasks/assign");
         harness.wait_for_generation(1).await;
         assert!(harness.get_generation().cell_map.is_some());
-        idle_count += usize::from(put_count.load(std::sync::atomic::Ordering::Relaxed) == 0);
+        idle_count += usize::from(put_count.load(Ordering::Relaxed) == 0);
     }
     assert!(idle_count > 0);
+}
+
+/// Returns the cluster of each live row, and the reads of routes. Rows are deleted between the passes, and the node
+/// that has written the routes is killed.
+async fn build_with_routes(min_kept_routing_cost: usize) -> (BTreeMap<(u32, u32), u32>, usize) {
+    let mut harness = Harness::new(22).await;
+    harness.append_files(7, 400).await;
+    harness.delete(100..150).await;
+    let mut options =
+        IndexerOptions { max_rebuild_row_rate: Some(100.0), ..create_manual_options() };
+    (options.build.min_kept_routing_cost, options.build.cell_pass_count) =
+        (min_kept_routing_cost, 2);
+    let first_node = harness.start_node(options.clone()).await;
+    let claim_count = count_requests(&first_node, RequestKind::PutIfAbsent, "/tasks/cells-0");
+    harness.wait_until(|_| claim_count.load(Ordering::Relaxed) > 0).await;
+    first_node.kill();
+    harness.delete(1000..1300).await;
+    let node = harness.start_node(options).await;
+    let read_count = count_requests(&node, RequestKind::Get, ".routes");
+    harness.wait_for_generation(1).await;
+    let mut clusters = BTreeMap::new();
+    let record_cluster = |entry: Entry<'_>| {
+        clusters.insert((entry.file_id, entry.row), entry.cluster);
+    };
+    visit_entries(&*harness.store, &harness.get_head(), record_cluster).await;
+    (clusters, read_count.load(Ordering::Relaxed))
+}
+
+#[tokio::test(start_paused = true)]
+async fn later_passes_reuse_the_routes_of_the_first_and_assign_the_same_clusters() {
+    let (expected_clusters, no_read_count) = build_with_routes(usize::MAX).await;
+    let (clusters, read_count) = build_with_routes(0).await;
+    assert_eq!([no_read_count, read_count], [0, 2 * 7]);
+    assert!(clusters.len() == 2450 && clusters == expected_clusters);
 }
