@@ -33,6 +33,8 @@ const MAX_TASK_SIZE_BYTES: usize = 1 << 30;
 const MIN_LARGE_TASK_COUNT: usize = 2;
 /// The row jobs of a task are small enough that this many fit in its memory at once.
 const MIN_JOB_COUNT: usize = 6;
+/// Smaller jobs read the blocks at their ends again, and route too few rows together.
+const MIN_JOB_SIZE_BYTES: usize = 8 << 20;
 /// A job also waits for its read and for the jobs before it.
 const JOBS_PER_THREAD: usize = 2;
 /// Spills in memory take at most three quarters of a pool's capacity beyond this size.
@@ -234,8 +236,13 @@ impl ResourcePool {
             async |budget: &MemoryBudget| budget.reserve(divide_budget(budget, tasks.count)).await;
         let reservations =
             vec![reserve_share(&self.spill_budget).await, reserve_share(&self.budget).await];
-        let computing_count = (tasks.count / 2).clamp(1, self.get_computing_task_count());
         let job_count = JOBS_PER_THREAD * self.environment.get_compute().get_thread_count();
+        // Half of the tasks encode while the others upload, unless the jobs of so few would be too small.
+        let memory_bytes = self.subtract_upload(tasks.usable_size_bytes).get_row_job_size_bytes();
+        let computing_count = (job_count * MIN_JOB_SIZE_BYTES)
+            .div_ceil(memory_bytes.max(1))
+            .clamp(tasks.count / 2, tasks.count)
+            .min(self.get_computing_task_count());
         Arc::new(Resources {
             encoding_size_bytes: divide_budget(&self.encoding_budget, computing_count),
             min_job_count: job_count.div_ceil(computing_count).max(MIN_JOB_COUNT),
@@ -463,6 +470,8 @@ mod tests {
             assert!(running[0].memory >= memory.min(pool.get_max_task_memory()));
             let task_size_bytes = running[0].memory.size_bytes + running[0].upload_size_bytes;
             assert_eq!(expected_count * task_size_bytes, 1800 << 20);
+            let turns = running.iter().map_while(|task| task.reserve_threads().now_or_never());
+            assert_eq!(Vec::from_iter(turns).len(), expected_count / 2);
             drop(running);
 
             let spills = pool.reserve_spills(pool.get_spill_capacity_bytes() as u64).await;
