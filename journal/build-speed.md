@@ -113,7 +113,7 @@ Each of a row's 8 candidates is on average as near as before: 0.2726 to 0.4304 i
 comparisons on such trees, all entries and segments had the same bytes as before. A batch of 1,000 rows, as in a delta, takes 13.7 µs a row.
 
 **Wrong guess:** that 2.7 times fewer centroids would take 2.7 times less time. Inserting into a list of 20 cost more than the products that it saved, and a fused loop over 16 scores compiled to
-partial stores that stalled the next load. Storing each row's candidates for the second pass would save about 6 µs more, for 32 bytes a row. It was not built.
+partial stores that stalled the next load. Storing each row's candidates for the second pass would save about 6 µs more, for 32 bytes a row. It was [built later](kept-routes.md).
 
 ## Roofline
 

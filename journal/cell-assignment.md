@@ -116,14 +116,13 @@ deduplication across owners and rounds in every search, filter and count. The pr
 ## What to try next
 
 - Lower the floor of a calibrated search, which hides half of the gain.
-- Let the real pass read the training pass's candidates, so that a row is routed once.
 - Start a rebuild from the previous generation's map, which would make each rebuild a further pass at no cost.
 
 ## The map's size and its limits
 
 The [cell map](../docs/format/index.md#cell-map) takes 0.7 bytes a row at 64 dimensions and about 1.5 at 768, so about 6 GB at 4 billion rows. Each node of a build holds it, and so does
 the table's leader, which writes it while the query nodes load the generation, and assigns the rows of deltas. It may take a sixth of the indexing memory of the node that begins the build. A larger table gets a map of
-coarser cells, and no map if fewer than 16 cells of each cluster fit. Its searches then scan more rows for the same recall.
+[coarser cells](shuffle-sizing.md#the-cell-map), and no map if 16 cells of each cluster exceed two sevenths. Its searches then scan more rows for the same recall.
 
 ## The assignment as built
 

@@ -28,7 +28,7 @@ on the node allow. A step states the memory that its tasks need, and each node d
 | `merge` | 12 | 0 | 0 |
 | `finish` | 5 | 5.3 | 0.8 |
 
-Half of a node's large tasks encode at once, so the others upload meanwhile, and each has two jobs for each of its threads. A large task first reserves its share of the memory that spills in memory may take. Otherwise it could wait at the head of the
+Half of a node's large tasks encode at once, so the others upload meanwhile, and each has two jobs for each of its threads. More encode if those jobs would have under 8 MiB. A large task first reserves its share of the memory that spills in memory may take. Otherwise it could wait at the head of the
 pool's queue for spills whose build waits behind it.
 
 | Rejected | Why |
@@ -37,8 +37,6 @@ pool's queue for spills whose build waits behind it.
 | A node caches the spills' directory pages for neighboring shards | It needs an order of the claims, which are random so that nodes do not collide |
 | Blocks as large as the planned read, for a smaller index | A node with less memory than the first could not hold two of each spill. Blocks grow only when the index would exceed a quarter of a buffer |
 | Smaller shards, which a reader could hold whole | They multiply the parts, and the queries' calls |
-
-MEASUREMENTS
 
 ## The cell map
 
