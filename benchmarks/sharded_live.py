@@ -127,6 +127,7 @@ def summarize_report(options: argparse.Namespace, report: Any) -> dict[str, Any]
         "recall": report["recall"],
         "cross_modal_recall": report["cross_modal_recall"],
         "calibrated_share": report["calibrated_answer_fraction"],
+        "calibrated_offered_share": report["calibrated_offered_fraction"],
         "violations": report["violations"],
         "swap_count": len(report["publication_times"]),
         "costly_p99_ms": (report.get("costly_searches") or {}).get("p99_ms"),

@@ -367,14 +367,14 @@ async fn run_trial(
     };
     let recording = table.run_load(&options).await?;
     setup::save_history(arguments, table)?;
-    let Report { searches, violations, calibrated_answer_fraction, .. } =
+    let Report { searches, violations, calibrated_offered_fraction, .. } =
         table.check_recording(recording);
     ensure!(violations.is_empty(), "{}", violations.join("\n"));
     let unanswered_count = searches.refused_count + searches.failed_count;
     eprintln!(
-        "trial at {rate:.0}/s: {}, {unanswered_count} unanswered, {:.2}% calibrated",
+        "trial at {rate:.0}/s: {}, {unanswered_count} unanswered, {:.3}% of the offered calibrated",
         searches.latency,
-        100.0 * calibrated_answer_fraction
+        100.0 * calibrated_offered_fraction
     );
     if searches.refused_count > 0 {
         tokio::time::sleep(RECOVERY_PAUSE).await;

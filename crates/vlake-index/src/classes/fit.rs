@@ -5,14 +5,15 @@ use std::sync::Arc;
 
 use vlake_vector::compute_squared_distance;
 
+use super::margin::MARGIN_INDEX;
 use super::whitening::Whitening;
 use super::{
-    FEATURE_COUNT, FULL_CURVE_QUERY_COUNT, MIN_CURVE_QUERY_COUNT, Membership, Scale,
+    FEATURE_COUNT, FULL_CURVE_QUERY_COUNT, MIN_CURVE_QUERY_COUNT, Membership, OutlierScores, Scale,
     SearchFeatures, SearchKind, Stratum, TrafficClass, TrafficClasses,
 };
 
 const MAX_CLASS_COUNT: usize = 16;
-const MAX_STRATUM_COUNT: usize = 16;
+pub(super) const MAX_STRATUM_COUNT: usize = 16;
 
 /// The first stratum has this share of a class, and each further one this share of what the earlier ones reject.
 const FIRST_STRATUM_SHARE: f32 = 0.8;
@@ -152,60 +153,87 @@ impl Scale {
 impl TrafficClass {
     /// The covariance is that of `fitted`. Their own distances are too low, so the quantiles come from `held_out`.
     fn fit(group: &Group, fitted: &[&Observation], held_out: &[&Observation]) -> Self {
-        let held_out = select_largest_regime(held_out);
         let vectors = Vec::from_iter(fitted.iter().map(|it| &it.vector[..]));
         let whitening = Whitening::fit(&vectors, &group.mean, group.variance);
-        let distances = Vec::from_iter(
-            held_out.iter().map(|it| whitening.compute_distance(&it.vector, &group.mean)),
-        );
+        Self::fit_scales(&group.mean, group.variance, whitening, held_out)
+    }
+
+    fn fit_scales(
+        mean: &[f32],
+        variance: f32,
+        whitening: Whitening,
+        held_out: &[&Observation],
+    ) -> Self {
+        let held_out = select_largest_regime(held_out);
+        let distances =
+            Vec::from_iter(held_out.iter().map(|it| whitening.compute_distance(&it.vector, mean)));
         let fit_feature = |index: usize| {
             Scale::fit(held_out.iter().map(|it| it.features.0[index]), MIN_FEATURE_UNIT)
         };
         let mut class = Self {
-            kind: fitted[0].kind,
-            mean: group.mean.clone(),
-            variance: group.variance,
+            kind: held_out[0].kind,
+            mean: mean.to_vec(),
+            variance,
             whitening,
             distance_scale: Scale::fit(distances.into_iter(), f32::MIN_POSITIVE),
             feature_scales: std::array::from_fn::<_, FEATURE_COUNT, _>(fit_feature),
             excess_scale: Scale::default(),
             strata: Vec::new(),
             popular_queries: Default::default(),
+            margin: Default::default(),
         };
         let excess_norms = held_out.iter().map(|it| class.measure_excess_norm(&it.features));
         class.excess_scale = Scale::fit(excess_norms, MIN_FEATURE_UNIT);
-        let max_score = find_quantile(
-            held_out.iter().map(|it| class.score_observation(it).1),
-            FIRST_STRATUM_SHARE,
-        );
+        let scores = held_out.iter().map(|it| class.score_observation(it).get_max());
+        let max_score = find_quantile(scores, FIRST_STRATUM_SHARE);
         class.strata.push(Stratum::new(0.0, max_score, FIRST_STRATUM_SHARE));
         class
     }
 
-    /// The score of the vector alone, and the outlier score.
-    fn score_observation(&self, observation: &Observation) -> (f32, f32) {
-        let vector_score = self.score_vector(&observation.vector);
-        (vector_score, vector_score.max(self.score_features(&observation.features)))
+    fn score_observation(
+        &self,
+        Observation { vector, features, .. }: &Observation,
+    ) -> OutlierScores {
+        OutlierScores { vector: self.score_vector(vector), features: self.score_features(features) }
     }
 
-    /// No stratum has `scores`, which are those of [`Self::score_observation`]. Returns whether enough of them lie
-    /// together for a further one.
-    fn add_stratum(&mut self, scores: &[(f32, f32)]) -> bool {
+    /// The highest score of a stratum that begins at `start`.
+    pub(super) fn find_stratum_limit(&self, start: f32) -> f32 {
+        (MAX_LIMIT_GROWTH * start + 1.0).min(self.find_regime_end(start))
+    }
+
+    /// Whether the strata have `vector_score`, or the next attached one can.
+    pub(super) fn can_grow_to(&self, vector_score: f32) -> bool {
+        vector_score <= self.find_stratum_limit(self.get_max_attached_score())
+    }
+
+    /// Returns a class with the same mean and whitening for those of `outliers` whose vectors no further stratum can
+    /// reach, if they are enough. With many dimensions, a little noise moves all queries that far.
+    fn fit_concentric_class(&self, outliers: &[(&Observation, OutlierScores)]) -> Option<Self> {
+        let is_distant = |score: f32| score.is_finite() && !self.can_grow_to(score);
+        let distant = outliers.iter().filter(|(_, scores)| is_distant(scores.vector));
+        let members = Vec::from_iter(distant.map(|(observation, _)| *observation));
+        (members.len() >= QUANTILE_QUERY_COUNT)
+            .then(|| Self::fit_scales(&self.mean, self.variance, self.whitening.clone(), &members))
+    }
+
+    /// No stratum has `outliers`. Returns whether enough of them lie together for a further one.
+    fn add_stratum(&mut self, outliers: &[(&Observation, OutlierScores)]) -> bool {
         let last_score = self.get_max_attached_score();
         // The end of a stratum that begins at `start`.
         let find_end = |start: f32, scores: &[f32]| {
-            let max_score = (MAX_LIMIT_GROWTH * start + 1.0).min(self.find_regime_end(start));
+            let max_score = self.find_stratum_limit(start);
             let scores = &scores[..scores.partition_point(|&score| score <= max_score)];
             (FURTHER_STRATUM_SHARE * scores.len() as f32 >= MIN_CURVE_QUERY_COUNT as f32)
                 .then(|| find_quantile(scores.iter().copied(), FURTHER_STRATUM_SHARE))
         };
         let sort_scores = |max_vector_score: f32| {
-            let selected = scores.iter().filter(|(score, _)| *score <= max_vector_score);
-            let mut scores = Vec::from_iter(selected.map(|(_, score)| *score));
+            let selected = outliers.iter().filter(|(_, it)| it.vector <= max_vector_score);
+            let mut scores = Vec::from_iter(selected.map(|(_, scores)| scores.get_max()));
             scores.sort_by(f32::total_cmp);
             scores
         };
-        let attached_count = self.strata.iter().filter(|it| it.min_score == 0.0).count() as i32;
+        let attached_count = self.strata.iter().filter(|it| it.is_attached()).count() as i32;
         let attached = find_end(last_score, &sort_scores(f32::INFINITY)).map(|end| {
             let rest = (1.0 - FURTHER_STRATUM_SHARE).powi(attached_count - 1);
             Stratum::new(0.0, end, (1.0 - FIRST_STRATUM_SHARE) * rest * FURTHER_STRATUM_SHARE)
@@ -227,22 +255,40 @@ impl TrafficClass {
 }
 
 impl Stratum {
-    fn new(min_score: f32, max_score: f32, share: f32) -> Self {
+    pub(super) fn new(min_score: f32, max_score: f32, share: f32) -> Self {
         Self { min_score, max_score, fitted_share: share, share, curve: Default::default() }
     }
 }
 
 impl TrafficClasses {
-    /// Returns the nearest class of `observation`, with `stratum` `None` if none has it.
+    fn score_observation(&self, observation: &Observation) -> Option<(usize, OutlierScores)> {
+        let (class, vector) = self.find_class(observation.kind, &observation.vector)?;
+        let features = self.classes[class].score_features(&observation.features);
+        Some((class, OutlierScores { vector, features }))
+    }
+
+    /// Returns the nearest class of `observation`, with `stratum` `None` beyond its margin.
     pub fn classify_observation(&self, observation: &Observation) -> Option<Membership> {
-        let class = self.find_nearest_class(observation.kind, &observation.vector)?;
-        let (vector_score, score) = self.classes[class].score_observation(observation);
-        Some(Membership { class, stratum: self.classes[class].find_stratum(vector_score, score) })
+        let (index, scores) = self.score_observation(observation)?;
+        let class = &self.classes[index];
+        let find_margin = || {
+            let is_measured = class.margin.stratum.curve.is_measured();
+            (is_measured && class.list_surrounded_strata(scores).is_some()).then_some(MARGIN_INDEX)
+        };
+        Some(Membership { class: index, stratum: class.find_stratum(scores).or_else(find_margin) })
+    }
+
+    /// Replaces the class at `index`, or adds one there.
+    fn set_class(&mut self, index: usize, class: TrafficClass) {
+        match self.classes.get_mut(index) {
+            Some(replaced) => *replaced = class,
+            None => self.classes.push(class),
+        }
     }
 
     /// Adds at most one class or stratum for `observations`, which are distinct queries of one kind beyond all strata.
-    /// Only a group whose mean is far from those of all classes becomes a class: one of a class's own outliers would
-    /// admit queries that nothing has measured.
+    /// A group becomes a class only if its mean or its Mahalanobis distance is far from those of all classes: one of a
+    /// class's own outliers would admit queries that nothing has measured.
     ///
     /// If there are [`MAX_CLASS_COUNT`] classes, a new one replaces that at `replaceable_index`.
     pub fn extend_to(
@@ -268,26 +314,30 @@ impl TrafficClasses {
                 && group.variance.is_normal()
         };
         let free_index = Some(self.classes.len()).filter(|&count| count < MAX_CLASS_COUNT);
-        if let Some(index) = free_index.or(replaceable_index)
+        let class_index = free_index.or(replaceable_index);
+        if let Some(index) = class_index
             && let Some(group) = far_groups.into_iter().find(suffices)
         {
             let members = Vec::from_iter(group.members.iter().map(|&index| &observations[index]));
             let (fitted, held_out) = members.split_at(covariance_count.max(members.len() / 3));
-            let class = TrafficClass::fit(&group, fitted, held_out);
-            match self.classes.get_mut(index) {
-                Some(replaced) => *replaced = class,
-                None => self.classes.push(class),
-            }
+            self.set_class(index, TrafficClass::fit(&group, fitted, held_out));
             let fitted_indexes = group.members[..fitted.len()].to_vec();
             return Some(Extension::Class { index, fitted_indexes });
         }
-        let mut class_scores = vec![Vec::new(); self.classes.len()];
+        let mut class_outliers = vec![Vec::new(); self.classes.len()];
         for member in near_groups.iter().flat_map(|it| &it.members).map(|&it| &observations[it]) {
-            if let Some(class) = self.find_nearest_class(kind, &member.vector) {
-                class_scores[class].push(self.classes[class].score_observation(member));
+            if let Some((class, scores)) = self.score_observation(member) {
+                class_outliers[class].push((member, scores));
             }
         }
-        let mut pairs = self.classes.iter_mut().zip(class_scores);
-        pairs.any(|(class, scores)| class.add_stratum(&scores)).then_some(Extension::Stratum)
+        let mut pairs = self.classes.iter().zip(&class_outliers);
+        if let Some(index) = class_index
+            && let Some(class) = pairs.find_map(|(class, it)| class.fit_concentric_class(it))
+        {
+            self.set_class(index, class);
+            return Some(Extension::Class { index, fitted_indexes: Vec::new() });
+        }
+        let mut pairs = self.classes.iter_mut().zip(class_outliers);
+        pairs.any(|(class, outliers)| class.add_stratum(&outliers)).then_some(Extension::Stratum)
     }
 }

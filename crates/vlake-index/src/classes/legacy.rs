@@ -1,13 +1,13 @@
 //! Version 1 of the query classes.
 
-use super::{PopularQueries, TrafficClass, TrafficClasses};
+use super::{Margin, PopularQueries, TrafficClass, TrafficClasses};
 
-/// Its popular queries are vectors with efforts.
-pub(super) type TrafficClassesV1 = TrafficClasses<Vec<(Vec<f32>, f32)>>;
+/// Its popular queries are vectors with efforts, and it has no margins.
+pub(super) type TrafficClassesV1 = TrafficClasses<Vec<(Vec<f32>, f32)>, ()>;
 
 /// Drops the popular queries, because version 1 does not record which vectors share their results.
 pub(super) fn upgrade_classes(old: TrafficClassesV1) -> TrafficClasses {
-    let upgrade_class = |class: TrafficClass<_>| TrafficClass {
+    let upgrade_class = |class: TrafficClass<_, ()>| TrafficClass {
         kind: class.kind,
         mean: class.mean,
         variance: class.variance,
@@ -17,6 +17,7 @@ pub(super) fn upgrade_classes(old: TrafficClassesV1) -> TrafficClasses {
         excess_scale: class.excess_scale,
         strata: class.strata,
         popular_queries: PopularQueries::default(),
+        margin: Margin::default(),
     };
     let classes = old.classes.into_iter().map(upgrade_class).collect();
     TrafficClasses { classes, max_copy_distance: old.max_copy_distance }

@@ -2,11 +2,13 @@
 //!
 //! A *class* describes the vectors and the [`SearchFeatures`] of one kind of live traffic. It gives each query an
 //! *outlier score*, and its *strata* divide the range of that score. A stratum has a measured [`RecallCurve`], from
-//! which a search takes its effort. Nothing here depends on a model, so a new generation only needs new curves.
+//! which a search takes its effort. The `margin` is a last stratum around the others. Nothing here depends on a model, so
+//! a new generation only needs new curves.
 
 mod curve;
 mod fit;
 mod legacy;
+mod margin;
 mod popular;
 mod regime;
 mod whitening;
@@ -24,6 +26,7 @@ pub use self::curve::{
     RecallCurve,
 };
 pub use self::fit::{Extension, Observation};
+use self::margin::{MARGIN_INDEX, Margin};
 use self::popular::is_within_distance;
 pub use self::popular::{PopularQueries, QueryRegion};
 pub(crate) use self::regime::FilterRegime;
@@ -70,7 +73,22 @@ pub struct Membership {
     pub stratum: Option<usize>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+/// The two parts of an outlier score.
+#[derive(Clone, Copy)]
+pub(crate) struct OutlierScores {
+    /// The scaled Mahalanobis distance of the normalized vector. It is infinite if that overflows.
+    pub vector: f32,
+    /// That of the [`SearchFeatures`]. It is 0 until the search is complete.
+    pub features: f32,
+}
+
+impl OutlierScores {
+    fn get_max(self) -> f32 {
+        self.vector.max(self.features)
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Stratum {
     /// The stratum has the outlier scores in this range that no earlier one has. It is *detached* unless `min_score` is 0.
     min_score: f32,
@@ -81,6 +99,12 @@ pub struct Stratum {
     share: f32,
     /// Empty until it is measured, and after a failed audit.
     pub curve: RecallCurve,
+}
+
+impl Stratum {
+    fn is_attached(&self) -> bool {
+        self.min_score == 0.0
+    }
 }
 
 /// Converts a value to how far it lies above its median, in units of the distance from there to a high quantile.
@@ -95,10 +119,15 @@ impl Scale {
     fn compute_excess(self, value: f32) -> f32 {
         ((value - self.median) / self.unit).max(0.0)
     }
+
+    /// The highest value that has `excess`.
+    fn restore_value(self, excess: f32) -> f32 {
+        self.median + excess * self.unit
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct TrafficClass<Queries = PopularQueries> {
+pub struct TrafficClass<Queries = PopularQueries, ClassMargin = Margin> {
     pub kind: SearchKind,
     mean: Vec<f32>,
     /// The mean squared distance of the members from `mean`.
@@ -110,13 +139,31 @@ pub struct TrafficClass<Queries = PopularQueries> {
     excess_scale: Scale,
     pub strata: Vec<Stratum>,
     pub popular_queries: Queries,
+    margin: ClassMargin,
 }
 
 impl TrafficClass {
-    /// The part of the outlier score that is known before a search: the scaled Mahalanobis distance of the normalized
-    /// `vector`. It is infinite if that overflows.
-    pub(crate) fn score_vector(&self, vector: &[f32]) -> f32 {
-        let distance = self.whitening.compute_distance(vector, &self.mean);
+    /// `index` is that of a [`Membership`], so it can name the margin.
+    pub fn get_stratum(&self, index: usize) -> Option<&Stratum> {
+        if index == MARGIN_INDEX { Some(&self.margin.stratum) } else { self.strata.get(index) }
+    }
+
+    /// As [`Self::get_stratum`], for one that exists.
+    pub fn get_stratum_mut(&mut self, index: usize) -> &mut Stratum {
+        if index == MARGIN_INDEX { &mut self.margin.stratum } else { &mut self.strata[index] }
+    }
+
+    /// Includes that of the margin.
+    pub fn list_stratum_indexes(&self) -> impl Iterator<Item = usize> + use<> {
+        (0..self.strata.len()).chain([MARGIN_INDEX])
+    }
+
+    /// See [`OutlierScores::vector`].
+    fn score_vector(&self, vector: &[f32]) -> f32 {
+        self.score_distance(self.whitening.compute_distance(vector, &self.mean))
+    }
+
+    fn score_distance(&self, distance: f32) -> f32 {
         if distance.is_finite() {
             self.distance_scale.compute_excess(distance)
         } else {
@@ -124,7 +171,7 @@ impl TrafficClass {
         }
     }
 
-    /// The other part. The outlier score is the larger one.
+    /// See [`OutlierScores::features`].
     pub(crate) fn score_features(&self, features: &SearchFeatures) -> f32 {
         let score = self.excess_scale.compute_excess(self.measure_excess_norm(features));
         self.shift_score(score, features.get_regime())
@@ -137,26 +184,27 @@ impl TrafficClass {
 
     /// The highest score that a stratum has, apart from the detached ones.
     fn get_max_attached_score(&self) -> f32 {
-        let attached = self.strata.iter().filter(|stratum| stratum.min_score == 0.0);
+        let attached = self.strata.iter().filter(|stratum| stratum.is_attached());
         attached.map(|stratum| stratum.max_score).fold(0.0, f32::max)
     }
 
-    /// Returns `None` if no stratum has the outlier `score`. A detached one is for usual vectors whose searches have
+    /// Returns `None` if no stratum but the margin can have `scores`. A detached one is for usual vectors whose searches have
     /// unusual features, such as those with a far more selective filter.
-    pub(crate) fn find_stratum(&self, vector_score: f32, score: f32) -> Option<usize> {
+    pub(crate) fn find_stratum(&self, scores: OutlierScores) -> Option<usize> {
+        let score = scores.get_max();
         let index =
             self.strata.iter().position(|it| (it.min_score..=it.max_score).contains(&score));
-        index.filter(|_| vector_score <= self.get_max_attached_score())
+        index.filter(|_| scores.vector <= self.get_max_attached_score())
     }
 
     /// The share of the class's admitted searches that the stratum at `index` usually has.
     pub fn compute_usual_share(&self, index: usize) -> f32 {
-        self.strata[index].share / self.sum_measured_shares()
+        self.get_stratum(index).map_or(0.0, |stratum| stratum.share) / self.sum_measured_shares()
     }
 
     /// The inverse of [`Self::compute_usual_share`].
     pub fn set_usual_share(&mut self, index: usize, share: f32) {
-        let (share, stratum) = (share * self.sum_measured_shares(), &mut self.strata[index]);
+        let (share, stratum) = (share * self.sum_measured_shares(), self.get_stratum_mut(index));
         stratum.share = share.max(stratum.fitted_share);
     }
 
@@ -190,16 +238,23 @@ impl TrafficClass {
         self.score_vector(vector) <= self.strata[0].max_score
     }
 
+    /// Whether only the noise that the margin tolerates keeps the normalized `vector` out of the first stratum.
+    pub fn is_noisy_vector(&self, vector: &[f32]) -> bool {
+        let (score, max_score) = (self.score_vector(vector), self.strata[0].max_score);
+        score > max_score && self.discount_noise(score) <= max_score
+    }
+
     fn sum_measured_shares(&self) -> f32 {
-        let measured = self.strata.iter().filter(|stratum| stratum.curve.is_measured());
+        let strata = self.strata.iter().chain([&self.margin.stratum]);
+        let measured = strata.filter(|stratum| stratum.curve.is_measured());
         measured.map(|stratum| stratum.fitted_share).sum::<f32>().max(f32::EPSILON)
     }
 }
 
 /// The classes of one generation.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct TrafficClasses<Queries = PopularQueries> {
-    pub classes: Vec<TrafficClass<Queries>>,
+pub struct TrafficClasses<Queries = PopularQueries, ClassMargin = Margin> {
+    pub classes: Vec<TrafficClass<Queries, ClassMargin>>,
     /// The squared distance up to which two normalized queries can be copies.
     pub max_copy_distance: f32,
 }
@@ -230,6 +285,7 @@ impl TrafficClasses {
             class.mean.len() == dimension
                 && class.whitening.has_dimension(dimension)
                 && class.strata.iter().all(|stratum| stratum.curve.is_consistent())
+                && class.margin.stratum.curve.is_consistent()
                 && class.popular_queries.is_consistent(dimension)
         };
         let classes = FORMAT.decode_or_upgrade(bytes, legacy::upgrade_classes)?;
@@ -239,8 +295,23 @@ impl TrafficClasses {
         })
     }
 
+    /// Returns the class of the normalized `vector`, with [`OutlierScores::vector`]. Of the *concentric* classes that
+    /// share the nearest mean and its whitening, it is the innermost whose strata can grow to it.
+    pub(crate) fn find_class(&self, kind: SearchKind, vector: &[f32]) -> Option<(usize, f32)> {
+        let nearest = &self.classes[self.find_nearest_class(kind, vector)?];
+        let distance = nearest.whitening.compute_distance(vector, &nearest.mean);
+        let classes = self.classes.iter().enumerate();
+        let mut concentric =
+            Vec::from_iter(classes.filter(|(_, it)| it.kind == kind && it.mean == nearest.mean));
+        concentric.sort_by(|(_, left), (_, right)| {
+            left.distance_scale.median.total_cmp(&right.distance_scale.median)
+        });
+        let inner = concentric.iter().find(|(_, it)| it.can_grow_to(it.score_distance(distance)));
+        inner.or(concentric.last()).map(|(index, class)| (*index, class.score_distance(distance)))
+    }
+
     /// The class of `kind` whose mean is nearest to the normalized `vector`.
-    pub(crate) fn find_nearest_class(&self, kind: SearchKind, vector: &[f32]) -> Option<usize> {
+    fn find_nearest_class(&self, kind: SearchKind, vector: &[f32]) -> Option<usize> {
         let classes = self.classes.iter().enumerate().filter(|(_, class)| class.kind == kind);
         let distances =
             classes.map(|(index, class)| (index, compute_squared_distance(vector, &class.mean)));

@@ -81,6 +81,12 @@ impl Whitening {
         self.0.iter().map(CodeMatrix::get_size_bytes).sum()
     }
 
+    /// What isotropic noise with a norm of 1 adds to a squared distance, on average.
+    pub fn compute_noise_gain(&self, dimension: usize) -> f32 {
+        let half_squared_norms = self.0.iter().flat_map(CodeMatrix::compute_half_squared_norms);
+        2.0 * half_squared_norms.sum::<f32>() / dimension as f32
+    }
+
     pub fn compute_distance(&self, vector: &[f32], mean: &[f32]) -> f32 {
         let offset = Vec::from_iter(vector.iter().zip(mean).map(|(value, mean)| value - mean));
         let measure_band =

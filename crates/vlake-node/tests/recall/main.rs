@@ -6,6 +6,7 @@ mod learned_mode;
 mod search_path_changes;
 mod search_path_evidence;
 mod search_path_history;
+mod search_path_margin;
 mod search_path_tables;
 mod search_paths;
 mod table;

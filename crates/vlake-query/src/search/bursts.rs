@@ -19,8 +19,8 @@ const MIN_DISTINCT_COUNT: usize = WINDOW_SIZE / 2;
 pub(crate) struct Burst {
     /// Of the searches of the stratum's class.
     pub share: f32,
-    /// Whether the rise is moderate, or most of its searches have a filter and a usual vector, whose features change
-    /// with the filter's selectivity. Neither is a sign of neighbors that the calibrated path cannot find.
+    /// Whether the rise is moderate, most of its vectors are usual ones with a little noise, or most of its searches have a
+    /// filter and a usual vector, whose features change with the filter's selectivity. None is a sign of neighbors that the calibrated path cannot find.
     pub needs_only_effort: bool,
 }
 
@@ -86,6 +86,8 @@ impl BurstDetector {
         }
         let usual_vectors = signatures.iter().filter(|it| class.is_usual_vector(&it.vector));
         let is_filter_change = class.kind.has_filter && usual_vectors.count() > WINDOW_SIZE / 2;
-        Some(Burst { share, needs_only_effort: is_moderate || is_filter_change })
+        let noisy_vectors = signatures.iter().filter(|it| class.is_noisy_vector(&it.vector));
+        let is_noise = noisy_vectors.count() > WINDOW_SIZE / 2;
+        Some(Burst { share, needs_only_effort: is_moderate || is_filter_change || is_noise })
     }
 }

@@ -145,7 +145,11 @@ impl TableTraffic {
             Some(membership) => {
                 let (count, queries) = self.report.admitted_queries.entry(membership).or_default();
                 *count += 1;
-                (queries, MAX_ADMITTED_QUERY_COUNT)
+                // Like rejected queries, those of a margin teach further strata.
+                match membership.is_margin() {
+                    true => (queries, MAX_REJECTED_QUERY_COUNT),
+                    false => (queries, MAX_ADMITTED_QUERY_COUNT),
+                }
             }
             None => (&mut self.report.rejected_queries, MAX_REJECTED_QUERY_COUNT),
         };
@@ -213,7 +217,11 @@ impl Traffic {
         }
         traffic.has_classes = classes.is_some();
         if let Some((membership, classes)) = answer.membership.zip(classes) {
-            traffic.calibrated_time += answer.estimated_cpu_time;
+            // Learning saves most of a margin's time too.
+            match membership.is_margin() {
+                true => traffic.conservative_time += answer.estimated_cpu_time,
+                false => traffic.calibrated_time += answer.estimated_cpu_time,
+            }
             let create_signature = || QuerySignature {
                 vector: normalize_query(snapshot.get_settings().metric, vector),
                 result_positions: list_result_positions(&answer.neighbors),

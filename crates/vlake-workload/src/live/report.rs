@@ -149,6 +149,8 @@ pub struct Report {
     pub cold_answer_fraction: f64,
     /// The share of answers that took the calibrated path.
     pub calibrated_answer_fraction: f64,
+    /// The share of the offered searches, including the unanswered ones, that got such an answer.
+    pub calibrated_offered_fraction: f64,
     pub append_latency: LatencySummary,
     pub delete_latency: LatencySummary,
     /// From the response to an append until the index covers it, polled every 100 ms.
@@ -176,6 +178,7 @@ impl LiveTable {
         let windows = searches.windows.windows(WINDOW_SECONDS.clamp(1, searches.windows.len()));
         let window_p99s = windows.map(|windows| summarize_windows(windows).latency.p99_ms);
         let compute_mean = |sum: u64| sum as f64 / summary.answered_count.max(1) as f64;
+        let offered_count = summary.answered_count + summary.refused_count + summary.failed_count;
         Report {
             row_count: self.history.get_row_count(),
             offered_qps: options.queries_per_second,
@@ -189,6 +192,8 @@ impl LiveTable {
             mean_storage_read_count: compute_mean(searches.stats.storage_read_count),
             cold_answer_fraction: compute_mean(searches.cold_answer_count),
             calibrated_answer_fraction: compute_mean(searches.calibrated_answer_count),
+            calibrated_offered_fraction: searches.calibrated_answer_count as f64
+                / offered_count.max(1) as f64,
             append_latency: writes.append_latencies.summarize(),
             delete_latency: writes.delete_latencies.summarize(),
             index_lag: writes.index_lags.summarize(),
@@ -240,6 +245,7 @@ impl fmt::Display for Report {
             .extend(self.cross_modal_recall.map(|recall| ("  cross-modal", format_recall(recall))));
         lines.extend([
             ("calibrated path", format!("{:.2}%", 100.0 * self.calibrated_answer_fraction)),
+            ("  of the offered", format!("{:.3}%", 100.0 * self.calibrated_offered_fraction)),
             ("append latency", self.append_latency.to_string()),
             ("delete latency", self.delete_latency.to_string()),
             ("index lag", self.index_lag.to_string()),

@@ -1,7 +1,8 @@
 //! The *calibrated path*: the rank rule and the common checks, at an effort that was measured for queries like this one.
 //!
 //! A search begins on it if its vector is admitted. When it is complete, its features are classified too. It then ends,
-//! continues with the higher effort of an outer stratum, or starts again on the conservative path. It never moves back.
+//! continues with the higher effort of an outer stratum, or starts again: in its class's margin or on the conservative
+//! path. It never moves back.
 
 use std::sync::Arc;
 
@@ -9,8 +10,8 @@ use super::classify::{Admission, classify_query};
 use super::parameters::{ByDistribution, StopParameters};
 use super::{Search, SearchPath};
 use crate::classes::{
-    FilterRegime, MAX_CURVE_EFFORT, Membership, SearchFeatures, SearchKind, TrafficClasses,
-    normalize_query,
+    FilterRegime, MAX_CURVE_EFFORT, Membership, OutlierScores, SearchFeatures, SearchKind,
+    TrafficClasses, normalize_query,
 };
 use crate::search::query::Query;
 use crate::search::round::Round;
@@ -18,7 +19,7 @@ use crate::search::round::Round;
 /// Few of a stratum's samples lie among deleted or excluded rows, where the rows that earlier searches have missed stay
 /// behind. Their recall stays level if the work grows as this power of one plus the hidden rows per `k`.
 const HIDDEN_WORK_EXPONENT: f32 = 0.5;
-/// The base effort of a search among deleted rows whose features no stratum admits: that for which the rank rule was
+/// The base effort of a search among deleted rows whose features are beyond the strata: that for which the rank rule was
 /// fitted. See journal/bugs/commits/deleted-neighbors-bypass-classification.md.
 const UNMEASURED_EFFORT: f32 = 1.0;
 /// Filters with remote matches share their strata, but need any of a curve's efforts. So each gets the highest,
@@ -52,16 +53,17 @@ impl Search<'_> {
         let vector = normalize_query(query.model.transform.metric, &query.vector);
         let is_eligible = query.model.allows_calibrated_path() && !self.options.keeps_equal_codes;
         let kind = SearchKind::new(self.k, self.options.filter.is_some());
-        let Some(class) = path.classes.find_nearest_class(kind, &vector).filter(|_| is_eligible)
+        let Some((class, vector_score)) =
+            path.classes.find_class(kind, &vector).filter(|_| is_eligible)
         else {
             return self;
         };
         if path.classes.classes[class].popular_queries.is_excluded(&vector) {
             return self;
         }
-        let vector_score = path.classes.classes[class].score_vector(&vector);
-        if let Some(Admission { membership, effort }) =
-            classify_query(&path, class, [vector_score; 2], &vector)
+        let scores = OutlierScores { vector: vector_score, features: 0.0 };
+        if let Some(Admission { membership, effort, needs_bounded_checks }) =
+            classify_query(&path, class, scores, &vector)
         {
             let conservative_parameters =
                 std::mem::replace(&mut self.attempt.rule.parameters, &StopParameters::CALIBRATED);
@@ -73,6 +75,7 @@ impl Search<'_> {
                 conservative_parameters,
             });
             (self.path, self.base_effort) = (SearchPath::Calibrated(membership), effort);
+            self.has_bounded_checks = needs_bounded_checks;
         }
         self
     }
@@ -111,21 +114,23 @@ impl Search<'_> {
         self.attempt.rule.effort = ByDistribution(effort, effort);
     }
 
-    /// Classifies a complete search once. Returns its next round if that makes it continue or start again.
+    /// Classifies a complete search once, and again after a restart in the margin. Returns its next round if that makes it
+    /// continue or start again.
     pub(super) fn plan_escalation(&mut self, query: &mut Query<'_>) -> Option<Round> {
         let (pending, Membership { class, .. }) =
             (self.pending_admission.take()?, self.get_membership()?);
         let PendingAdmission { path, vector, vector_score, .. } = &pending;
-        let score =
-            path.classes.classes[class].score_features(&self.get_features()).max(*vector_score);
-        let admission = classify_query(path, class, [*vector_score, score], vector);
+        let features = path.classes.classes[class].score_features(&self.get_features());
+        let scores = OutlierScores { vector: *vector_score, features };
+        let admission = classify_query(path, class, scores, vector);
         // Deleted neighbors make many usual queries look unusual, so the features then decide only the effort, and
         // neither the path nor the stratum. A filter's features count fully.
         if self.options.filter.is_none() && self.count_hidden_rows() >= self.attempt.rule.k {
+            let admission = admission.filter(|it| !it.membership.is_margin());
             let effort = admission.map_or(path.effort_factor * UNMEASURED_EFFORT, |it| it.effort);
             return self.raise_effort(query, effort);
         }
-        let Some(Admission { membership, effort }) = admission else {
+        let Some(Admission { membership, effort, needs_bounded_checks }) = admission else {
             query.set_scale(1.0);
             let (effort, parameters) =
                 (pending.conservative_effort, pending.conservative_parameters);
@@ -136,11 +141,22 @@ impl Search<'_> {
             *self = Self { discarded_work: self.get_work(), ..search };
             return self.plan_round(query);
         };
-        self.path = SearchPath::Calibrated(membership);
+        if !self.has_bounded_checks {
+            self.path = SearchPath::Calibrated(membership);
+        }
         let min_effort = match self.get_filter_regime() {
             FilterRegime::REMOTE => REMOTE_EFFORT / self.compute_work_factor(),
             _ => SKEWED_EFFORT * self.attempt.rule.matches.skew,
         };
+        if needs_bounded_checks && !self.has_bounded_checks {
+            // The narrower scan bound may have dropped results from the scanned cells.
+            (self.has_bounded_checks, self.base_effort) = (true, effort.max(min_effort));
+            // The rows that the checks find can show that the query is beyond the margin.
+            self.pending_admission = Some(pending);
+            self.update_effort();
+            query.configure_scan(self.attempt.query_scale, true);
+            return Some(self.restart_search(query, self.attempt.query_scale));
+        }
         self.raise_effort(query, effort.max(min_effort))
     }
 

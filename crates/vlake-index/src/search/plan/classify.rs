@@ -4,7 +4,7 @@
 use super::calibrated::CalibratedPath;
 use super::residual::QueryResidual;
 use super::wide_round::Evidence;
-use crate::classes::{Membership, SearchFeatures};
+use crate::classes::{Membership, OutlierScores, SearchFeatures};
 use crate::search::calibration::PROMISED_K;
 
 /// Keeps the logarithm of a ratio finite.
@@ -16,30 +16,46 @@ const DISTANCE_RATIO_INDEX: usize = 0;
 pub(super) struct Admission {
     pub membership: Membership,
     pub effort: f32,
+    /// Whether it is in the margin for another reason than a little noise.
+    pub needs_bounded_checks: bool,
 }
 
-/// Returns `None` for the conservative path. The normalized `vector` has the outlier `score` in its nearest `class`, and
-/// `vector_score` by itself.
+/// Returns `None` for the conservative path. The normalized `vector` has `scores` in its `class`.
 pub(super) fn classify_query(
     path: &CalibratedPath,
     class: usize,
-    [vector_score, score]: [f32; 2],
+    scores: OutlierScores,
     vector: &[f32],
 ) -> Option<Admission> {
     let CalibratedPath { ref classes, recall_target, effort_factor } = *path;
     let nearest = &classes.classes[class];
     let admit_by_stratum = |index: usize| {
         let (effort, _) = nearest.strata[index].curve.find_effort(recall_target)?;
-        Some(Admission { membership: Membership { class, stratum: Some(index) }, effort })
+        Some(Admission {
+            membership: Membership { class, stratum: Some(index) },
+            effort,
+            needs_bounded_checks: false,
+        })
     };
     let admit_as_copy = || {
         let queries = Some(&nearest.popular_queries);
         let effort =
             queries.filter(|_| recall_target <= crate::PROMISED_RECALL)?.find_effort(vector)?;
-        Some(Admission { membership: Membership { class, stratum: None }, effort })
+        Some(Admission {
+            membership: Membership { class, stratum: None },
+            effort,
+            needs_bounded_checks: false,
+        })
     };
-    let stratum = nearest.find_stratum(vector_score, score);
-    let admission = stratum.and_then(admit_by_stratum).or_else(admit_as_copy)?;
+    let admit_by_margin = || {
+        let effort = nearest.find_margin_effort(scores, recall_target)?;
+        let needs_bounded_checks = nearest.find_noiseless_stratum(scores).is_none();
+        Some(Admission { membership: Membership::for_margin(class), effort, needs_bounded_checks })
+    };
+    let admission = match nearest.find_stratum(scores) {
+        Some(index) => admit_by_stratum(index).or_else(admit_as_copy),
+        None => admit_as_copy().or_else(admit_by_margin),
+    }?;
     Some(Admission { effort: effort_factor * admission.effort, ..admission })
 }
 

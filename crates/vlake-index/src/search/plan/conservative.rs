@@ -50,6 +50,8 @@ impl Opening {
 /// What the checks know of a search, apart from its [`Evidence`].
 #[derive(Clone, Copy)]
 pub(super) struct Checks {
+    /// If so, the search leaves out [`Self::plan_opening`], and so reads only the clusters that the rank rule opens.
+    pub is_bounded: bool,
     pub residual: QueryResidual,
     /// See [`vlake_core::OutlyingClusters::is_long`].
     pub has_long_outlier_list: bool,

@@ -7,6 +7,7 @@
 //! The `rank_rule` turns the `signals` of the rows found so far into a target for each level of the index. Two sets of
 //! checks raise those targets: the `common_checks`, whose cost does not grow with the table, and the `conservative`
 //! ones, which may read the whole index. A query that `classify` admits takes the `calibrated` path, without the latter.
+//! In the margin of a class it has those of them that open no cluster.
 
 mod bound_check;
 mod calibrated;
@@ -94,6 +95,8 @@ pub struct Search<'a> {
     /// On a path other than the conservative one, the effort of a query without hidden rows.
     base_effort: f32,
     pending_admission: Option<PendingAdmission<'a>>,
+    /// Whether a calibrated search has the conservative checks too, within the clusters that the rank rule opens.
+    has_bounded_checks: bool,
     options: RowOptions,
     index_options: IndexOptions,
     outlying_clusters: OutlyingClusters,
@@ -195,6 +198,7 @@ impl<'a> Search<'a> {
             path: SearchPath::Conservative,
             base_effort: effort.0,
             pending_admission: None,
+            has_bounded_checks: false,
             options: RowOptions::default(),
             index_options: query.model.options.clone(),
             outlying_clusters: OutlyingClusters::default(),
@@ -225,7 +229,7 @@ impl<'a> Search<'a> {
     /// Returns `None` when the search's current path asks for nothing more.
     fn plan_path_round(&mut self, query: &mut Query<'_>) -> Option<Round> {
         let is_conservative = self.path == SearchPath::Conservative;
-        query.configure_scan(self.attempt.query_scale, is_conservative);
+        query.configure_scan(self.attempt.query_scale, self.has_conservative_checks());
         if let Some(round) = self.plan_listing_round(query) {
             return Some(round);
         }
@@ -330,8 +334,13 @@ impl<'a> Search<'a> {
         count.max(self.compute_hidden_deviation_count()).max(self.min_deviation_count)
     }
 
+    fn has_conservative_checks(&self) -> bool {
+        self.path == SearchPath::Conservative || self.has_bounded_checks
+    }
+
     fn get_conservative_checks(&self) -> Option<conservative::Checks> {
-        (self.path == SearchPath::Conservative).then(|| conservative::Checks {
+        self.has_conservative_checks().then(|| conservative::Checks {
+            is_bounded: self.has_bounded_checks,
             residual: self.residual.unwrap_or(QueryResidual::ZERO),
             has_long_outlier_list: self.outlying_clusters.is_long(),
             keeps_equal_codes: self.options.keeps_equal_codes,
@@ -362,6 +371,7 @@ impl<'a> Search<'a> {
         sort_by_integer(&mut probes, |probe| probe.cluster as i32);
 
         let deviation_count = self.compute_deviation_count(query);
+        let allows_for_rarity = self.has_conservative_checks();
         let (attempt, k) = (&mut self.attempt, self.k.max(PROMISED_K));
         attempt.narrowest_deviation_count = attempt.narrowest_deviation_count.min(deviation_count);
         attempt.phase = if attempt.phase == Phase::Start { Phase::Seed } else { Phase::Wide };
@@ -390,7 +400,7 @@ impl<'a> Search<'a> {
             candidate_count: k,
             sample_count: findings.sample_count,
             deviation_count,
-            allows_for_rarity: self.path == SearchPath::Conservative,
+            allows_for_rarity,
             best_keys: findings.candidates.iter().take(k).map(|row| row.key).collect(),
             filter,
             returns_attributes: self.options.returns_attributes,

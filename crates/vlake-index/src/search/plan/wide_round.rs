@@ -102,7 +102,8 @@ impl Search<'_> {
         let Evidence { samples, threshold, ranking, .. } = evidence;
         rule.rows = evidence.rule.rows;
 
-        if let Some(checks) = checks {
+        let opening_checks = checks.filter(|it| !it.is_bounded);
+        if let Some(checks) = opening_checks {
             *opening = checks.plan_opening(&evidence, routes.get_clusters(), *opening);
         }
         let targets = TreeTargets { model: query.model, rule, opening: *opening };
@@ -114,7 +115,7 @@ impl Search<'_> {
         let mut outlying_nodes =
             routes.find_outlying_nodes(query, &targets, outlying_clusters, threshold);
         // A conservative search opens as many clusters as its checks ask for, wherever the matches are.
-        if checks.is_none()
+        if opening_checks.is_none()
             && let Some(sample) = self.filter_state.choose_sample(query.model)
         {
             let mut nodes = routes.find_outlying_nodes(query, &targets, &sample, threshold);

@@ -67,8 +67,12 @@ impl Learner {
             }
         }
         for (membership, burst) in bursts {
-            // A burst in the first stratum only starts audits.
-            if membership.stratum == Some(0) || measurer.learning.audits.lock().is_new(membership) {
+            // A burst in the first stratum only starts audits. So does a harmless one in the margin, which has the
+            // effort already, and whose queries teach a stratum or a class.
+            if membership.stratum == Some(0)
+                || membership.is_margin() && burst.needs_only_effort
+                || measurer.learning.audits.lock().is_new(membership)
+            {
                 continue;
             }
             if burst.needs_only_effort {

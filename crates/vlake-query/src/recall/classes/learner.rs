@@ -62,6 +62,11 @@ impl Learner {
         self.pool.entries.iter().filter(is_pending).count()
     }
 
+    pub fn count_free_sample_bytes(&self, measurer: &Measurer) -> usize {
+        (measurer.searcher.resources.options.memory_bytes / SAMPLE_MEMORY_DIVISOR)
+            .saturating_sub(self.measured.estimate_size_bytes())
+    }
+
     pub fn estimate_size_bytes(&self) -> usize {
         let pooled = self.pool.entries.iter().map(|entry| &entry.sample);
         let pool_bytes: usize = pooled
@@ -85,7 +90,9 @@ impl Learner {
                             && FREQUENT_FILTER_DIVISOR * same_filter.count() >= admitted.len()
                     })
                 };
-                if self.measured.find_curve(membership).is_some() {
+                if membership.is_margin() {
+                    queries.extend(admitted);
+                } else if self.measured.find_curve(membership).is_some() {
                     match self.measured.count_needed_samples(membership) {
                         Some(_) => queries.extend(admitted),
                         None => {
@@ -119,7 +126,7 @@ impl Learner {
     }
 
     /// Runs `update` on the compute pool.
-    async fn update_pool<T: Send + 'static>(
+    pub async fn update_pool<T: Send + 'static>(
         &mut self,
         measurer: &Measurer,
         update: impl FnOnce(&mut Pool, &mut MeasuredClasses) -> T + Send + 'static,
@@ -178,7 +185,7 @@ impl Learner {
         Ok(false)
     }
 
-    /// Measures and commits one stratum, or else some popular queries. Returns whether there was anything to do.
+    /// Measures and commits one stratum, or else a margin or some popular queries. Returns whether there was anything to do.
     pub async fn run_step(&mut self, measurer: &Measurer, source: QuerySource) -> Result<bool> {
         loop {
             if let Some(step) = self.plan_stratum_step(measurer) {
@@ -195,6 +202,7 @@ impl Learner {
                     measurer.learning.audits.lock().clear_class(index);
                 }
                 Some(Extension::Stratum) => {}
+                None if self.measure_margin(measurer).await? => return Ok(true),
                 None => return self.measure_popular_queries(measurer).await,
             }
         }
@@ -215,12 +223,11 @@ impl Learner {
     fn plan_stratum_step(&self, measurer: &Measurer) -> Option<StratumStep> {
         let (entries, mut strata) = (&self.pool.entries, BTreeMap::<_, Vec<usize>>::new());
         for (index, entry) in entries.iter().enumerate() {
-            if let Some(membership) = entry.membership.filter(|it| it.stratum.is_some()) {
+            if let Some(membership) = entry.membership.filter(|it| !it.is_outlier()) {
                 strata.entry(membership).or_default().push(index);
             }
         }
-        let free_bytes = (measurer.searcher.resources.options.memory_bytes / SAMPLE_MEMORY_DIVISOR)
-            .saturating_sub(self.measured.estimate_size_bytes());
+        let free_bytes = self.count_free_sample_bytes(measurer);
         let plan_step = |(membership, mut indexes): (Membership, Vec<usize>)| {
             let needed_count = self.measured.count_needed_samples(membership);
             let mut replaced_samples = self.measured.get_samples(membership);
@@ -306,12 +313,16 @@ impl Learner {
     async fn measure_popular_queries(&mut self, measurer: &Measurer) -> Result<bool> {
         let mut outlier_counts = vec![0; self.measured.classes.classes.len()];
         for entry in self.pool.entries.iter().filter(|it| !it.is_measured_alone) {
-            if let Some(Membership { class, stratum: None }) = entry.membership {
+            if let Some(Membership { class, .. }) = entry.membership.filter(|it| it.is_outlier()) {
                 outlier_counts[class] += 1;
             }
         }
         let is_popular = |entry: &PoolEntry| {
-            let Some(Membership { class, stratum: None }) = entry.membership else { return false };
+            // A client's search can be beyond the margin although its observation, which has no checks, is within it.
+            let Some(Membership { class, .. }) = entry.membership.filter(|it| it.is_outlier())
+            else {
+                return false;
+            };
             let is_complete = self.measured.classes.classes[class].strata.len() > 1
                 && outlier_counts[class] < FULL_CURVE_QUERY_COUNT;
             // Copies of a vector have different results under different filters.

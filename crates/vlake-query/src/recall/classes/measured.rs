@@ -68,18 +68,19 @@ impl MeasuredClasses {
 
     /// Returns `None` unless `membership` names a stratum that has a curve.
     pub fn find_curve(&self, Membership { class, stratum }: Membership) -> Option<&RecallCurve> {
-        let curve = &self.classes.classes.get(class)?.strata.get(stratum?)?.curve;
+        let curve = &self.classes.classes.get(class)?.get_stratum(stratum?)?.curve;
         curve.is_measured().then_some(curve)
     }
 
     /// The stratum of `membership` exists.
     fn get_curve_mut(&mut self, Membership { class, stratum }: Membership) -> &mut RecallCurve {
-        &mut self.classes.classes[class].strata[stratum.expect("only a stratum has a curve")].curve
+        let index = stratum.expect("only a stratum has a curve");
+        &mut self.classes.classes[class].get_stratum_mut(index).curve
     }
 
     pub fn list_measured_strata(&self) -> Vec<Membership> {
         let memberships = self.classes.classes.iter().enumerate().flat_map(|(class, it)| {
-            (0..it.strata.len()).map(move |index| Membership { class, stratum: Some(index) })
+            it.list_stratum_indexes().map(move |index| Membership { class, stratum: Some(index) })
         });
         memberships.filter(|&membership| self.find_curve(membership).is_some()).collect()
     }

@@ -10,6 +10,7 @@ mod corrections;
 mod history;
 mod learner;
 mod learners;
+mod margin;
 mod measured;
 mod measurer;
 mod pool;

@@ -12,7 +12,7 @@ pub(super) struct PoolEntry {
     pub sample: Sample,
     observation: Observation,
     signature: QuerySignature,
-    /// Its nearest class, with `stratum` `None` beyond the last one.
+    /// Its nearest class, with `stratum` `None` beyond the margin.
     pub membership: Option<Membership>,
     /// Whether it was measured as a popular query.
     pub is_measured_alone: bool,
@@ -75,7 +75,7 @@ impl Pool {
         }
         let filters = measured.list_measured_filters();
         self.entries.retain(|entry| {
-            entry.membership.filter(|it| it.stratum.is_some()).is_none_or(|membership| {
+            entry.membership.filter(|it| !it.is_outlier()).is_none_or(|membership| {
                 let filter = entry.sample.filter.as_deref();
                 measured.count_needed_samples(membership).is_some()
                     || filter.is_some_and(|text| !filters.contains(&(membership, text)))
@@ -109,7 +109,7 @@ impl Pool {
         for kind in kinds {
             let is_beyond = |entry: &PoolEntry| {
                 entry.observation.kind == kind
-                    && entry.membership.is_none_or(|it| it.stratum.is_none())
+                    && entry.membership.is_none_or(Membership::is_outlier)
             };
             let indexes = Vec::from_iter(
                 (0..self.entries.len()).filter(|&index| is_beyond(&self.entries[index])),

@@ -89,6 +89,12 @@ impl Sample {
         }
     }
 
+    /// Returns a sample of the same search for another `vector`, without neighbors.
+    pub fn replace_vector(self, vector: Arc<[f32]>) -> Self {
+        let Self { k, filter, file_id_end, .. } = self;
+        Self::new(LiveQuery { vector, k, filter, snapshot: 0, file_id_end })
+    }
+
     pub fn estimate_filter_bytes(&self) -> usize {
         FILTER_SIZE_FACTOR * self.filter.as_deref().map_or(0, str::len)
     }

@@ -31,7 +31,7 @@ pub(super) async fn read_classes(measurer: &Measurer) -> Result<MeasuredClasses>
     let mut samples = read_samples.await.or_else(ignore_damage)?;
     let exists = |Membership { class, stratum }: &Membership| {
         let class = classes.classes.get(*class);
-        class.is_some_and(|class| stratum.is_none_or(|index| index < class.strata.len()))
+        class.is_some_and(|class| stratum.is_none_or(|index| class.get_stratum(index).is_some()))
     };
     samples.by_stratum.retain(|membership, _| exists(membership));
     samples.needed_counts.retain(|membership, _| exists(membership));
