@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{Block, BlockQueue, create_array, scalar, split_blocks};
+use super::{Block, BlockQueue, create_array, prefetch_line, scalar, split_blocks};
 use crate::ValueRange;
 use crate::hits::BatchOutput;
 use crate::panel::{Line, NearestLanes, ScoredTile};
@@ -39,24 +39,34 @@ fn multiply_chunks(query: &impl AsRef<[[i16; 16]]>, codes: &[[i8; 16]], products
     let query = query.as_ref();
     let (groups, remainder) = products.as_chunks_mut::<4>();
     let (group_codes, remainder_codes) = codes.split_at(groups.len() * 4 * query.len());
-    for (group, codes) in groups.iter_mut().zip(group_codes.chunks_exact(4 * query.len())) {
-        let [a, b, c, d] = accumulate_rows(query, codes);
+    let mut chunks = group_codes.chunks_exact(4 * query.len());
+    for group in groups {
+        let codes = chunks.next().expect("each group has its codes");
+        // Rows of one cache line are read in order, so the processor prefetches them itself.
+        let next_codes = chunks.clone().next().filter(|_| query.len() > 4).unwrap_or_default();
+        let [a, b, c, d] = accumulate_rows(query, codes, next_codes);
         let halves = _mm256_hadd_epi32(_mm256_hadd_epi32(a, b), _mm256_hadd_epi32(c, d));
         let [low, high]: [__m128i; 2] = cast(halves);
         *group = cast(_mm_add_epi32(low, high));
     }
     for (product, code) in remainder.iter_mut().zip(remainder_codes.chunks_exact(query.len())) {
-        let lanes: [i32; 8] = cast(accumulate_rows::<1>(query, code)[0]);
+        let lanes: [i32; 8] = cast(accumulate_rows::<1>(query, code, &[])[0]);
         *product = lanes.into_iter().fold(0, i32::wrapping_add);
     }
 }
 
+/// Meanwhile it prefetches `next_codes`. The processor does not recognize `N` short streams as one long one.
 #[inline]
 #[target_feature(enable = "avx2")]
-fn accumulate_rows<const N: usize>(query: &[[i16; 16]], codes: &[[i8; 16]]) -> [__m256i; N] {
+fn accumulate_rows<const N: usize>(
+    query: &[[i16; 16]],
+    codes: &[[i8; 16]],
+    next_codes: &[[i8; 16]],
+) -> [__m256i; N] {
     assert_eq!(codes.len(), N * query.len());
     let mut sums = [_mm256_setzero_si256(); N];
     for (index, values) in query.iter().enumerate() {
+        next_codes.get(N * index).into_iter().for_each(prefetch_line);
         for (row, sum) in sums.iter_mut().enumerate() {
             // SAFETY: row < N and index < query.len(), and the assertion above holds.
             let code = unsafe { codes.get_unchecked(row * query.len() + index) };
