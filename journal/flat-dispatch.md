@@ -35,4 +35,4 @@ A prototype compared the placement by rendezvous hashing with *regions*, which a
 | 2M clusters, 8 | 8.0; 7.3 | 1.15; 1.39; 1.00 |
 | 2M clusters, 100 | 84; 51 | 2.82; 5.81; 1.07 |
 
-Regions save 10 to 40% of the calls and raise the skew, which only copies of hot shards remove. That pays above about 25 nodes a zone, and was not built.
+Regions save 10 to 40% of the calls and raise the skew, which only copies of hot shards remove. That pays above about 25 nodes a zone, and was not built. [Small groups of neighboring shards](shard-groups.md) were built later.

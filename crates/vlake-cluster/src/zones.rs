@@ -34,15 +34,19 @@ impl View {
         })
     }
 
-    /// Returns `None` if no member with `role` has a zone. Otherwise those without one form a zone.
+    /// If so, the members without a zone form one. Equal keys then have the same members, as far as their shares allow.
+    pub fn has_zones(&self, role: Role) -> bool {
+        self.filter_members(role).any(|member| member.zone.is_some())
+    }
+
+    /// Returns `None` unless [`Self::has_zones`].
     fn assign_by_zone(
         &self,
         role: Role,
         excluded_state: MemberState,
         keys: &[u64],
     ) -> Option<Vec<Vec<&Member>>> {
-        let members = self.filter_members(role);
-        members.clone().find(|member| member.zone.is_some())?;
+        let members = self.has_zones(role).then(|| self.filter_members(role))?;
         let mut zones: BTreeMap<_, Vec<&Member>> = BTreeMap::new();
         for member in members.filter(|member| member.state != excluded_state) {
             zones.entry(&member.zone).or_default().push(member);

@@ -29,7 +29,7 @@ pub use classes::{
 };
 pub use model::{
     Branch, CellMap, CellMapPart, IndexOptions, MAX_PRECISION, Model, Routes, Routing, ShardMap,
-    SourceRow, Transform,
+    SourceRow, Transform, compute_shard_group_size,
 };
 pub use run::{
     AttributeTable, BlockDirectory, BlockInfo, BlockWriter, ColumnInfo, Entries, Entry,

@@ -7,6 +7,7 @@ mod level;
 mod query_axes;
 mod routes;
 mod scan_space;
+mod shard_order;
 mod tails;
 mod transform;
 mod tree;
@@ -28,6 +29,8 @@ pub use self::encode::SourceRow;
 pub(crate) use self::level::Level;
 pub use self::routes::{Routes, Routing};
 pub(crate) use self::scan_space::{Projection, RETAINED_VARIANCE, ScanSpace};
+pub use self::shard_order::compute_shard_group_size;
+use self::shard_order::order_branches;
 pub use self::transform::Transform;
 pub(crate) use self::transform::{DistanceScale, MAX_QUERY_SCALE, MAX_RELIABLE_NORM};
 pub use self::tree::Branch;
@@ -89,7 +92,7 @@ impl IndexOptions {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum ShardMap {
-    /// The clusters of a branch: a query reaches few owners.
+    /// The clusters of a branch, next to those of a near branch: a query reaches few owners.
     #[default]
     Neighboring,
     /// Random clusters: a popular topic loads all owners evenly. Not the default, because it takes a
@@ -140,17 +143,21 @@ impl Model {
         }
         let mut cluster_ids: Vec<_> =
             branches.iter().map(|branch| vec![0; branch.get_cluster_count()]).collect();
-        let mut locations: Vec<(u32, u32)> = (0..)
-            .zip(&cluster_ids)
-            .flat_map(|(branch, ids)| (0..ids.len() as u32).map(move |child| (branch, child)))
-            .collect();
+        let shard_count = shard_count.clamp(1, cluster_count);
+        let branch_order = match compute_shard_group_size(shard_count) {
+            1 => Vec::from_iter(0..branches.len() as u32),
+            _ => order_branches(&branches),
+        };
+        let list_locations = |branch: u32| {
+            (0..cluster_ids[branch as usize].len() as u32).map(move |child| (branch, child))
+        };
+        let mut locations: Vec<_> = branch_order.into_iter().flat_map(list_locations).collect();
         if shard_map == ShardMap::Hashed {
             locations.shuffle(&mut Xoshiro256PlusPlus::seed_from_u64(0));
         }
         for (cluster, &(branch, child)) in (0..).zip(&locations) {
             cluster_ids[branch as usize][child as usize] = cluster;
         }
-        let shard_count = shard_count.clamp(1, locations.len());
         Self {
             has_short_codes: options.precision == 0
                 && transform.get_point_dimension() <= MAX_SHORT_CODE_DIMENSION,

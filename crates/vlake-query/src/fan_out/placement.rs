@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use vlake_cluster::{Address, Member, Role, View};
+use vlake_index::compute_shard_group_size;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Peers;
@@ -23,7 +24,7 @@ pub(crate) fn select_remote_owners(peers: &Peers, members: &View, key: u64) -> V
 
 /// Where a shard or file is, as seen from this node.
 pub(crate) struct Placement {
-    /// The key of the rendezvous hash.
+    /// Identifies the shard or file among those of all tables.
     pub key: u64,
     /// Only the reachable ones. This node comes last, if it is one.
     pub owners: Vec<Address>,
@@ -65,8 +66,13 @@ impl PlacementMap {
         // The same in every generation, so that a swap moves no shard to another node.
         let compute_key = |shard| xxh3_64_with_seed(&table_uuid.to_le_bytes(), shard);
         let keys: Vec<_> = (0..shard_count as u64).map(compute_key).collect();
-        let owners = members.assign_owners(Role::Query, &keys, peers.replica_count);
-        let assignees = members.assign_loaders(Role::Query, &keys, peers.replica_count);
+        // A search needs neighboring shards, which equal keys put on one owner.
+        // Only zones enforce equal shares. Without them, groups would make the shares more uneven.
+        let group_size =
+            if members.has_zones(Role::Query) { compute_shard_group_size(shard_count) } else { 1 };
+        let group_keys = Vec::from_iter((0..shard_count).map(|shard| keys[shard / group_size]));
+        let owners = members.assign_owners(Role::Query, &group_keys, peers.replica_count);
+        let assignees = members.assign_loaders(Role::Query, &group_keys, peers.replica_count);
         let placements = (0..shard_count)
             .map(|shard| Placement::new(peers, keys[shard], &owners[shard], &assignees[shard]))
             .collect();
@@ -95,5 +101,64 @@ impl PlacementCache {
         let map = Arc::new(PlacementMap::new(peers, &members, table_uuid, shard_count));
         self.0.store(Arc::new(current_maps.cloned().chain([map.clone()]).collect()));
         map
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use vlake_cluster::{Cluster, ClusterOptions, LocalNetwork, MemberState};
+    use vlake_core::Environment;
+    use vlake_storage::MemoryStore;
+
+    use super::*;
+    use crate::QueryOptions;
+
+    const SHARD_COUNT: usize = 1000;
+    const ZONE_NODE_COUNT: usize = 25;
+    const NODE_SHARD_COUNT: usize = SHARD_COUNT / ZONE_NODE_COUNT;
+
+    /// The owners of each shard, by zone. The nodes before `first_node` have left.
+    fn list_owners(first_node: usize) -> Vec<Vec<Address>> {
+        let (environment, store) = (Environment::for_test(0), Arc::new(MemoryStore::new()));
+        let transport = LocalNetwork::new().create_transport(&environment, "local");
+        let options = ClusterOptions::default();
+        let cluster = Cluster::new(environment, store, transport, "local", &[Role::Query], options);
+        let create_member = |index: usize| Member {
+            address: format!("node-{index:02}").into(),
+            zone: Some(["a", "b"][index / ZONE_NODE_COUNT].into()),
+            state: MemberState::Ready,
+            ..cluster.get_view().members[0].clone()
+        };
+        let members = (first_node..2 * ZONE_NODE_COUNT).map(create_member).collect();
+        let peers = Peers::new(cluster, &QueryOptions::default());
+        let map = PlacementMap::new(&peers, &View { version: 0, members }, 1, SHARD_COUNT);
+        map.placements.into_iter().map(|placement| placement.owners).collect()
+    }
+
+    #[tokio::test]
+    async fn consecutive_shards_have_few_owners_in_a_zone_with_equal_shares() {
+        let owners = Vec::from_iter(list_owners(0).into_iter().map(|owners| owners[0].clone()));
+        let windows = owners.chunks(20);
+        let owner_count: usize = windows.clone().map(|it| BTreeSet::from_iter(it).len()).sum();
+        // A placement of single shards has 14 for each window.
+        assert!(owner_count < 5 * windows.len(), "{owner_count}");
+        for owner in BTreeSet::from_iter(&owners) {
+            assert_eq!(owners.iter().filter(|other| *other == owner).count(), NODE_SHARD_COUNT);
+        }
+    }
+
+    #[tokio::test]
+    async fn shards_of_a_lost_node_have_several_replicas_and_few_others_move() {
+        for lost_node in 0..3 {
+            let (before, after) = (list_owners(lost_node), list_owners(lost_node + 1));
+            let address = format!("node-{lost_node:02}");
+            let lost_shards = before.iter().filter(|owners| *owners[0] == address);
+            assert!(BTreeSet::from_iter(lost_shards.map(|owners| &owners[1])).len() >= 4);
+            assert!(before.iter().zip(&after).all(|(old, new)| old[1] == new[1]));
+            let moved_count = before.iter().zip(&after).filter(|(old, new)| old != new).count();
+            assert!(moved_count < 4 * NODE_SHARD_COUNT, "{moved_count}");
+        }
     }
 }

@@ -15,6 +15,7 @@ mod scale_out;
 mod scans;
 mod scheduling;
 mod search_paths;
+mod shard_groups;
 mod snapshots;
 mod stalled_reads;
 mod swap_memory;
