@@ -67,24 +67,7 @@ pub fn run_server(arguments: ServeArguments) -> Result<()> {
         core_claims::claim_core();
     });
     #[cfg(target_os = "linux")]
-    builder.on_thread_park({
-        let read = |name| std::env::var(name).map_or(0, |it: String| it.parse::<u64>().unwrap());
-        let (tick, helper_ticks, start) =
-            (read("PARK_TICK"), read("PARK_HELPER"), std::time::Instant::now());
-        let lock = std::sync::Mutex::new(());
-        move || {
-            core_claims::release_core();
-            if tick > 0 {
-                let guard = lock.try_lock();
-                let count = if guard.is_ok() { 1 } else { helper_ticks };
-                if count > 0 {
-                    std::thread::sleep(Duration::from_micros(
-                        count * tick - start.elapsed().as_micros() as u64 % tick,
-                    ));
-                }
-            }
-        }
-    });
+    builder.on_thread_park(core_claims::release_core);
     let runtime = builder
         .worker_threads(limits.thread_count)
         .max_blocking_threads(limits.file_thread_count)
