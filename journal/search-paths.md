@@ -283,7 +283,7 @@ So most of the growth is needed. These searches were not classified. A client's 
 ## What remains
 
 1. A burst with the strata's usual shares, or with a recall above 0.865 in the first stratum, is found only by paced audits, and not within 500 searches.
-2. A purge drops the classes. They could serve until new ones are learned. Classes are never retired, and an outer stratum's curve only falls from one measurement to the next.
+2. [A purge learns its classes anew](first-classes.md). Classes are never retired, and an outer stratum's curve only falls from one measurement to the next.
 3. Learning starts for a whole table, not for each stratum by its cost. A class at 768 dimensions waits for 1,824 distinct queries, and the node refuses searches meanwhile (step 6). Refused batches are not sampled.
    At 64 dimensions (10M rows, 1,400 a second, 23 s to learn), a third of the first 70,000 searches got no answer. That was not measured again after step 6.
 4. `search/plan` has 81 named constants and 65 fitted values. I kept the three checks that no test needs: they now cost only the conservative searches, and nothing has measured what they protect on a large table.

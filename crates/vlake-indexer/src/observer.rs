@@ -29,10 +29,13 @@ pub trait IndexObserver: Send + Sync + 'static {
     ) -> Option<MeasuredRecall>;
 
     /// `generation` is calibrated, and about to be published. Returns the classes of `snapshot` as measured on it.
+    /// If there are none to keep, it may learn one from the [`vlake_table::GroundTruth`] of random rows at
+    /// `row_sample_path`.
     async fn measure_classes(
         &self,
         _snapshot: &Snapshot,
         _generation: &Generation,
+        _row_sample_path: Option<Arc<str>>,
     ) -> Option<LearnedClasses> {
         None
     }

@@ -87,6 +87,9 @@ pub struct IndexerOptions {
     pub stall_timeout: Duration,
     /// A rebuild that keeps failing without progress for this long records its error in the catalog.
     pub failure_report_delay: Duration,
+    /// From this many vector components on, a generation without classes of queries learns one from its rows before it
+    /// is published. See journal/first-classes.md.
+    pub min_row_class_value_count: u64,
     pub build: BuildOptions,
 }
 
@@ -167,6 +170,7 @@ impl Default for IndexerOptions {
             claim_timeout: Duration::from_secs(5),
             stall_timeout: Duration::from_secs(30 * 60),
             failure_report_delay: Duration::from_secs(15),
+            min_row_class_value_count: 1 << 29,
             build: BuildOptions::default(),
         }
     }

@@ -52,9 +52,10 @@ impl IndexObserver for CacheWarmer {
         &self,
         snapshot: &Snapshot,
         generation: &Generation,
+        row_sample_path: Option<Arc<str>>,
     ) -> Option<LearnedClasses> {
-        let (classes, table) =
-            (self.0.measure_classes(snapshot, generation).await, snapshot.get_table_name());
+        let classes = self.0.measure_classes(snapshot, generation, row_sample_path).await;
+        let table = snapshot.get_table_name();
         classes
             .inspect_err(
                 |error| tracing::warn!(table, %error, "query classes are not carried over"),

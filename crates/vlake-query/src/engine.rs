@@ -65,7 +65,7 @@ impl QueryEngine {
     }
 
     /// Whether `table` has to learn from the searches that [`Self::check_admission`] refuses. In an
-    /// overload they are most of its traffic.
+    /// overload they are most of its traffic. Call it for each of them.
     pub fn needs_refusal_samples(&self, table: &str) -> bool {
         self.searcher.traffic.needs_refusal_samples(table)
     }
@@ -239,12 +239,15 @@ impl QueryEngine {
     }
 
     /// Has a query node measure the classes of `head` on the pending `generation`, and returns the classes for it.
+    /// Without classes to keep, it learns new ones, also from the rows at `row_sample_path`.
     pub async fn measure_classes(
         &self,
         head: &Snapshot,
         generation: &Generation,
+        row_sample_path: Option<Arc<str>>,
     ) -> Result<Option<LearnedClasses>> {
-        let measurement = request_class_measurement(&self.searcher, head, generation);
+        let measurement =
+            request_class_measurement(&self.searcher, head, generation, row_sample_path);
         self.keep_generation_warm(head, generation, measurement).await
     }
 

@@ -27,6 +27,12 @@ const QUANTILE_QUERY_COUNT: usize =
 /// A covariance needs this many further ones for each dimension, within these limits.
 const COVARIANCE_QUERIES_PER_DIMENSION: usize = 2;
 const COVARIANCE_QUERY_COUNTS: (usize, usize) = (256, 1536);
+/// Urgent learning makes do with this many, if the class then gives a query with a rare concept this outlier score. That is
+/// twice what stored rows of 768 dimensions reach with a full sample. See journal/first-classes.md.
+const MIN_EARLY_COVARIANCE_COUNT: usize = 512;
+const MIN_EARLY_CONCEPT_SCORE: f32 = 10.0;
+/// The squared norm of such a concept, relative to [`TrafficClasses::max_copy_distance`]. Its norm is 0.35 of a row's.
+const CONCEPT_DISTANCE_FACTOR: f32 = 2.0;
 /// See [`Scale`].
 const UNIT_QUANTILE: f32 = 0.9;
 /// The features are ratios or their logarithms. Below this difference, one that hardly varies is no sign of an outlier.
@@ -121,6 +127,11 @@ impl Group {
         members.sort_unstable();
         (max_ratio <= MAX_TOPIC_RATIO_FACTOR * min_ratio).then(|| Self::new(observations, members))
     }
+}
+
+fn count_covariance_queries(dimension: usize) -> usize {
+    let (min_count, max_count) = COVARIANCE_QUERY_COUNTS;
+    (COVARIANCE_QUERIES_PER_DIMENSION * dimension).clamp(min_count, max_count)
 }
 
 fn are_far_apart(left: &[f32], right: &[f32], variance: f32) -> bool {
@@ -286,6 +297,63 @@ impl TrafficClasses {
         }
     }
 
+    /// Whether the mean of `group` is far from those of all classes of `kind`.
+    fn is_far_group(&self, kind: SearchKind, group: &Group) -> bool {
+        let nearest = self.find_nearest_class(kind, &group.mean).map(|it| &self.classes[it]);
+        nearest.is_none_or(|class| are_far_apart(&class.mean, &group.mean, class.variance))
+    }
+
+    /// Returns the class of `group` and the number of its first members that have determined the covariance, or `None`
+    /// if it has too few.
+    fn fit_group(
+        &self,
+        observations: &[Observation],
+        group: &Group,
+        is_urgent: bool,
+    ) -> Option<(TrafficClass, usize)> {
+        let members = Vec::from_iter(group.members.iter().map(|&index| &observations[index]));
+        let full_count = count_covariance_queries(group.mean.len());
+        let available_count = members.len().saturating_sub(QUANTILE_QUERY_COUNT);
+        let is_early = available_count < full_count;
+        let allows_early = is_urgent && available_count >= MIN_EARLY_COVARIANCE_COUNT;
+        if is_early && !allows_early || !group.variance.is_normal() {
+            return None;
+        }
+        let fitted_count = available_count.min(full_count.max(members.len() / 3));
+        let (fitted, held_out) = members.split_at(fitted_count);
+        let class = TrafficClass::fit(group, fitted, held_out);
+        let added_distance = CONCEPT_DISTANCE_FACTOR
+            * self.max_copy_distance
+            * class.whitening.compute_noise_gain(group.mean.len());
+        let concept_distance = (class.distance_scale.median.powi(2) + added_distance).sqrt();
+        let concept_score = class.distance_scale.compute_excess(concept_distance);
+        (!is_early || concept_score >= MIN_EARLY_CONCEPT_SCORE).then_some((class, fitted_count))
+    }
+
+    /// Adds one class, with the covariance of the normalized `vectors` and the quantiles of `held_out`, and returns its
+    /// index. Returns `None` if either are too few, or if a class has about their mean.
+    pub fn add_class(&mut self, vectors: &[Arc<[f32]>], held_out: &[Observation]) -> Option<usize> {
+        let first = held_out.first().filter(|_| held_out.len() >= QUANTILE_QUERY_COUNT)?;
+        let (group, index) =
+            (Group::new(held_out, (0..held_out.len()).collect()), self.classes.len());
+        let is_possible = index < MAX_CLASS_COUNT
+            && vectors.len() >= count_covariance_queries(first.vector.len())
+            && group.variance.is_normal()
+            && self.is_far_group(first.kind, &group);
+        is_possible.then(|| {
+            let vectors = Vec::from_iter(vectors.iter().map(|it| &it[..]));
+            let whitening = Whitening::fit(&vectors, &group.mean, group.variance);
+            let held_out = Vec::from_iter(held_out);
+            self.classes.push(TrafficClass::fit_scales(
+                &group.mean,
+                group.variance,
+                whitening,
+                &held_out,
+            ));
+            index
+        })
+    }
+
     /// Adds at most one class or stratum for `observations`, which are distinct queries of one kind beyond all strata.
     /// A group becomes a class only if its mean or its Mahalanobis distance is far from those of all classes: one of a
     /// class's own outliers would admit queries that nothing has measured.
@@ -295,33 +363,23 @@ impl TrafficClasses {
         &mut self,
         observations: &[Observation],
         replaceable_index: Option<usize>,
+        is_urgent: bool,
     ) -> Option<Extension> {
-        let (kind, dimension) = observations.first().map(|it| (it.kind, it.vector.len()))?;
-        let (min_count, max_count) = COVARIANCE_QUERY_COUNTS;
-        let covariance_count =
-            (COVARIANCE_QUERIES_PER_DIMENSION * dimension).clamp(min_count, max_count);
-        let is_far = |group: &Group| {
-            let nearest = self.find_nearest_class(kind, &group.mean).map(|it| &self.classes[it]);
-            nearest.is_none_or(|class| are_far_apart(&class.mean, &group.mean, class.variance))
-        };
+        let kind = observations.first()?.kind;
+        let is_far = |group: &Group| self.is_far_group(kind, group);
         let all = Group::new(observations, (0..observations.len()).collect());
         let (mut far_groups, near_groups): (Vec<_>, Vec<_>) =
             all.split(observations).into_iter().partition(is_far);
         // A leading direction splits one kind of traffic into parts that may each be too small.
         far_groups.extend(Group::merge_topics(observations, &far_groups).filter(is_far));
-        let suffices = |group: &Group| {
-            group.members.len() >= covariance_count + QUANTILE_QUERY_COUNT
-                && group.variance.is_normal()
-        };
+        let fit_group = |group| Some((group, self.fit_group(observations, group, is_urgent)?));
         let free_index = Some(self.classes.len()).filter(|&count| count < MAX_CLASS_COUNT);
         let class_index = free_index.or(replaceable_index);
         if let Some(index) = class_index
-            && let Some(group) = far_groups.into_iter().find(suffices)
+            && let Some((group, (class, fitted_count))) = far_groups.iter().find_map(fit_group)
         {
-            let members = Vec::from_iter(group.members.iter().map(|&index| &observations[index]));
-            let (fitted, held_out) = members.split_at(covariance_count.max(members.len() / 3));
-            self.set_class(index, TrafficClass::fit(&group, fitted, held_out));
-            let fitted_indexes = group.members[..fitted.len()].to_vec();
+            self.set_class(index, class);
+            let fitted_indexes = group.members[..fitted_count].to_vec();
             return Some(Extension::Class { index, fitted_indexes });
         }
         let mut class_outliers = vec![Vec::new(); self.classes.len()];

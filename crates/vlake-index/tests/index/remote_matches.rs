@@ -82,7 +82,7 @@ impl TopicTable {
         let observations = Vec::from_iter(samples.chunks(DIMENSION).map(observe_search));
         let mut classes = TrafficClasses::new(&self.index.model);
         classes
-            .extend_to(&observations, None)
+            .extend_to(&observations, None, false)
             .expect("SAMPLE_QUERY_COUNT is too low to fit a class");
         classes.classes[0].strata[0].curve =
             RecallCurve::new(&[[1.0; CURVE_EFFORTS.len()]; FULL_CURVE_QUERY_COUNT], 0.0);

@@ -22,6 +22,8 @@ use super::{Phase, Rebuild};
 use crate::resources::Resources;
 
 const SECTION_READ_CONCURRENCY: usize = 8;
+/// The rows for the covariance of a class. Those that are also test queries do not count for it.
+const ROW_SAMPLE_COUNT: usize = 2304;
 
 /// Rows, each with the index of a query that it is near to.
 pub type FoundRows = Vec<(usize, Neighbor)>;
@@ -79,6 +81,29 @@ impl Rebuild {
         let queries: Vec<TestQuery> = self.run_step(step, collect).await?.remove(0);
         let scan = Arc::new(NeighborScan::new(self.snapshot.get_settings().metric, &queries));
         Ok(QueryScan { queries, scan })
+    }
+
+    /// Stores the rows from which the query nodes learn a class, and returns their path. A small table has none.
+    pub(super) async fn write_row_sample(
+        self: &Arc<Self>,
+        samples: &[Sample],
+    ) -> Result<Option<Arc<str>>> {
+        let value_count = self.build.row_count * self.snapshot.get_settings().dimension as u64;
+        if value_count < self.context.node.options.min_row_class_value_count {
+            return Ok(None);
+        }
+        let step = Step::new("rows", Phase::Train, 0.1..0.1, 1);
+        let write_rows = |_, resources: Arc<Resources>| {
+            let (rebuild, samples) = (self.clone(), samples.to_vec());
+            async move {
+                let rows = rebuild.choose_sampled_rows(&resources, &samples, ROW_SAMPLE_COUNT);
+                let queries = rows.await?.into_iter().map(|it| TestQuery::new(it, true)).collect();
+                let path = rebuild.create_scratch_path("rows");
+                resources.store.put(&path, GroundTruth { queries }.encode()).await?;
+                Ok(path)
+            }
+        };
+        Ok(self.run_step(step, write_rows).await?.pop())
     }
 
     pub(super) async fn list_live_queries(&self) -> Vec<Arc<[f32]>> {

@@ -225,8 +225,11 @@ impl Rebuild {
             let task_row_count = self.plan.compute_task_row_count(self.build.row_count);
             let ranges = split_rows(&self.context, file_ids, task_row_count, Boundary::Row).await?;
             let samples = self.sample_rows(&ranges).await?;
-            let (model_object, scan) =
-                futures::try_join!(self.train_model(&samples), self.select_queries(&samples))?;
+            let (model_object, scan, row_sample_path) = futures::try_join!(
+                self.train_model(&samples),
+                self.select_queries(&samples),
+                self.write_row_sample(&samples)
+            )?;
             self.release_samples(&samples).await;
             let model = self.context.read_model(&model_object).await?;
             self.spills.fit_next_step(self.measure_spills(&model, self.build.row_count)).await;
@@ -234,9 +237,9 @@ impl Rebuild {
             let step = Step::new("assign", Phase::Assign, 0.42..0.68, ranges.len());
             let assignment = self.assign_rows(step, &encoder, &scan, &ranges, &routes).await?;
             self.release_routes(routes).await;
-            Result::<_>::Ok((assignment, model_object, encoder, scan))
+            Result::<_>::Ok((assignment, model_object, encoder, scan, row_sample_path))
         };
-        let ((mut assignment, files), model_object, encoder, scan) = tokio::select! {
+        let ((mut assignment, files), model_object, encoder, scan, row_sample_path) = tokio::select! {
             biased;
             () = self.wait_until_outgrown(restart_deadline) => return self.abandon_outgrown_build().await,
             outcome = train_and_assign => outcome?,
@@ -266,7 +269,7 @@ impl Rebuild {
             deletion_vectors: assignment.deletion_vectors,
         };
         self.catch_up_on_all_nodes(&encoder, &mut output, files).await?;
-        self.publish_generation(&encoder, output, truth).await
+        self.publish_generation(&encoder, output, truth, row_sample_path).await
     }
 
     /// Never returns after `deadline`, so a build is published even under endless ingest.

@@ -1,5 +1,7 @@
 //! The last step of a rebuild: catch up, warm, calibrate and commit.
 
+use std::sync::Arc;
+
 use tokio::time::Instant;
 use vlake_catalog::{BuildOutput, Generation, MeasuredRecall, ObjectKind, ObjectRef, Operation};
 use vlake_core::{Error, Result};
@@ -18,6 +20,7 @@ impl Rebuild {
         encoder: &Encoder,
         mut output: BuildOutput,
         truth: GroundTruth,
+        row_sample_path: Option<Arc<str>>,
     ) -> Result<()> {
         let (context, table) = (&self.context, self.context.table.get_name());
         self.progress.record(Phase::Publish, &(0.97..1.0), 0.0);
@@ -52,8 +55,8 @@ impl Rebuild {
         }
         if let Some(observer) = &context.node.observer {
             let (head, generation) = (context.get_head()?, self.build.create_generation(&output));
-            output.calibration.classes =
-                self.activity.run_wait(observer.measure_classes(&head, &generation)).await;
+            let measure_classes = observer.measure_classes(&head, &generation, row_sample_path);
+            output.calibration.classes = self.activity.run_wait(measure_classes).await;
             if head.get_generation().is_some() {
                 self.activity.run_wait(observer.prepare_swap(&head, &generation)).await;
             }

@@ -2,6 +2,7 @@
 
 mod composed;
 mod distribution;
+mod first_classes;
 mod learned_mode;
 mod search_path_changes;
 mod search_path_evidence;

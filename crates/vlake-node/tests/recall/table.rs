@@ -85,6 +85,17 @@ impl TestTable {
         Self::build_with_options(metric, rows, |value| value, enable_default_monitor).await
     }
 
+    /// As [`Self::build_with_default_monitor`]. It learns a class from its rows, as a large table does.
+    pub async fn build_with_row_class(metric: Metric, rows: Vectors) -> Self {
+        let enable_row_class = |options: &mut NodeOptions| {
+            enable_default_monitor(options);
+            options.indexer.min_row_class_value_count = 0;
+            // So that a test can search during a rebuild.
+            options.indexer.max_rebuild_row_rate = Some(40_000.0);
+        };
+        Self::build_with_options(metric, rows, |value| value, enable_row_class).await
+    }
+
     /// As [`Self::build_with_default_monitor`]. Each `index_seed` gives other centroids.
     pub async fn build_with_index_seed(metric: Metric, rows: Vectors, index_seed: u64) -> Self {
         Self::build_with_seed(metric, rows, |value| value, enable_default_monitor, index_seed).await

@@ -1,7 +1,7 @@
 //! The priority, deadline, counters and compute pool of one query or background task.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -58,6 +58,8 @@ pub(crate) struct Context<'a> {
     is_client_search: bool,
     /// The predicted CPU time of a costly search, and zero for any other.
     costly_nanos: AtomicU64,
+    /// Whether its index search has planned a round on the conservative path.
+    is_conservative: AtomicBool,
     /// `None` unless the work is a measurement.
     pub measurement_priority: Option<MeasurementPriority>,
     read_turn: ReadTurn,
@@ -79,6 +81,7 @@ impl<'a> Context<'a> {
             may_shed: false,
             is_client_search: false,
             costly_nanos,
+            is_conservative: AtomicBool::new(false),
             measurement_priority: None,
             read_turn: ReadTurn::default(),
             read_count,
@@ -204,6 +207,15 @@ impl<'a> Context<'a> {
         (nanos > 0).then(|| Duration::from_nanos(nanos))
     }
 
+    pub fn mark_conservative(&self) {
+        self.is_conservative.store(true, Ordering::Relaxed);
+    }
+
+    /// The predicted CPU time of a search that is costly on the conservative path.
+    pub fn get_conservative_cpu_time(&self) -> Option<Duration> {
+        self.get_costly_cpu_time().filter(|_| self.is_conservative.load(Ordering::Relaxed))
+    }
+
     /// Background work has its own threads.
     pub fn mark_costly(&self, cpu_time: Duration) {
         if self.priority == Priority::Foreground {
@@ -215,8 +227,12 @@ impl<'a> Context<'a> {
     /// The node's own measurements never are: they have their own limits.
     pub fn expect_cpu_time(&self, cpu_time: Duration, is_wide: bool, is_typical: bool) -> bool {
         let judged_time = if is_typical { cpu_time / TYPICAL_COST_DIVISOR } else { cpu_time };
-        let is_costly = self.is_client_search
-            && (is_wide || self.resources.admission.cost_budget.is_costly(judged_time));
+        let budget = &self.resources.admission.cost_budget;
+        let exceeds_threshold = match self.is_conservative.load(Ordering::Relaxed) {
+            true => budget.is_costly_conservative(cpu_time),
+            false => budget.is_costly(judged_time),
+        };
+        let is_costly = self.is_client_search && (is_wide || exceeds_threshold);
         if is_costly {
             self.mark_costly(cpu_time);
         }
@@ -249,9 +265,9 @@ impl<'a> Context<'a> {
     }
 
     /// Records the predicted CPU time of an index search that has ended.
-    pub fn record_search_cost(&self, cpu_time: Duration) {
+    pub fn record_search_cost(&self, cpu_time: Duration, is_typical: bool) {
         if self.is_client_search {
-            self.resources.admission.cost_budget.record_search(cpu_time);
+            self.resources.admission.cost_budget.record_search(cpu_time, is_typical);
         }
     }
 

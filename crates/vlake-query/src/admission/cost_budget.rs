@@ -15,6 +15,13 @@ use crate::QueryOptions;
 const COSTLY_FACTOR: u64 = 4;
 /// The mean is a moving average over about this many searches.
 const MEAN_WINDOW_SIZE: u64 = 256;
+/// While one in this many searches is typical, the others do not count in the mean. A quarter of conservative searches
+/// would otherwise become ordinary, and the start queue would refuse the typical ones with them.
+const MIN_TYPICAL_DIVISOR: u64 = 4;
+/// A conservative search can then be costly from one part in this many of the usual least CPU time.
+const CONSERVATIVE_COST_DIVISOR: u64 = 4;
+/// The unit of `typical_share`.
+const WHOLE_SHARE: u64 = 1 << 20;
 /// Slices may get only a part of the CPU, so their time counts this many times.
 const SLICED_COST_FACTOR: u32 = 2;
 /// The budget holds this many index searches of any size for each thread. That is more than one batch runs at once,
@@ -28,6 +35,7 @@ const SCANNED_VALUES_PER_NANO: u64 = 8;
 pub(crate) struct CostBudget {
     min_costly_nanos: u64,
     mean_nanos: AtomicU64,
+    typical_share: AtomicU64,
     /// Of the costly searches that this node coordinates, and of the rounds that it runs for its peers. With one sum,
     /// the searches that a node has admitted would make it refuse its part of all others.
     search_nanos: AtomicU64,
@@ -58,6 +66,7 @@ impl CostBudget {
         Self {
             min_costly_nanos: options.min_costly_cpu_time.as_nanos() as u64,
             mean_nanos: AtomicU64::new(0),
+            typical_share: AtomicU64::new(0),
             search_nanos: AtomicU64::new(0),
             peer_round_nanos: AtomicU64::new(0),
             capacity_per_thread: options.max_admitted_cpu_time,
@@ -73,11 +82,25 @@ impl CostBudget {
         cpu_time.as_nanos() as u64 > self.get_threshold_nanos()
     }
 
-    /// Concurrent updates may overwrite each other, which only drops samples.
-    pub fn record_search(&self, cpu_time: Duration) {
-        let nanos = self.get_threshold_nanos().min(cpu_time.as_nanos() as u64);
-        let sum_nanos = self.mean_nanos.load(Ordering::Relaxed) * (MEAN_WINDOW_SIZE - 1) + nanos;
-        self.mean_nanos.store(sum_nanos / MEAN_WINDOW_SIZE, Ordering::Relaxed);
+    /// As [`Self::is_costly`], for a search on the conservative path.
+    pub fn is_costly_conservative(&self, cpu_time: Duration) -> bool {
+        let has_typical =
+            MIN_TYPICAL_DIVISOR * self.typical_share.load(Ordering::Relaxed) >= WHOLE_SHARE;
+        let min_nanos =
+            self.min_costly_nanos / if has_typical { CONSERVATIVE_COST_DIVISOR } else { 1 };
+        cpu_time.as_nanos() as u64
+            > min_nanos.max(COSTLY_FACTOR * self.mean_nanos.load(Ordering::Relaxed))
+    }
+
+    /// A *typical* search is a calibrated one for few rows.
+    pub fn record_search(&self, cpu_time: Duration, is_typical: bool) {
+        let share = update_mean(&self.typical_share, u64::from(is_typical) * WHOLE_SHARE);
+        if is_typical || MIN_TYPICAL_DIVISOR * share < WHOLE_SHARE {
+            update_mean(
+                &self.mean_nanos,
+                self.get_threshold_nanos().min(cpu_time.as_nanos() as u64),
+            );
+        }
     }
 
     pub fn is_long_scan(&self, value_count: u64) -> bool {
@@ -128,6 +151,14 @@ impl CostBudget {
     }
 }
 
+/// Returns the new mean. Concurrent updates may overwrite each other, which only drops samples.
+fn update_mean(mean: &AtomicU64, value: u64) -> u64 {
+    let updated =
+        (mean.load(Ordering::Relaxed) * (MEAN_WINDOW_SIZE - 1) + value) / MEAN_WINDOW_SIZE;
+    mean.store(updated, Ordering::Relaxed);
+    updated
+}
+
 fn create_refusal(cause: &str) -> Error {
     let message =
         format!("{cause}, and the node already has as many costly searches as it can finish");
@@ -146,10 +177,36 @@ mod tests {
             let budget = CostBudget::new(&QueryOptions::default(), 1);
             for index in 0..10_000 {
                 let is_long = index * long_percent % 100 < long_percent;
-                budget.record_search(if is_long { 50 * MILLISECOND } else { MILLISECOND / 2 });
+                budget
+                    .record_search(if is_long { 50 * MILLISECOND } else { MILLISECOND / 2 }, false);
             }
             assert_eq!(budget.is_costly(50 * MILLISECOND), expected, "{long_percent}%");
             assert!(!budget.is_costly(MILLISECOND));
+        }
+    }
+
+    #[test]
+    fn long_searches_stay_costly_beside_typical_ones() {
+        for (long_percent, expected) in [(20, true), (50, true), (70, true), (90, false)] {
+            let budget = CostBudget::new(&QueryOptions::default(), 1);
+            for index in 0..10_000 {
+                let is_long = index * long_percent % 100 < long_percent;
+                budget
+                    .record_search(if is_long { 12 * MILLISECOND } else { MILLISECOND }, !is_long);
+            }
+            assert_eq!(budget.is_costly(12 * MILLISECOND), expected, "{long_percent}%");
+        }
+    }
+
+    #[test]
+    fn short_conservative_search_is_costly_only_beside_typical_ones() {
+        for is_typical in [false, true] {
+            let budget = CostBudget::new(&QueryOptions::default(), 1);
+            (0..1000).for_each(|_| budget.record_search(MILLISECOND / 4, is_typical));
+            assert_eq!(budget.is_costly_conservative(3 * MILLISECOND), is_typical);
+            assert!(
+                !budget.is_costly(3 * MILLISECOND) && !budget.is_costly_conservative(MILLISECOND)
+            );
         }
     }
 

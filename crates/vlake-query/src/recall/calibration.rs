@@ -193,18 +193,26 @@ impl RecallMonitor {
         table.handle.commit(&head, operation).await.map(drop)
     }
 
-    async fn read_ground_truth(
+    pub(super) async fn read_ground_truth(
         &self,
         context: &Context<'_>,
         snapshot: &Snapshot,
         generation: &Generation,
     ) -> Result<GroundTruth> {
-        let Some(object) = &generation.calibration.ground_truth else {
-            return Ok(GroundTruth::default());
-        };
-        let (bytes, snapshot) =
-            (self.get_background_store().get(&object.path).await?, snapshot.clone());
+        match &generation.calibration.ground_truth {
+            Some(object) => self.read_test_queries(context, snapshot, &object.path).await,
+            None => Ok(GroundTruth::default()),
+        }
+    }
+
+    pub(super) async fn read_test_queries(
+        &self,
+        context: &Context<'_>,
+        snapshot: &Snapshot,
+        path: &str,
+    ) -> Result<GroundTruth> {
+        let (bytes, snapshot) = (self.get_background_store().get(path).await?, snapshot.clone());
         let truth = context.compute(move || GroundTruth::decode(&bytes, snapshot.get_settings()));
-        truth.await.map_err(|error| error.with_context(&object.path))
+        truth.await.map_err(|error| error.with_context(path))
     }
 }

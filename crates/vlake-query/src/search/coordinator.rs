@@ -102,7 +102,9 @@ pub(crate) async fn search(
         match context.run_until_deadline(attempt.boxed()).await {
             Err(error) if error.kind() == ErrorKind::SnapshotExpired => {}
             Err(error) if error.kind() == ErrorKind::Overloaded => {
-                searcher.traffic.record_refusal(table_name, &vector, &parameters.criteria);
+                let (criteria, cpu_time) =
+                    (&parameters.criteria, context.get_conservative_cpu_time());
+                searcher.traffic.record_refusal(table_name, &vector, criteria, cpu_time);
                 return Err(error);
             }
             result => return result,

@@ -104,12 +104,16 @@ pub(crate) async fn search_index(
             search.get_probed_cluster_count() >= context.resources.options.min_wide_cluster_count;
         let cpu_time = used_cpu_time + executor.predict_total_cpu_time(&round);
         max_cpu_time = max_cpu_time.max(cpu_time);
+        if search.get_membership().is_none() {
+            context.mark_conservative();
+        }
         let is_typical = search.get_membership().is_some() && k <= MAX_TYPICAL_K;
         if context.expect_cpu_time(cpu_time, is_wide, is_typical) && costly_permit.is_none() {
             // A wide search also waits for memory, so it counts like one of any size.
             let admit = context.admit_costly_rounds(if is_wide { Duration::MAX } else { cpu_time });
             let permit = Box::pin(admit).await;
-            costly_permit = Some(permit.inspect_err(|_| context.record_search_cost(cpu_time))?);
+            costly_permit =
+                Some(permit.inspect_err(|_| context.record_search_cost(cpu_time, is_typical))?);
         }
         if is_wide {
             let cluster_count = executor.model.get_cluster_count();
@@ -140,7 +144,7 @@ pub(crate) async fn search_index(
     let probed_cluster_count = search.get_probed_cluster_count() as u64;
     let (work, membership, features) =
         (search.get_work(), search.get_membership(), search.get_features());
-    context.record_search_cost(max_cpu_time);
+    context.record_search_cost(max_cpu_time, membership.is_some() && k <= MAX_TYPICAL_K);
     if membership.is_none() && context.priority == Priority::Foreground {
         index.model.search_time.add_search(used_cpu_time);
     }

@@ -26,6 +26,11 @@ pub(crate) fn get_purge_epoch(snapshot: &Snapshot) -> PurgeEpoch {
     snapshot.get_purge().map(|purge| purge.indexed_snapshot.unwrap_or(purge.snapshot))
 }
 
+/// A purge's generation keeps no classes of an earlier one: their queries may be the vectors of purged rows.
+pub(crate) fn is_purging(snapshot: &Snapshot) -> bool {
+    snapshot.get_purge().is_some_and(|purge| purge.indexed_snapshot.is_none())
+}
+
 /// Hands the monitor the next query after it asks for one.
 #[derive(Default)]
 pub(crate) struct Sampler {

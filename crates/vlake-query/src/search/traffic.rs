@@ -23,7 +23,7 @@ use super::bursts::{Burst, BurstDetector};
 use super::copies::{QuerySignature, list_result_positions};
 use super::criteria::{Criteria, MAX_INLINE_FILTER_SIZE_BYTES, SearchSpec};
 use super::index_search::Answer;
-use super::sampler::{PurgeEpoch, get_purge_epoch, precedes_purge};
+use super::sampler::{PurgeEpoch, get_purge_epoch, is_purging, precedes_purge};
 use crate::admission::{Context, Resources};
 use crate::cache::TableState;
 
@@ -35,7 +35,7 @@ const MIN_FURTHER_LEARNING_SHARE: f64 = 0.005;
 /// If all tables together overload a node, those learn first that cost at least this share of what the costliest does.
 const MIN_RELATIVE_COST: f64 = 0.5;
 /// Of one report: the rejected queries, and the admitted ones of each stratum.
-const MAX_REJECTED_QUERY_COUNT: usize = 1024;
+pub(crate) const MAX_REJECTED_QUERY_COUNT: usize = 1024;
 const MAX_ADMITTED_QUERY_COUNT: usize = 32;
 /// The vectors of one report take at most one part in this many of the engine's memory.
 const REPORT_MEMORY_DIVISOR: usize = 256;
@@ -58,7 +58,7 @@ pub(crate) fn draw_index(seed: u64, count: u64) -> u64 {
 }
 
 impl LiveQuery {
-    fn get_size_bytes(&self) -> usize {
+    pub fn get_size_bytes(&self) -> usize {
         size_of_val(&*self.vector) + self.filter.as_deref().map_or(0, str::len)
     }
 
@@ -80,6 +80,8 @@ pub(crate) struct TrafficReport {
     pub purge_epoch: PurgeEpoch,
     /// Whether conservative searches take so much of the node that learning must not wait for idle cores.
     pub is_urgent: bool,
+    /// Whether it is urgent, and the node has refused a search.
+    pub is_overloaded: bool,
     pub bursts: BTreeMap<Membership, Burst>,
     pub rejected_queries: Vec<LiveQuery>,
     /// The number of searches, and a uniform sample of them.
@@ -122,6 +124,17 @@ impl TableTraffic {
             (self.report, self.burst_detector, self.candidate_counts) = Default::default();
             self.purge_epoch = get_purge_epoch(snapshot);
         }
+    }
+
+    /// Does nothing unless the table learns, and has `table_name`. Then returns it.
+    ///
+    /// A refusal can make the learning urgent. The estimated CPU times alone do not on a slow or shared machine.
+    fn report_refusal(&mut self, table_name: &str) -> Option<Arc<TableState>> {
+        let table = self.is_learning.then(|| self.table.upgrade())??;
+        (table.handle.get_name() == table_name).then(|| {
+            self.has_refusal = true;
+            table
+        })
     }
 
     /// The audits that a burst starts need its own queries, so the report waits for new samples.
@@ -216,11 +229,18 @@ impl Traffic {
             self.burst_found.notify_one();
         }
         traffic.has_classes = classes.is_some();
+        let max_size_bytes = options.memory_bytes / REPORT_MEMORY_DIVISOR;
+        let create_query = || LiveQuery::new(snapshot, vector, spec);
+        // A purge's generation learns its classes anew, from one uniform sample of all searches.
+        let is_relearning = traffic.has_classes && is_purging(snapshot);
         if let Some((membership, classes)) = answer.membership.zip(classes) {
             // Learning saves most of a margin's time too.
             match membership.is_margin() {
                 true => traffic.conservative_time += answer.estimated_cpu_time,
                 false => traffic.calibrated_time += answer.estimated_cpu_time,
+            }
+            if is_relearning {
+                traffic.add_sample(None, max_size_bytes, create_query);
             }
             let create_signature = || QuerySignature {
                 vector: normalize_query(snapshot.get_settings().metric, vector),
@@ -233,23 +253,21 @@ impl Traffic {
         } else {
             traffic.conservative_time += answer.estimated_cpu_time;
             traffic.has_slow_search |= answer.estimated_cpu_time >= options.slow_search_cpu_time;
-            if !traffic.is_learning && !traffic.has_slow_search {
+            if !traffic.is_learning && !traffic.has_slow_search && !is_relearning {
                 return;
             }
         }
-        let max_size_bytes = options.memory_bytes / REPORT_MEMORY_DIVISOR;
-        let create_query = || LiveQuery::new(snapshot, vector, spec);
         traffic.add_sample(answer.membership, max_size_bytes, create_query);
     }
 
-    /// Whether [`Self::record_refusal`] would keep a sample for `table_name`.
+    /// Call it for each refused search of `table_name`. Returns whether [`Self::record_refusal`] would keep a sample.
     pub fn needs_refusal_samples(&self, table_name: &str) -> bool {
         let max_size_bytes = self.resources.options.memory_bytes / REPORT_MEMORY_DIVISOR;
-        self.tables.lock().values().any(|traffic| {
-            traffic.is_urgent
+        self.tables.lock().values_mut().any(|traffic| {
+            traffic.report_refusal(table_name).is_some()
+                && traffic.is_urgent
                 && traffic.report.rejected_queries.len() < MAX_REJECTED_QUERY_COUNT
                 && traffic.sample_bytes < max_size_bytes
-                && traffic.table.upgrade().is_some_and(|it| it.handle.get_name() == table_name)
         })
     }
 
@@ -265,16 +283,23 @@ impl Traffic {
         let context = Context::new(&self.resources, Priority::Foreground);
         let path = (request.search_path, request.recall_target);
         if let Ok(criteria) = Criteria::parse(&context, k, filter, Vec::new(), false, path).await {
-            self.record_refusal(table_name, &vector.values, &criteria);
+            self.record_refusal(table_name, &vector.values, &criteria, None);
         }
     }
 
-    /// Samples a search that got 429, if conservative searches cause the overload. On a large table, too few of those
-    /// complete to learn from.
-    pub(super) fn record_refusal(&self, table_name: &str, vector: &[f32], criteria: &Criteria) {
+    /// Samples a search that got 429, if it has a `conservative_cpu_time`, or if conservative searches cause the overload. On a
+    /// large table, too few of those complete to learn from, or to show their load.
+    pub(super) fn record_refusal(
+        &self,
+        table_name: &str,
+        vector: &[f32],
+        criteria: &Criteria,
+        conservative_cpu_time: Option<Duration>,
+    ) {
         let mut tables = self.tables.lock();
-        for (uuid, traffic) in tables.iter_mut().filter(|(_, traffic)| traffic.is_urgent) {
-            let table = traffic.table.upgrade().filter(|it| it.handle.get_name() == table_name);
+        for (uuid, traffic) in tables.iter_mut() {
+            let table = traffic.report_refusal(table_name);
+            let table = table.filter(|_| traffic.is_urgent || conservative_cpu_time.is_some());
             let head = table.and_then(|table| table.handle.get_cached_head().ok());
             let Some(head) = head.filter(|head| head.get_uuid() == *uuid) else { continue };
             let create_query = || {
@@ -284,7 +309,7 @@ impl Traffic {
             };
             let max_size_bytes = self.resources.options.memory_bytes / REPORT_MEMORY_DIVISOR;
             traffic.apply_purge(&head);
-            traffic.has_refusal = true;
+            traffic.conservative_time += conservative_cpu_time.unwrap_or_default();
             traffic.add_sample(None, max_size_bytes, create_query);
         }
     }
@@ -333,12 +358,14 @@ impl Traffic {
             // A table with classes is known to be busy, and on a busy node background work hardly runs.
             let divisor = if traffic.has_classes { 2.0 } else { 1.0 };
             // While the learner takes the cores, few searches complete, so `share` understates the overload.
-            let is_still_overloaded = std::mem::take(&mut traffic.has_refusal)
-                && traffic.conservative_core_count > traffic.calibrated_core_count;
+            let has_refusal = std::mem::take(&mut traffic.has_refusal);
+            let is_still_overloaded =
+                has_refusal && traffic.conservative_core_count > traffic.calibrated_core_count;
             let is_costly = traffic.conservative_core_count >= MIN_RELATIVE_COST * max_core_count;
             let load_share = if is_costly { total_core_count / thread_count } else { share };
             report.is_urgent = is_still_overloaded
                 || load_share >= self.resources.options.learning_cpu_share / divisor;
+            report.is_overloaded = report.is_urgent && has_refusal;
             traffic.is_urgent = report.is_urgent;
             traffic.is_learning = report.is_urgent
                 || traffic.has_slow_search

@@ -16,7 +16,7 @@ use vlake_core::{Error, FileId, Metric, Neighbor, Result, RowId, RowIdRef};
 use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::scan::NeighborScan;
-use crate::validate_vector;
+use crate::{DistanceFunction, validate_vector};
 
 const FORMAT: Format = Format { name: "ground truth", magic: *b"VLGT", version: 1 };
 
@@ -92,6 +92,28 @@ impl TestQuery {
             file_id_end: 0,
             radius: f64::INFINITY,
         }
+    }
+
+    /// Turns a stored row into the query `vector`, a positive multiple of it, on a table that lacks this row. Also returns
+    /// the row's position, if it is among its own neighbors.
+    pub fn remove_own_row(
+        mut self,
+        metric: Metric,
+        vector: Arc<[f32]>,
+    ) -> (Self, Option<(FileId, u32)>) {
+        let measure_row =
+            |query| DistanceFunction::new(metric, query).compute_distance(&self.vector);
+        let (own_distance, new_distance) = (measure_row(&self.vector), measure_row(&vector));
+        let index = self.neighbors.iter().position(|row| {
+            row.distance.max(own_distance)
+                <= metric.compute_tie_limit(row.distance.min(own_distance))
+        });
+        let own_row = index.map(|index| self.neighbors.remove(index));
+        if metric == Metric::Dot && own_distance != 0.0 {
+            self.neighbors.iter_mut().for_each(|row| row.distance *= new_distance / own_distance);
+            self.radius *= new_distance / own_distance;
+        }
+        (Self { vector, is_stored_row: false, ..self }, own_row.map(|row| (row.file_id, row.row)))
     }
 
     /// The files below this id have been scanned for the query.
@@ -224,5 +246,42 @@ impl TestQuery {
             queries.iter_mut().for_each(|query| query.neighbors.retain(is_live));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stored_row_becomes_a_query_without_itself() {
+        let rows = [[3.0, 4.0], [3.0, 3.0], [9.0, 9.0]];
+        for (metric, vector) in
+            [(Metric::L2, rows[0]), (Metric::Cosine, [0.6, 0.8]), (Metric::Dot, [0.6, 0.8])]
+        {
+            let create_query = |vector: [f32; 2], first_row: u32| {
+                let mut query = TestQuery::new(vector.into(), first_row == 0);
+                query.add_neighbors(
+                    (first_row..3).map(|row| Neighbor {
+                        id: RowId::Int64(row.into()),
+                        distance: DistanceFunction::new(metric, &vector)
+                            .compute_distance(&rows[row as usize]),
+                        file_id: 7,
+                        attributes: None,
+                        row,
+                    }),
+                );
+                query
+            };
+            let (actual, position) = create_query(rows[0], 0).remove_own_row(metric, vector.into());
+            assert_eq!(
+                (position, actual.neighbors.len(), actual.get_result_count(2)),
+                (Some((7, 0)), 2, 2)
+            );
+            for (actual, expected) in actual.neighbors.iter().zip(create_query(vector, 1).neighbors)
+            {
+                assert!((actual.distance - expected.distance).abs() < 1e-5, "{metric:?}");
+            }
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! One table's classes on its calibrating node, and the steps that extend them.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -18,13 +19,14 @@ use crate::search::traffic::{LiveQuery, TrafficReport};
 
 /// The pool has between these many queries, and otherwise takes one part in this many of the engine's memory.
 const POOL_SIZES: (usize, usize) = (2560, 8192);
-const POOL_MEMORY_DIVISOR: usize = 64;
+pub(super) const POOL_MEMORY_DIVISOR: usize = 64;
 /// The classes and their samples take at most one part in this many of it.
 const SAMPLE_MEMORY_DIVISOR: usize = 16;
 /// A rejected query is measured by itself from this many searches on. The second count applies once its class has two
 /// strata and fewer than [`FULL_CURVE_QUERY_COUNT`] outliers. More are another class's queries, which it would delay.
 const POPULAR_SEARCH_COUNTS: [usize; 2] = [8, 2];
-const MAX_POPULAR_QUERIES_PER_STEP: usize = 64;
+/// Each takes a conservative search. The second count applies in an overload, where a long step delays the next class.
+const MAX_POPULAR_QUERIES_PER_STEP: [usize; 2] = [64, 8];
 /// An outdated stratum does not wait for a full set of distinct queries if this many searches have not brought one.
 const REPETITIVE_SEARCH_COUNT: usize = 8 * FULL_CURVE_QUERY_COUNT;
 /// A filter is measured by itself if it has one in this many of a stratum's sampled searches.
@@ -52,6 +54,8 @@ pub(super) struct Learner {
     /// The model of the generation from which `measured` was loaded, and its classes. `None` if it must be loaded.
     origin: Option<(ObjectRef, Option<LearnedClasses>)>,
     pub pool: Pool,
+    /// The searches since a purge began, from which its generation learns. Oldest first.
+    pub purge_queries: VecDeque<LiveQuery>,
 }
 
 impl Learner {
@@ -74,7 +78,8 @@ impl Learner {
                 size_of::<PoolEntry>() + size_of_val(&*it.truth.vector) + it.estimate_filter_bytes()
             })
             .sum();
-        self.measured.estimate_size_bytes() + pool_bytes
+        let purge_bytes: usize = self.purge_queries.iter().map(LiveQuery::get_size_bytes).sum();
+        self.measured.estimate_size_bytes() + pool_bytes + purge_bytes
     }
 
     /// The rejected queries of `reports`, and the admitted ones that a measurement needs.
@@ -188,13 +193,20 @@ impl Learner {
     /// Measures and commits one stratum, or else a margin or some popular queries. Returns whether there was anything to do.
     pub async fn run_step(&mut self, measurer: &Measurer, source: QuerySource) -> Result<bool> {
         loop {
-            if let Some(step) = self.plan_stratum_step(measurer) {
-                self.measure_stratum(measurer, step, source).await?;
-                return Ok(true);
+            let mut step = self.plan_stratum_step(measurer);
+            // In an overload, a lower effort for admitted searches comes after all that admits further ones.
+            let is_first = |step: &mut StratumStep| {
+                !measurer.learning.is_overloaded()
+                    || self.measured.find_curve(step.membership).is_none()
+            };
+            if let Some(step) = step.take_if(is_first) {
+                return self.measure_stratum(measurer, step, source).await.map(|()| true);
             }
             let replaceable_index = self.find_replaceable_class(measurer, source);
+            // Otherwise the searches of a purge would be too few more often.
+            let is_urgent = measurer.learning.is_urgent() || measurer.learning.delays_publication;
             let extend = move |pool: &mut Pool, measured: &mut MeasuredClasses| {
-                pool.extend_classes(measured, replaceable_index)
+                pool.extend_classes(measured, replaceable_index, is_urgent)
             };
             match self.update_pool(measurer, extend).await {
                 Some(Extension::Class { index, .. }) => {
@@ -203,7 +215,14 @@ impl Learner {
                 }
                 Some(Extension::Stratum) => {}
                 None if self.measure_margin(measurer).await? => return Ok(true),
-                None => return self.measure_popular_queries(measurer).await,
+                None => {
+                    return match step {
+                        Some(step) => {
+                            self.measure_stratum(measurer, step, source).await.map(|()| true)
+                        }
+                        None => self.measure_popular_queries(measurer).await,
+                    };
+                }
             }
         }
     }
@@ -239,7 +258,11 @@ impl Learner {
             }
             let search_count: usize =
                 indexes.iter().map(|&it| entries[it].sample.search_count).sum();
-            indexes.truncate(FULL_CURVE_QUERY_COUNT);
+            let is_enabled = self.measured.find_curve(membership).is_some();
+            indexes.truncate(match is_enabled || !measurer.learning.is_overloaded() {
+                true => FULL_CURVE_QUERY_COUNT,
+                false => MIN_CURVE_QUERY_COUNT,
+            });
             let added_bytes: usize =
                 indexes.iter().map(|&index| entries[index].sample.estimate_size_bytes()).sum();
             let replaced_bytes: usize =
@@ -250,7 +273,7 @@ impl Learner {
             let is_possible = (indexes.len() >= needed_count.unwrap_or(0) || has_all_queries)
                 && added_bytes <= free_bytes + replaced_bytes;
             // A stratum that is not enabled yet comes first.
-            let priority = (self.measured.find_curve(membership).is_none(), search_count);
+            let priority = (!is_enabled, search_count);
             let step = StratumStep { membership, indexes, adds_filter: needed_count.is_none() };
             is_possible.then_some((priority, step))
         };
@@ -267,7 +290,7 @@ impl Learner {
         StratumStep { membership, indexes, adds_filter }: StratumStep,
         source: QuerySource,
     ) -> Result<()> {
-        let audits = &measurer.learning.audits;
+        let (audits, started_at) = (&measurer.learning.audits, Instant::now());
         let validates_all = audits.lock().has_failed(membership.class);
         let Some(measurements) = self.measure_entries(measurer, &indexes, validates_all).await?
         else {
@@ -280,7 +303,14 @@ impl Learner {
             let may_lower_effort = !audits.lock().has_failed_repeatedly(membership);
             self.measured.set_stratum(membership, measurements, may_lower_effort);
         }
-        tracing::info!(table = measurer.table.handle.get_name(), ?membership, "stratum measured");
+        let (table, elapsed) = (measurer.table.handle.get_name(), started_at.elapsed());
+        tracing::info!(
+            table,
+            ?membership,
+            query_count = indexes.len(),
+            ?elapsed,
+            "stratum measured"
+        );
         self.commit_classes(measurer).await?;
         if !was_enabled && source == QuerySource::LiveSearches {
             audits.lock().record_enabling(membership);
@@ -332,7 +362,12 @@ impl Learner {
         };
         let indexes =
             (0..self.pool.entries.len()).filter(|&index| is_popular(&self.pool.entries[index]));
-        let indexes = Vec::from_iter(indexes.take(MAX_POPULAR_QUERIES_PER_STEP));
+        let (mut indexes, is_overloaded) =
+            (Vec::from_iter(indexes), measurer.learning.is_overloaded());
+        if is_overloaded {
+            indexes.sort_by_key(|&index| Reverse(self.pool.entries[index].sample.search_count));
+        }
+        indexes.truncate(MAX_POPULAR_QUERIES_PER_STEP[usize::from(is_overloaded)]);
         if indexes.is_empty() {
             return Ok(false);
         }
@@ -349,7 +384,11 @@ impl Learner {
         Ok(true)
     }
 
+    /// Does nothing for a pending generation, whose publication commits its classes.
     pub async fn commit_classes(&mut self, measurer: &Measurer) -> Result<()> {
+        if measurer.index.is_pending {
+            return Ok(());
+        }
         let (model, replaced) =
             self.origin.take().expect("the classes were loaded under the same lock");
         let (handle, generation) = (&measurer.table.handle, measurer.index.generation.number);

@@ -35,6 +35,8 @@ const CONCURRENT_STEP_COUNT: usize = 2;
 pub(super) struct TableLearning {
     /// That of all its queries. It commits nothing in another one.
     pub purge_epoch: PurgeEpoch,
+    /// Whether it learns the classes of a pending generation, so that its work must not wait for idle cores.
+    pub delays_publication: bool,
     /// Held during each measurement and commit of the table's classes.
     pub learner: tokio::sync::Mutex<Learner>,
     pub inbox: Mutex<Inbox>,
@@ -47,6 +49,7 @@ pub(super) struct Inbox {
     pub reports: Vec<TrafficReport>,
     pub is_learning: bool,
     pub urgent_until: Option<Instant>,
+    pub overloaded_until: Option<Instant>,
     /// The build to which the classes were carried, and when.
     pub carried_build: Option<(SnapshotId, Instant)>,
     /// When each class last admitted a search, or else when it was first seen.
@@ -60,6 +63,10 @@ pub(super) struct Inbox {
 }
 
 impl TableLearning {
+    pub fn for_publication() -> Self {
+        Self { delays_publication: true, ..Self::default() }
+    }
+
     /// Until the result is dropped, all of the learner's work is overdue while the measurement is behind it.
     pub fn start_full_measurement(&self) -> Arc<Schedule> {
         let mut inbox = self.inbox.lock();
@@ -78,6 +85,11 @@ impl TableLearning {
 
     pub fn is_urgent(&self) -> bool {
         self.inbox.lock().urgent_until.is_some_and(|end| Instant::now() < end)
+    }
+
+    /// Whether searches are refused until learning has made them cheap.
+    pub fn is_overloaded(&self) -> bool {
+        self.inbox.lock().overloaded_until.is_some_and(|end| Instant::now() < end)
     }
 
     /// Whether a publication would undo a change of the classes of `head`.

@@ -48,7 +48,7 @@ impl Measurer {
         let priority = match self.learning.is_urgent() {
             true if has_classes => MeasurementPriority::SlicedFirst,
             true => MeasurementPriority::Foreground,
-            false if is_overdue => MeasurementPriority::Sliced,
+            false if is_overdue || self.learning.delays_publication => MeasurementPriority::Sliced,
             false => MeasurementPriority::Background,
         };
         Context::for_measurement(&self.searcher.resources, priority)

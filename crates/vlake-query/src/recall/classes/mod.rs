@@ -3,10 +3,11 @@
 //! Each coordinator reports samples of its searches to the table's calibrating node, which has its state in `learners`.
 //! There, the `learner` collects queries in its `pool`, has the `measurer` find the recall of each `sample` of a stratum,
 //! derives its effort (`measured`), and commits the result (`stored`). The admitted queries also go to the `audit`, whose
-//! `history` leads to `corrections`.
+//! `history` leads to `corrections`. A generation that can keep no classes learns its `first_classes` before its publication.
 
 mod audit;
 mod corrections;
+mod first_classes;
 mod history;
 mod learner;
 mod learners;
@@ -38,18 +39,18 @@ use self::sample::{MeasureCurve, Observe, Validate};
 use self::stored::{copy_classes, read_classes, write_classes};
 use super::RecallMonitor;
 use super::calibration::{call_calibrating_node, select_calibrating_nodes};
-use super::tasks::register_task;
+use super::tasks::{count_query_nodes, register_task};
 use crate::cache::hints::Origin;
 use crate::cache::{IndexView, TableState};
 use crate::fan_out::{LongService, Peers};
 use crate::search::Searcher;
-use crate::search::sampler::{PurgeEpoch, get_purge_epoch};
-use crate::search::traffic::{LiveQuery, REPORT_INTERVAL, TrafficReport};
+use crate::search::sampler::{PurgeEpoch, get_purge_epoch, is_purging};
+use crate::search::traffic::{LiveQuery, MAX_REJECTED_QUERY_COUNT, REPORT_INTERVAL, TrafficReport};
 
 const REPORT_TRAFFIC: Service<(Origin, TrafficReport), ()> =
-    Service::new("query.report_traffic.v2");
-const MEASURE_CLASSES: LongService<(Origin, Generation), Option<LearnedClasses>> =
-    Service::new("query.measure_classes.v1");
+    Service::new("query.report_traffic.v3");
+const MEASURE_CLASSES: LongService<PendingGeneration, Option<LearnedClasses>> =
+    Service::new("query.measure_classes.v2");
 /// Returns the number of distinct queries that wait for more of their kind.
 const LEARN_QUERIES: LongService<(Origin, PurgeEpoch, Vec<LiveQuery>), usize> =
     Service::new("query.learn_queries.v1");
@@ -69,10 +70,8 @@ const CARRY_TIMEOUT: Duration = Duration::from_secs(90);
 /// On a new generation, for a stratum whose samples are no evidence.
 const NEW_GENERATION_EFFORT_FACTOR: f32 = 1.25;
 
-/// A purge replaces the generation by one without classes: their queries may be the vectors of purged rows.
-fn is_purging(snapshot: &Snapshot) -> bool {
-    snapshot.get_purge().is_some_and(|purge| purge.indexed_snapshot.is_none())
-}
+/// With the path of a sample of its rows, if it is large.
+type PendingGeneration = (Origin, Generation, Option<Arc<str>>);
 
 /// Has the classes of `head` measured on the pending `generation`. If no node can, the result has them unmeasured, because
 /// a generation without classes has only conservative searches.
@@ -80,13 +79,17 @@ pub(crate) async fn request_class_measurement(
     searcher: &Searcher,
     head: &Snapshot,
     generation: &Generation,
+    row_sample_path: Option<Arc<str>>,
 ) -> Result<Option<LearnedClasses>> {
     let classes = head.get_generation().and_then(|it| it.calibration.classes.as_ref());
-    let Some(classes) = classes.filter(|_| !is_purging(head)) else { return Ok(None) };
-    let request = (Origin::new(head), generation.clone());
+    if classes.is_none() && row_sample_path.is_none() {
+        return Ok(None);
+    }
+    let request = (Origin::new(head), generation.clone(), row_sample_path);
     let result = call_calibrating_node(&searcher.peers, head, &MEASURE_CLASSES, request).await;
-    match (result, head.get_build().filter(|_| !generation.calibration.misses_target())) {
-        (Err(error), Some(build)) => {
+    let can_copy = !is_purging(head) && !generation.calibration.misses_target();
+    match (result, classes.zip(head.get_build()).filter(|_| can_copy)) {
+        (Err(error), Some((classes, build))) => {
             let table = head.get_table_name();
             tracing::warn!(table, %error, "query classes are measured after the publication");
             let create_path = |kind| head.create_build_path(build.id, kind);
@@ -142,9 +145,15 @@ pub(super) fn register_services(monitor: &Arc<RecallMonitor>) {
 impl RecallMonitor {
     pub(super) async fn run_traffic_reports(self: Arc<Self>) {
         let (peers, traffic) = (&self.searcher.peers, &self.searcher.traffic);
-        let send_report = async |(table, report): (Arc<TableState>, TrafficReport)| {
+        let send_report = async |(table, mut report): (Arc<TableState>, TrafficReport)| {
             let head = table.handle.get_cached_head().ok()?;
             let member = select_calibrating_nodes(peers, &head).into_iter().next()?;
+            if is_purging(&head) {
+                // A purge samples all searches of all nodes, for as long as its rebuild takes.
+                let max_count =
+                    MAX_REJECTED_QUERY_COUNT.div_ceil(count_query_nodes(&self.searcher));
+                report.rejected_queries.truncate(max_count);
+            }
             let request = (Origin::new(&head), report);
             peers
                 .cluster
@@ -176,11 +185,12 @@ impl RecallMonitor {
         (origin, report): (Origin, TrafficReport),
     ) -> Result<()> {
         let (table, view) = origin.load_head(&self.searcher.cache).await?;
-        if is_purging(&view.snapshot) {
-            return Ok(());
-        }
         let learning = self.learners.get_or_insert(&table, &view.snapshot);
         if report.purge_epoch != learning.purge_epoch {
+            return Ok(());
+        }
+        if is_purging(&view.snapshot) {
+            self.record_purge_queries(&learning, report.rejected_queries);
             return Ok(());
         }
         learning.audits.lock().record_report(&report);
@@ -195,6 +205,9 @@ impl RecallMonitor {
         inbox.class_used_at.extend(used_classes);
         if report.is_urgent {
             inbox.urgent_until = Some(Instant::now() + URGENCY_DURATION);
+        }
+        if report.is_overloaded {
+            inbox.overloaded_until = inbox.urgent_until;
         }
         let waiting_count: usize = inbox.reports.iter().map(|it| it.rejected_queries.len()).sum();
         let has_room =
@@ -372,10 +385,10 @@ impl RecallMonitor {
         }
     }
 
-    /// Measures all samples on the `generation` of the current build, and stores its classes.
+    /// Measures all samples on the `generation` of the current build, or else learns new classes there, and stores them.
     async fn measure_pending_generation(
         self: Arc<Self>,
-        (origin, generation): (Origin, Generation),
+        (origin, generation, row_sample_path): PendingGeneration,
     ) -> Result<Option<LearnedClasses>> {
         let (table, view) = origin.load_head(&self.searcher.cache).await?;
         let learning = self.learners.get_or_insert(&table, &view.snapshot);
@@ -384,40 +397,64 @@ impl RecallMonitor {
         let (_schedule, deadline) =
             (learning.start_full_measurement(), Instant::now() + CARRY_TIMEOUT);
         let mut learner = timeout_at(deadline, learning.learner.lock()).await.ok();
-        let head = table.handle.get_cached_head()?;
-        let current = self.create_measurer(&table, &learning, &head).await?;
-        let Some((current, build)) = current.zip(head.get_build()) else { return Ok(None) };
-        let index =
-            Arc::new(IndexView::new(&self.searcher.cache, &head, Arc::new(generation), true));
-        let pending = Measurer { index, ..current.clone() };
-        if !current.allows_calibrated_path().await? || !pending.allows_calibrated_path().await? {
+        let (cache, head) = (&self.searcher.cache, table.handle.get_cached_head()?);
+        let build = head.get_build().filter(|_| get_purge_epoch(&head) == learning.purge_epoch);
+        let Some(build) = build else { return Ok(None) };
+        let pending = Measurer {
+            searcher: self.searcher.clone(),
+            learning: learning.clone(),
+            view: table.get_view(cache, &head),
+            table: table.clone(),
+            index: Arc::new(IndexView::new(cache, &head, Arc::new(generation), true)),
+        };
+        if !pending.allows_calibrated_path().await? {
             return Ok(None);
         }
-        let effort_factor =
-            NEW_GENERATION_EFFORT_FACTOR * current.index.unmeasured_change.effort_factor;
-        let measure_samples = async {
-            let learner = learner.as_mut()?;
-            learner.load_committed_classes(&current).await.ok()?;
-            learning.record_learner_size(learner.estimate_size_bytes());
-            learner.measure_stored_samples(&pending, effort_factor).await.ok()
-        };
-        let carried = match timeout_at(deadline, measure_samples).await.ok().flatten() {
-            Some(measured) => measured,
-            None => {
-                let table = table.handle.get_name();
-                tracing::warn!(table, "query classes are measured after the publication");
-                MeasuredClasses { index_state: None, ..read_classes(&current).await? }
+        let mut measured = match self.create_measurer(&table, &learning, &head).await? {
+            Some(current) => {
+                carry_classes(learner.as_deref_mut(), &current, &pending, deadline).await?
             }
+            None => MeasuredClasses::default(),
         };
-        if carried.classes.classes.is_empty() {
+        if measured.classes.classes.is_empty() {
+            let queries = learner.iter().flat_map(|it| &it.purge_queries).cloned().collect();
+            measured = self.learn_first_classes(&pending, queries, row_sample_path, deadline).await;
+        }
+        if measured.classes.classes.is_empty() {
             return Ok(None);
         }
         let classes =
-            write_classes(&pending, &carried, |kind| head.create_build_path(build.id, kind))
+            write_classes(&pending, &measured, |kind| head.create_build_path(build.id, kind))
                 .await?;
         learning.inbox.lock().carried_build = Some((build.id, Instant::now()));
         drop(learner);
         self.learners.enforce_budget(&learning);
         Ok(Some(classes))
     }
+}
+
+/// Returns the classes of `current` for `pending`. They are unmeasured without a `learner`, or after `deadline`.
+async fn carry_classes(
+    learner: Option<&mut Learner>,
+    current: &Measurer,
+    pending: &Measurer,
+    deadline: Instant,
+) -> Result<MeasuredClasses> {
+    if !current.allows_calibrated_path().await? {
+        return Ok(MeasuredClasses::default());
+    }
+    let effort_factor =
+        NEW_GENERATION_EFFORT_FACTOR * current.index.unmeasured_change.effort_factor;
+    let measure_samples = async {
+        let learner = learner?;
+        learner.load_committed_classes(current).await.ok()?;
+        current.learning.record_learner_size(learner.estimate_size_bytes());
+        learner.measure_stored_samples(pending, effort_factor).await.ok()
+    };
+    if let Ok(Some(measured)) = timeout_at(deadline, measure_samples).await {
+        return Ok(measured);
+    }
+    let table = current.table.handle.get_name();
+    tracing::warn!(table, "query classes are measured after the publication");
+    Ok(MeasuredClasses { index_state: None, ..read_classes(current).await? })
 }

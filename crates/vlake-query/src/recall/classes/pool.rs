@@ -10,7 +10,7 @@ use crate::search::copies::{QuerySignature, ResultPositions};
 
 pub(super) struct PoolEntry {
     pub sample: Sample,
-    observation: Observation,
+    pub observation: Observation,
     signature: QuerySignature,
     /// Its nearest class, with `stratum` `None` beyond the margin.
     pub membership: Option<Membership>,
@@ -104,6 +104,7 @@ impl Pool {
         &mut self,
         measured: &mut MeasuredClasses,
         replaceable_index: Option<usize>,
+        is_urgent: bool,
     ) -> Option<Extension> {
         let kinds = BTreeSet::from_iter(self.entries.iter().map(|it| it.observation.kind));
         for kind in kinds {
@@ -117,7 +118,8 @@ impl Pool {
             let observations = Vec::from_iter(
                 indexes.iter().map(|&index| self.entries[index].observation.clone()),
             );
-            let Some(extension) = measured.classes.extend_to(&observations, replaceable_index)
+            let Some(extension) =
+                measured.classes.extend_to(&observations, replaceable_index, is_urgent)
             else {
                 continue;
             };

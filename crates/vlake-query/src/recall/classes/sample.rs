@@ -7,10 +7,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use vlake_core::{Error, FileId, Neighbor, Result};
+use vlake_core::{Error, FileId, Metric, Neighbor, Result};
+use vlake_filter::ExcludedRows;
 use vlake_index::{
     CURVE_EFFORTS, EffortRecalls, Membership, PROMISED_K, PROMISED_RECALL, RowOptions,
-    SearchFeatures, SearchKind, StopParameters,
+    SearchFeatures, SearchKind, StopParameters, normalize_query,
 };
 use vlake_table::{TestQuery, validate_vector};
 
@@ -72,6 +73,8 @@ pub(super) struct Sample {
     pub copy_distance: f32,
     /// See [`LiveQuery::file_id_end`].
     file_id_end: FileId,
+    /// The row from which the query was made. Its searches exclude that row, which a live query would not have.
+    source_row: Option<(FileId, u32)>,
 }
 
 impl Sample {
@@ -86,13 +89,23 @@ impl Sample {
             search_count: 1,
             copy_distance: 0.0,
             file_id_end,
+            source_row: None,
         }
     }
 
     /// Returns a sample of the same search for another `vector`, without neighbors.
     pub fn replace_vector(self, vector: Arc<[f32]>) -> Self {
-        let Self { k, filter, file_id_end, .. } = self;
-        Self::new(LiveQuery { vector, k, filter, snapshot: 0, file_id_end })
+        let Self { k, filter, file_id_end, source_row, .. } = self;
+        Self { source_row, ..Self::new(LiveQuery { vector, k, filter, snapshot: 0, file_id_end }) }
+    }
+
+    /// `truth` has the exact neighbors of a stored row among `row_count` rows, so the sample needs no reference search.
+    pub fn for_stored_row(truth: TestQuery, metric: Metric, row_count: u64) -> Self {
+        let (vector, file_id_end) = (normalize_query(metric, &truth.vector), FileId::MAX);
+        let (truth, source_row) = truth.remove_own_row(metric, vector.clone());
+        let query = LiveQuery { vector, k: PROMISED_K, filter: None, snapshot: 0, file_id_end };
+        let sample = Self::new(query);
+        Self { truth, source_row, reference_row_count: row_count, is_validated: true, ..sample }
     }
 
     pub fn estimate_filter_bytes(&self) -> usize {
@@ -283,11 +296,12 @@ impl Evaluator<'_> {
     /// With the effort and the parameters of a client's conservative search.
     fn create_plan(&self, sample: &Sample, path: PathChoice) -> IndexPlan {
         let filter = sample.truth.selection.get_filter().cloned();
+        let excluded_rows = sample.source_row.map(|position| ExcludedRows::new(vec![position]));
         IndexPlan {
             k: sample.k,
             effort: select_effort(&self.index.generation),
             parameters: &StopParameters::FITTED,
-            options: RowOptions { filter, ..RowOptions::default() },
+            options: RowOptions { filter, excluded_rows, ..RowOptions::default() },
             path,
         }
     }
