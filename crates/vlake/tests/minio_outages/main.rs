@@ -18,6 +18,7 @@ use vlake_core::{Environment, ErrorKind, Result, RowId};
 use vlake_storage::{
     CloudOptions, LimitedStore, Part, PutOutcome, Store, check_put_if_absent, open_store,
 };
+use xxhash_rust::xxh3::xxh3_64;
 
 type Parameters = BTreeMap<String, String>;
 
@@ -65,9 +66,10 @@ impl MockMinio {
                     format!("<CommonPrefixes><Prefix>{prefix}{name}/</Prefix></CommonPrefixes>")
                 }
                 None => format!(
-                    "<Contents><Key>{key}</Key><Size>{}</Size><ETag>1</ETag>\
+                    "<Contents><Key>{key}</Key><Size>{}</Size><ETag>{}</ETag>\
                      <LastModified>2027-01-01T00:00:00Z</LastModified></Contents>",
-                    content.len()
+                    content.len(),
+                    xxh3_64(content)
                 ),
             })
         };
@@ -164,7 +166,8 @@ async fn handle_request(
         _ => response = server.read_object(key, headers.contains_key("range")),
     }
     let modified_at = "Fri, 01 Jan 2027 00:00:00 GMT";
-    ([("server", "MinIO"), ("etag", "1"), ("last-modified", modified_at)], response)
+    let etag = server.objects.get(key).map_or(0, |content| xxh3_64(content));
+    ([("server", "MinIO"), ("last-modified", modified_at)], [("etag", etag.to_string())], response)
 }
 
 /// Adds the wrapper through which a node reaches its store.
