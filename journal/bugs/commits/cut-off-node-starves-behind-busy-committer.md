@@ -35,4 +35,4 @@ So a longer pause again moves the failures to the committer. The added request a
 `node_that_is_cut_off_from_a_busy_committer_commits_in_time_with_a_round_trip_of_150_ms` is expected to fail.
 
 **Open again.** Since [each put is made durable](../../minio-durability.md), the tester's script fails at a round trip of 120 ms: 6 of the cut-off node's 11 appends got 503, and 1 of the committer's 400, in one run of a development build.
-No fix was tried, and no test of the project shows it. A writer could spare its own upload in the abort of competing ones, and make a data file durable beside the start of the entry's upload.
+With [a shorter chain of writes](../../minio-slow-writes.md), 2 of 12 did, against 7 of 11 without it, on an overloaded machine. No test of the project shows it.

@@ -9,6 +9,6 @@
 **Partial fix.** On MinIO, a creation or a drop first times one request, and gets 120 such round trips if that is more than a call's deadline. A stalled store still gives 503 within 3 s.
 A creation then took 6.0 s. With 80 round trips, the store's first one still got 503 after 9.9 s, although it had committed.
 
-**Open.** The call is slower than promised. The puts of the write token and of its record could overlap with the reservation. Both fixes stay, because the bugs that they end lose writes.
+**Open.** The call is slower than promised. The puts of the write token and of its record [now overlap with the reservation](../../minio-slow-writes.md), which was not timed at that distance. Both fixes stay, because the bugs that they end lose writes.
 
 **Test.** `table_is_created_and_dropped_on_a_distant_minio_but_not_awaited_on_a_stalled_one`. The 3 s have no expected failure.

@@ -14,7 +14,9 @@
 **Fix.** The test lists only the directory of entries, and asserts the path. The requests of the table that must be behind fail from its opening until the fault is in place, and the test asserts that its head is 1. The fault, the three calls and the expected results are unchanged.
 Four other tests selected their entry in the same way, and two had the same reader. On the mock of MinIO, the second table of a test now hedges no probe of its opening.
 
-In one of 80 runs, MinIO took over a minute to start, which nearly exhausted the 60 attempts to create the bucket. There are now 180.
+The test then passed 48 times in a row, 12 at a time. Four of those runs took a minute longer. In an earlier such run, MinIO had needed that minute to start, which nearly exhausted the 60 attempts to create the bucket. A start and a restart now get 180 s.
+
+On the mock, `entry_that_is_replaced_before_the_server_notices_an_outage_is_reported_by_its_writer` failed in 7 of 40 runs. The mock gave every object the same ETag and time, so a writer that had checked its entry took a replacement of the same size for it. The ETag is now a hash of the content, as on MinIO.
 
 **Failed attempt.** The first guess was that the test starts before MinIO has noticed both offline drives. With a wait for 20 consecutive listings, 13 of 25 runs failed. That experiment ran 40 tests at once, so it probably had more hedged creations.
 A second guess, from MinIO's source, was that its quorum for listings can rise again after it has fallen. No record shows that.

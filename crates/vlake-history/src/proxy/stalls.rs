@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-/// An append to MinIO takes six writing requests in sequence, and six of these take nearly its deadline.
+/// An append to MinIO takes up to seven writing requests in sequence, and seven of these exceed its deadline.
 const MIN_STALL_DURATION: Duration = Duration::from_millis(450);
 
 #[derive(Default)]
