@@ -15,8 +15,9 @@ use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 
 use crate::commit::committer::Backoff;
 use crate::commit::helping::contention::{Contender, Intent};
+use crate::log::applied_entries::ReplayPurpose;
 use crate::log::head::{Head, create_table_not_found_error};
-use crate::log::{Body, LoadedEntry};
+use crate::log::{Body, Entry, LoadedEntry};
 use crate::state::aliases::Creation;
 use crate::state::keys::CommitKey;
 use crate::state::paths;
@@ -180,11 +181,20 @@ impl TableWriter {
         key: &CommitKey,
         last: SnapshotId,
     ) -> Result<Option<SnapshotId>> {
-        self.write_missing_pointers(last).await?;
+        let started_at = Instant::now();
+        let missing = self.find_missing_pointers(last).await?;
         let path = paths::format_key_pointer_path(self.get_name(), key.key);
-        let content = self.inner.log.objects.store.get_or_confirm_absence(&path).await?;
+        let read_pointer = async {
+            if let Some((_, id)) = missing.iter().find(|(missing_path, _)| *missing_path == path) {
+                return Ok(Some(*id));
+            }
+            decode_pointer(&path, self.inner.log.objects.store.get_or_confirm_absence(&path).await?)
+        };
+        // An error must not cancel a write.
+        let (written, pointer) =
+            future::join(self.write_pointers(&missing, started_at), read_pointer).await;
         // In a backup, a pointer can name an entry that was left out, or has been replaced since.
-        let Some(id) = decode_pointer(&path, content)?.filter(|id| *id <= last) else {
+        let Some(id) = written.and(pointer)?.filter(|id| *id <= last) else {
             return Ok(None);
         };
         match self.inner.log.read(id).await?.body {
@@ -197,13 +207,14 @@ impl TableWriter {
         }
     }
 
-    async fn write_missing_pointers(&self, last: SnapshotId) -> Result<()> {
-        let store = &self.inner.log.objects.store;
-        let (mut id, mut missing, started_at) = (last, Vec::new(), Instant::now());
+    /// The path and the entry of each, newest first.
+    async fn find_missing_pointers(&self, last: SnapshotId) -> Result<Vec<(String, SnapshotId)>> {
+        let log = self.inner.log.with_purpose(ReplayPurpose::Read);
+        let (store, mut id, mut missing) = (&log.objects.store, last, Vec::new());
         let head = self.inner.head.get().snapshot.filter(|it| it.get_created_snapshot() == last);
         let mut is_creation = head.is_some();
         while id > 0 {
-            let (key, previous_id) = match self.read_lifecycle_entry(id).await {
+            let (key, previous_id) = match log.read(id).await.and_then(describe_lifecycle_entry) {
                 // Only the state still has its key. The drop of that table has written the pointer.
                 Err(error) if error.is_damage() && is_creation => {
                     let head = head.as_ref().filter(|_| id == last);
@@ -232,11 +243,20 @@ impl TableWriter {
             missing.push((path, id));
             id = previous_id;
         }
-        for (path, id) in missing.into_iter().rev() {
+        Ok(missing)
+    }
+
+    /// `missing` was found after `started_at`.
+    async fn write_pointers(
+        &self,
+        missing: &[(String, SnapshotId)],
+        started_at: Instant,
+    ) -> Result<()> {
+        for &(ref path, id) in missing.iter().rev() {
             // Concurrent calls miss the same pointer, and a cancelled overwrite can destroy it.
             let mut last_pointer = self.committer.last_pointer.lock().await;
             if last_pointer.0 != id || last_pointer.1 <= started_at {
-                store.put(&path, POINTER_FORMAT.encode(&id)).await?;
+                self.inner.log.objects.store.put(path, POINTER_FORMAT.encode(&id)).await?;
                 *last_pointer = (id, Instant::now());
             }
         }
@@ -254,17 +274,20 @@ impl TableWriter {
         &self,
         id: SnapshotId,
     ) -> Result<(CommitKey, SnapshotId, Option<DroppedTable>)> {
-        match self.inner.log.read(id).await?.body {
-            Body::CreateTable { key, .. } => Ok((key, id - 1, None)),
-            Body::DropTable { key, created_snapshot, retention_seconds }
-                if created_snapshot < id =>
-            {
-                let retention = Duration::from_secs(retention_seconds);
-                let table = DroppedTable { created_snapshot, dropped_snapshot: id, retention };
-                Ok((key, created_snapshot, Some(table)))
-            }
-            _ => Err(Error::corrupt(format!("log entry {id} neither creates nor drops a table"))),
+        describe_lifecycle_entry(self.inner.log.read(id).await?)
+    }
+}
+
+fn describe_lifecycle_entry(entry: Entry) -> Result<(CommitKey, SnapshotId, Option<DroppedTable>)> {
+    let id = entry.snapshot;
+    match entry.body {
+        Body::CreateTable { key, .. } => Ok((key, id - 1, None)),
+        Body::DropTable { key, created_snapshot, retention_seconds } if created_snapshot < id => {
+            let retention = Duration::from_secs(retention_seconds);
+            let table = DroppedTable { created_snapshot, dropped_snapshot: id, retention };
+            Ok((key, created_snapshot, Some(table)))
         }
+        _ => Err(Error::corrupt(format!("log entry {id} neither creates nor drops a table"))),
     }
 }
 

@@ -32,7 +32,7 @@ impl Deletions {
 
 impl TableWriter {
     pub(super) async fn attempt_deletions(&self, paths: Vec<String>) -> Deletions {
-        let store = &self.inner.log.objects.store;
+        let store = &self.inner.log.objects.maintenance_store;
         let delete = move |path: String| async move { store.delete(&path).await.err() };
         let mut errors =
             stream::iter(paths).map(delete).buffer_unordered(REQUEST_CONCURRENCY).boxed();

@@ -22,7 +22,7 @@ pub(crate) async fn check_objects(objects: &Objects, uses: Vec<ObjectUse>) -> Re
     let check = move |object: ObjectUse| async move {
         // A side object is as large as its write, and nothing records that size.
         let metadata = match object.path.ends_with(Change::EXTENSION) {
-            true => objects.store.head(&object.path).await.ok().flatten(),
+            true => objects.maintenance_store.head(&object.path).await.ok().flatten(),
             false => None,
         };
         let size_bytes = metadata.map(|it| (it.size_bytes * Change::MEMORY_FACTOR) as usize);
@@ -45,20 +45,28 @@ pub(crate) async fn check_object(objects: &Objects, object: &ObjectUse) -> Resul
     let Some(expected) = object.size_bytes else {
         let reference = object.reference.clone();
         return match extension {
-            State::EXTENSION => objects.read::<State>(path, reference).await.map(drop),
-            Change::EXTENSION => objects.read::<Change>(path, reference).await.map(drop),
-            KeyChunk::EXTENSION => objects.read::<KeyChunk>(path, reference).await.map(drop),
-            PathTable::EXTENSION => objects.read::<PathTable>(path, reference).await.map(drop),
+            State::EXTENSION => {
+                objects.read_for_maintenance::<State>(path, reference).await.map(drop)
+            }
+            Change::EXTENSION => {
+                objects.read_for_maintenance::<Change>(path, reference).await.map(drop)
+            }
+            KeyChunk::EXTENSION => {
+                objects.read_for_maintenance::<KeyChunk>(path, reference).await.map(drop)
+            }
+            PathTable::EXTENSION => {
+                objects.read_for_maintenance::<PathTable>(path, reference).await.map(drop)
+            }
             <Vec<DataFile>>::EXTENSION => {
-                objects.read::<Vec<DataFile>>(path, reference).await.map(drop)
+                objects.read_for_maintenance::<Vec<DataFile>>(path, reference).await.map(drop)
             }
             <Vec<TombstoneBatch>>::EXTENSION => {
-                objects.read::<Vec<TombstoneBatch>>(path, reference).await.map(drop)
+                objects.read_for_maintenance::<Vec<TombstoneBatch>>(path, reference).await.map(drop)
             }
-            _ => objects.read::<DeletionVectors>(path, reference).await.map(drop),
+            _ => objects.read_for_maintenance::<DeletionVectors>(path, reference).await.map(drop),
         };
     };
-    match objects.store.head(path).await?.map(|metadata| metadata.size_bytes) {
+    match objects.maintenance_store.head(path).await?.map(|metadata| metadata.size_bytes) {
         Some(actual) if actual == expected => Ok(()),
         Some(actual) => Err(Error::corrupt(format!("{path} has {actual} bytes, not {expected}"))),
         None => Err(Error::new(ErrorKind::ObjectNotFound, format!("{path} does not exist"))),

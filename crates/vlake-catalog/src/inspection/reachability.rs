@@ -124,8 +124,11 @@ impl Reachability {
         let chunks: Vec<FileChunk> =
             state.file_chunks.iter().filter(is_selected).cloned().collect();
         let read_chunk = move |chunk: FileChunk| async move {
-            let files: Vec<DataFile> =
-                self.log.objects.read(&chunk.files, Reference::Files(chunk.clone())).await?;
+            let files: Vec<DataFile> = self
+                .log
+                .objects
+                .read_for_maintenance(&chunk.files, Reference::Files(chunk.clone()))
+                .await?;
             Ok(chunk.file_ids.zip(files).collect())
         };
         let tail = (state.get_tail_start()..).zip(state.tail_files.iter().cloned()).collect();

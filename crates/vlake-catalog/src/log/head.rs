@@ -114,8 +114,9 @@ pub(crate) struct HeadCache {
     pub watch: watch::Sender<Option<Snapshot>>,
     /// Apart from `watch`, whose subscribers make the table poll the log.
     id_watch: watch::Sender<SnapshotId>,
-    /// These two only avoid duplicate work: every node derives the same state from an entry.
+    /// These three only avoid duplicate work: every node derives the same state from an entry.
     apply_lock: Arc<Mutex<()>>,
+    read_ahead_lock: Arc<Mutex<()>>,
     catch_up_lock: Arc<Mutex<()>>,
     end_check_schedule: Arc<parking_lot::Mutex<EndCheckSchedule>>,
     gap_check_schedule: Arc<parking_lot::Mutex<GapCheckSchedule>>,
@@ -133,6 +134,7 @@ impl HeadCache {
             watch: watch::Sender::new(None),
             id_watch: watch::Sender::new(0),
             apply_lock: Arc::default(),
+            read_ahead_lock: Arc::default(),
             catch_up_lock: Arc::default(),
             end_check_schedule: Arc::default(),
             gap_check_schedule: Arc::default(),
@@ -325,14 +327,28 @@ impl HeadCache {
         if id == 0 {
             return self.catch_up(1).await;
         }
+        // An announcement or another probe may have moved the head meanwhile.
+        let head_id = self.get_id();
+        let (id, first) = if head_id > id { (head_id, None) } else { (id, first) };
         let (mut last_id, mut has_more) = self.read_entries(id, first, READ_AHEAD_COUNT).await?;
         if has_more && self.get_id() + 1 >= last_id {
-            let read = self.read_entries(last_id - 1, None, SECOND_READ_AHEAD_COUNT);
-            let (second_last_id, second_has_more) = Box::pin(read).await?;
+            let (second_last_id, second_has_more) = Box::pin(self.read_further(last_id)).await?;
             (last_id, has_more) = (last_id.max(second_last_id), second_has_more);
         }
         // An absent entry before `last_id` is lost, or was created after its read.
         if has_more || self.get_id() < last_id { self.catch_up(last_id).await } else { Ok(()) }
+    }
+
+    /// Continues at the existing entry `first_id`, and returns as [`Self::read_entries`] does. Overlapping probes
+    /// take turns, because each of them would otherwise read the same entries.
+    async fn read_further(&self, first_id: SnapshotId) -> Result<(SnapshotId, bool)> {
+        let guard = self.read_ahead_lock.lock().await;
+        let head_id = self.get_id();
+        if head_id < first_id {
+            return self.read_entries(first_id - 1, None, SECOND_READ_AHEAD_COUNT).await;
+        }
+        drop(guard);
+        self.read_entries(head_id, None, READ_AHEAD_COUNT).await
     }
 
     /// Applies `first`, which follows entry `id`, and up to `count` more entries. Returns the last entry

@@ -12,7 +12,7 @@ use serde::Serialize;
 use vlake_cluster::EarlierNodes;
 use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES, read_version};
 use vlake_core::{Environment, Error, Priority, Result, tagged};
-use vlake_storage::Store;
+use vlake_storage::{Store, StoreClass};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::CatalogOptions;
@@ -89,6 +89,8 @@ impl Weighter<Arc<str>, CachedObject> for SizeWeighter {
 pub(crate) struct Objects {
     pub environment: Environment,
     pub store: Arc<dyn Store>,
+    /// `store` in [`StoreClass::Maintenance`].
+    pub maintenance_store: Arc<dyn Store>,
     pub options: CatalogOptions,
     pub clock: StoreClock,
     pub earlier_nodes: EarlierNodes,
@@ -118,6 +120,7 @@ impl Objects {
         Self {
             earlier_nodes: EarlierNodes::new(environment.clone(), store.clone()),
             environment,
+            maintenance_store: store.clone().with_class(StoreClass::Maintenance),
             store,
             options,
             clock,
@@ -180,6 +183,17 @@ impl Objects {
     /// Bypasses the cache, for scans that would evict what queries need.
     pub async fn read<T: StoredObject>(&self, path: &str, reference: Reference) -> Result<T> {
         Ok(self.read_with_hash_flag(path, reference).await?.0)
+    }
+
+    /// As [`Self::read`], but yields to other requests on a congested store.
+    pub async fn read_for_maintenance<T: StoredObject>(
+        &self,
+        path: &str,
+        reference: Reference,
+    ) -> Result<T> {
+        let content = self.maintenance_store.get(path).await?;
+        charge_replay(content.len() * T::MEMORY_FACTOR as usize).await;
+        self.decode(path, reference, content).await
     }
 
     /// As [`Self::read`], and also returns whether the object's format version has the hash of `path`.

@@ -1,9 +1,11 @@
 //! The store requests of replays, which decide their latency on a slow store.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use vlake_catalog::CatalogOptions;
@@ -83,4 +85,27 @@ async fn node_that_is_behind_loads_the_side_objects_of_its_entries_together() {
     let started_at = Instant::now();
     assert_eq!(reader.get_head().await.get_id(), u64::from(ENTRY_COUNT) + 1);
     assert!(started_at.elapsed() <= ROUND_TRIP * ENTRY_COUNT / 2, "{:?}", started_at.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn overlapping_probes_of_a_node_that_is_behind_read_a_distant_entry_once() {
+    const ENTRY_COUNT: i64 = 20;
+    let fixture = Fixture::with_options(0, CatalogOptions::default(), RETENTION).await;
+    let (reader, writer) = (fixture.start_node().await, fixture.start_node().await);
+    for id in 0..ENTRY_COUNT {
+        writer.append(&[id]).await;
+    }
+    let read_count = Arc::new(AtomicUsize::new(0));
+    let hook_count = read_count.clone();
+    reader.store.set_fault_hook(move |request| {
+        let is_counted = request.kind == RequestKind::Get && request.path.ends_with("/15");
+        hook_count.fetch_add(is_counted.into(), Ordering::Relaxed);
+        Some(Fault::PauseBefore(sleep(ROUND_TRIP).boxed()))
+    });
+    let read_head = async |index| {
+        sleep(ROUND_TRIP / 10 * index).await;
+        assert_eq!(reader.get_head().await.get_id(), ENTRY_COUNT as u64 + 1);
+    };
+    join_all((0..20).map(read_head)).await;
+    assert_eq!(read_count.load(Ordering::Relaxed), 1);
 }

@@ -16,8 +16,10 @@ pub enum StoreClass {
     Search,
     /// Appends, the validation of registered files, and deltas.
     Write,
-    /// Rebuilds, folds, shard loads, `exact` searches and garbage collection.
+    /// Rebuilds, folds, shard loads and `exact` searches.
     Background,
+    /// The deletions and reads of garbage collection and `verify`, whose callers expect an error within seconds.
+    Maintenance,
 }
 
 /// Costs and limits are in bytes.
@@ -85,8 +87,17 @@ const BACKGROUND: ClassParameters = ClassParameters {
     ..SEARCH
 };
 
+const MAINTENANCE: ClassParameters = ClassParameters {
+    label: "maintenance",
+    min_limit: MIB / 2,
+    retry_timeout: SEARCH.retry_timeout,
+    max_backoff: SEARCH.max_backoff,
+    ..BACKGROUND
+};
+
 impl StoreClass {
-    pub(super) const ALL: [Self; 4] = [Self::Commit, Self::Search, Self::Write, Self::Background];
+    pub(super) const ALL: [Self; 5] =
+        [Self::Commit, Self::Search, Self::Write, Self::Background, Self::Maintenance];
 
     pub(super) fn get_parameters(self) -> &'static ClassParameters {
         match self {
@@ -94,6 +105,7 @@ impl StoreClass {
             Self::Search => &SEARCH,
             Self::Write => &WRITE,
             Self::Background => &BACKGROUND,
+            Self::Maintenance => &MAINTENANCE,
         }
     }
 

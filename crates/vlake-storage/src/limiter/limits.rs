@@ -97,7 +97,7 @@ pub(super) struct Limiter {
 }
 
 struct State {
-    classes: [ClassState; 4],
+    classes: [ClassState; StoreClass::ALL.len()],
     /// The start of the current series of failures.
     failing_since: Option<Instant>,
 }
