@@ -44,4 +44,5 @@ A MinIO whose own writes take [over about 0.3 s](minio-slow-writes.md) still giv
 
 The checks still fail at times on a machine with no other build. Of two full CI runs, one passed. In the other, the check on MinIO had 34 responses 503 while 547 requests to MinIO stalled for up to 1 s, and the check on Ceph had 2. No answer was wrong and no row was lost. Another MinIO used the same disk for the first 25 s, which is a possible cause and not a proven one.
 
-In a repeat on an idle machine, the check on MinIO passed and the check on Ceph failed again, so the shared disk does not explain that one. Two searches at a given snapshot, on two nodes, failed after 2.9 s, from 82 to 86 s into the run, with no stall of the store. In the CI run it was also two searches, at 90 to 95 s. The cause is not known.
+In a repeat on an idle machine, the check on MinIO passed and the check on Ceph failed again, so the shared disk does not explain that one. Two searches at a given snapshot, on two nodes, failed after 2.9 s, from 82 to 86 s into the run, with no stall of the store. In the CI run it was also two searches, at 90 to 95 s. The cause was [a saturated store](congested-store.md).
+A later failure on a directory was [another wait for the hung disk](bugs/server/hung-cache-disk-takes-the-store-threads.md).

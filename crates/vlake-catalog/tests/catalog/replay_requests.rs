@@ -8,8 +8,9 @@ use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use vlake_catalog::CatalogOptions;
-use vlake_storage::{Fault, RequestKind};
+use vlake_catalog::{Catalog, CatalogOptions};
+use vlake_core::Environment;
+use vlake_storage::{Fault, LimitedStore, RequestKind};
 
 use crate::harness::*;
 
@@ -108,4 +109,29 @@ async fn overlapping_probes_of_a_node_that_is_behind_read_a_distant_entry_once()
     };
     join_all((0..20).map(read_head)).await;
     assert_eq!(read_count.load(Ordering::Relaxed), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn garbage_collection_keeps_few_deletions_in_flight_on_a_congested_store() {
+    // With a multiple of its update interval, the limiter would look only while no request is in flight.
+    const LATENCY: Duration = Duration::from_millis(230);
+    let fixture = Fixture::new().await;
+    let node = fixture.start_node().await;
+    commit_deletes(&node, 400).await;
+    sleep(2 * RETENTION).await;
+    let store = Arc::new(LimitedStore::new(node.store.clone(), node.environment.clone()));
+    let catalog = Catalog::new(Environment::for_test(1), store, None, fixture.options.clone());
+    let table = catalog.open_table(TABLE).await.unwrap();
+    let deletion_times = Arc::new(Mutex::new(Vec::new()));
+    let hook_times = deletion_times.clone();
+    node.store.set_fault_hook(move |request| {
+        hook_times.lock().extend((request.kind == RequestKind::Delete).then(Instant::now));
+        Some(Fault::PauseBefore(sleep(LATENCY).boxed()))
+    });
+    table.collect_garbage().await.unwrap();
+    let times = deletion_times.lock();
+    assert!(times.len() > 300, "{} deletions", times.len());
+    let round_trip_count = (times[times.len() - 1] - times[0]).div_duration_f64(LATENCY);
+    let mean_count = times.len() as f64 / round_trip_count;
+    assert!(mean_count < 16.0, "{mean_count} deletions were in flight");
 }

@@ -1,0 +1,47 @@
+# The history check on a congested store
+
+## The problem
+
+The check on Ceph failed in two of four runs on an otherwise idle machine, with two searches at a given snapshot that got 503. The store had stalled no write.
+
+**The store was saturated.** A trace in the proxy showed 100 to 200 requests in flight throughout, so that each took 0.2 to 0.4 s. A call then has about ten round trips within its deadline.
+Ceph itself used only one core. The virtual machine's idle cores woke late: they showed 50% steal time. With a busy loop of the lowest priority on each core, the same server answered 1,500 requests a second
+in place of 420. That would make the check pass, and was not done: the promise must also hold on a store that is short of capacity.
+
+To repeat the failure on any machine, a patch let the proxies pass a fixed number of requests a second, in one queue. A plain GET counted 0.7 and any other request 1.2.
+At 1,100, the old code failed as it had in CI: all of its 19 failed calls named a snapshot.
+
+## Causes
+
+| Cause | Change |
+| --- | --- |
+| The replay of an earlier snapshot read its entry, the checkpoint root, the tombstone chunks 8 at a time, and then up to 16 entries, all of which the node had read before | A node keeps the entries that it has applied, and small chunks |
+| Each GC round read every tombstone chunk only to drop the tombstones, and read the entries again | It reads no chunk, and takes applied entries from memory |
+| A node that was behind loaded one side object in each round trip | It loads the small ones together |
+| Up to 16 overlapping probes of a table each read the same 28 entries ahead. When three nodes resumed, 855 requests were in flight | The long read-ahead takes turns, and a probe starts from the newest head |
+| GC and `verify` kept 32 requests in flight each in the class of commits, which has no limit, although the limiter's comment listed GC as background work | They have a class of their own, which falls to 4 requests |
+| A creation or a drop took about 14 round trips | Its chain of entries comes from memory, and one read overlaps a write: 3 fewer |
+
+## Results
+
+Calls with 503 on healthy nodes, in one run each, with the check's own seed and workload:
+
+| Build | 1,100 requests a second | 700 |
+| --- | --- | --- |
+| Before | 19 | 114 |
+| With the first three changes | 8 | 48 |
+| With the next two | 0 | 30, mostly creations and drops |
+
+The changes within a step were not measured apart, and the last change was not measured with this patch.
+
+## Rejected, and wrong guesses
+
+- I first suspected the queue of replays, which the README lists for very many deletes. These tables have few.
+- A cache for chunks of at most 32,768 ids came first. A default chunk has at least 262,144, so that would have helped only the tests. The bound is now a share of the cache.
+- The background class for GC: it repeats a failed request for 300 s, and a caller of `verify` expects an error within seconds.
+- A smaller fan-out while the limiter reports a full link: that signal fades once the limiter has accepted the queue as the store's latency.
+- `verify` takes nothing from memory, because it must notice damage.
+
+## What is left
+
+At 700 requests a second, about 200 requests are still in flight, and 0.3 s each is too slow for a creation or a drop. Over a third of them are probes and their checks of the log, which no class limits.
