@@ -38,6 +38,19 @@ pool's queue for spills whose build waits behind it.
 | Blocks as large as the planned read, for a smaller index | A node with less memory than the first could not hold two of each spill. Blocks grow only when the index would exceed a quarter of a buffer |
 | Smaller shards, which a reader could hold whole | They multiply the parts, and the queries' calls |
 
+## Measured
+
+First builds of float16 rows on one index node with 8 threads, a memory limit of 512 MiB and S3 latency, before and after, without [kept routes](kept-routes.md). These are single runs. The machine's load was over 100 and a build
+yields to all other work, so their durations say nothing, and the first run alone had the lowest priority. The reads include those of the data files.
+
+| Table | Store reads | GB read | CPU s | Peak MiB |
+| --- | --- | --- | --- | --- |
+| 1.5M x 768 | 78,500; 53,200 | 15.0; 20.7 | 116; 129 | 435; 440 |
+| 15M x 64 | 154,500; 60,600 | 16.4; 21.2 | 223; 205 | 419; 415 |
+
+**Wrong guess: that a larger task has larger jobs.** The bytes rose. One task that encoded alone divided its memory among 16 jobs, which were smaller than the 6 of an ordinary task, and a job reads whole checksummed blocks of a data file.
+The floor of 8 MiB came from that. No table here is large enough for a merge pass, so the removal of that pass is computed, not measured.
+
 ## The cell map
 
 The whole map of 4 billion x 64 has 2.84 GB, more than the indexer. **Wrong guess: that partitioning it is the fix.** A build can stream it past each task's rows, for 1,860 times 2.84 GB, more than all its other traffic. But the leader
