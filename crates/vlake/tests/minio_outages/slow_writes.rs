@@ -78,10 +78,14 @@ impl Requests {
     }
 
     /// Holds each round's requests until all of them have arrived. No request of a later round may arrive earlier.
+    /// A step that is also in the next round stays held.
     async fn run_rounds(mut self, rounds: &[&[&str]]) {
+        let mut held = Vec::<HeldRequest>::new();
         for (index, round) in rounds.iter().enumerate() {
             let is_pending = |step: &str| rounds[index..].iter().any(|it| it.contains(&step));
-            let (mut missing, mut held) = (BTreeSet::from_iter(round.iter().copied()), Vec::new());
+            held.retain(|request| round.contains(&&*request.step));
+            let mut missing = BTreeSet::from_iter(round.iter().copied());
+            missing.retain(|step| held.iter().all(|request| request.step != *step));
             loop {
                 let duration = if missing.is_empty() { Duration::from_millis(50) } else { TIMEOUT };
                 let Ok(request) = timeout(duration, self.find_request(is_pending)).await else {
@@ -98,6 +102,12 @@ impl Requests {
 
 #[tokio::test]
 async fn upsert_takes_five_rounds_of_writes_and_its_objects_are_durable_before_its_entry() {
+    check_rounds_of_upsert("flush parquet").await;
+    check_rounds_of_upsert("flush change").await;
+}
+
+/// `last_flush` ends after the other requests of its round, and the completion must wait for it.
+async fn check_rounds_of_upsert(last_flush: &str) {
     let ((server, store), environment) = (start_server().await, Environment::for_system(1));
     let store = limit_store(&store);
     let options = CatalogOptions { max_inline_size_bytes: 0, ..CatalogOptions::default() };
@@ -109,10 +119,11 @@ async fn upsert_takes_five_rounds_of_writes_and_its_objects_are_durable_before_i
     let content = r#"{"rows": [{"id": 1, "vector": [1, 2]}]}"#.into();
     let write = writer.write(&table, Write::Upsert { format: RowFormat::Json, content }, None);
     // On a slow store, the start of the entry's upload runs beside the first round.
-    let rounds: [&[&str]; 5] = [
+    let rounds: [&[&str]; 6] = [
         &["put parquet"],
         &["put change"],
         &["part entry", "flush parquet", "flush change"],
+        &[last_flush],
         &["complete entry"],
         &["flush entry", "list entry"],
     ];
