@@ -5,8 +5,8 @@ they are nearly empty, although each node gets 2,400 calls a second.
 
 ## Half of the cost is the wake-up
 
-20M x 64 on 16 processes of 4 threads, without audits, took 3.2 to 4.3 ms a search at 800 a second. On a saturated machine, where each wake-up finds several frames, the same searches took 2.1 to 2.3 ms.
-Task switches and the wake-up inside `writev` are 14% of the first profile. My reading of the rest is still cache misses after each wake-up.
+20M x 64 on 16 processes of 4 threads, without audits, took 3.2 to 4.3 ms a search at 800 a second. On a saturated machine, where each wake-up finds several frames, an answered search took 2.1 to 2.3 ms.
+Task switches and the wake-up inside `writev` were 14% of a profile at 400 a second. My reading of the rest is still cache misses after each wake-up.
 
 **Short runs overstate the calls of a search.** The audits made about 1,300 calls a second with 2 threads a node, and 3,000 with 8, so 300 searches a second showed 21 calls each in place of 11. Their budget counts
 the jobs on the compute pool and not the calls. That was left: one task runs all audits, and charging its calls could only make them rarer.
@@ -36,7 +36,7 @@ several sockets, which is the likely reason. So the next thing to try is one tas
 ## The products of a search at 768 dimensions
 
 `multiply_rows` had [13% of a calibrated search](time-budget-768.md) on Zen 3, and 3.6% on a machine with AVX-512. A search multiplies its query with the projection, the whitening of its class, the centroids of its branches and
-the uncovered rows. Those are about 2 MB, which the scans evict between two searches. The kernel reads several rows at once, and the processor does not take such short streams for one long one. The AVX-512 kernel
+the uncovered rows. Those are a computed 2 MB, which the scans evict between two searches. The kernel reads several rows at once, and the processor does not take such short streams for one long one. The AVX-512 kernel
 prefetched the next rows, and the AVX2 kernel did not. It now does.
 
 GB/s of the AVX2 kernel on one Zen 5 core, at random offsets in 400 MiB, in three alternating runs. The products are the same.
