@@ -49,7 +49,7 @@ yields to all other work, so their durations say nothing, and the first run alon
 | 15M x 64 | 154,500; 60,600 | 16.4; 21.2 | 223; 205 | 419; 415 |
 
 **Wrong guess: that a larger task has larger jobs.** The bytes rose. One task that encoded alone divided its memory among 16 jobs, which were smaller than the 6 of an ordinary task, and a job reads whole checksummed blocks of a data file.
-The floor of 8 MiB came from that. No table here is large enough for a merge pass, so the removal of that pass is computed, not measured.
+With the floor of 8 MiB, 15M x 64 made **36,500 reads of 14.9 GB** and peaked at 418 MiB, in a development build. No table here is large enough for a merge pass, so the removal of that pass is computed, not measured.
 
 ## The cell map
 
