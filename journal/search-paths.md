@@ -278,7 +278,7 @@ On a billion rows, a search's scanned rows grew from 116,000 to 208,000 in 11 mi
 | `(1 + h)^0.2` | 0.952/13k | 0.919/19k | 0.867/42k | 0.803/86k | 0.943/83k | 0.923/115k | 0.872/185k | 0.822/396k |
 
 The first page has 0.967, with 9,200 and 65,000 rows. The guess was that the exponent 0.35, the cost of searching for more rows, would do. It does not, because the rows that each page misses stay behind as the nearest.
-So most of the growth is needed. These searches were not classified. A client's are, and deleted neighbors can give them an outer stratum's effort too. Features that count the deleted rows as results would avoid that, and were not built.
+So most of the growth is needed. These searches were not classified. A client's are, and deleted neighbors can give them an outer stratum's effort too. Features that count the deleted rows as results would avoid that, and were not built. [A later decision](deleted-neighbors.md) limits the product of those factors.
 
 ## What remains
 

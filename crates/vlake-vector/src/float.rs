@@ -104,6 +104,34 @@ pub fn compute_decoded_squared_distance(
     })
 }
 
+/// The squared distance between `query` and the sum of three `codes`. It subtracts them in their order, so that the
+/// last one is not rounded away, and accumulates in `f64`.
+#[inline(always)]
+pub fn compute_fine_squared_distance(query: &[f32], codes: [ScaledCode; 3]) -> f64 {
+    assert!(query.len().is_multiple_of(LANE_COUNT));
+    assert!(codes.iter().all(|code| code.code.len() == query.len()));
+    let [first, second, third] = codes.map(|code| code.code.as_chunks::<LANE_COUNT>().0);
+    vectorize(
+        #[inline(always)]
+        || {
+            let chunks = first.iter().zip(second).zip(third);
+            let mut sums = [0.0; LANE_COUNT];
+            for (query, ((first, second), third)) in
+                query.as_chunks::<LANE_COUNT>().0.iter().zip(chunks)
+            {
+                for lane in 0..LANE_COUNT {
+                    let difference = query[lane]
+                        - codes[0].scale * f32::from(first[lane])
+                        - codes[1].scale * f32::from(second[lane])
+                        - codes[2].scale * f32::from(third[lane]);
+                    sums[lane] += f64::from(difference) * f64::from(difference);
+                }
+            }
+            add_lanes(sums)
+        },
+    )
+}
+
 #[inline(always)]
 fn sum_pairs<S: Copy + Default + Add<Output = S>>(
     left: &[f32],
@@ -190,6 +218,14 @@ mod tests {
         let expected = f64::from(f32::MAX).powi(2);
         assert_eq!(compute_dot_f64(&[f32::MAX; 2], &[f32::MAX; 2]), 2.0 * expected);
         assert_eq!(compute_squared_distance_f64(&[f32::MAX], &[f32::MIN]), 4.0 * expected);
+    }
+
+    #[test]
+    fn fine_distance_keeps_a_code_that_a_sum_would_round_away() {
+        let codes = [(1e6, &[1; 64]), (0.5, &[2; 64]), (1e-3, &[4; 64])];
+        let codes = codes.map(|(scale, code)| ScaledCode { scale, code });
+        let expected = 64.0 * f64::from(4e-3_f32).powi(2);
+        assert_eq!(compute_fine_squared_distance(&[1e6 + 1.0; 64], codes), expected);
     }
 
     #[test]

@@ -23,8 +23,8 @@ mod select;
 pub use distance::DistanceFunction;
 pub use float::{
     ScaledCode, compute_decoded_dot, compute_decoded_squared_distance, compute_dot,
-    compute_dot_f64, compute_scaled_squared_distance_f64, compute_squared_distance,
-    compute_squared_distance_f64, get_sort_key, sum_lanes,
+    compute_dot_f64, compute_fine_squared_distance, compute_scaled_squared_distance_f64,
+    compute_squared_distance, compute_squared_distance_f64, get_sort_key, sum_lanes,
 };
 pub use hits::{Hit, Hits, find_max_lane};
 pub use kernels::{InstructionSet, prefetch, prefetch_ends, prefetch_line, vectorize};

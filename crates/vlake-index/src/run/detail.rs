@@ -1,6 +1,6 @@
 //! What an entry stores beyond its 8-bit code, so that its precision can follow the data.
 
-use bytemuck::cast_slice;
+use bytemuck::{cast, cast_slice};
 use vlake_vector::{DIMENSION_ALIGNMENT, ScaledCode, vectorize};
 
 /// A step of the 8-bit code is this many steps of a fine code, and of a short code.
@@ -77,10 +77,7 @@ impl<'a> Detail<'a> {
     pub fn subtract_from(self, scale: f32, values: &mut [f32]) {
         match self {
             Self::None | Self::Vector(_) => {}
-            Self::Fine(code) => {
-                ScaledCode { scale: -scale / FINE_STEP_COUNT, code: cast_slice(code) }
-                    .add_to(values)
-            }
+            Self::Fine(code) => scale_fine_code(code, scale).negate().add_to(values),
             Self::Short(code) => vectorize(
                 #[inline(always)]
                 || {
@@ -126,6 +123,12 @@ impl<'a> Detail<'a> {
     }
 }
 
+/// What the fine `code` adds to an 8-bit code with the step `scale`.
+#[inline(always)]
+pub(crate) fn scale_fine_code(code: &[u8], scale: f32) -> ScaledCode<'_> {
+    ScaledCode { scale: scale / FINE_STEP_COUNT, code: cast_slice(code) }
+}
+
 /// As [`Detail::subtract_from`], for one group of a short code.
 #[inline(always)]
 fn subtract_short_group(
@@ -133,13 +136,28 @@ fn subtract_short_group(
     bytes: &[u8; SHORT_GROUP_SIZE_BYTES],
     scale: f32,
 ) -> [f32; DIMENSION_ALIGNMENT] {
-    let (step, mut differences) = (scale / SHORT_STEP_COUNT, *values);
-    for (values, shift) in differences.chunks_exact_mut(SHORT_GROUP_SIZE_BYTES).zip([0, 2, 4, 6]) {
-        for (value, &byte) in values.iter_mut().zip(bytes) {
-            *value -= step * ((i32::from(byte) >> shift & 3) as f32 - 1.5);
-        }
+    // The optimizer leaves a loop over the four shifts scalar.
+    let (step, levels) = (scale / SHORT_STEP_COUNT, bytes.map(i32::from));
+    let [first, second, third, fourth] = cast(*values);
+    cast([
+        subtract_levels::<0>(first, levels, step),
+        subtract_levels::<2>(second, levels, step),
+        subtract_levels::<4>(third, levels, step),
+        subtract_levels::<6>(fourth, levels, step),
+    ])
+}
+
+/// Subtracts the two bits at `SHIFT` of each of `levels`.
+#[inline(always)]
+fn subtract_levels<const SHIFT: u32>(
+    mut values: [f32; SHORT_GROUP_SIZE_BYTES],
+    levels: [i32; SHORT_GROUP_SIZE_BYTES],
+    step: f32,
+) -> [f32; SHORT_GROUP_SIZE_BYTES] {
+    for lane in 0..SHORT_GROUP_SIZE_BYTES {
+        values[lane] -= step * ((levels[lane] >> SHIFT & 3) as f32 - 1.5);
     }
-    differences
+    values
 }
 
 #[cfg(test)]

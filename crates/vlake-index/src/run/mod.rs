@@ -23,7 +23,7 @@ pub use self::block_directory::{BlockDirectory, BlockInfo};
 pub use self::blocks::BlockWriter;
 pub(crate) use self::cell_training::{FIRST_SEGMENT_LABEL, encode_cell_means};
 pub(crate) use self::cells::{MAX_CELL_ROW_COUNT, encode_residuals, get_centroid_share};
-pub(crate) use self::detail::{Detail, DetailKind};
+pub(crate) use self::detail::{Detail, DetailKind, scale_fine_code};
 pub use self::directory::{ColumnInfo, GroupInfo, SegmentDirectory, SegmentInfo};
 pub use self::entry::{Entries, Entry};
 pub use self::overlay::{EntryReader, Overlay};

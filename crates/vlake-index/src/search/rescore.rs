@@ -108,6 +108,13 @@ pub(super) fn retain_ambiguous(query: &Query<'_>, candidates: &mut Vec<Candidate
     candidates.retain(|row| is_within(row, count));
 }
 
+/// The distance below which a row is among the best `k` whatever the errors of the codes. `estimates` are sorted best first.
+pub(super) fn compute_certain_distance(estimates: &[Estimate], k: usize) -> f64 {
+    let deviation = estimates.iter().map(|it| it.deviation).fold(0.0, f64::max);
+    let other_distances = estimates.iter().skip(k).map(|it| it.neighbor.distance - it.bias);
+    other_distances.fold(f64::INFINITY, f64::min) - f64::from(ROW_DEVIATION_COUNT) * deviation
+}
+
 /// The mean number of wrong results of a query whose rows are as dense as `samples`. They start at the
 /// middle of the top k, so that a few much nearer rows do not hide that density.
 fn estimate_density_loss(query: &Query<'_>, samples: &[Sample], tie_width: f32) -> f32 {
@@ -155,6 +162,10 @@ pub struct Estimate {
 }
 
 impl Estimate {
+    pub fn get_neighbor(&self) -> &Neighbor {
+        &self.neighbor
+    }
+
     /// Bounds the error of the distance, with the margin that a search keeps below its k-th row.
     pub fn compute_max_error(&self) -> f64 {
         self.bias + f64::from(CODE_DEVIATION_COUNT) * self.deviation

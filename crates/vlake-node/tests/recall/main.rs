@@ -5,6 +5,7 @@ mod distribution;
 mod first_classes;
 mod learned_mode;
 mod search_path_changes;
+mod search_path_deletes;
 mod search_path_evidence;
 mod search_path_history;
 mod search_path_margin;

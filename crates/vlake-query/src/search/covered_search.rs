@@ -85,12 +85,13 @@ pub(super) async fn search_covered_files(
             }
         }
         if !answer.is_inconclusive && (answer.is_ambiguous || needs_rescoring) {
-            answer.estimates.clear();
+            let certain_distance = answer.certain_distance;
+            answer.estimates.retain(|it| it.get_neighbor().distance < certain_distance);
             context.stages.start_stage(Stage::Rescoring);
             let (metric, neighbors) = (view.snapshot.get_settings().metric, &mut answer.neighbors);
             let min_pruned_distance =
                 estimate_min_pruned_distance(metric, vector.len(), k, neighbors);
-            let rescore = rescore_ambiguous(context, view, vector, k, neighbors);
+            let rescore = rescore_ambiguous(context, view, vector, k, certain_distance, neighbors);
             if !Box::pin(rescore).await? && !options.keeps_equal_codes {
                 options.keeps_equal_codes = true;
                 continue;

@@ -53,11 +53,13 @@ pub(crate) struct Answer {
     pub features: SearchFeatures,
     /// If so, `neighbors` has more than `k` rows. See [`Search::finish`].
     pub is_ambiguous: bool,
+    /// See [`Search::compute_certain_distance`].
+    pub certain_distance: f64,
     /// If so, even a rescoring of `neighbors` may miss the nearest rows.
     pub is_inconclusive: bool,
     /// See [`Search::list_imprecise_rows`].
     pub imprecise_rows: Vec<Neighbor>,
-    /// See [`Search::list_estimates`]. Empty once `neighbors` have exact distances.
+    /// See [`Search::list_estimates`]. It lacks the `neighbors` that have got exact distances.
     pub estimates: Vec<Estimate>,
     /// Bounds the errors in the distances of `neighbors`, once `estimates` have been taken.
     pub max_distance_error: f64,
@@ -151,6 +153,7 @@ pub(crate) async fn search_index(
     let is_out_of_range = search.is_out_of_range(&query);
     let imprecise_rows = search.list_imprecise_rows(&query);
     let estimates = search.list_estimates(&query);
+    let certain_distance = search.compute_certain_distance(&query, &estimates);
     let neighbors = search.finish(&mut query);
     let is_ambiguous = neighbors.len() > k;
     let is_inconclusive =
@@ -164,6 +167,7 @@ pub(crate) async fn search_index(
         is_exact: false,
         features,
         is_ambiguous,
+        certain_distance,
         is_inconclusive,
         imprecise_rows,
         estimates,

@@ -60,13 +60,14 @@ pub(super) fn merge_rescored(neighbors: &mut Vec<Neighbor>, rescored_rows: Vec<N
     }
 }
 
-/// Orders `neighbors` by their exact distances. Of many rows with equal codes, a search returns only some.
-/// Returns whether those of each such group tie, as copies do.
+/// Gives the sorted `neighbors` from `certain_distance` on their exact distances, and sorts them again. Of many rows with
+/// equal codes, a search returns only some. Returns whether those of each such group tie, as copies do.
 pub(super) async fn rescore_ambiguous(
     context: &Context<'_>,
     view: &View,
     vector: &[f32],
     k: usize,
+    certain_distance: f64,
     neighbors: &mut [Neighbor],
 ) -> Result<bool> {
     let groups = neighbors.chunk_by(|left, right| left.distance == right.distance);
@@ -74,7 +75,9 @@ pub(super) async fn rescore_ambiguous(
     for (index, rows) in groups.filter(|rows| rows.len() > k.max(PROMISED_K)).enumerate() {
         group_indexes.extend(rows.iter().map(|row| ((row.file_id, row.row), index)));
     }
-    rescore_neighbors(context, view, vector, neighbors).await?;
+    let certain_count = neighbors.partition_point(|row| row.distance < certain_distance);
+    rescore_neighbors(context, view, vector, &mut neighbors[certain_count..]).await?;
+    neighbors.sort_by(Neighbor::compare_distance);
     let (metric, mut tie_limits) = (view.snapshot.get_settings().metric, FxHashMap::default());
     Ok(neighbors.iter().all(|row| {
         group_indexes.get(&(row.file_id, row.row)).is_none_or(|index| {

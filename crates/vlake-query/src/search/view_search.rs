@@ -128,7 +128,11 @@ impl Candidates {
             answer.estimates.iter().map(Estimate::compute_max_error).fold(0.0, f64::max);
         let (estimates, neighbors) = (std::mem::take(&mut answer.estimates), &mut answer.neighbors);
         merge_neighbors(neighbors, uncovered_rows.clone(), spec.k);
-        let unresolved_rows = list_unresolved_rows(estimates, neighbors, &uncovered_rows);
+        // Uncovered rows can push the results that were certain in the index to the end, where their codes cannot order them.
+        let unresolved_rows = match answer.is_ambiguous && !uncovered_rows.is_empty() {
+            true => Vec::from_iter(estimates.iter().map(|it| it.get_neighbor().clone())),
+            false => list_unresolved_rows(estimates, neighbors, &uncovered_rows),
+        };
         if !unresolved_rows.is_empty() {
             Box::pin(rescore_unresolved(
                 searcher,

@@ -6,13 +6,13 @@ use std::ops::Range;
 use vlake_core::{FileId, ReadMode, RowIdRef};
 use vlake_vector::{
     DistanceFunction, Hit, Hits, ScaledCode, compute_decoded_dot, compute_decoded_squared_distance,
-    compute_dot, compute_dot_f64, get_sort_key, prefetch, prefetch_ends, prefetch_line,
-    sort_by_integer, vectorize,
+    compute_dot, compute_dot_f64, compute_fine_squared_distance, get_sort_key, prefetch,
+    prefetch_ends, prefetch_line, sort_by_integer, vectorize,
 };
 
 use super::{MissingSections, Part, Refine, Rows};
 use crate::Entry;
-use crate::run::{Detail, DetailKind, MAX_CELL_ROW_COUNT, RefineLayout};
+use crate::run::{Detail, DetailKind, MAX_CELL_ROW_COUNT, RefineLayout, scale_fine_code};
 use crate::search::query::Query;
 use crate::search::ranking::Node;
 use crate::search::rescore::CODE_DEVIATION_COUNT;
@@ -380,12 +380,9 @@ impl<'a> Refiner<'a> {
                 detail.subtract_from(residual.scale, values);
                 return compute_dot_f64(point, &centroid.decode()) - compute_dot_f64(point, values);
             }
-            detail @ Detail::Fine(_) => {
-                values.clone_from(point);
-                centroid.negate().add_to(values);
-                residual.negate().add_to(values);
-                detail.subtract_from(residual.scale, values);
-                return -compute_dot_f64(values, values) / 2.0;
+            Detail::Fine(code) => {
+                let codes = [centroid, residual, scale_fine_code(code, residual.scale)];
+                return -compute_fine_squared_distance(point, codes) / 2.0;
             }
             detail if query.is_dot() => {
                 values.clear();

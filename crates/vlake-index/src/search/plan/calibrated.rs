@@ -7,7 +7,8 @@
 use std::sync::Arc;
 
 use super::classify::{Admission, classify_query};
-use super::parameters::{ByDistribution, StopParameters};
+use super::hidden_rows::HiddenRowRule;
+use super::parameters::StopParameters;
 use super::{Search, SearchPath};
 use crate::classes::{
     FilterRegime, MAX_CURVE_EFFORT, Membership, OutlierScores, SearchFeatures, SearchKind,
@@ -16,9 +17,6 @@ use crate::classes::{
 use crate::search::query::Query;
 use crate::search::round::Round;
 
-/// Few of a stratum's samples lie among deleted or excluded rows, where the rows that earlier searches have missed stay
-/// behind. Their recall stays level if the work grows as this power of one plus the hidden rows per `k`.
-const HIDDEN_WORK_EXPONENT: f32 = 0.5;
 /// The base effort of a search among deleted rows whose features are beyond the strata: that for which the rank rule was
 /// fitted. See journal/bugs/commits/deleted-neighbors-bypass-classification.md.
 const UNMEASURED_EFFORT: f32 = 1.0;
@@ -74,7 +72,8 @@ impl Search<'_> {
                 conservative_effort: self.base_effort,
                 conservative_parameters,
             });
-            (self.path, self.base_effort) = (SearchPath::Calibrated(membership), effort);
+            self.path = SearchPath::Calibrated(membership);
+            (self.base_effort, self.vector_effort) = (effort, effort);
             self.has_bounded_checks = needs_bounded_checks;
         }
         self
@@ -99,19 +98,14 @@ impl Search<'_> {
         self.attempt.features.with_regime(self.get_filter_regime())
     }
 
-    /// The factor on the base effort for the hidden rows.
-    fn compute_work_factor(&self) -> f32 {
-        (1.0 + self.estimate_hidden_ratio()).powf(HIDDEN_WORK_EXPONENT)
-    }
-
-    /// Gives the rank rule the base effort, raised for the hidden rows that the search has met so far.
-    pub(super) fn update_effort(&mut self) {
-        let rule = &self.attempt.rule;
-        // The rule applies this factor itself. It is that of the conservative path.
-        let rule_factor =
-            rule.compute_hidden_factor(self.count_hidden_rows() as f32 / rule.k as f32);
-        let effort = self.base_effort * self.compute_work_factor() / rule_factor;
-        self.attempt.rule.effort = ByDistribution(effort, effort);
+    /// Has the hidden rows that the search has met so far.
+    pub(super) fn create_hidden_row_rule(&self) -> HiddenRowRule {
+        HiddenRowRule {
+            base_effort: self.base_effort,
+            vector_effort: self.options.filter.is_none().then_some(self.vector_effort),
+            met_ratio: self.count_hidden_rows() as f32 / self.attempt.rule.k as f32,
+            estimated_ratio: self.estimate_hidden_ratio(),
+        }
     }
 
     /// Classifies a complete search once, and again after a restart in the margin. Returns its next round if that makes it
@@ -145,7 +139,9 @@ impl Search<'_> {
             self.path = SearchPath::Calibrated(membership);
         }
         let min_effort = match self.get_filter_regime() {
-            FilterRegime::REMOTE => REMOTE_EFFORT / self.compute_work_factor(),
+            FilterRegime::REMOTE => {
+                REMOTE_EFFORT / self.create_hidden_row_rule().compute_max_factor()
+            }
             _ => SKEWED_EFFORT * self.attempt.rule.matches.skew,
         };
         if needs_bounded_checks && !self.has_bounded_checks {
@@ -153,7 +149,8 @@ impl Search<'_> {
             (self.has_bounded_checks, self.base_effort) = (true, effort.max(min_effort));
             // The rows that the checks find can show that the query is beyond the margin.
             self.pending_admission = Some(pending);
-            self.update_effort();
+            self.vector_effort = self.base_effort;
+            self.create_hidden_row_rule().set_effort(&mut self.attempt.rule);
             query.configure_scan(self.attempt.query_scale, true);
             return Some(self.restart_search(query, self.attempt.query_scale));
         }
@@ -166,7 +163,6 @@ impl Search<'_> {
             return None;
         }
         self.base_effort = effort;
-        self.update_effort();
         self.plan_wide_round(query, 0.0)
     }
 }

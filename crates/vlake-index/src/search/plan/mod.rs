@@ -18,6 +18,7 @@ mod conservative;
 mod filtered;
 mod findings;
 mod forecast;
+mod hidden_rows;
 mod parameters;
 mod query_scale;
 mod rank_rule;
@@ -94,6 +95,8 @@ pub struct Search<'a> {
     path: SearchPath,
     /// On a path other than the conservative one, the effort of a query without hidden rows.
     base_effort: f32,
+    /// The first `base_effort`, which only the query's vector has decided.
+    vector_effort: f32,
     pending_admission: Option<PendingAdmission<'a>>,
     /// Whether a calibrated search has the conservative checks too, within the clusters that the rank rule opens.
     has_bounded_checks: bool,
@@ -197,6 +200,7 @@ impl<'a> Search<'a> {
             k,
             path: SearchPath::Conservative,
             base_effort: effort.0,
+            vector_effort: effort.0,
             pending_admission: None,
             has_bounded_checks: false,
             options: RowOptions::default(),
@@ -234,7 +238,7 @@ impl<'a> Search<'a> {
             return Some(round);
         }
         if !is_conservative {
-            self.update_effort();
+            self.create_hidden_row_rule().set_effort(&mut self.attempt.rule);
         }
         let Attempt { phase, query_scale, ref findings, ref rule, .. } = self.attempt;
         let min_growth = match phase {
@@ -318,7 +322,8 @@ impl<'a> Search<'a> {
     }
 
     fn compute_hidden_deviation_count(&self) -> f32 {
-        compute_hidden_deviation_count(self.estimate_hidden_ratio())
+        let is_conservative = self.path == SearchPath::Conservative;
+        compute_hidden_deviation_count(self.estimate_hidden_ratio(), is_conservative)
     }
 
     /// The width of the next round's bound, in standard deviations.

@@ -65,7 +65,6 @@ impl RankRule<'_> {
         let size_exponent = min_exponent + score * (max_exponent - min_exponent);
         let initial_count =
             self.interpolate(level.initial) * (self.cluster_count * node_share).powf(size_exponent);
-        let flatness_weight = 1.0 - (1.0 - parameters.out_of_distribution_flatness_weight) * score;
         let hidden_factor = self.compute_hidden_factor(rows.hidden_ratio);
         let FilterRule { rank_multiple, sparse_rank_multiple, .. } = parameters.filter;
         let min_multiple =
@@ -75,9 +74,16 @@ impl RankRule<'_> {
         hidden_count.max(min_multiple * mean_rank)
             * self.interpolate(self.effort).powf(level.effort_exponent)
             * parameters.drift_factor.powf(rows.drift.max(GROWTH_DRIFT * rows.growth))
-            * rows.flatness.powf(level.flatness_exponent * flatness_weight)
+            * self.compute_flatness_factor(level)
             * self.probe_expansion_factor
             / node_share
+    }
+
+    /// The factor on the target of `level` for the flatness of the results.
+    pub fn compute_flatness_factor(&self, level: &LevelRule) -> f32 {
+        let discount = 1.0 - self.parameters.out_of_distribution_flatness_weight;
+        let weight = 1.0 - discount * self.rows.out_of_distribution_score;
+        self.rows.flatness.powf(level.flatness_exponent * weight)
     }
 
     /// The factor on the effort if `hidden_ratio` times k deleted rows are nearer than the k-th.

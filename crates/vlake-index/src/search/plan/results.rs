@@ -48,6 +48,20 @@ impl Search<'_> {
         self.attempt.findings.candidates.iter().map(create_estimate).collect()
     }
 
+    /// If [`Self::finish`] returns more than `k` rows, those below this distance are results without a rescoring.
+    /// `estimates` are those of [`Self::list_estimates`].
+    ///
+    /// Only a calibrated search among deleted rows has such rows. Its results are dense without being near-duplicates, and
+    /// a `k` below the calibrated one needs their order.
+    pub fn compute_certain_distance(&self, query: &Query<'_>, estimates: &[Estimate]) -> f64 {
+        let is_among_hidden_rows =
+            self.count_hidden_rows() >= self.k && self.k == self.attempt.rule.k;
+        match is_among_hidden_rows && self.get_membership().is_some() && !query.is_dot() {
+            true => rescore::compute_certain_distance(estimates, self.k),
+            false => f64::NEG_INFINITY,
+        }
+    }
+
     /// The nearest `k` live rows, or all if the index has fewer, with estimated distances.
     ///
     /// Around a deleted region the best rows lie too close together for their codes to order them.

@@ -84,6 +84,7 @@ impl Search<'_> {
     /// Returns `None` if no check needs a round, and no target exceeds the work so far by the share `min_growth`.
     pub(super) fn plan_wide_round(&mut self, query: &Query<'_>, min_growth: f32) -> Option<Round> {
         let (hidden_count, checks) = (self.count_hidden_rows(), self.get_conservative_checks());
+        let hidden_row_rule = self.create_hidden_row_rule();
         let Attempt {
             phase,
             routes,
@@ -103,8 +104,9 @@ impl Search<'_> {
         rule.rows = evidence.rule.rows;
 
         let opening_checks = checks.filter(|it| !it.is_bounded);
-        if let Some(checks) = opening_checks {
-            *opening = checks.plan_opening(&evidence, routes.get_clusters(), *opening);
+        match opening_checks {
+            Some(it) => *opening = it.plan_opening(&evidence, routes.get_clusters(), *opening),
+            None => hidden_row_rule.set_effort(rule),
         }
         let targets = TreeTargets { model: query.model, rule, opening: *opening };
         // Only dot has outlying clusters, and only the other metrics have nearest ones.

@@ -1,0 +1,81 @@
+//! The cost of calibrated searches whose results are deleted again and again.
+
+use vlake_api::{SearchRequest, SearchResponse};
+use vlake_core::{Metric, RowId};
+use vlake_workload::ndarray::{Axis, s};
+use vlake_workload::{Generator, Stream, Vectors};
+
+use crate::search_path_changes::calibrate_table;
+use crate::table::TestTable;
+
+const DIMENSION: usize = 64;
+const ROW_COUNT: usize = 200_000;
+const SAMPLE_QUERY_COUNT: usize = 2000;
+const QUERY_COUNT: usize = 50;
+const STEP_COUNT: usize = 16;
+
+/// Returns a calibrated table, and queries like its samples.
+async fn build_table(seed: u64) -> (TestTable, Vectors) {
+    let generator = Generator::new(seed, DIMENSION);
+    let rows = generator.generate_rows(Stream::Base, 0..ROW_COUNT);
+    let table = TestTable::build_with_delayed_deltas(Metric::Cosine, rows).await;
+    let queries = generator.generate_rows(Stream::Query, 0..SAMPLE_QUERY_COUNT + QUERY_COUNT);
+    calibrate_table(&table, &queries.slice(s![QUERY_COUNT.., ..]).to_owned(), None).await;
+    (table, queries.slice(s![..QUERY_COUNT, ..]).to_owned())
+}
+
+async fn search_all(table: &TestTable, queries: &Vectors, exact: bool) -> Vec<SearchResponse> {
+    let mut responses = Vec::new();
+    for query in queries.outer_iter() {
+        let request = SearchRequest { exact, ..SearchRequest::new(query.to_vec(), 10) };
+        responses.push(table.node.search("t", request).await.unwrap());
+    }
+    responses
+}
+
+/// Deletes the results of `queries` [`STEP_COUNT`] times. Returns the mean number of store reads of those searches.
+async fn delete_results(table: &mut TestTable, queries: &Vectors) -> f64 {
+    let mut read_count = 0;
+    for _ in 0..STEP_COUNT {
+        let responses = search_all(table, queries, false).await;
+        read_count += responses.iter().map(|it| it.stats.storage_read_count).sum::<u64>();
+        let ids = responses.iter().flat_map(|it| &it.results).map(|result| match result.id {
+            RowId::Int64(id) => id,
+            RowId::String(_) => unreachable!("the table has int64 ids"),
+        });
+        table.delete(ids).await;
+    }
+    read_count as f64 / (STEP_COUNT * QUERY_COUNT) as f64
+}
+
+#[tokio::test(start_paused = true)]
+async fn searches_that_delete_their_results_scan_and_read_little_more_than_they_need() {
+    let (mut table, queries) = build_table(141).await;
+    let first = table.measure_recall("first results", &queries, 10).await;
+    let read_count = delete_results(&mut table, &queries).await;
+    let last = table.measure_recall("last results", &queries, 10).await;
+    println!("{read_count:.2} store reads a search");
+    assert!(last.keeps_promise() && last.calibrated_share > 0.95, "{last}");
+    assert!(last.mean_scanned_row_count < 17 * first.mean_scanned_row_count, "{first}; {last}");
+    assert!(read_count < 2.5, "a search has made {read_count:.2} store reads");
+}
+
+#[tokio::test(start_paused = true)]
+async fn results_that_uncovered_rows_push_to_the_end_are_rescored() {
+    let (mut table, queries) = build_table(142).await;
+    delete_results(&mut table, &queries).await;
+    // The first append is covered at once, and delays the next delta.
+    table.append(&-queries.slice(s![..1, ..]).to_owned()).await;
+    table.wait_until(|status| status.uncovered_row_count == 0).await;
+    let copy_indexes = Vec::from_iter((0..5 * QUERY_COUNT).map(|index| index % QUERY_COUNT));
+    table.append(&queries.select(Axis(0), &copy_indexes)).await;
+    let responses = search_all(&table, &queries, false).await;
+    assert!(responses.iter().all(|response| response.stats.uncovered_file_count > 0));
+    let has_exact_distances = |(response, expected): &(&SearchResponse, SearchResponse)| {
+        let mut pairs = response.results.iter().zip(&expected.results);
+        pairs.all(|(result, expected)| result.distance == expected.distance)
+    };
+    let pairs = responses.iter().zip(search_all(&table, &queries, true).await);
+    let exact_count = pairs.filter(has_exact_distances).count();
+    assert!(exact_count > QUERY_COUNT / 2, "{exact_count} searches have exact distances");
+}
