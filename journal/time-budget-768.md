@@ -80,3 +80,30 @@ Each load's rows are from one run of 037abcbd. The nodes' metrics include the se
 Two thirds of the refused ones first wait for a second. No node is a tail: all six are saturated. The stored-like searches beside them are 1.6 times as slow at the median.
 
 **The calibrated searches are the next bound.** 8,000 searches a second on 24 cores allow 3.0 ms each with no idle time, and the cheapest kind takes 2.05 to 2.65 ms. 0.5 to 0.8% of the stored-like searches are conservative too, against a goal of 0.1%.
+
+## With margins, first classes and larger build tasks
+
+Commit 422f285a, which main has as a87db4a8 beside later changes. These are single runs with the same seed and method, and under 1% of steal. Its first build took 37 s, and its nodes' CPU time gives a limit of 33 s.
+
+| Load | Offered a second | Answered, % | Calibrated, % | p50; p99, ms | CPU ms an answer | Recall@10: stored-like; cross-modal |
+| --- | --- | --- | --- | --- | --- | --- |
+| The first 50 s after `calibrate` | 2,000 | 85 | 85.5 | p99 333 | | Not measured |
+| Then the peak, for 15 s | 1,875 | 100 | 100.00 | 29; 108 | 9.5 | 0.972; 0.976 |
+| Above the capacity, for 10 s | 3,000 | 79 | 79.05 | 93; 338 | 10.0 | Not measured |
+| A new table without `calibrate`, for 40 s | 1,000 | 82.5, and 18 failed | 82.4 | 30; 117 | 30 | 0.988; 0.970 |
+
+At the peak the query nodes were 70 to 82% busy. The host spent 50% computing, 19% in the kernel, 1% sending, none on the disk, and 30% idle. A search scanned 164,000 rows, and made 4.8 peer calls and 1,660 reads of 1.3 KB.
+
+| Searches that took | Share, % | Queue, ms | Seed round | Later rounds | Local work | Uncovered files | Rescoring | The rest of the probe |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 10 to 30 ms | 60 | 0 | 2.0 | 14.7 | 0.6 | 0 | 0 | 3.2 |
+| 30 to 100 ms | 38 | 0.3 | 4.8 | 32.6 | 0.9 | 0.8 | 0.8 | 3.7 |
+| Over 100 ms | 1.2 | 0.2 | 5.7 | 80.3 | 1.5 | 8.3 | 44.9 | 1.0 |
+
+**The conservative searches are gone, and the calibrated cross-modal ones bound the rate.** If a stored-like search costs what it did before, a cross-modal one takes about 37 ms of CPU time, 650,000 scanned rows and 7,600 reads.
+At 3,000 a second, the kernel's reads of the disk cache had 30% of the CPU time, their checksums and the storage code 6%, `scan_batch` 14% and `multiply_rows` 5%.
+
+**Wrong guess:** that the class's margin would serve the noisy queries at once, as it did on a million rows. The 14,565 unanswered searches after `calibrate` are 36 s of cross-modal traffic, and a cross-modal stratum was measured at 39 s.
+
+**A new table learns slowly while it is saturated.** It measured the strata and the margin of its stored-like class again at 17, 24 and 34 s, and the first cross-modal stratum at 43 s, after the load had ended.
+One node of 8 cores with 3M x 768 refused about 130 of 1,000 searches a second for 17 s, about 13 for 5 s more, and then none, at recalls of 0.990 and 0.973.
