@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use vlake_vector::compute_squared_distance;
 
+use super::concentric::Outlier;
 use super::margin::MARGIN_INDEX;
 use super::whitening::Whitening;
 use super::{
@@ -22,7 +23,7 @@ const FURTHER_STRATUM_SHARE: f32 = 0.97;
 /// admit all that lie between.
 const MAX_LIMIT_GROWTH: f32 = 2.0;
 /// The quantiles of a class come from this many queries, which then fill its first stratum.
-const QUANTILE_QUERY_COUNT: usize =
+pub(super) const QUANTILE_QUERY_COUNT: usize =
     (FULL_CURVE_QUERY_COUNT as f32 / FIRST_STRATUM_SHARE) as usize + 8;
 /// A covariance needs this many further ones for each dimension, within these limits.
 const COVARIANCE_QUERIES_PER_DIMENSION: usize = 2;
@@ -139,7 +140,7 @@ fn are_far_apart(left: &[f32], right: &[f32], variance: f32) -> bool {
 }
 
 /// `values` is not empty.
-fn find_quantile(values: impl Iterator<Item = f32>, share: f32) -> f32 {
+pub(super) fn find_quantile(values: impl Iterator<Item = f32>, share: f32) -> f32 {
     let mut values = Vec::from_iter(values);
     let index = ((share * values.len() as f32) as usize).min(values.len() - 1);
     *values.select_nth_unstable_by(index, f32::total_cmp).1
@@ -169,7 +170,7 @@ impl TrafficClass {
         Self::fit_scales(&group.mean, group.variance, whitening, held_out)
     }
 
-    fn fit_scales(
+    pub(super) fn fit_scales(
         mean: &[f32],
         variance: f32,
         whitening: Whitening,
@@ -213,23 +214,9 @@ impl TrafficClass {
         (MAX_LIMIT_GROWTH * start + 1.0).min(self.find_regime_end(start))
     }
 
-    /// Whether the strata have `vector_score`, or the next attached one can.
-    pub(super) fn can_grow_to(&self, vector_score: f32) -> bool {
-        vector_score <= self.find_stratum_limit(self.get_max_attached_score())
-    }
-
-    /// Returns a class with the same mean and whitening for those of `outliers` whose vectors no further stratum can
-    /// reach, if they are enough. With many dimensions, a little noise moves all queries that far.
-    fn fit_concentric_class(&self, outliers: &[(&Observation, OutlierScores)]) -> Option<Self> {
-        let is_distant = |score: f32| score.is_finite() && !self.can_grow_to(score);
-        let distant = outliers.iter().filter(|(_, scores)| is_distant(scores.vector));
-        let members = Vec::from_iter(distant.map(|(observation, _)| *observation));
-        (members.len() >= QUANTILE_QUERY_COUNT)
-            .then(|| Self::fit_scales(&self.mean, self.variance, self.whitening.clone(), &members))
-    }
-
     /// No stratum has `outliers`. Returns whether enough of them lie together for a further one.
-    fn add_stratum(&mut self, outliers: &[(&Observation, OutlierScores)]) -> bool {
+    fn add_stratum(&mut self, mut outliers: Vec<Outlier<'_>>) -> bool {
+        self.remove_waiting_outliers(&mut outliers);
         let last_score = self.get_max_attached_score();
         // The end of a stratum that begins at `start`.
         let find_end = |start: f32, scores: &[f32]| {
@@ -282,10 +269,7 @@ impl TrafficClasses {
     pub fn classify_observation(&self, observation: &Observation) -> Option<Membership> {
         let (index, scores) = self.score_observation(observation)?;
         let class = &self.classes[index];
-        let find_margin = || {
-            let is_measured = class.margin.stratum.curve.is_measured();
-            (is_measured && class.list_surrounded_strata(scores).is_some()).then_some(MARGIN_INDEX)
-        };
+        let find_margin = || class.is_in_margin(scores).then_some(MARGIN_INDEX);
         Some(Membership { class: index, stratum: class.find_stratum(scores).or_else(find_margin) })
     }
 
@@ -396,6 +380,6 @@ impl TrafficClasses {
             return Some(Extension::Class { index, fitted_indexes: Vec::new() });
         }
         let mut pairs = self.classes.iter_mut().zip(class_outliers);
-        pairs.any(|(class, outliers)| class.add_stratum(&outliers)).then_some(Extension::Stratum)
+        pairs.any(|(class, outliers)| class.add_stratum(outliers)).then_some(Extension::Stratum)
     }
 }

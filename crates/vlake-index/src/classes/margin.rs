@@ -79,7 +79,7 @@ impl TrafficClass {
 
     /// No stratum has `scores`. Returns `None` if they are beyond the margin too, and otherwise the strata that it
     /// extends for them: the attached ones, and a detached one that has their features.
-    pub(super) fn list_surrounded_strata(
+    fn list_surrounded_strata(
         &self,
         scores: OutlierScores,
     ) -> Option<impl Iterator<Item = &Stratum>> {
@@ -89,6 +89,11 @@ impl TrafficClass {
         let total_score = self.discount_noise(scores.vector) + scores.features;
         (matching.is_some() || total_score <= self.margin.stratum.max_score)
             .then(|| attached.chain(matching))
+    }
+
+    /// No stratum has `scores`. Returns whether the margin does, and is measured.
+    pub(super) fn is_in_margin(&self, scores: OutlierScores) -> bool {
+        self.margin.stratum.curve.is_measured() && self.list_surrounded_strata(scores).is_some()
     }
 
     /// Returns `None` if `scores` are beyond the margin, or if it or a stratum that it extends has no effort for

@@ -5,6 +5,7 @@
 //! which a search takes its effort. The `margin` is a last stratum around the others. Nothing here depends on a model, so
 //! a new generation only needs new curves.
 
+mod concentric;
 mod curve;
 mod fit;
 mod legacy;
@@ -293,21 +294,6 @@ impl TrafficClasses {
         classes.ok_or_else(|| {
             Error::corrupt(format!("query classes do not fit dimension {dimension}"))
         })
-    }
-
-    /// Returns the class of the normalized `vector`, with [`OutlierScores::vector`]. Of the *concentric* classes that
-    /// share the nearest mean and its whitening, it is the innermost whose strata can grow to it.
-    pub(crate) fn find_class(&self, kind: SearchKind, vector: &[f32]) -> Option<(usize, f32)> {
-        let nearest = &self.classes[self.find_nearest_class(kind, vector)?];
-        let distance = nearest.whitening.compute_distance(vector, &nearest.mean);
-        let classes = self.classes.iter().enumerate();
-        let mut concentric =
-            Vec::from_iter(classes.filter(|(_, it)| it.kind == kind && it.mean == nearest.mean));
-        concentric.sort_by(|(_, left), (_, right)| {
-            left.distance_scale.median.total_cmp(&right.distance_scale.median)
-        });
-        let inner = concentric.iter().find(|(_, it)| it.can_grow_to(it.score_distance(distance)));
-        inner.or(concentric.last()).map(|(index, class)| (*index, class.score_distance(distance)))
     }
 
     /// The class of `kind` whose mean is nearest to the normalized `vector`.

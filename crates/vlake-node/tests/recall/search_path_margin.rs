@@ -9,7 +9,7 @@ use vlake_workload::{Generator, Stream, Vectors};
 
 use crate::generate_noise;
 use crate::search_path_changes::calibrate_table;
-use crate::search_paths::normalize_rows;
+use crate::search_paths::{get_classes, normalize_rows};
 use crate::table::TestTable;
 
 const STREAM: Stream = Stream::CrossModalQuery;
@@ -51,6 +51,25 @@ async fn queries_with_a_little_noise_stay_calibrated_and_become_as_cheap_as_the_
     }
     let learned = measure_noise("learned", 0.14).await;
     assert!(learned.mean_scanned_row_count < noisy.mean_scanned_row_count, "{learned}; {noisy}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn shifted_queries_get_a_concentric_class_and_widen_no_stratum() {
+    let generator = Generator::new(95, 768);
+    let table = create_calibrated_table(&generator, 10_000).await;
+    let count_strata = async || {
+        let summaries = get_classes(&table).await.unwrap().summaries;
+        Vec::from_iter(summaries.iter().map(|summary| summary.stratum_count))
+    };
+    let initial_counts = count_strata().await;
+    // Each call suffices for a stratum, and only all of them for a class.
+    for start in (6000..6600).step_by(200) {
+        let queries = generate_noisy_queries(&generator, start..start + 200, 0.11);
+        calibrate_table(&table, &queries, None).await;
+    }
+    let counts = count_strata().await;
+    assert_eq!((counts.len(), counts[0]), (2, initial_counts[0]), "{counts:?}");
+    table.check_recall("shifted", &generate_noisy_queries(&generator, 5000..5200, 0.11), 10).await;
 }
 
 #[tokio::test(start_paused = true)]
