@@ -23,6 +23,7 @@ Most directions of the class have only the variance that the regularization adds
 several times as much. At 64 dimensions, no such direction exists, and noise of 0.3 leaves the medians at 0.
 
 **Such traffic could be impossible to learn.** A further stratum reaches at most twice the last score plus 1. A detached one needs a usual vector, and a new class needs a distant mean. Queries beyond the first limit, around the same mean, were none of these.
+With noise of 0.1, a part is within that limit. But on 1M x 768 with 150 live searches a second, no stratum was added for it in 80 s.
 
 **The strata leave a tail.** Two strata were meant to hold 99.4% of the distinct queries. They held 98.0 to 99.2% on four tables, because their quantiles come from few samples. A third stratum needs 83 distinct queries of that tail, and live traffic
 repeats its queries. On 10M x 64 at 1,000 searches a second, none was added in two minutes, and 0.27% of the answers stayed conservative. Their scores were between 2.5 and 4, just beyond the second stratum. No query was excluded, and no stratum
@@ -39,7 +40,7 @@ disabled, which were my first two guesses for the slow run on 30M x 64. That run
 | Bounded checks | Unless only noise has put it in the margin, a search starts again with the conservative checks of the scan bound and of the cells. It leaves out those that open clusters, so it reads at most the clusters of the rank rule. Then it is classified again |
 | Audits, corrections and bursts | As for an outer stratum. A burst of usual vectors with tolerated noise disables nothing |
 | Learning | The margin's searches are sampled like rejected ones, and their CPU time counts toward urgent learning. So frequent ones get a cheaper stratum |
-| Concentric class | Queries around a class's mean that no further stratum can reach become a class with the same whitening matrix and their own scales. That takes 288 distinct queries, and no covariance |
+| Concentric class | If the vectors beyond a class's strata have a median score of at least 1 beyond them, they are no tail. They become a class with the same mean and whitening matrix, and their own scales. That takes 288 distinct queries, and no covariance. Those in the margin wait there meanwhile |
 
 ## Options
 
@@ -62,9 +63,26 @@ What failed:
 - **More effort alone.** It was my first design, and it served all ordinary outliers at a recall above 0.99. But the suite's rare concepts fell to 0.927, and to 0.945 with a narrower margin. Those rows are in cells that no rank selects.
 - **A limit on the larger of the two scores,** as the strata have. At 64 dimensions it admitted all of 40 random vectors. Those are far out in both scores, and of 10,000 ordinary queries, only 11 had a sum above 4.8.
 - **No measurement of popular queries in the margin,** to save their conservative references. The learner observes a query without the checks, and so took one for the margin's that each client's search left for the conservative path.
+- **A concentric class only for what no stratum can reach.** On 1M x 768, the noisy queries then got a third and a fourth stratum, each with a burst that doubled its effort. A stratum has one limit for both scores, so these also admitted far more unusual results.
 - **A usual share of 0 for the margin.** Beside a single stratum it has a fifth of the traffic, which then counted as a burst.
 
 Not built: a regularization that absorbs the noise. It would have to be about ten times as large to absorb this benchmark's noise, the next traffic could exceed it, and it leaves the tail.
+
+## Results
+
+These are single runs of `vlake-bench live` on one query node, with writes. Other programs saturated the machine, so refusals and times say nothing. *Before* is the same program with margins and concentric classes turned off.
+*After* predates the present rule for concentric classes.
+
+| Load | | Calibrated answers, % | Recall@10, stored-like and cross-modal |
+| --- | --- | --- | --- |
+| 1M x 768, seed 61377, after `calibrate`: 60 s at 150 searches a second, after 20 s of them | Before | 79.16 | 0.981, 0.990 |
+| | After | 100.00, also in the first 20 s | 0.974, 0.987 |
+| 10M x 64, seed 7301, a new table: 120 s at 1,000 a second, after 60 and 90 s of them | Before | 99.73 | 0.976, 0.983 |
+| | After | 99.37 | 0.973, 0.976 |
+
+The last run shows no gain: its learner got so little CPU time that the cross-modal class had its second stratum only during the run, and its margin at the end. Another such run learned no class at all.
+
+In the test of noise of 0.14 on 30,000 x 768, a search scans 13,900 rows without the noise, 29,500 in the margin, and 12,100 once the concentric class is measured. The recalls are 0.969, 0.990 and 0.965.
 
 ## Cost
 
@@ -74,4 +92,6 @@ A class has 80 more samples, with 16 conservative searches among their reference
 
 - The bounded checks find a planted row only in an opened cluster. On a much larger table, the foreign queries that the margin admits will have a lower recall than above. The sum of the scores keeps their share low, and a burst of them disables the margin.
 - [Rare queries inside a stratum](bugs/recall/rare-queries-resemble-measured-traffic.md) are unchanged. The bounded checks would cost each search five times its rows.
+- A margin is measured after the strata that have their queries, and at background priority unless learning is urgent. Until then the tail is conservative.
+- Real embeddings were not measured.
 - A frequent query that is excluded, or is far beyond the margin and fails its own measurement, is still linear.

@@ -70,7 +70,7 @@ offers that rate for 30 s.
 About 1% of its answers were not calibrated in the trials (0.46% in the last one), and 0.76% in the final 30 s. Every
 other run had 0.01% in its final 30 s. It scanned 1.9 times the rows of the old median, with 1.8 times the CPU per search.
 Its trials failed on few unanswered searches: 15 at 8,000/s with a p99 of 60 ms, and 77 at 7,750/s with a p99 of 9 ms. No
-rate above 8,000/s was tried, but at 7,500/s the query node already used 7.4 of its 8 cores. The cause was not investigated.
+rate above 8,000/s was tried, but at 7,500/s the query node already used 7.4 of its 8 cores. [A later study](class-margin.md#causes) has the likely cause.
 
 The other two new runs also had fewer calibrated answers right after the first minute than any old run, and reached
 99.99% during their trials.
