@@ -82,6 +82,10 @@ These are single runs of `vlake-bench live` on one query node, with writes. Othe
 
 The last run shows no gain: its learner got so little CPU time that the cross-modal class had its second stratum only during the run, and its margin at the end. Another such run learned no class at all.
 
+One run on an idle machine had the sharded table of 10M x 768, after `calibrate`, at 2,000 searches a second on 24 cores. It predates the present rule for concentric classes too. **For 37 s it still refused nearly all cross-modal searches,**
+until they had a stratum. Such a search takes 37 ms of CPU time there in a stratum, so 400 a second at three times the effort exceed the cores. The run does not show whether the margin had admitted them. Afterwards, 99.98 to 100% of the offered
+searches were calibrated, with recalls of 0.972 and 0.976, and the peak was 1,875 a second. About 45% of the CPU time went to reads from the disk cache: 7,600 single rows for a cross-modal search.
+
 In the test of noise of 0.14 on 30,000 x 768, a search scans 13,900 rows without the noise, 29,500 in the margin, and 12,100 once the concentric class is measured. The recalls are 0.969, 0.990 and 0.965.
 
 ## Cost
@@ -93,5 +97,6 @@ A class has 80 more samples, with 16 conservative searches among their reference
 - The bounded checks find a planted row only in an opened cluster. On a much larger table, the foreign queries that the margin admits will have a lower recall than above. The sum of the scores keeps their share low, and a burst of them disables the margin.
 - [Rare queries inside a stratum](bugs/recall/rare-queries-resemble-measured-traffic.md) are unchanged. The bounded checks would cost each search five times its rows.
 - A margin is measured after the strata that have their queries, and at background priority unless learning is urgent. Until then the tail is conservative.
+- A class whose traffic all moves to the margin has three times its cost until it is measured again. The margin's own curve may suffice for noise, without that factor. That was not tried.
 - Real embeddings were not measured.
 - A frequent query that is excluded, or is far beyond the margin and fails its own measurement, is still linear.
