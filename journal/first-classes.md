@@ -80,3 +80,17 @@ Real captions failed that test at 512 queries in an earlier measurement, so they
 
 One shared pass for the true neighbors of a batch was not built. In memory [the scan is compute-bound](search-paths.md#step-4-learning-on-a-very-large-table). On a disk cache it would save the reads of the refine codes,
 which are [most of a conservative search](time-budget-768.md), but it needs a new protocol among the owners.
+
+## Result
+
+These are [single runs](time-budget-768.md) on an idle Zen 3 machine, at 1,000 searches a second with a fifth cross-modal. The changes were measured only together, and with the margin. The refusals were not counted by kind.
+
+| New table | Unanswered | Recall@10: stored-like; cross-modal |
+| --- | --- | --- |
+| 3M x 768, one node of 8 cores | About 130 a second for 17 s, about 13 for 5 s more, and then none. That is about 4% of a minute, where the earlier code had 15 to 23% on Zen 5 cores | 0.990; 0.973 |
+| 10M x 768, six nodes of 4 cores with disk caches | 17.5% for all 40 s, of which 18 searches failed. The first cross-modal stratum came at 43 s | 0.988; 0.970 |
+
+**The goal of no refusal after 20 s is missed: by 2 s on one node, and by far on the sharded table.** There, the learner measured the stored-like strata and their margin again until 17, 24 and 34 s.
+I had deferred such a step only while another is possible, and in the first seconds none is. By the code, the learner also keeps only 16 reports during a step, which is under 3 s of six nodes' traffic,
+so it loses most of the cross-modal queries that it waits for. The next attempts would be to keep the rejected queries of all reports, and to cancel such a step once a new class is possible.
+Skipping those steps for as long as an overload lasts would also delay the measurements that raise an effort.
