@@ -73,10 +73,10 @@ Only the last line has the third factor, as a client's search does. At the effor
 
 | Cost | Change | Gain by itself |
 | --- | --- | --- |
-| The scan bound had 3.9 deviations at `h` = 45, and a search started again from `h` = 10 on | Its exponent is 1.2 on the calibrated path, not 1.8 | 39 to 48% fewer refined rows at `h` = 10 and 45, and up to 0.8 fewer rounds. Recall falls by up to 0.004, and by 0.007 on texts. An exponent of 0.8 cost 0.019 |
+| The scan bound had 3.9 deviations at `h` = 45, and a search started again from `h` = 10 on | Its exponent is 1.2 on the calibrated path, not 1.8 | 39 to 50% fewer refined rows at `h` = 10 and 45, and up to 0.9 fewer rounds. Recall falls by up to 0.004, and by 0.007 on texts. An exponent of 0.8 cost 0.019 |
 | A search that its codes could not order read all its candidates from the data files. Each read is a checksum block of 64 to 256 KiB | Among deleted rows, it leaves out the results that are three deviations ahead of every other row | See the next section |
 | Each refined row had a lookup among the tombstones, and became a sample | **Withdrawn.** A row that could be neither a candidate nor one of the best samples ended after its score | The profile allowed about 5% at `h` = 45. Two tests count the refined rows by those lookups, and one failed |
-| The compiler had left the decoding of a short code scalar | One function for each shift | Not measured by itself. The loop was about a third of the refinement of a row at 64 dimensions |
+| The compiler had left the decoding of a short code scalar | One function for each shift | Not measured by itself. The loop had 54% of the samples of the function that refines a row at 64 dimensions |
 | A fine code took five passes over the vector | One pass, with the same result | Not measured by itself |
 
 ## Through HTTP
