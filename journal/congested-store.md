@@ -44,4 +44,4 @@ The changes within a step were not measured apart, and the last change was not m
 
 ## What is left
 
-At 700 requests a second, about 200 requests are still in flight, and 0.3 s each is too slow for a creation or a drop. Over a third of them are probes and their checks of the log, which no class limits.
+At 700 requests a second, about 150 requests are still in flight, and 0.25 s each is too slow for a creation or a drop. 44% of them go to the log, mostly as probes and their checks, which no class limits.
