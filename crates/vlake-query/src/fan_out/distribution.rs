@@ -40,6 +40,8 @@ use crate::admission::{Context, RoundPermit, Stage};
 /// A costly search of this predicted CPU time is *large*: it would read hundreds of megabytes from the store in place of its
 /// owners. A smaller one does read the store, and so is answered even if a reachable owner hangs.
 const MIN_HELD_CPU_TIME: Duration = Duration::from_millis(10);
+/// A step whose items take less than this in the store is never large, however slow the processor or large `k` is.
+const MIN_HELD_SIZE_BYTES: u64 = 32 << 20;
 
 /// Work that any node can do for any subset of its items.
 pub(crate) trait Work: Sync {
@@ -66,6 +68,11 @@ pub(crate) trait Work: Sync {
         _required_items: Vec<Self::Item>,
     ) -> impl Future<Output = Result<(Self::Output, Vec<Self::Item>)>> + Send {
         self.run_on_peer(peer, items).map_ok(|output| (output, Vec::new()))
+    }
+
+    /// An upper bound on what [`Self::run_locally`] reads from the store for `items`, if one is known.
+    fn measure_stored_bytes(&self, _items: impl Iterator<Item = Self::Item>) -> Option<u64> {
+        None
     }
 
     /// If so, a call to a peer that starts earlier leaves only at this time, from which its latency counts.
@@ -465,7 +472,9 @@ impl<'a, W: Work> Dispatch<'a, W> {
             // store would cost many times the scan. So the call of a large search only gets a hedge.
             let is_held = context.get_costly_cpu_time() >= Some(MIN_HELD_CPU_TIME)
                 && status.is_peer_reachable
-                && matches!(verdict, Verdict::Lost | Verdict::Stalled);
+                && matches!(verdict, Verdict::Lost | Verdict::Stalled)
+                && (self.work.measure_stored_bytes(self.items.iter().map(|it| it.item)))
+                    .is_none_or(|size_bytes| size_bytes >= MIN_HELD_SIZE_BYTES);
             if is_held {
                 (verdict, delay) = (Verdict::Late, policy.get_check_interval());
             }

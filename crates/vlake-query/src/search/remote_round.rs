@@ -180,6 +180,12 @@ impl Work for RoundWork<'_> {
         Ok(reply.output)
     }
 
+    fn measure_stored_bytes(&self, shards: impl Iterator<Item = ShardId>) -> Option<u64> {
+        let IndexView { generation, delta_bytes, .. } = &*self.executor.index;
+        let base_sizes = shards.map(|shard| generation.bases[shard as usize].object.size_bytes);
+        Some(base_sizes.sum::<u64>() + delta_bytes)
+    }
+
     fn get_send_time(&self) -> Option<Instant> {
         self.send_at
     }

@@ -226,6 +226,11 @@ impl Work for FileWork<'_> {
         Ok(neighbors)
     }
 
+    fn measure_stored_bytes(&self, file_ids: impl Iterator<Item = FileId>) -> Option<u64> {
+        let files = self.view.uncovered_files.get()?;
+        file_ids.map(|id| Some(find_listed_file(files, id)?.record.size_bytes)).sum()
+    }
+
     async fn run_on_peer(&self, peer: &Address, file_ids: Vec<FileId>) -> Result<Vec<Neighbor>> {
         let Self { searcher, context, view, vector, spec, max_distance } = *self;
         let header = QueryHeader::new(context, &view.snapshot, vector);

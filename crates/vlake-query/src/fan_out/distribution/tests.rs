@@ -657,6 +657,36 @@ async fn small_costly_search_reads_the_store_if_its_reachable_owners_hang() {
     assert_eq!(owners.get_store_read_count(), 1);
 }
 
+/// Its owner never answers. The item is its size in the store.
+struct SizedItems;
+
+impl Work for SizedItems {
+    type Item = u64;
+    type Output = ();
+
+    async fn run_locally(&self, _: Vec<u64>) -> Result<()> {
+        Ok(())
+    }
+
+    async fn run_on_peer(&self, _: &Address, _: Vec<u64>) -> Result<()> {
+        future::pending().await
+    }
+
+    fn measure_stored_bytes(&self, items: impl Iterator<Item = u64>) -> Option<u64> {
+        Some(items.sum())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn costly_search_of_little_stored_data_reads_the_store_if_its_reachable_owner_hangs() {
+    let (node, owners) = (&start_coordinator(), [Address::from("owner")]);
+    let context = Context::for_search(&node.resources, Deadline::start_call(), true);
+    context.mark_costly(2 * MIN_HELD_CPU_TIME);
+    let items = vec![(MIN_HELD_SIZE_BYTES - 1, &owners[..])];
+    let round = distribute_work(&node.peers, &context, &SizedItems, items);
+    assert_eq!(context.run_until_deadline(round).await.unwrap().len(), 1);
+}
+
 /// An open bug: see journal/bugs/searches/large-search-fails-beside-hung-owner.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the search beside a hung owner has failed")]
