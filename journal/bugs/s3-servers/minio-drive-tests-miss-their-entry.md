@@ -12,7 +12,7 @@
 | Only `get_fresh_head` succeeds (2 of 120 runs, once the first cause was removed) | Both times the table's cached head was 2 before the calls began, and the call returned 2. The proxy's record of a passing run shows the read of entry 2 before the fault | Opening a table hedges its probe every 20 ms. On a loaded machine one of those outlived the opening, and read the entry while it was intact. That happened in 44 of 199 runs. The call then succeeded if the check of the log's end was not yet due |
 
 **Fix.** The test lists only the directory of entries, and asserts the path. The requests of the table that must be behind fail from its opening until the fault is in place, and the test asserts that its head is 1. The fault, the three calls and the expected results are unchanged.
-Four other tests selected their entry in the same way, and two had the same reader. On the mock of MinIO, the second table of a test now hedges no probe of its opening.
+Four other tests selected their entry in the same way, and two had the same reader. An independent tester (a model) confirmed both causes from the records. A longer hedge delay in the tests on the mock was undone, because it changed their timing.
 
 The test then passed 48 times in a row, 12 at a time. Four of those runs took a minute longer. In an earlier such run, MinIO had needed that minute to start, which nearly exhausted the 60 attempts to create the bucket. A start and a restart now get 180 s.
 

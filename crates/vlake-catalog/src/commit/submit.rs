@@ -159,7 +159,11 @@ impl TableWriter {
             }
             let state = head.get_state();
             if !is_inline && side_object_snapshot < state.watermarks.fence {
-                let path = objects.stage_unsynced(state, command.change.clone()).await?;
+                // Without a deadline, the commit could outlast a power loss of the store, which drops an unsynced object.
+                let path = match deadline == Deadline::NONE {
+                    true => objects.stage(state, command.change.clone()).await?,
+                    false => objects.stage_unsynced(state, command.change.clone()).await?,
+                };
                 objects.insert(path.clone(), command.change.clone());
                 (command.side_object, side_object_snapshot) = (Some(path), state.id);
             }

@@ -262,7 +262,11 @@ impl Writer {
             0 => Some(CommitPermit::default()),
             row_count => gate.try_admit(&table.get_cached_head()?, row_count),
         };
-        let staging = self.stage_operation(table, head, &prepared, permit.is_some());
+        // A store that loses power while the write waits would drop its files, and a later sync would not notice.
+        let may_wait = permit.is_none()
+            || options.load_part.is_some()
+            || timer.get_deadline() == Deadline::NONE;
+        let staging = self.stage_operation(table, head, &prepared, permit.is_some(), may_wait);
         let operation = Box::pin(staging).await?;
         // A slow committer is no lack of capacity in the store.
         drop(staging_permits);
@@ -307,7 +311,7 @@ impl Writer {
         while fenced_count < MAX_ATTEMPT_COUNT {
             let operation = match staged_operation.take() {
                 Some(operation) => operation,
-                None => self.stage_operation(table, &head, &prepared, true).await?,
+                None => self.stage_operation(table, &head, &prepared, true, true).await?,
             };
             let operation = permit.limits.into_iter().fold(operation, Operation::with_limits);
             let operation = load_part.into_iter().fold(operation, Operation::with_load_part);
@@ -355,20 +359,21 @@ impl Writer {
         head: &Snapshot,
         prepared: &PreparedWrite,
         sends_hint: bool,
+        is_durable: bool,
     ) -> Result<Operation> {
         let rows = match prepared {
             PreparedWrite::Operation(operation) => return Ok(operation.clone()),
             PreparedWrite::Replacement(plan) => return Ok(plan.create_operation()),
             PreparedWrite::Rows(rows) => rows,
         };
-        let files = vec![self.stage_rows(table, head, rows, sends_hint, false).await?];
+        let files = vec![self.stage_rows(table, head, rows, sends_hint, is_durable).await?];
         Ok(match rows.replaced_ids.clone() {
             None => Operation::Append { files },
             Some(ids) => Operation::Upsert { ids, files },
         })
     }
 
-    /// The files of an append or an upsert need not be durable, because the committer syncs them.
+    /// The files of an append or an upsert that is committed at once need not be durable, because the committer syncs them.
     async fn stage_rows(
         &self,
         table: &Table,

@@ -206,14 +206,17 @@ const ENTRY_PATH: &str = "media/log/0/000/2";
 
 /// Returns one table on two nodes without peers.
 async fn open_two_writers(store: &Arc<dyn Store>) -> (Table, Table) {
-    let create_catalog =
-        |options| Catalog::new(Environment::for_system(1), limit_store(store), None, options);
-    let catalog = create_catalog(CatalogOptions::default());
+    let create_catalog = || {
+        Catalog::new(
+            Environment::for_system(1),
+            limit_store(store),
+            None,
+            CatalogOptions::default(),
+        )
+    };
+    let catalog = create_catalog();
     let table = catalog.create_table("media", TableSettings::new(8), None).await.unwrap();
-    // A hedged probe would outlive the opening, and could read the next entry before the test expects it.
-    let options =
-        CatalogOptions { probe_hedge_delay: Duration::from_secs(5), ..Default::default() };
-    (table, create_catalog(options).open_table("media").await.unwrap())
+    (table, create_catalog().open_table("media").await.unwrap())
 }
 
 async fn delete_row(table: &Table, id: i64) -> Result<Receipt> {

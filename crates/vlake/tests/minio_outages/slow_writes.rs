@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use async_trait::async_trait;
 use axum::http::Method;
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
-use vlake_catalog::{Catalog, CatalogOptions, TableSettings};
-use vlake_core::{Environment, MemoryBudget, RowFormat};
+use vlake_catalog::{Catalog, CatalogOptions, Snapshot, Table, TableSettings};
+use vlake_core::{Environment, MemoryBudget, Result, RowFormat};
 use vlake_storage::SyncCaller;
-use vlake_table::{TableOptions, Write, Writer};
+use vlake_table::{CommitPermit, TableOptions, Write, WriteGate, Writer};
 
 use crate::{
     ENTRY_PATH, MockMinio, Parameters, delete_row, limit_store, open_two_writers, start_server,
@@ -129,6 +130,39 @@ async fn check_rounds_of_upsert(last_flush: &str) {
     ];
     let (receipt, ()) = tokio::join!(write, Requests::intercept(&server).await.run_rounds(&rounds));
     assert_eq!(receipt.unwrap().snapshot, 2);
+}
+
+/// Admits no write.
+struct ClosedGate;
+
+#[async_trait]
+impl WriteGate for ClosedGate {
+    fn try_admit(&self, _: &Snapshot, _: u64) -> Option<CommitPermit> {
+        None
+    }
+
+    async fn admit_commit(&self, _: &Table, _: &Snapshot, _: u64) -> Result<CommitPermit> {
+        std::future::pending().await
+    }
+}
+
+#[tokio::test]
+async fn file_of_a_write_is_durable_before_the_write_waits() {
+    let ((server, store), environment) = (start_server().await, Environment::for_system(1));
+    let store = limit_store(&store);
+    let catalog = Catalog::new(environment.clone(), store.clone(), None, CatalogOptions::default());
+    let table = catalog.create_table("media", TableSettings::new(2), None).await.unwrap();
+    let options = TableOptions { call_timeout: 2 * TIMEOUT, ..TableOptions::default() };
+    let writer =
+        Writer::new(environment, store, catalog, MemoryBudget::new(1 << 30), None, options);
+    let content = r#"{"rows": [{"id": 1, "vector": [1, 2]}]}"#.into();
+    let write = Write::Append { format: RowFormat::Json, content };
+    let mut requests = Requests::intercept(&server).await;
+    let flush = timeout(TIMEOUT, requests.find_request(|step| step == "flush parquet"));
+    tokio::select! {
+        result = writer.write_through_gate(&table, write, Default::default(), &ClosedGate) => panic!("the write has ended with {result:?}"),
+        flush = flush => assert!(flush.is_ok(), "the data file is not flushed"),
+    }
 }
 
 #[tokio::test]
