@@ -46,6 +46,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [One store limiter, and hedging](store-limiter.md)
 - [MinIO's key locks](key-locks.md)
 - [Durable writes on MinIO](minio-durability.md)
+- [Commits on a MinIO whose writes are slow](minio-slow-writes.md)
 - [Write admission by the committer](write-admission-by-the-committer.md)
 - [Reading `columns`](column-reads.md)
 - [Files from a data lake](lake-directories.md)
@@ -63,6 +64,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Small cells with coded centroids](small-cells.md)
 - [Better clusters from the same tree](cluster-quality.md)
 - [The stop rule](stop-rule.md)
+- [The cost of searches among deleted rows and near-duplicates](deleted-neighbors.md)
 - [Flat queries, deleted results and drift](flat-queries.md)
 - [Searching a cosine query at a greater length](query-stretch.md)
 - [The CPU time of a search in large tables](search-cost.md)
@@ -82,6 +84,8 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [The types of attributes](attribute-types.md)
 - [The id index](id-index.md)
 - [Two search paths](search-paths.md)
+- [The margin of a class](class-margin.md)
+- [The first classes of a table](first-classes.md)
 - [What the fixes of recall and of the write path cost the main job](cost-of-recall-fixes.md)
 - [A measurement that represents the searches](representative-recall.md)
 - [Filters with long lists](list-filters.md)
@@ -99,6 +103,8 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Sampling without a full pass](rebuild-sampling.md)
 - [Building within a memory limit](build-memory.md)
 - [A faster build](build-speed.md)
+- [Tasks that grow with the table](shuffle-sizing.md)
+- [A rebuild routes each row once](kept-routes.md)
 - [A rebuild that waits for its uploads](build-overlap.md)
 - [Rebuilding on cores that also serve searches](build-priority.md)
 - [Publishing a rebuild while the query nodes are saturated](busy-rebuild.md)
@@ -116,6 +122,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Dividing the memory limit](memory-limit.md)
 - [Stalls below capacity](stalls.md)
 - [Disk stalls, and the failed history checks](disk-stalls.md)
+- [The history check on a congested store](congested-store.md)
 - [The cost around a search](http-overhead.md)
 - [Where the rows of deltas are kept](delta-residency.md)
 - [One plan for all index memory, and shared loads](index-memory-plan.md)
@@ -135,6 +142,8 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Overload of a cluster that fans out](fan-out-overload.md)
 - [One peer limit and one retry budget](peer-limit.md)
 - [One loop for the calls of a round](flat-dispatch.md)
+- [Neighboring shards on one owner](shard-groups.md)
+- [What a peer call costs, and matrices that are not in a cache](wake-ups.md)
 - [A sharded live table on one machine](sharded-live.md)
 - [The loss of a node under load](failover.md)
 - [A node on cores that other processes saturate](starved-nodes.md)
@@ -162,6 +171,9 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Comparing with other indexes](peer-comparison.md)
 - [A benchmark for billions of rows on small machines](scale-run.md)
 - [Where the time goes, on 4 billion rows](time-budget.md)
+- [Where the time goes, on a sharded table of 768 dimensions](time-budget-768.md)
+- [100 million rows of 768 dimensions on many machines](scale-run-768.md)
+- [The live job on one node, beside the baseline](measurements/live-job.md)
 - [The final check of the promises](final-check.md)
 - [Long fault runs before release 0.3](long-fault-runs.md)
 - [Speed and targets before release 0.3](earlier-performance.md)

@@ -207,3 +207,15 @@ Another independent reader (a model) read the changes after b817e32d, and ran no
 | `test_cursor_and_snapshot_stay_with_their_table` | As strict: a new test requires the refusal of an ambiguous number |
 | `failed_sync_of_a_file_is_told_from_a_source_that_has_no_sync`, `pending_rows_stay_after_an_upsert_that_has_overtaken_them` | As strict: the same cases and expectations |
 | `test_delayed_attempt_does_not_commit_after_its_repeat_was_refused` | Stricter: only an `AssertionError` counts |
+
+## The changes for speed
+
+An independent tester (a model) read each change of an existing test after 037abcbd.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The MinIO tests with offline drives | They [damage the entry that they name](bugs/s3-servers/minio-drive-tests-miss-their-entry.md), and their reader is cut off until the fault | The old test was wrong, by the recorded requests. The new one is as strict or stricter |
+| The start of MinIO | 180 s for 60 s | A wider limit, which bounds no promise |
+| The mock of MinIO | ETags follow the content | As strict |
+| Seven tests on that mock | A hedge delay of 5 s for 20 ms | Slightly weaker, and undone |
+| Two tests of the build's memory | Other sizes, with the same assertions | As strict |

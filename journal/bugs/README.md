@@ -80,6 +80,7 @@
 - [Two kinds of commit had no time left for a direct attempt](commits/calls-miss-deadline-behind-slow-committer.md)
 - [Cold searches with `k` = 1,000 exceed 3 s (not reproduced)](commits/cold-search-with-large-k-exceeds-deadline.md)
 - [Creations of an existing table blocked its appends](commits/creation-of-existing-table-blocks-appends.md)
+- [Creations and drops get 503 on a congested store (open)](commits/creation-times-out-on-a-congested-store.md)
 - [A node that was cut off starved behind a busy committer (open again on a distant MinIO)](commits/cut-off-node-starves-behind-busy-committer.md)
 - [Deleted neighbors bypassed the classification of a search (fixed)](commits/deleted-neighbors-bypass-classification.md)
 - [An S3 key with `//` gave `data_loss` for an intact table](commits/double-slash-in-s3-key-gives-data-loss.md)
@@ -558,6 +559,7 @@
 - [A killed node blocked its table on MinIO](s3-servers/killed-node-blocks-table-on-minio.md)
 - [A lost response failed a registration, and throttling hid a lake table](s3-servers/lost-listing-response-fails-registration.md)
 - [One lost response to a part failed the appends to other tables](s3-servers/lost-part-response-blocks-appends.md)
+- [The test of an unreadable log entry did not always set up its fault](s3-servers/minio-drive-tests-miss-their-entry.md)
 - [A power loss removed MinIO's newest acknowledged commit](s3-servers/minio-loses-commits-at-power-loss.md)
 - [The tests on MinIO's drives failed intermittently](s3-servers/minio-tests-fail-intermittently.md)
 - [A MinIO with two pools lost acknowledged appends](s3-servers/minio-with-two-pools-loses-acknowledged-appends.md)
@@ -574,6 +576,7 @@
 - [A stalled upload was not retried](s3-servers/stalled-upload-is-not-retried.md)
 - [A standalone writer starves on MinIO (not reproduced)](s3-servers/standalone-writer-starves-on-minio.md)
 - [An index object that half of MinIO's drives have lost is not rebuilt](s3-servers/unreadable-index-on-minio-is-not-rebuilt.md)
+- [A write that waited through a power loss of MinIO lost its file](s3-servers/waiting-write-loses-its-file-at-a-power-loss.md)
 - [Writes get 503 when MinIO's writes are slow (partly fixed)](s3-servers/writes-fail-on-minio-that-is-short-of-cpu.md)
 
 ## searches
@@ -582,6 +585,7 @@
 - [Cross-modal searches get 429 on a node that cannot cache the index (open)](searches/cross-modal-searches-get-429-without-cache.md)
 - [A cursor ended while rows within `max_distance` remained](searches/cursor-ends-within-max-distance.md)
 - [Without an index node, reads of an earlier snapshot failed on a full store](searches/earlier-snapshot-fails-on-full-store.md)
+- [Searches of earlier snapshots got 503 on a congested store](searches/earlier-snapshots-time-out-on-a-congested-store.md)
 - [Open: reads of delta entries grow with the number of deltas](searches/entry-reads-grow-with-delta-count.md)
 - [Searches with `exact` got other searches refused](searches/exact-searches-take-all-permits.md)
 - [Grouped searches take up to 10 s in an overload (open)](searches/grouped-searches-exceed-deadline-in-overload.md)
@@ -613,6 +617,7 @@
 - [A column's name could control a reader's terminal](server/column-name-injects-terminal-escapes.md)
 - [A node without tokens answered a foreign `Host`](server/foreign-host-header-reads-rows.md)
 - [One hung cache disk blocked its node's counts and registrations, and the cluster's rebuilds](server/hung-cache-disk-blocks-node-and-rebuilds.md)
+- [A hung cache disk took the threads of a directory store](server/hung-cache-disk-takes-the-store-threads.md)
 - [An invalid token file put a token in the log](server/invalid-token-file-logs-token.md)
 - [One old failure made a later load visible without an index](server/old-merge-failure-releases-healthy-load.md)
 - [A panic ended a background task for good](server/panic-ends-task-for-good.md)
