@@ -8,4 +8,4 @@
 
 **Attempts.** [Three round trips are gone](../../congested-store.md), and the store's queue is shorter. That is not enough at this latency.
 
-**Test.** `creation_and_drop_end_within_the_deadline_on_a_congested_store` is an expected failure.
+**Test.** `creation_and_drop_end_within_the_deadline_on_a_congested_store` is an expected failure. It has no other writer, and 0.4 s for each request.

@@ -7,9 +7,9 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use vlake_catalog::{Catalog, CatalogOptions};
-use vlake_core::Environment;
+use vlake_core::{Deadline, Environment};
 use vlake_storage::{Fault, LimitedStore, RequestKind};
 
 use crate::harness::*;
@@ -134,4 +134,25 @@ async fn garbage_collection_keeps_few_deletions_in_flight_on_a_congested_store()
     let round_trip_count = (times[times.len() - 1] - times[0]).div_duration_f64(LATENCY);
     let mean_count = times.len() as f64 / round_trip_count;
     assert!(mean_count < 16.0, "{mean_count} deletions were in flight");
+}
+
+/// An open bug: see journal/bugs/commits/creation-times-out-on-a-congested-store.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "has missed its deadline")]
+async fn creation_and_drop_end_within_the_deadline_on_a_congested_store() {
+    let node = Fixture::new().await.start_node().await;
+    let catalog = &node.catalog;
+    let create_table = async |deadline| {
+        catalog
+            .commit_reserved_creation("other", create_settings(RETENTION), &[], None, deadline)
+            .await
+            .map(drop)
+    };
+    create_table(Deadline::NONE).await.unwrap();
+    node.store.set_fault_hook(|_| Some(Fault::PauseBefore(sleep(4 * ROUND_TRIP).boxed())));
+    let drop_table = catalog.commit_reserved_drop("other", None, &|_| true, Deadline::start_call());
+    let result = timeout(Deadline::CALL_TIMEOUT, drop_table).await;
+    assert!(matches!(result, Ok(Ok(()))), "the drop has missed its deadline: {result:?}");
+    let result = timeout(Deadline::CALL_TIMEOUT, create_table(Deadline::start_call())).await;
+    assert!(matches!(result, Ok(Ok(()))), "the creation has missed its deadline: {result:?}");
 }
