@@ -22,7 +22,7 @@ machines' steal. The swap misses it.
 
 ## The answer
 
-**No.** The fresh table held 2,000 searches a second at a p99 of 87 to 90 ms. At 5,000 its p99 was 106 to 147 ms with nothing refused, and then the job's deletes overloaded it, before the rebuild had ended.
+**No.** The fresh table held 2,000 searches a second at a p99 of 87 to 90 ms. At 5,000 its p99 was 109 to 143 ms with nothing refused, and then the job's deletes overloaded it, before the rebuild had ended.
 [The docs](../docs/performance/scale.md#100-million-rows-of-768-dimensions) have each phase. No answer was wrong, and the lowest recall was 0.951. The seed was 76809, and the cluster took 260 core-hours.
 
 The first runs had `69efce92`. When the deletes turned out to be the bound, I compiled `4a95eb4a`, which [limits their cost](deleted-neighbors.md), on one more machine. It got the same table after a second rebuild, with 11,250 deleted rows.
@@ -42,7 +42,7 @@ The columns are those of [the table for 4 billion rows](time-budget.md), and the
 
 | Phase | Took | Limit | Half; 90%; the last | Computing: node; benchmark, % | Sending, % | Disk, % | Steal, % | Idle, % | Waiting for | Why the last were last |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Registration and `sample`, on the query hosts | 96 s | 5 s | 78; 88; 89 | 6; 59 | 2 | 0 | 3 | 30 | The generator. Four earlier builds were abandoned as files arrived | No tail |
+| Registration and `sample`, on the query hosts | 96 s | 5 s | 78; 88; 89 | 6; 59 | 2 | 0 | 3 | 30 | The generator. Several earlier builds were abandoned as files arrived | No tail |
 | `root` | 12 s | 1 s | One task | 2; 1 | 4 | 0 | 2 | 91 | One machine | |
 | `partition` and `branch`, three times | 62 s | 11 s | 60; 62; 62 | 9; 3 | 6 | 0 | 3 | 79 | 156 GB of transfers, in six steps | No tail |
 | `cell-assign` | 64 s | 20 s | 56; 64; 64 | 31; 37 | 3 | 0 | 2 | 27 | The generator | No tail |
@@ -74,10 +74,10 @@ A search's latency is bounded by one miss on the store. Its 165,000 rows are 8.4
 3. **The minutes after a [swap](bugs/searches/nodes-recover-slowly-after-a-swap.md), and the seconds after a [restart](bugs/searches/restarted-768-table-refuses-searches.md).**
 4. **Rescoring, in this benchmark.** 2.3% of the answers waited for the store, and rescoring was 38% of the time of the searches over 100 ms. Each such read generates up to 3,000 rows on the coordinator's machine, so a real store may be faster. Amazon S3's latency was not added to those reads.
 
-The build is 4.6 times its limit. In its three longest steps the generator took more CPU time than the nodes, and in the others the nodes mostly waited for the benchmark's store, whose hosts were 56 to 80% idle. I did not find what bounds those transfers.
+The build is 4.6 times its limit. In three of its four longest steps the generator took more CPU time than the nodes, and in the others the nodes mostly waited for the benchmark's store, whose hosts were 56 to 80% idle. I did not find what bounds those transfers.
 
 ## Mistakes
 
 - The write check reads every appended row, and had not ended after 4 minutes for 1.1 million. I stopped it, and the later ones. Each later start did find the recorded row count.
 - I requested the second rebuild early, to swap under load with the new code. But a run waits for any rebuild before its first phase, so that swap had no searches.
-- The chunk hosts were never more than half full up to the first swap. 12 would have held it.
+- The chunk hosts were never more than half full up to the first swap. About 12 would have held it.
