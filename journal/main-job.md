@@ -148,7 +148,7 @@ All four together, in one run of each on an idle machine, with [the documented c
 The fewer rows are probably due to the earlier publications, which empty the overlays and drop deleted rows. **The commit before these changes was already level with 081f52b's other runs, so the 0.7 probably came from that run's method or code:** it had a warm-up of 15 s, where learning
 both classes takes 30 to 40 s, and [deleted neighbors](search-paths.md#step-10-deleted-neighbors) still cost more. The two were not separated.
 
-The [final comparison](../docs/search-paths.md#measured-speed), with seed 9173, has 1.15 and 1.07 times the answered rate of 081f52b, and 1.33 and 1.11 times its peak. The target was twice. The seed matters more than any of
+The [final comparison](measurements/live-job.md#776d6dab-and-081f52b), with seed 9173, has 1.15 and 1.07 times the answered rate of 081f52b, and 1.33 and 1.11 times its peak. The target was twice. The seed matters more than any of
 these changes: on 30M x 64 a search scanned 29,000 rows with seed 6211, where the node answered 13,620 a second in one run, and 49,000 to 60,000 with seed 9173. A few popular queries are probably the cause. 081f52b scanned 63,000 to 72,000.
 At 768 dimensions both commits scan the same: 76,000 to 92,000 rows, against 84,000 to 93,000.
 

@@ -122,7 +122,7 @@ The few failures are probably the usual traffic's conservative searches, which w
 
 ## 768 dimensions
 
-The goal is 8,000 searches a second on 10M x 768. [The first run](../docs/performance/cluster.md#768-dimensions) found no rate with a p99 under 70 ms. The calibrated share fell from 99.2% to about 85% while the benchmark lowered the rate, and no node logged that
+The goal is 8,000 searches a second on 10M x 768. [The later runs](time-budget-768.md) have their own entry. The first, of c5a7b20e, found no rate with a p99 under 70 ms. The calibrated share fell from 99.2% to about 85% while the benchmark lowered the rate, and no node logged that
 a stratum had returned to the conservative path. The load deletes the results of popular queries every second, which may make those escalate. That was not checked.
 
 2M x 768 on six processes of one core failed in the same way, with 1f584e95 on a busy machine. At 300 searches a second, 96% were calibrated, and a search took 27 ms of CPU time on average. Each slow conservative search had scanned all rows.

@@ -89,3 +89,14 @@ A node whose pool cannot hold the model and the map, because a larger node began
 
 At 2.5 GiB, `finish` still makes 5.3 million reads, which take 82 s at the 65,000 a second of the test store. Its tasks could have half as much memory again if the nodes dropped the map for that step, and read it back for the catch-up.
 A node with only the index role has six times the memory, which is why `vlake-bench scale` has `--separate-indexers`.
+
+## On an idle machine
+
+Single runs of `vlake-bench build --float-type float16 --file-rows 100000 --s3-latency`, on four index processes of 8 AMD Zen 3 cores. The later commits also [keep their routes](kept-routes.md).
+
+| Table | Memory limit | Commit | Seconds | CPU seconds | `sample`; `cell-assign`; `cells`; `assign`; `finish`, s | Peak RSS, MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10M x 768 | 1 GiB | 037abcbd | 120 | 923 | 10.0; 17.5; 17.3; 22.0; 31.5 | 831 |
+| | | 422f285a | 75 | 867 | 4.9; 16.7; 6.8; 19.4; 15.3 | 896 |
+| 100M x 64 | 512 MiB | 037abcbd | Not finished when a timeout ended it, after about 225 | | | |
+| | | 5bb06fc3 | 197 | 3,035 | 18.7; 44.4; 17.2; 66.4; 32.3 | 462 |

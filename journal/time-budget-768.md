@@ -107,3 +107,34 @@ At 3,000 a second, the kernel's reads of the disk cache had 30% of the CPU time,
 
 **A new table learns slowly while it is saturated.** It measured the strata and the margin of its stored-like class again at 17, 24 and 34 s, and the first cross-modal stratum at 43 s, after the load had ended.
 One node of 8 cores with 3M x 768 refused about 130 of 1,000 searches a second for 17 s, about 13 for 5 s more, and then none, at recalls of 0.990 and 0.973.
+
+## With all changes
+
+Commit 4a95eb4a, with the new seed 71537 and no steal. It adds concentric classes, the new effort among deleted rows, shard groups and a prefetch. Its first build took 38 s, against a limit of 34 s. Three runs started from copies of that table.
+
+| Load | Offered a second | Answered, % | Calibrated, % | p50; p99, ms | CPU ms an answer | Scanned rows; reads | Recall@10: stored-like; cross-modal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The first 60 s after `calibrate` | 2,000 | 49, 54, 55 | 49.0, 53.7, 55.3 | p99 540, 548, 487 | | | Not measured |
+| Then the peak of 3 s under 100 ms, for 30 s | 656 | 100 | 100.00 | 25; 256 | 22.2 | 232,000; 5,700 | 0.976; 0.989 |
+| | 516 | 100 | 100.00 | 21; 200 | 18.3 | 246,000; 4,500 | 0.979; 0.983 |
+| | 750 | 100 | 100.00 | 24; 211 | 20.1 | 192,000; 5,700 | 0.980; 0.979 |
+| A new table without `calibrate`, for 60 s | 1,000 | 86.1, and 15 failed | 86.0 | 32; 109 | 27 | 107,000; 8,300 | 0.986; 0.984 |
+| | 1,000 | 86.5, and 8 failed | 86.3 | 30; 100 | 27 | 100,000; 8,600 | 0.986; 0.986 |
+
+At the peak the query nodes were 37 to 62% busy, and 44 to 46% of their CPU time was in the kernel. The host spent 27 to 37% computing, 13 to 22% in the kernel, 1% sending, none on the disk, and 40 to 60% idle.
+About a third of the nodes' CPU time was outside their I/O threads, and they measured strata until the end of the runs. So the CPU time an answer includes learning.
+The 2 to 4% of the searches over 100 ms spent 24 to 29 ms in the seed round, 121 to 152 ms in later rounds, and 10 to 20 ms in rescoring. The busiest node had 1.1 to 1.2 times the mean load.
+
+**This is worse than the run of 422f285a, and the cause is unknown.** The peak is a third of that run's, and a search makes three times its reads. The seed, the hold time and four changes differ, and no run separates them.
+In the first minute after `calibrate`, about half of the searches were refused, so stored-like ones were among them. The commits before the changes refused a fifth at that rate, with the other seed.
+The noisy traffic became a third class, whose first stratum was measured at 50 to 55 s and whose margin at 78 to 80 s.
+
+A new table refused a fifth of 1,000 searches a second for 30 to 35 s, and some until 55 to 60 s. Its first cross-modal stratum was measured at 38 and 42 s, and the second at 52 and 56 s.
+One node of 8 cores with 3M x 768 refused 3.9% of its first 40 s, the last in second 16, at recalls of 0.985 and 0.973. That is a single run, with seed 71541.
+
+## What stands in the way
+
+The goals are missed: 8,000 searches a second at a p99 under 70 ms, and no refusal after a new table's first 20 s.
+
+- **Reads of single rows.** A calibrated cross-modal search refines thousands of rows, each with its own read of the disk cache. Even 422f285a's 1,660 reads a search take 2 ms at their floor, of the 3 ms that the goal allows. Only fewer refined rows can close that gap.
+- **Learning on saturated nodes.** Strata are measured in turn, 6 to 20 s apart, and the stored-like class comes first although it is already served.
