@@ -45,3 +45,16 @@ The changes within a step were not measured apart, and the last change was not m
 ## What is left
 
 At 700 requests a second, about 150 requests are still in flight, and 0.25 s each is too slow for a creation or a drop. 44% of them go to the log, mostly as probes and their checks, which no class limits.
+
+**The history checks still fail on a slow machine.** These runs of all of CI had the same product code, on a virtual machine with no other work. Every violation was a call that missed its deadline. None was a loss or a wrong answer.
+
+| Run | Steal time during the checks on S3 | MinIO | Ceph | Directory |
+| --- | --- | --- | --- | --- |
+| 1 | Not recorded | 1 violation, beside writes that stalled for 0.66 s | Passed | 64 violations, in a run that took twice its usual time |
+| 2 | 40 to 57% of all cores | 154, with 1,795 stalled writes | 17 | Passed |
+
+The failure on a directory is not explained. Its searches waited for owners that could not keep up with the rebuilds. I suspected the new bound on the cache's threads, but two runs with it and two without it all passed, in 91 and 95 s against 79 and 90 s.
+Three further runs by itself passed too.
+
+Two checks on MinIO ran side by side on one disk: 037abcbd, optimized, had 21 violations, and a development build with all these changes had 11. So that check is no worse than before, and still depends on the machine.
+Fewer cores for each check would probably avoid the late wake-ups. That too would change the machine and not the product, so it was not done.
