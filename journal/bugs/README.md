@@ -584,6 +584,7 @@
 - [Concurrent searches of different earlier snapshots got 503](searches/concurrent-earlier-snapshots-get-503.md)
 - [Cross-modal searches get 429 on a node that cannot cache the index (open)](searches/cross-modal-searches-get-429-without-cache.md)
 - [A cursor ended while rows within `max_distance` remained](searches/cursor-ends-within-max-distance.md)
+- [Deleted results of popular queries overload a large table (open)](searches/deleted-results-overload-a-large-table.md)
 - [Without an index node, reads of an earlier snapshot failed on a full store](searches/earlier-snapshot-fails-on-full-store.md)
 - [Searches of earlier snapshots got 503 on a congested store](searches/earlier-snapshots-time-out-on-a-congested-store.md)
 - [Open: reads of delta entries grow with the number of deltas](searches/entry-reads-grow-with-delta-count.md)
@@ -593,14 +594,17 @@
 - [A large search fails if its only reachable owner hangs (open)](searches/large-search-fails-beside-hung-owner.md)
 - [A float16 returned another value if the files disagreed on the column's type](searches/mixed-float16-returns-other-value.md)
 - [The node refused its own cursor above 512 KiB](searches/node-refuses-its-own-cursor.md)
+- [Nodes recover slowly after a swap (open)](searches/nodes-recover-slowly-after-a-swap.md)
 - [Under dot, one row with a norm of 1e13 made searches take seconds](searches/one-large-row-makes-searches-take-seconds.md)
 - [Pages and groups ended early near `max_distance`](searches/pages-end-early-near-max-distance.md)
 - [Pinned searches of several tables got 503 on a node with free memory (partly open)](searches/pinned-searches-of-several-tables-fail.md)
 - [Costly calls that waited on their owner made the coordinator read the store](searches/queued-costly-calls-read-the-store.md)
+- [A restarted table of 768 dimensions refuses searches (open)](searches/restarted-768-table-refuses-searches.md)
 - [One snapshot had different results on a node that could not hold an uncovered file](searches/results-depend-on-file-cache.md)
 - [A sample ignored most files of a table with over 1,000 files](searches/sample-omits-large-file.md)
 - [A search by id got 413 because of rows that it does not use](searches/search-by-id-refused-for-repeated-ids.md)
 - [A search with large finite values never ended](searches/search-with-large-vector-freezes-node.md)
+- [Searches stay conservative after deletes and a rebuild (open)](searches/searches-stay-conservative-after-deletes-and-a-rebuild.md)
 - [Cold searches timed out on a node that had just lost its peers (likely cause fixed)](searches/searches-time-out-beside-killed-and-resumed-nodes.md)
 - [A shard that its owner declined in part returned rows twice](searches/shard-declined-in-part-returns-rows-twice.md)
 - [A sharded table of 768 dimensions refuses a fifth of its searches (open)](searches/sharded-768-table-refuses-searches.md)
@@ -609,6 +613,7 @@
 - [Samples and listings of a stalled table have no deadline, and block reads of other tables (open)](searches/stalled-samples-refuse-reads-of-other-tables.md)
 - [`columns` with `*` and another name got a confusing error](searches/star-beside-other-columns-has-confusing-error.md)
 - [A swap on a billion rows refused searches (open)](searches/swap-on-a-billion-rows-refuses-searches.md)
+- [The shares of a zone's nodes differ by a factor of two (open)](searches/zone-shares-differ-by-a-factor-of-two.md)
 
 ## server
 

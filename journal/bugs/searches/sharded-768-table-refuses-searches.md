@@ -11,4 +11,6 @@
 **Still open.** For the first 37 s, nearly all cross-modal searches are refused, even after `calibrate`. On a new table at 1,000 a second, 17.5% of all searches got no answer throughout 40 s, because the learner first
 measured the stored-like class again. [The entry on first classes](../../first-classes.md) lists the next attempts.
 
+At 4a95eb4a and with another seed, 45 to 51% of 2,000 searches a second were refused in the first minute after `calibrate`, which is worse than before the margin. [The time budget](../../time-budget-768.md) has those runs.
+
 **Test.** `search_path_margin.rs` covers the fixed part. Only the benchmark shows the open one. Run it with `--rows 10000000 --dimension 768 --seed 61211 --calibration-queries 4000 --rate 2000 --warmup-seconds 60 --seconds 60 --max-p99-ms 100 --steps peak`.
