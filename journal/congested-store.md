@@ -52,9 +52,10 @@ At 700 requests a second, about 150 requests are still in flight, and 0.25 s eac
 | --- | --- | --- | --- | --- |
 | 1 | Not recorded | 1 violation, beside writes that stalled for 0.66 s | Passed | 64 violations, in a run that took twice its usual time |
 | 2 | 40 to 57% of all cores | 154, with 1,795 stalled writes | 17 | Passed |
+| 3 | 0 to 37% | Passed | Passed | 5 violations, in a run that took three times its usual time |
 
 The failure on a directory is not explained. Its searches waited for owners that could not keep up with the rebuilds. I suspected the new bound on the cache's threads, but two runs with it and two without it all passed, in 91 and 95 s against 79 and 90 s.
-Three further runs by itself passed too.
+Three further runs by itself passed too. After the third run of CI, [that bound was raised](bugs/server/hung-cache-disk-takes-the-store-threads.md).
 
 Two checks on MinIO ran side by side on one disk: 037abcbd, optimized, had 21 violations, and a development build with all these changes had 11. So that check is no worse than before, and still depends on the machine.
 Fewer cores for each check would probably avoid the late wake-ups. That too would change the machine and not the product, so it was not done.

@@ -21,23 +21,16 @@ use crate::admission::Context;
 const MAX_WAIT: Duration = Duration::from_millis(10);
 /// The foreground writes that go on after their search, whatever the budget.
 const MAX_CONCURRENT_WRITE_COUNT: usize = 4;
-/// Further background writes wait here, and not ahead of the foreground ones in the cache's queue.
-const MAX_BACKGROUND_WRITE_COUNT: usize = 3;
 
 pub(super) struct DiskWrites {
     permits: Arc<Semaphore>,
-    background_permits: Semaphore,
     /// For the values of writes that no search waits for any more.
     late_write_budget: MemoryBudget,
 }
 
 impl DiskWrites {
     pub fn new(late_write_budget: MemoryBudget) -> Self {
-        Self {
-            permits: Arc::new(Semaphore::new(MAX_CONCURRENT_WRITE_COUNT)),
-            background_permits: Semaphore::new(MAX_BACKGROUND_WRITE_COUNT),
-            late_write_budget,
-        }
+        Self { permits: Arc::new(Semaphore::new(MAX_CONCURRENT_WRITE_COUNT)), late_write_budget }
     }
 
     /// Returns after at most [`MAX_WAIT`]. A late `write` is dropped if it has not started and its
@@ -81,10 +74,7 @@ impl Loader {
         let environment = &context.resources.environment;
         let write = put_values(environment.clone(), disk, values, model);
         match context.priority {
-            Priority::Background => {
-                let _permit = self.disk_writes.background_permits.acquire().await;
-                write.await
-            }
+            Priority::Background => write.await,
             Priority::Foreground => {
                 self.disk_writes.run_write(environment, size_bytes, write).await
             }

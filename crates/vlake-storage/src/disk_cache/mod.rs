@@ -36,7 +36,7 @@ const MAX_OPEN_FILE_COUNT: u64 = 1 << 18;
 /// A large value is read in pieces of this size, so that none counts as slow.
 const MAX_READ_SIZE_BYTES: usize = 256 << 10;
 const HANG_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// The blocking threads that the reads may take by default, and that the writes may take. A directory store needs the others.
+/// The blocking threads that the reads may take by default, and so may the writes. A directory store needs the others.
 const THREAD_COUNT: usize = 4;
 /// A read is a miss if it has waited this long for a thread.
 const MAX_READ_QUEUE_TIME: Duration = Duration::from_secs(1);
@@ -111,9 +111,11 @@ impl DiskCache {
         Ok(Self { shared: Arc::new(shared), read_permits, write_permits })
     }
 
-    /// Sets how many of the runtime's blocking threads [`Self::get`] may take at once.
-    pub fn with_read_thread_count(self, thread_count: usize) -> Self {
-        Self { read_permits: Arc::new(Semaphore::new(thread_count)), ..self }
+    /// Of the runtime's `thread_count` blocking threads, [`Self::get`] may take a quarter and [`Self::put`] half.
+    pub fn with_blocking_thread_count(self, thread_count: usize) -> Self {
+        let [read_permits, write_permits] =
+            [thread_count / 4, thread_count / 2].map(Semaphore::new).map(Arc::new);
+        Self { read_permits, write_permits, ..self }
     }
 
     pub fn get_capacity_bytes(&self) -> u64 {

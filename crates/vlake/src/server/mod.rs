@@ -211,7 +211,7 @@ async fn start_services(
     }
     if let Some(directory) = &arguments.cache_dir {
         let cache = DiskCache::open(directory, arguments.cache_size.0)?;
-        options.disk_cache = Some(cache.with_read_thread_count(limits.file_thread_count / 4));
+        options.disk_cache = Some(cache.with_blocking_thread_count(limits.file_thread_count));
     }
     let disk_cache = options.disk_cache.clone();
     let first_generation_row_count = options.indexer.first_generation_row_count;
