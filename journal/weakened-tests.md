@@ -219,3 +219,23 @@ An independent tester (a model) read each change of an existing test after 037ab
 | The mock of MinIO | ETags follow the content | As strict |
 | Seven tests on that mock | A hedge delay of 5 s for 20 ms | Slightly weaker, and undone |
 | Two tests of the build's memory | Other sizes, with the same assertions | As strict |
+
+## What is still weaker at 3611df29
+
+An independent reader (a model) read each change from b817e32d to 037abcbd that removes or alters a line of a test, and the whole diff since 6ef9239c of the simulator's client, command and seeds and of
+the main test files on recall, row changes, snapshots, backups and lake tables. It ran none of them. No CI script has changed since 6ef9239c. Changes that the table omits are as strict as at 6ef9239c, or stricter.
+
+| Test | Verdict | What would restore it |
+| --- | --- | --- |
+| `update_undoes_no_write_during_its_first_attempt` | **Weaker** than at 6ef9239c: it counts no conflicts. The old count is wrong now, because the update selects again | Measure the count for both values of `is_retired`, and assert it |
+| `burst_of_one_query_leaves_its_stratum_enabled` | **Weaker in cost,** stricter in recall. The hard query had to stay calibrated, and now 90% of the ordinary ones must. That follows the manual's rule for repeated queries | Require that the burst leaves the calibrated share of the same ordinary queries unchanged |
+| The learned mode, for the four sets in `is_expected_failure` | As strict as at 6ef9239c, but below the promise: 0.936 for 100 queries and 0.930 for 50, after a burst. Two were added after they had failed 0.95, so they are **weaker** than at b817e32d | Fix the recall and delete the list. Until then, `seed 11153` needs an expected failure at 0.95 |
+| `replacement_beside_updates_commits_within_the_deadline` | It asserts the right result, but for one seed. **Not restored:** the known issue with repeated folds has no expected failure | A scripted one, in which a fold commits during each attempt |
+| `test_python_update_widens_a_column_and_keeps_the_other_rows` | **Weaker** than at b817e32d, by an intended change. No test has replaced its list with 0.1 | Require that Python reads 0.1 and `[0.1]` back as float32 |
+| The two other tests that lost an expected-failure mark: the drop with a damaged first entry, and the backup without a cell map | Stricter: both assert the right result | |
+| `injected_delay_counts_as_slow_read_time_in_the_foreground` | **Not restored** since before 6ef9239c: half of the delay. A unit test checks the arithmetic exactly | Require the whole delay, less the thread's wait for a core |
+| The simulator's limit for a replacement beside a pending update | **Not restored:** 6 s | 3 s, once the known issue is fixed |
+| `cut_off_nodes_commit_in_time_beside_cut_off_nodes_with_a_slow_link_to_the_store` | As at 6ef9239c: **the slow nodes may fail** | An expected failure that requires their commits too |
+| The burst in an outer stratum | **Not restored** at a share of 42%. A new test requires a recall of 0.95 and more effort there, which is the manual's rule for a moderate burst | Nothing, under that rule |
+| `.ci/with-minio` | **Not restored:** no test runs on two drives without parity | A second run with that layout |
+| MinIO's three expected failures, the imported file, the paused writer, the congested rebuild, the drift, the appending client and the hedge delay | Restored. The delayed put on MinIO is fixed, so its test has no mark. In that test a node now reads the entry, which aborts the delayed put | |
