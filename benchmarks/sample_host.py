@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Prints a Linux host's cumulative CPU, network, disk and node counters, as a JSON line a second.
 
+Each line also has the resident memory of the nodes and of the benchmark.
 `summarize_hosts.py` reads the output. See docs/performance/scale.md.
 """
 
@@ -17,6 +18,7 @@ from pathlib import Path
 
 CPU_FIELDS = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
 SECTOR_BYTES = 512
 METRIC_PREFIXES = (
     "vlake_indexer_step_seconds_sum",
@@ -41,6 +43,7 @@ def read_host_counters(directory: Path) -> Counter[str]:
             name, fields = path.read_text().split(" (", 1)[1].rsplit(") ", 1)
             if name in ("vlake", "vlake-bench"):
                 counters[name] += sum(map(int, fields.split()[11:13]))
+                counters[f"{name}_resident_bytes"] += int(fields.split()[21]) * PAGE_BYTES
     for line in Path("/proc/net/dev").read_text().splitlines()[2:]:
         name, fields = line.split(":")
         counters[f"{name.strip()}_received_bytes"] = int(fields.split()[0])
