@@ -41,6 +41,18 @@ pub enum RowId {
     String(Box<str>),
 }
 
+impl RowId {
+    /// For a candidate of a search. A string of more than `max_size_bytes` is omitted: its size stands for it,
+    /// which a table with string ids cannot take for an id.
+    #[inline]
+    pub fn copy_or_omit(id: RowIdRef<'_>, max_size_bytes: usize) -> Self {
+        match id {
+            RowIdRef::String(text) if text.len() > max_size_bytes => Self::Int64(text.len() as i64),
+            _ => id.into(),
+        }
+    }
+}
+
 /// A borrowed [`RowId`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum RowIdRef<'a> {
@@ -78,6 +90,7 @@ impl fmt::Display for RowIdRef<'_> {
 /// One result of a search.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Neighbor {
+    /// See [`RowId::copy_or_omit`].
     pub id: RowId,
     pub file_id: FileId,
     /// The position in the data file.

@@ -18,7 +18,8 @@ pub use attribute::{
     decode_float, encode_float, parse_timestamp, round_to_float32,
 };
 pub use batch::{
-    AttributeBatch, BatchBuilder, Column, ColumnBuilder, List, ScatteredRows, encode_row, read_row,
+    AttributeBatch, BatchBuilder, Column, ColumnBuilder, List, ScatteredRows, encode_row,
+    measure_omitted_row, omit_long_values, read_row,
 };
 pub use predicate::{
     Comparison, ExcludedIds, ExcludedRows, Exclusions, Predicate, RangeSet, RowMask, Test,

@@ -14,5 +14,4 @@ times the text beyond 256 bytes for each id from the decoding budget before it s
 **Tests.** `batch_of_searches_with_long_ids_stays_within_the_limit` in `crates/vlake/tests/end_to_end/memory.rs`, and
 `searches_whose_long_ids_do_not_fit_are_refused_within_the_limit` in `memory/large_reads.rs` beside it.
 
-**Limits.** If only a few files have long ids, the estimate misses them, and the candidates of the running searches are charged only as results. The
-scans that a node runs for its peers reserve nothing for ids.
+If only a few files have long ids, the estimate misses them, and the candidates [omit them](../../long-values-of-candidates.md).

@@ -8,6 +8,7 @@
   then only as many at once as fit with the longest attributes so far. The peaks are 98 to 107 MiB.
 - **Cost.** Such a batch reads its columns from the data files. Any batch that returns attributes takes the time of one more search.
 - **Test.** `batch_that_returns_long_attributes_of_one_file_among_many_stays_within_the_limit` in `vlake`.
-- **Open.** The candidates of the searches in flight still have only the estimate, for ids too. With 1,000 ids of 16 kB in one of 16 files, a batch of 60 searches with k = 1000 takes a node of 128 MiB
-  to over 1 GiB before it gets 413. No fix was tried. A larger sample cannot tell from which files the results come, and a reservation for the longest values would refuse searches that fit.
-  `batch_that_returns_long_ids_of_one_file_among_many_stays_within_the_limit` is an expected failure.
+- **Second symptom.** The candidates of the searches in flight still had only the estimate, for ids too. With 1,000 ids of 16 kB in one of 16 files, a batch of 60 searches with k = 1000 took a node of 128 MiB
+  to over 1 GiB before it got 413.
+- **Second fix.** A candidate [omits the values that exceed the estimate by far](../../long-values-of-candidates.md), which also has the options and the cost.
+- **Tests.** `batch_that_returns_long_ids_of_one_file_among_many_stays_within_the_limit` and `searches_return_the_long_values_of_one_file_among_many` in `vlake`.

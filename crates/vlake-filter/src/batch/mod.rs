@@ -3,6 +3,7 @@
 mod builder;
 mod column;
 mod list;
+mod omitted_values;
 mod packed;
 mod scattered;
 
@@ -17,6 +18,7 @@ use crate::{AttributeId, Value};
 pub use builder::ColumnBuilder;
 pub use column::Column;
 pub use list::List;
+pub use omitted_values::{measure_omitted_row, omit_long_values};
 pub use scattered::ScatteredRows;
 
 /// An attribute without a column is null in all rows. Cheap to clone.

@@ -67,6 +67,8 @@ pub struct Round {
     pub filter: Option<RoundFilter>,
     /// Whether the candidates get their attribute values.
     pub(crate) returns_attributes: bool,
+    /// See [`super::RowOptions::max_value_bytes`].
+    pub(crate) max_value_bytes: Option<usize>,
     /// See [`super::RowOptions::keeps_equal_codes`].
     pub(crate) keeps_equal_codes: bool,
 }

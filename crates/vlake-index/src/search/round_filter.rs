@@ -26,6 +26,8 @@ pub struct RowOptions {
     pub excluded_rows: Option<ExcludedRows>,
     /// Whether the results get [`vlake_core::Neighbor::attributes`].
     pub returns_attributes: bool,
+    /// The results omit a longer id or row of attributes.
+    pub max_value_bytes: Option<usize>,
     /// Equal codes usually mean copies, of which a search returns `k` and one more. If the exact distances of
     /// those differ, search again with this set. That scans the opened clusters whole, and keeps all such rows.
     pub keeps_equal_codes: bool,

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
@@ -54,6 +54,8 @@ pub(crate) struct View {
     pub id_size_bytes: OnceCell<usize>,
     /// The same for the long attribute values of a row.
     pub attribute_size_bytes: OnceCell<usize>,
+    /// The size of the longest value that a search has needed, and that its candidates had omitted.
+    pub needed_value_bytes: Arc<AtomicUsize>,
 }
 
 pub(crate) struct TableState {
@@ -158,6 +160,7 @@ impl TableState {
                 uncovered_files: OnceCell::new(),
                 id_size_bytes: OnceCell::new(),
                 attribute_size_bytes: OnceCell::new(),
+                needed_value_bytes: Arc::default(),
             };
             (Arc::new(view), now)
         });

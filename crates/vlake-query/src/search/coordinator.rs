@@ -36,7 +36,7 @@ use crate::cache::uncovered_files::count_uncovered_values;
 use crate::cache::{TableState, View};
 
 /// The searches of a batch that run at once, for each thread. Some of them wait for peers.
-const TASKS_PER_THREAD: usize = 4;
+pub(super) const TASKS_PER_THREAD: usize = 4;
 
 enum Queries {
     Vectors(Arc<Vec<Vec<f32>>>),
@@ -101,6 +101,7 @@ pub(crate) async fn search(
         let attempt = search_newest_snapshot(searcher, &context, table_name, &vector, &parameters);
         match context.run_until_deadline(attempt.boxed()).await {
             Err(error) if error.kind() == ErrorKind::SnapshotExpired => {}
+            Err(_) if parameters.criteria.value_limit.get_version() > 0 => {}
             Err(error) if error.kind() == ErrorKind::Overloaded => {
                 let (criteria, cpu_time) =
                     (&parameters.criteria, context.get_conservative_cpu_time());
@@ -147,7 +148,7 @@ async fn search_newest_snapshot(
         refine_distances(context, &view, vector, parameters, &mut answer).await?;
         let mut outcomes = [complete_answer(context, &view, parameters, answer).await?];
         if let Some(memory) = &mut id_memory {
-            memory.add_results(&outcomes[0].results).await?;
+            memory.add_results(&view.snapshot, &outcomes[0].results).await?;
         }
         let reservations = id_memory.as_ref().map_or(&[][..], IdMemory::get_reservations);
         let column_types =
@@ -260,6 +261,7 @@ async fn search_one_snapshot(
             let plan = Arc::new(context.run_until_deadline(plan).await?);
             search_vectors(searcher, &context, &table, &view, &plan, &parameters, id_memory).await
         };
+        let version = parameters.criteria.value_limit.get_version();
         let error = match search.await {
             Ok(response) => return Ok(response),
             Err(error) => error,
@@ -267,6 +269,10 @@ async fn search_one_snapshot(
         let is_large = parameters.criteria.is_exact || search_count > 1;
         let deadline =
             if is_large { searcher.resources.start_call() } else { context.get_deadline() };
+        if parameters.criteria.value_limit.get_version() > version {
+            attempts = Attempts::new(searcher, table_name, parameters.snapshot, deadline);
+            continue;
+        }
         attempts.prepare_retry(&table, &view, error, deadline).await?;
     }
 }
@@ -325,15 +331,17 @@ async fn search_vectors(
         true => None,
         false => context.admit_scans(value_count, vectors.len().min(task_count))?,
     };
+    let limit_spec =
+        || parameters.criteria.value_limit.limit_spec(plan.spec.clone(), vectors.len());
     let exact_results = if vectors.is_empty() {
         Vec::new()
     } else if parameters.criteria.is_exact {
         let _scan_permit = searcher.resources.admission.admit_full_scan()?;
-        search_all_files(searcher, context, view, vectors, &plan.spec).await?
+        search_all_files(searcher, context, view, vectors, &limit_spec()).await?
     } else if plan.groups.as_ref().is_some_and(|groups| !groups.is_indexed(snapshot))
         || context.run_until_deadline(lacks_filter_values(context, table, view, &plan.spec)).await?
     {
-        admit_and_search_all_files(searcher, context, view, vectors, &plan.spec).await?
+        admit_and_search_all_files(searcher, context, view, vectors, &limit_spec()).await?
     } else {
         Vec::new()
     };
@@ -383,7 +391,7 @@ async fn search_vectors(
     let mut tasks = FuturesOrdered::from_iter(new_tasks.by_ref().take(first_task_count));
     let mut outcomes = Vec::<Outcome>::new();
     while let Some(outcome) = tasks.try_next().await? {
-        id_memory.add_results(&outcome.results).await?;
+        id_memory.add_results(snapshot, &outcome.results).await?;
         let attributes = outcome.rows.iter().filter_map(|(_, attributes)| attributes.as_ref());
         let has_memory = id_memory.try_add_attributes(attributes.map(Bytes::len));
         outcomes.push(outcome);

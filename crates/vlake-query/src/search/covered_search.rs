@@ -54,6 +54,7 @@ pub(super) async fn search_covered_files(
         filter: spec.selection.get_filter().cloned(),
         excluded_rows: spec.selection.get_excluded_rows().cloned(),
         returns_attributes: spec.selection.returns_attributes(),
+        max_value_bytes: spec.selection.get_max_value_bytes(),
         keeps_equal_codes: false,
     };
     // The results beyond `spec.k` replace imprecise rows that turn out to be none.

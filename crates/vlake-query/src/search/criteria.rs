@@ -1,6 +1,7 @@
 //! The filter and the columns of a request, and their meaning on a snapshot.
 
 use std::borrow::Cow;
+use std::cell::LazyCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -9,10 +10,11 @@ use serde::{Deserialize, Serialize};
 use vlake_api::{ALL_COLUMNS, MAX_RECALL_TARGET, MIN_RECALL_TARGET, SearchPath};
 use vlake_catalog::Snapshot;
 use vlake_core::{Error, Result};
-use vlake_filter::{Attribute, Filter, encode_row, read_row};
+use vlake_filter::{Attribute, AttributeId, Filter, encode_row, measure_omitted_row, read_row};
 use vlake_index::PROMISED_RECALL;
 use vlake_table::{Selection, expand_columns};
 
+use super::long_values::ValueLimit;
 use super::result_options::ResultOptions;
 use crate::admission::Context;
 
@@ -45,6 +47,7 @@ pub(super) struct Criteria {
     pub is_exact: bool,
     /// Set if the results' attributes do not fit in memory. `columns` then come from the data files.
     pub omits_attributes: AtomicBool,
+    pub value_limit: Arc<ValueLimit>,
     pub options: ResultOptions,
 }
 
@@ -81,6 +84,7 @@ impl Criteria {
             columns,
             is_exact,
             omits_attributes: false.into(),
+            value_limit: Arc::default(),
             options: ResultOptions::default(),
         })
     }
@@ -88,12 +92,13 @@ impl Criteria {
     pub fn bind(&self, snapshot: &Snapshot) -> Result<SearchSpec> {
         let selection =
             bind_selection(snapshot, self.filter.as_ref(), self.returns_attributes(snapshot))?;
-        Ok(SearchSpec {
+        let spec = SearchSpec {
             k: self.k,
             selection,
             recall_target: self.recall_target,
             filter_text: self.filter_text.clone(),
-        })
+        };
+        Ok(self.value_limit.limit_spec(spec, 1))
     }
 
     /// `columns`, with `*` expanded. If that fails, so does the read of the columns.
@@ -116,16 +121,29 @@ impl Criteria {
             && !self.omits_attributes.load(Ordering::Relaxed)
     }
 
+    fn list_requested_attributes(&self, snapshot: &Snapshot) -> Vec<AttributeId> {
+        let columns = self.list_columns(snapshot);
+        let is_requested = |it: &&Attribute| columns.iter().any(|name| **name == *it.name);
+        snapshot.get_attributes().iter().filter(is_requested).map(|it| it.id).collect()
+    }
+
+    /// The size of the longest of `encoded_rows` that has omitted a value of `columns`.
+    pub fn measure_omitted_rows<'a>(
+        &self,
+        snapshot: &Snapshot,
+        encoded_rows: impl Iterator<Item = &'a Bytes>,
+    ) -> Option<usize> {
+        let ids = LazyCell::new(|| self.list_requested_attributes(snapshot));
+        encoded_rows.filter_map(|row| measure_omitted_row(row, |id| ids.contains(&id))).max()
+    }
+
     /// Removes from each of `encoded_rows` the attributes that `columns` does not name.
     pub fn retain_requested_attributes<'a>(
         &self,
         snapshot: &Snapshot,
         encoded_rows: impl Iterator<Item = &'a mut Bytes>,
     ) {
-        let columns = self.list_columns(snapshot);
-        let is_requested = |it: &&Attribute| columns.iter().any(|name| **name == *it.name);
-        let ids =
-            Vec::from_iter(snapshot.get_attributes().iter().filter(is_requested).map(|it| it.id));
+        let ids = self.list_requested_attributes(snapshot);
         for row in encoded_rows {
             let mut output = Vec::new();
             encode_row(read_row(row).filter(|(id, _)| ids.contains(id)), &mut output);

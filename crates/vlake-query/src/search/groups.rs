@@ -5,21 +5,23 @@
 //! least one group. See journal/result-options.md.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use serde::{Deserialize, Serialize};
 use vlake_api::MAX_K;
 use vlake_catalog::Snapshot;
-use vlake_core::{Error, Neighbor, Result, RowIdRef};
+use vlake_core::{Error, IdType, Neighbor, Result, RowId, RowIdRef};
 use vlake_filter::{
-    Attribute, AttributeId, AttributeType, ID_ATTRIBUTE, Predicate, Value, read_row,
-    round_to_float32,
+    Attribute, AttributeId, AttributeType, ID_ATTRIBUTE, Predicate, Value, measure_omitted_row,
+    read_row, round_to_float32,
 };
 use vlake_table::Selection;
 
 use super::criteria::{Criteria, SearchSpec, is_absent_attribute, list_filter_attributes};
 use super::id_memory::count_unreserved_rows;
 use super::index_search::Answer;
+use super::long_values::ValueLimit;
 use super::query_search::QuerySearch;
 use crate::cache::View;
 
@@ -67,6 +69,8 @@ pub(super) struct GroupPlan {
     /// The number of rows for which a pass may ask.
     min_pass_size: usize,
     max_pass_size: usize,
+    has_string_ids: bool,
+    value_limit: Arc<ValueLimit>,
 }
 
 impl GroupPlan {
@@ -96,6 +100,8 @@ impl GroupPlan {
             returned_keys: returned_keys.to_vec(),
             min_pass_size: if is_exact { max_pass_size } else { 1 },
             max_pass_size,
+            has_string_ids: snapshot.get_settings().id_type == IdType::String,
+            value_limit: criteria.value_limit.clone(),
         }))
     }
 
@@ -133,7 +139,8 @@ impl GroupPlan {
         let returns_attributes =
             self.attribute_id != ID_ATTRIBUTE || spec.selection.returns_attributes();
         let k = self.compute_pass_size(expected_row_count);
-        SearchSpec { k, selection: Selection::new(filter, returns_attributes), ..spec }
+        let selection = Selection::new(filter, returns_attributes);
+        self.value_limit.limit_spec(SearchSpec { k, selection, ..spec }, 1)
     }
 
     fn compute_pass_size(&self, expected_row_count: usize) -> usize {
@@ -216,6 +223,16 @@ impl GroupPlan {
     }
 
     fn read_key(&self, row: &Neighbor) -> Result<GroupKey> {
+        let omitted_bytes = match (self.attribute_id, &row.id, &row.attributes) {
+            (ID_ATTRIBUTE, RowId::Int64(size_bytes), _) if self.has_string_ids => {
+                Some(*size_bytes as usize)
+            }
+            (id, _, Some(values)) => measure_omitted_row(values, |it| it == id),
+            _ => None,
+        };
+        if let Some(size_bytes) = omitted_bytes {
+            return Err(self.value_limit.record_key_need(size_bytes));
+        }
         let value = match (self.attribute_id, &row.attributes) {
             (ID_ATTRIBUTE, _) => RowIdRef::from(&row.id).into(),
             (id, Some(values)) => read_row(values).find(|it| it.0 == id).unwrap_or_default().1,

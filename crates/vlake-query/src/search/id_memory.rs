@@ -1,7 +1,8 @@
 //! The memory of the long ids and attributes of a request's results. The caller has reserved that of short ones.
 //!
 //! Their size is known only when they are found. So a request reserves an estimate from the
-//! layouts of a few files before it searches, and the rest as its results arrive.
+//! layouts of a few files before it searches, and the rest as its results arrive. Until then, its candidates
+//! omit the values that exceed the estimate by far: see [`super::long_values`].
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -14,7 +15,9 @@ use vlake_core::{
 };
 use vlake_table::{MAX_ID_SIZE_BYTES, Reader};
 
+use super::coordinator::TASKS_PER_THREAD;
 use super::criteria::Criteria;
+use super::long_values::measure_omitted_id;
 use crate::admission::Context;
 use crate::cache::View;
 
@@ -25,7 +28,11 @@ const SHORT_ID_SIZE_BYTES: usize = 256;
 /// And for attributes of this size.
 pub(super) const SHORT_ATTRIBUTES_SIZE_BYTES: usize = 1 << 10;
 /// Up to this much text draws on no budget. The limit on the number of searches bounds it.
-const UNRESERVED_TEXT_BYTES: usize = 512 << 10;
+pub(super) const UNRESERVED_TEXT_BYTES: usize = 512 << 10;
+/// A candidate keeps a value of up to this many times the estimate.
+const ESTIMATE_TOLERANCE: usize = 2;
+/// A request allows for the values that earlier ones have needed, up to this size, so that it need not start again.
+const MAX_CACHED_NEED_BYTES: usize = 256 << 10;
 const SAMPLED_FILE_COUNT: FileId = 8;
 /// Leaves a search most of its time.
 const MAX_MEMORY_WAIT: Duration = Duration::from_secs(1);
@@ -73,6 +80,13 @@ impl IdMemory {
             reserved_attribute_bytes: 0,
             reservations: Vec::new(),
         };
+        // Brute force holds the candidates of all searches at once.
+        let running_count = match criteria.is_exact {
+            true => search_count,
+            false => search_count.min(TASKS_PER_THREAD * context.resources.get_thread_count()),
+        };
+        let held_count = grouping.map_or(criteria.k, |_| MAX_K);
+        let mut max_value_bytes = 0;
         if snapshot.get_settings().id_type == IdType::String && Self::is_needed(result_count) {
             let estimate = view
                 .id_size_bytes
@@ -84,6 +98,7 @@ impl IdMemory {
             // The estimate can be three times too high, so it refuses only what cannot fit even then.
             memory.check_capacity(text_bytes)?;
             memory.grow_to(text_bytes).await?;
+            max_value_bytes = max_value_bytes.max(ESTIMATE_TOLERANCE * id_size_bytes);
         }
         if grouping.is_some() || criteria.returns_attributes(snapshot) {
             let measure_file = |file: &DataFile| {
@@ -93,13 +108,50 @@ impl IdMemory {
             let estimate = view
                 .attribute_size_bytes
                 .get_or_init(|| estimate_row_bytes(snapshot, measure_file));
-            let size_bytes = result_count
-                * context.run_until_deadline(async { Ok(Box::pin(estimate).await) }).await?;
-            if !memory.try_reserve_attributes(size_bytes) {
+            let size_bytes =
+                *context.run_until_deadline(async { Ok(Box::pin(estimate).await) }).await?;
+            if !memory.try_reserve_attributes(result_count * size_bytes) {
                 criteria.omits_attributes.store(true, Ordering::Relaxed);
             }
+            max_value_bytes = max_value_bytes.max(ESTIMATE_TOLERANCE * size_bytes);
         }
+        let measure_candidates = |size_bytes| running_count * limit_count(held_count) * size_bytes;
+        let needed_bytes = criteria.value_limit.get_needed_bytes();
+        view.needed_value_bytes
+            .fetch_max(needed_bytes.min(MAX_CACHED_NEED_BYTES), Ordering::Relaxed);
+        if needed_bytes > max_value_bytes {
+            if memory.try_reserve_attributes(measure_candidates(needed_bytes)) {
+                max_value_bytes = needed_bytes;
+            } else {
+                criteria.omits_attributes.store(true, Ordering::Relaxed);
+                if criteria.value_limit.is_key_needed() {
+                    memory.reserve_group_keys(measure_candidates(needed_bytes)).await?;
+                    max_value_bytes = needed_bytes;
+                }
+            }
+        } else if grouping.is_some() || criteria.returns_attributes(snapshot) {
+            let size_bytes = view.needed_value_bytes.load(Ordering::Relaxed);
+            if memory.try_reserve_attributes(measure_candidates(size_bytes)) {
+                max_value_bytes = max_value_bytes.max(size_bytes);
+            }
+        }
+        criteria.value_limit.set_reserved_bytes(max_value_bytes);
         Ok(memory)
+    }
+
+    async fn reserve_group_keys(&mut self, size_bytes: usize) -> Result<()> {
+        let capacity_bytes = self.get_capacity_bytes().saturating_sub(self.reserved_bytes);
+        if size_bytes > capacity_bytes {
+            let message = format!(
+                "the long values of group_by need {size_bytes} bytes of memory, and this \
+                 node's --memory-limit leaves {capacity_bytes} for them"
+            );
+            return Err(Error::new(ErrorKind::TooLarge, message));
+        }
+        let deadline = Deadline::expire_after(MAX_MEMORY_WAIT);
+        let reservation = self.budget.reserve_until(deadline, size_bytes, "group_by");
+        self.reservations.push(Box::pin(reservation).await?);
+        Ok(())
     }
 
     /// Leaves half of the budget free, because each holder still needs memory for its columns.
@@ -136,8 +188,15 @@ impl IdMemory {
         (allowed_bytes / self.max_search_attribute_bytes.max(1)).clamp(1, task_count)
     }
 
-    pub async fn add_results(&mut self, results: &[SearchResult]) -> Result<()> {
-        self.text_bytes += results.iter().map(|it| measure_long_id(&it.id)).sum::<usize>();
+    /// Also reserves the memory of the omitted ids.
+    pub async fn add_results(
+        &mut self,
+        snapshot: &Snapshot,
+        results: &[SearchResult],
+    ) -> Result<()> {
+        let measure_id =
+            |id| measure_omitted_id(snapshot, id).unwrap_or_else(|| measure_long_id(id));
+        self.text_bytes += results.iter().map(|it| measure_id(&it.id)).sum::<usize>();
         self.check_capacity(COPY_COUNT * self.text_bytes)?;
         self.grow_to(self.text_bytes).await
     }

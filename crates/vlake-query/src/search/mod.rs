@@ -27,6 +27,7 @@ mod groups;
 mod id_lookup;
 mod id_memory;
 mod index_search;
+mod long_values;
 mod outcome;
 mod query_search;
 mod remote_round;

@@ -16,6 +16,7 @@ use super::get::read_row_vectors;
 use super::groups::GroupPlan;
 use super::id_memory::SHORT_ATTRIBUTES_SIZE_BYTES;
 use super::index_search::Answer;
+use super::long_values::{measure_omitted_id, read_omitted_ids};
 use super::query_search::QuerySearch;
 use crate::admission::Context;
 use crate::cache::View;
@@ -42,7 +43,8 @@ pub(super) struct Plan {
 pub(super) struct Outcome {
     /// Without their columns and vectors, which are read for all searches of a request together.
     pub results: Vec<SearchResult>,
-    /// The file id, the row and the encoded attributes of each result, if the request has columns or `include_vectors`.
+    /// The file id, the row and the encoded attributes of each result, if the request has columns or `include_vectors`,
+    /// or an id is omitted.
     pub rows: Vec<((FileId, u32), Option<Bytes>)>,
     pub stats: SearchStats,
     pub next_cursor: Option<String>,
@@ -108,7 +110,16 @@ pub(super) async fn complete_answer(
     let mut rows = Vec::new();
     if !parameters.criteria.columns.is_empty()
         || parameters.criteria.options.vector_encoding.is_some()
+        || neighbors.iter().any(|it| measure_omitted_id(snapshot, &it.id).is_some())
     {
+        let encoded_rows = neighbors.iter().filter_map(|it| it.attributes.as_ref());
+        if let Some(size_bytes) = parameters.criteria.measure_omitted_rows(snapshot, encoded_rows) {
+            // Brute force has read the data files already, so it loses nothing by reading `columns` there.
+            if !is_exact && parameters.criteria.returns_attributes(snapshot) {
+                return Err(parameters.criteria.value_limit.record_need(size_bytes));
+            }
+            neighbors.iter_mut().for_each(|it| it.attributes = None);
+        }
         rows.extend(neighbors.iter_mut().map(|it| ((it.file_id, it.row), it.attributes.take())));
         let encoded_rows = rows.iter_mut().filter_map(|(_, attributes)| attributes.as_mut());
         let long_rows = encoded_rows.filter(|row| row.len() > SHORT_ATTRIBUTES_SIZE_BYTES);
@@ -141,7 +152,7 @@ pub(super) async fn complete_answer(
     Ok(Outcome { results, rows, stats, next_cursor: None })
 }
 
-/// Also adds the vectors. Returns the description of the columns' types.
+/// Also adds the vectors and the omitted ids. Returns the description of the columns' types.
 pub(super) async fn add_columns(
     context: &Context<'_>,
     view: &View,
@@ -149,6 +160,10 @@ pub(super) async fn add_columns(
     outcomes: &mut [Outcome],
     reservations: &[Reservation],
 ) -> Result<Option<ColumnValues>> {
+    let mut results = outcomes.iter().flat_map(|outcome| &outcome.results);
+    if results.any(|result| measure_omitted_id(&view.snapshot, &result.id).is_some()) {
+        read_omitted_ids(context, view, outcomes).boxed().await?;
+    }
     if let Some(encoding) = parameters.criteria.options.vector_encoding {
         let positions = outcomes.iter().flat_map(|it| &it.rows).map(|(position, _)| *position);
         let vectors = read_row_vectors(context, view, positions.collect()).boxed().await?;

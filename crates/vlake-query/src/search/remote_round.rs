@@ -18,7 +18,7 @@ use crate::admission::{Context, MeasurementPriority, Resources};
 use crate::cache::{IndexView, TableState};
 use crate::fan_out::{OwnerLoad, Peers, Placement, Work, distribute_work};
 
-const SCAN_ROUND: Service<RoundRequest, RoundReply> = Service::new("query.execute_round.v9");
+const SCAN_ROUND: Service<RoundRequest, RoundReply> = Service::new("query.execute_round.v10");
 
 /// A round with fewer shards on other nodes, such as a seed round, does not wait for a batch: it would save few writes.
 const MIN_BATCHED_SHARD_COUNT: usize = 4;

@@ -3,6 +3,8 @@
 use vlake_catalog::{Generation, Snapshot};
 use vlake_core::Neighbor;
 
+use super::long_values::measure_omitted_id;
+
 /// How a newer snapshot differs from the one that was searched.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum SnapshotChange {
@@ -44,11 +46,15 @@ impl SnapshotChange {
 
 /// Whether `newer` hides one of `rows`. They come from an earlier snapshot, to which its change is not
 /// [`SnapshotChange::Incompatible`], so it still has the tombstone or the removal of each hidden row.
+/// A row whose id is omitted counts as hidden.
 pub(super) fn has_hidden_row<'a>(
     newer: &Snapshot,
     mut rows: impl Iterator<Item = &'a Neighbor>,
 ) -> bool {
-    rows.any(|row| newer.is_hidden((&row.id).into(), row.file_id, row.row))
+    rows.any(|row| {
+        measure_omitted_id(newer, &row.id).is_some()
+            || newer.is_hidden((&row.id).into(), row.file_id, row.row)
+    })
 }
 
 fn describe_calibration(snapshot: &Snapshot) -> Option<impl PartialEq> {

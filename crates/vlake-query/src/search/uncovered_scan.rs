@@ -22,7 +22,7 @@ use crate::cache::uncovered_files::{
 use crate::cache::{View, split_by_size};
 use crate::fan_out::{Work, distribute_work, select_remote_owners};
 
-const SCAN_FILES: Service<FilesRequest, Reply<Vec<Neighbor>>> = Service::new("query.scan_files.v5");
+const SCAN_FILES: Service<FilesRequest, Reply<Vec<Neighbor>>> = Service::new("query.scan_files.v6");
 
 /// An 8-bit code costs this many times as much to scan as the index's 1-bit code, and the index
 /// skips most cells of a cluster.
@@ -251,7 +251,8 @@ fn scan_loaded(
     max_distance: f64,
 ) -> ExactResult {
     let (snapshot, SearchSpec { k, selection, .. }) = (&view.snapshot, spec);
-    let mut search = ExactSearch::new(snapshot.get_settings().metric, vector, *k, max_distance);
+    let mut search = ExactSearch::new(snapshot.get_settings().metric, vector, *k, max_distance)
+        .with_max_id_bytes(selection.get_max_value_bytes());
     for file in files {
         let Some(is_match) =
             selection.create_matcher(file.id, &file.attributes, 0, file.row_count as usize)

@@ -274,7 +274,8 @@ impl Reader {
                 };
                 let is_excluded = |id: RowIdRef<'_>, row| !is_match(id, row) || is_hidden(id, row);
                 for query in queries.iter() {
-                    let mut search = ExactSearch::new(metric, query, *k, f64::INFINITY);
+                    let mut search = ExactSearch::new(metric, query, *k, f64::INFINITY)
+                        .with_max_id_bytes(selection.get_max_value_bytes());
                     block.iter().for_each(|block| search.scan_block(file_id, block, &is_excluded));
                     batch.iter().for_each(|batch| search.scan_batch(file_id, batch, &is_excluded));
                     let mut neighbors = search.finish().neighbors;

@@ -13,7 +13,7 @@
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 
-use vlake_core::{FileId, Metric, Neighbor, RowIdRef};
+use vlake_core::{FileId, Metric, Neighbor, RowId, RowIdRef};
 pub use vlake_vector::DistanceFunction;
 use vlake_vector::{QuantizedQuery, compute_dot_f64, compute_squared_distance_f64, vectorize};
 
@@ -42,6 +42,7 @@ pub fn merge_neighbors(neighbors: &mut Vec<Neighbor>, others: Vec<Neighbor>, k: 
 pub struct ExactSearch<'a> {
     function: DistanceFunction<'a>,
     k: usize,
+    max_id_bytes: usize,
     /// No row beyond this distance is in the result.
     threshold: f64,
     /// The `k` smallest upper bounds of live rows.
@@ -108,11 +109,17 @@ impl<'a> ExactSearch<'a> {
         Self {
             function: DistanceFunction::new(metric, query),
             k,
+            max_id_bytes: usize::MAX,
             threshold: max_distance,
             upper_bounds: BinaryHeap::new(),
             candidates: Vec::new(),
             direction: None,
         }
+    }
+
+    /// The results omit longer ids. See [`RowId::copy_or_omit`].
+    pub fn with_max_id_bytes(self, size_bytes: Option<usize>) -> Self {
+        Self { max_id_bytes: size_bytes.unwrap_or(usize::MAX), ..self }
     }
 
     /// `is_hidden` gets a row's id and position, only for rows that could enter the result.
@@ -271,14 +278,14 @@ impl<'a> ExactSearch<'a> {
     }
 
     pub fn finish(self) -> ExactResult {
-        let Self { function, k, mut threshold, mut candidates, .. } = self;
+        let Self { function, k, max_id_bytes, mut threshold, mut candidates, .. } = self;
         let mut unscored = Vec::new();
         candidates.retain_mut(|candidate| {
             if candidate.distance > threshold {
                 return false;
             }
             let Some(vector) = candidate.vector else {
-                unscored.push(candidate.to_neighbor());
+                unscored.push(candidate.to_neighbor(max_id_bytes));
                 return false;
             };
             candidate.distance = function.compute_distance(vector);
@@ -293,14 +300,21 @@ impl<'a> ExactSearch<'a> {
             threshold = last.distance;
         }
         unscored.retain(|neighbor| neighbor.distance <= threshold);
-        ExactResult { neighbors: candidates.iter().map(Candidate::to_neighbor).collect(), unscored }
+        let neighbors = candidates.iter().map(|it| it.to_neighbor(max_id_bytes)).collect();
+        ExactResult { neighbors, unscored }
     }
 }
 
 impl Candidate<'_> {
-    fn to_neighbor(&self) -> Neighbor {
+    fn to_neighbor(&self, max_id_bytes: usize) -> Neighbor {
         let Self { distance, file_id, row, id, .. } = *self;
-        Neighbor { id: id.into(), file_id, row, distance, attributes: None }
+        Neighbor {
+            id: RowId::copy_or_omit(id, max_id_bytes),
+            file_id,
+            row,
+            distance,
+            attributes: None,
+        }
     }
 }
 

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vlake_core::{FileId, Neighbor, RowIdRef};
-use vlake_filter::{Attribute, AttributeBatch, ExcludedRows, ID_ATTRIBUTE, Predicate};
+use vlake_filter::{
+    Attribute, AttributeBatch, ExcludedRows, ID_ATTRIBUTE, Predicate, omit_long_values,
+};
 
 /// Which rows a search may return, and what it returns of them. It is bound to one snapshot.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -12,6 +14,7 @@ pub struct Selection {
     filter: Option<Arc<Predicate>>,
     excluded_rows: Option<ExcludedRows>,
     returns_attributes: bool,
+    max_value_bytes: Option<usize>,
     is_id_filtered: bool,
     needs_attributes: bool,
 }
@@ -24,6 +27,7 @@ impl Selection {
             filter: filter.map(Arc::new),
             excluded_rows: None,
             returns_attributes,
+            max_value_bytes: None,
             is_id_filtered: ids.contains(&ID_ATTRIBUTE),
             needs_attributes: returns_attributes || ids.iter().any(|&id| id != ID_ATTRIBUTE),
         }
@@ -31,6 +35,16 @@ impl Selection {
 
     pub fn with_excluded_rows(self, rows: ExcludedRows) -> Self {
         Self { excluded_rows: Some(rows), ..self }
+    }
+
+    pub fn with_max_value_bytes(self, max_value_bytes: Option<usize>) -> Self {
+        Self { max_value_bytes, ..self }
+    }
+
+    /// The results omit a longer id or row of attributes. See [`vlake_core::RowId::copy_or_omit`] and
+    /// [`omit_long_values`].
+    pub fn get_max_value_bytes(&self) -> Option<usize> {
+        self.max_value_bytes
     }
 
     pub fn get_excluded_rows(&self) -> Option<&ExcludedRows> {
@@ -99,7 +113,8 @@ impl Selection {
         if self.returns_attributes {
             let mut encoded = Vec::new();
             attributes.encode_row((neighbor.row - first_row) as usize, &mut encoded);
-            neighbor.attributes = Some(encoded.into());
+            let max_size_bytes = self.max_value_bytes.unwrap_or(usize::MAX);
+            neighbor.attributes = Some(omit_long_values(encoded.into(), max_size_bytes));
         }
     }
 }

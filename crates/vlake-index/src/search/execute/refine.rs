@@ -3,7 +3,8 @@
 
 use std::ops::Range;
 
-use vlake_core::{FileId, ReadMode, RowIdRef};
+use vlake_core::{FileId, ReadMode, RowId, RowIdRef};
+use vlake_filter::omit_long_values;
 use vlake_vector::{
     DistanceFunction, Hit, Hits, ScaledCode, compute_decoded_dot, compute_decoded_squared_distance,
     compute_dot, compute_dot_f64, compute_fine_squared_distance, get_sort_key, prefetch,
@@ -209,11 +210,13 @@ impl<'a> Refiner<'a> {
     }
 
     fn read_attributes(&mut self) {
+        let max_size_bytes = self.round.max_value_bytes.unwrap_or(usize::MAX);
         for mode in [ReadMode::NonBlocking, ReadMode::Blocking] {
             self.unreadable_hits.clear();
             for candidate in self.candidates.iter_mut().filter(|it| it.attributes.is_none()) {
                 let (part_index, row) = (candidate.source.0 as usize, candidate.source.1 as usize);
-                candidate.attributes = self.parts[part_index].read_attributes(row, mode);
+                let attributes = self.parts[part_index].read_attributes(row, mode);
+                candidate.attributes = attributes.map(|it| omit_long_values(it, max_size_bytes));
                 if candidate.attributes.is_none() {
                     self.unreadable_hits.push((part_index, row, candidate.key));
                 }
@@ -339,7 +342,7 @@ impl<'a> Refiner<'a> {
                 score,
                 max_key,
                 deviation,
-                id: entry.id.into(),
+                id: RowId::copy_or_omit(entry.id, self.round.max_value_bytes.unwrap_or(usize::MAX)),
                 file_id,
                 row: entry.row,
                 attributes: None,

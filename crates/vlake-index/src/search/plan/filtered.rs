@@ -272,6 +272,7 @@ impl Search<'_> {
             allows_for_rarity: false,
             best_keys: Vec::new(),
             returns_attributes: false,
+            max_value_bytes: None,
             keeps_equal_codes: false,
         })
     }

@@ -409,6 +409,7 @@ impl<'a> Search<'a> {
             best_keys: findings.candidates.iter().take(k).map(|row| row.key).collect(),
             filter,
             returns_attributes: self.options.returns_attributes,
+            max_value_bytes: self.options.max_value_bytes,
             keeps_equal_codes: self.options.keeps_equal_codes,
         }
     }

@@ -193,9 +193,7 @@ fn cold_search_that_returns_attributes_of_rows_with_long_values_stays_within_the
     assert_eq!(response["results"][7]["columns"]["year"], 2020);
 }
 
-/// An open bug: see journal/bugs/memory/long-values-of-few-files-exceed-memory-limit.md.
 #[test]
-#[should_panic(expected = "the peak is")]
 fn batch_that_returns_long_ids_of_one_file_among_many_stays_within_the_limit() {
     let writer = Server::start(&["--roles", "ingest"]);
     create_string_table(&writer);
@@ -214,6 +212,54 @@ fn batch_that_returns_long_ids_of_one_file_among_many_stays_within_the_limit() {
         !matches!(server.post("/v1/tables/t/search-batch", request.clone()).status, 429 | 503)
     });
     check_resident_set(&server, LIMIT_MIB);
+}
+
+/// The estimates of the sizes of ids and attributes miss the second of 16 files.
+#[test]
+fn searches_return_the_long_values_of_one_file_among_many() {
+    let server = Server::start(&["--roles", "ingest,query"]);
+    let settings = json!({"name": "t", "dimension": 2, "metric": "l2", "id_type": "string", "attributes": ["year", "text"]});
+    server.post("/v1/tables", settings).expect_status(201);
+    let format_text = |number: usize| format!("{number:>60000}");
+    for file_index in 0..16 {
+        let create_row = |number: usize| match file_index {
+            1 => {
+                json!({"id": format_long_id(number), "vector": [number, 0], "year": number, "text": format_text(number)})
+            }
+            _ => {
+                json!({"id": format!("{file_index}-{number}"), "vector": [1000 * (file_index + 1), number], "year": 0, "text": "a"})
+            }
+        };
+        let rows = json!({"rows": Vec::from_iter((0..20).map(create_row))});
+        server.post("/v1/tables/t/append", rows).expect_status(200);
+    }
+    let check_searches = || {
+        for (group_by, is_exact) in [None, Some("id"), Some("text"), Some("year")]
+            .into_iter()
+            .flat_map(|name| [(name, false), (name, true)])
+        {
+            for columns in [&[][..], &["id"], &["year"], &["year", "text"]] {
+                let request = json!({"vector": [0, 0], "k": 100, "columns": columns, "group_by": group_by, "exact": is_exact});
+                // Each snapshot starts with its own estimates.
+                server.post("/v1/tables/t/delete", json!({"ids": ["absent"]})).expect_status(200);
+                let response = server.post("/v1/tables/t/search", request).expect_status(200);
+                for (number, result) in
+                    response["results"].as_array().unwrap()[..20].iter().enumerate()
+                {
+                    let expected = json!({"id": format_long_id(number), "year": number, "text": format_text(number)});
+                    let case = format!("{group_by:?}, {is_exact}, {columns:?}, row {number}");
+                    assert!(result["id"] == expected["id"], "{case}");
+                    assert!(
+                        columns.iter().all(|it| result["columns"][it] == expected[it]),
+                        "{case}"
+                    );
+                }
+            }
+        }
+    };
+    check_searches();
+    server.start_peer(&["--roles", "index"]).build_index();
+    check_searches();
 }
 
 #[test]
