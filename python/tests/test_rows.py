@@ -135,11 +135,13 @@ def test_scan_continues_after_a_failed_page(create_table, monkeypatch):
     table = create_table(1)
     table.append({"id": np.arange(10_500), "vector": np.ones((10_500, 1))})
     reader = table.scan()
-    first_batch = reader.read_next_batch()
+    first_page_row_count = 0
+    while first_page_row_count < 10_000:
+        first_page_row_count += reader.read_next_batch().num_rows
     with monkeypatch.context() as patch, pytest.raises(vlake.UnavailableError, match="injected"):
         patch.setattr("vlake._transport.Transport.read_arrow", refuse_request)
         reader.read_next_batch()
-    assert first_batch.num_rows + reader.read_all().num_rows == 10_500
+    assert first_page_row_count + reader.read_all().num_rows == 10_500
 
 
 def test_scan_has_the_types_of_the_files(create_table):

@@ -34,10 +34,6 @@ class MemoryLimitError(Exception):
     pass
 
 
-class OverloadError(Exception):
-    pass
-
-
 exceeds_memory_limit = pytest.mark.xfail(strict=True, raises=MemoryLimitError, reason="an open bug")
 
 
@@ -131,7 +127,6 @@ def test_idle_tables_stay_within_the_memory_limit(tmp_path):
             check_peak(node)
 
 
-@exceeds_memory_limit
 def test_update_of_many_values_stays_within_the_memory_limit(tmp_path):
     """See large-update-exceeds-memory-limit.md."""
     limit_mib = 256
@@ -175,7 +170,6 @@ def test_build_of_4096_dimensions_stays_within_the_memory_limit(tmp_path):
             check_peak(node)
 
 
-@pytest.mark.xfail(strict=True, raises=OverloadError, reason="an open bug")
 def test_slow_arrow_scans_leave_the_memory_for_a_get(tmp_path):
     """See slow-arrow-scans-refuse-other-reads.md."""
     with run_node(tmp_path, "--memory-limit", "2GiB", "--roles", "query,ingest") as (_, url):
@@ -196,8 +190,7 @@ def test_slow_arrow_scans_leave_the_memory_for_a_get(tmp_path):
             for _ in range(10):
                 with contextlib.closing(start_request(url, "get", {"ids": [*range(1000)]})) as get:
                     response = get.getresponse()
-                    if response.status == 429:
-                        raise OverloadError(response.read())
+                    assert response.status != 429, response.read()
                 for scan in scans:
                     scan.read(1 << 20)
                 time.sleep(0.25)

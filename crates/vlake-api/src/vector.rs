@@ -76,6 +76,7 @@ impl<'de> Visitor<'de> for VectorVisitor {
             values.push(value);
             check_length(values.len())?;
         }
+        values.shrink_to_fit();
         Ok(Vector { values, encoding: VectorEncoding::Numbers })
     }
 

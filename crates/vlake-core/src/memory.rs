@@ -26,6 +26,10 @@ pub struct Reservation {
 }
 
 impl Reservation {
+    pub fn get_size_bytes(&self) -> usize {
+        self.permit.num_permits() * BYTES_PER_PERMIT
+    }
+
     /// Returns what exceeds `size_bytes` to the budget.
     pub fn shrink_to(&mut self, size_bytes: usize) {
         let kept_count = count_permits(size_bytes) as usize;
@@ -62,6 +66,13 @@ impl MemoryBudget {
     /// The most that one request can reserve.
     pub fn get_capacity_bytes(&self) -> usize {
         self.capacity_bytes
+    }
+
+    /// The bytes of all reservations, with those of the small share.
+    pub fn get_reserved_bytes(&self) -> usize {
+        let permit_count = count_permits(self.capacity_bytes) as usize;
+        let small_bytes = self.small_share.as_ref().map_or(0, |share| share.get_reserved_bytes());
+        (permit_count - self.semaphore.available_permits()) * BYTES_PER_PERMIT + small_bytes
     }
 
     /// The same budget for a request that holds `reservations`, which may be of any budgets. Its

@@ -157,6 +157,15 @@ impl Node {
         self.shared.result_budget.has_waiter() || self.shared.write_budget.has_waiter()
     }
 
+    /// What requests hold of the budgets of decoding and of results.
+    pub fn get_reserved_request_bytes(&self) -> usize {
+        let Shared { write_budget, result_budget, exact_result_budget, .. } = &*self.shared;
+        [write_budget, result_budget, exact_result_budget]
+            .map(|it| it.get_reserved_bytes())
+            .iter()
+            .sum()
+    }
+
     /// The budget of decoding keeps a quarter.
     fn get_max_row_memory_bytes(&self) -> usize {
         let Shared { result_budget, write_budget, .. } = &*self.shared;

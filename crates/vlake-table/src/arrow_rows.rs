@@ -1,7 +1,9 @@
 //! Encodes the pages of a scan as one Arrow IPC stream.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
+use std::vec;
 
 use arrow_array::{
     ArrayRef, FixedSizeListArray, Float32Array, Int64Array, RecordBatch, StringArray,
@@ -9,17 +11,30 @@ use arrow_array::{
 use arrow_ipc::writer::StreamWriter;
 use arrow_schema::extension::{ExtensionType, Json};
 use arrow_schema::{ArrowError, DataType, Field, Schema, SchemaRef, TimeUnit};
-use vlake_api::{Row, ScanResponse};
+use vlake_api::{ColumnValues, Row, ScanResponse};
 use vlake_catalog::{Column, Snapshot};
 use vlake_core::{Error, IdType, Result, RowId};
 use vlake_filter::{AttributeType, ScatteredRows};
 
 use crate::attributes::AttributeWriter;
 use crate::descriptions::{describe_summary, measure_null_bytes, parse_field};
-use crate::json_arrays::{ArrayBuilder, JsonValues, parse_members};
+use crate::json_arrays::{
+    ArrayBuilder, ELEMENT_SIZE_BYTES, JsonValues, count_elements, parse_members,
+};
 
 /// Room for the metadata and the padding of a usual batch, so that its large buffers are copied only once.
-const METADATA_SIZE_BYTES: usize = 64 << 10;
+const METADATA_SIZE_BYTES: usize = 16 << 10;
+/// A record batch ends at about this size. It is what a slow client holds, and what is parsed at once.
+const BATCH_SIZE_BYTES: usize = 512 << 10;
+/// The most that the cached attributes of a row take on average.
+const ATTRIBUTE_ROW_SIZE_BYTES: usize = 512;
+
+/// The message of a record batch.
+pub struct ArrowBatch {
+    /// The indexes of its rows in their page.
+    pub rows: Range<usize>,
+    pub content: Vec<u8>,
+}
 
 /// The `column_types` of the first page, which follow from the snapshot, decide the schema. The steps are CPU work.
 pub struct ArrowRowEncoder {
@@ -27,6 +42,8 @@ pub struct ArrowRowEncoder {
     /// `None` without vectors.
     dimension: Option<usize>,
     columns: Vec<EncodedColumn>,
+    /// The size of the arrays of a row that is null in all columns.
+    null_row_bytes: usize,
     includes_cursor: bool,
     stream: Option<(SchemaRef, StreamWriter<Vec<u8>>)>,
 }
@@ -42,6 +59,9 @@ struct EncodedColumn {
 }
 
 impl ArrowRowEncoder {
+    /// Follows the last batch of a stream.
+    pub const END_MARKER: &[u8] = b"\xff\xff\xff\xff\0\0\0\0";
+
     /// `columns` are the distinct names of each row's values. With `includes_cursor`, the schema's metadata
     /// has the `next_cursor` of the first page.
     pub fn new(
@@ -68,6 +88,7 @@ impl ArrowRowEncoder {
             id_type: settings.id_type,
             dimension: includes_vectors.then_some(settings.dimension),
             columns: columns.iter().enumerate().filter_map(describe_column).collect(),
+            null_row_bytes: measure_null_row(snapshot, columns),
             includes_cursor,
             stream: None,
         }
@@ -76,29 +97,100 @@ impl ArrowRowEncoder {
     /// The memory that a row with null in all `columns` takes until it is sent. Its JSON does not tell that,
     /// because a null takes the space of a whole fixed-size list.
     pub fn estimate_null_row_bytes(snapshot: &Snapshot, columns: &[String]) -> usize {
-        let measure_column = |name: &String| {
-            let description = describe_summary(snapshot.get_columns().get_column(name)?)?;
-            Some(measure_null_bytes(parse_field(name, &description)?.data_type()))
-        };
-        let array_bytes = columns.iter().filter_map(measure_column).fold(0, usize::saturating_add);
         // A cast and the stream each copy the array.
-        3 * array_bytes.min(u32::MAX as usize)
+        3 * measure_null_row(snapshot, columns) + columns.len() * size_of::<Option<&str>>()
     }
 
-    /// Returns the next bytes of the stream, which ends if `is_last`. `attributes` replace the `columns` of the rows.
+    /// The memory that encoding the lists and structs in the columns of `rows` takes, beyond a copy of their text.
+    pub fn estimate_element_bytes(rows: &[Row]) -> usize {
+        let texts = rows.iter().filter_map(|row| Some(row.columns.as_ref()?.get_text()));
+        let (mut element_count, mut max_row_bytes) = (0, 0);
+        for text in texts.filter(|text| text.bytes().skip(1).any(|it| matches!(it, b'[' | b'{'))) {
+            let row_element_count = count_elements(text);
+            element_count += row_element_count;
+            max_row_bytes = max_row_bytes.max(row_element_count * ELEMENT_SIZE_BYTES);
+        }
+        element_count * size_of::<i64>() + max_row_bytes
+    }
+
+    /// Returns the next bytes of the stream: the schema if `page` is the first, and its rows. `attributes` replace
+    /// the `columns` of the rows.
     pub fn encode_page(
         &mut self,
         page: &ScanResponse,
         attributes: Option<&ScatteredRows>,
-        is_last: bool,
+    ) -> Result<(Vec<u8>, Vec<ArrowBatch>)> {
+        let ranges = self.split_rows(&page.rows, attributes.is_some());
+        let (fields, mut columns) =
+            self.build_columns(&page.rows, &ranges, page.column_types.as_ref(), attributes)?;
+        let mut prefix = Vec::new();
+        if self.stream.is_none() {
+            let mut metadata = HashMap::from([("snapshot".into(), page.snapshot.to_string())]);
+            let cursor = page.next_cursor.clone().filter(|_| self.includes_cursor);
+            metadata.extend(cursor.map(|cursor| ("next_cursor".to_owned(), cursor)));
+            let schema = Arc::new(Schema::new_with_metadata(fields, metadata));
+            let mut writer = StreamWriter::try_new(Vec::new(), &schema).map_err(convert_error)?;
+            prefix = std::mem::take(writer.get_mut());
+            self.stream = Some((schema, writer));
+        }
+        let encode_range = |rows: Range<usize>| {
+            let content = self.write_batch(&page.rows[rows.clone()], &mut columns)?;
+            Ok(ArrowBatch { rows, content })
+        };
+        Ok((prefix, ranges.into_iter().map(encode_range).collect::<Result<_>>()?))
+    }
+
+    /// Returns the content that [`Self::encode_page`] has returned for the batch with `rows`.
+    pub fn encode_batch(
+        &mut self,
+        rows: &[Row],
+        column_types: Option<&ColumnValues>,
+        attributes: Option<&ScatteredRows>,
     ) -> Result<Vec<u8>> {
-        let (mut fields, mut arrays) = self.build_fixed_columns(&page.rows);
-        let texts = page.rows.iter().flat_map(|row| &row.columns).map(|it| it.get_text());
-        let members = Vec::from_iter(texts.map(|text| parse_members(text).unwrap_or_default()));
-        let descriptions = page.column_types.as_ref().and_then(|it| it.parse().ok());
+        let range = 0..rows.len();
+        let (_, mut columns) = self.build_columns(rows, &[range], column_types, attributes)?;
+        self.write_batch(rows, &mut columns)
+    }
+
+    fn split_rows(&self, rows: &[Row], has_attributes: bool) -> Vec<Range<usize>> {
+        let vector_bytes = self.dimension.unwrap_or(0) * size_of::<f32>();
+        let attribute_bytes = if has_attributes { ATTRIBUTE_ROW_SIZE_BYTES } else { 0 };
+        let (mut ranges, mut start, mut size_bytes) = (Vec::new(), 0, 0);
+        for (index, row) in rows.iter().enumerate() {
+            let text = row.columns.as_ref().map_or("", ColumnValues::get_text);
+            let id_bytes = match &row.id {
+                RowId::Int64(_) => size_of::<i64>(),
+                RowId::String(id) => id.len(),
+            };
+            size_bytes += id_bytes + row.file.len() + vector_bytes;
+            size_bytes += self.null_row_bytes + attribute_bytes + text.len();
+            if size_bytes >= BATCH_SIZE_BYTES || index + 1 == rows.len() {
+                ranges.push(start..index + 1);
+                (start, size_bytes) = (index + 1, 0);
+            }
+        }
+        ranges
+    }
+
+    /// Returns all fields, and for each requested column its array of each of `ranges`.
+    fn build_columns(
+        &self,
+        rows: &[Row],
+        ranges: &[Range<usize>],
+        column_types: Option<&ColumnValues>,
+        attributes: Option<&ScatteredRows>,
+    ) -> Result<(Vec<Field>, Vec<vec::IntoIter<ArrayRef>>)> {
+        let (mut fields, mut columns) = (self.build_fixed_columns(&[]).0, Vec::new());
+        let parse_values = |text| {
+            let members = parse_members(text).unwrap_or_default();
+            Vec::from_iter(members.iter().map(|member| member.1))
+        };
+        let texts = rows.iter().flat_map(|row| &row.columns).map(|it| it.get_text());
+        let members = Vec::from_iter(texts.map(parse_values));
+        let descriptions = column_types.and_then(|it| it.parse().ok());
         for EncodedColumn { index, name, common_type, writer } in &self.columns {
             let attribute = attributes.zip(writer.as_ref());
-            let values = Vec::from_iter(members.iter().map(|row| row.get(*index)?.1));
+            let values = Vec::from_iter(members.iter().map(|row| *row.get(*index)?));
             let page_field = match descriptions.as_ref().and_then(|it| it.get(name)) {
                 Some(description) => parse_field("", description),
                 None => common_type.clone().map(|data_type| Field::new("", data_type, true)),
@@ -116,19 +208,20 @@ impl ArrowRowEncoder {
                 }
                 None => list_candidate_fields(page_field),
             };
-            let (field, array) = match attribute {
-                Some((rows, writer)) => build_attribute_column(name, candidates, writer, rows)?,
-                None => build_column(name, candidates, &values)?,
+            let (field, arrays) = match attribute {
+                Some((rows, writer)) => {
+                    build_attribute_column(name, candidates, writer, rows, ranges)?
+                }
+                None => build_column(name, candidates, &values, ranges)?,
             };
             let mut name = name.clone();
             while fields.iter().any(|field| *field.name() == name) {
                 name = format!("columns.{name}");
             }
             fields.push(field.with_name(name));
-            arrays.push(array);
+            columns.push(arrays.into_iter());
         }
-        self.write_batch(page, fields, arrays, is_last)
-            .map_err(|error| Error::internal("cannot encode the rows as Arrow").with_source(error))
+        Ok((fields, columns))
     }
 
     fn build_fixed_columns(&self, rows: &[Row]) -> (Vec<Field>, Vec<ArrayRef>) {
@@ -163,42 +256,49 @@ impl ArrowRowEncoder {
         columns.into_iter().map(describe).unzip()
     }
 
+    /// Takes the next array of each of `columns`.
     fn write_batch(
         &mut self,
-        page: &ScanResponse,
-        fields: Vec<Field>,
-        arrays: Vec<ArrayRef>,
-        is_last: bool,
-    ) -> Result<Vec<u8>, ArrowError> {
-        let (schema, writer) = match &mut self.stream {
-            Some(stream) => stream,
-            stream => {
-                let mut metadata = HashMap::from([("snapshot".into(), page.snapshot.to_string())]);
-                let cursor = page.next_cursor.clone().filter(|_| self.includes_cursor);
-                metadata.extend(cursor.map(|cursor| ("next_cursor".to_owned(), cursor)));
-                let schema = Arc::new(Schema::new_with_metadata(fields, metadata));
-                stream.insert((schema.clone(), StreamWriter::try_new(Vec::new(), &schema)?))
-            }
-        };
-        if !page.rows.is_empty() {
-            let batch = RecordBatch::try_new(schema.clone(), arrays)?;
-            writer.get_mut().reserve(batch.get_array_memory_size() + METADATA_SIZE_BYTES);
-            writer.write(&batch)?;
-        }
-        if is_last {
-            writer.finish()?;
-        }
-        Ok(std::mem::take(writer.get_mut()))
+        rows: &[Row],
+        columns: &mut [vec::IntoIter<ArrayRef>],
+    ) -> Result<Vec<u8>> {
+        let (_, mut arrays) = self.build_fixed_columns(rows);
+        arrays.extend(columns.iter_mut().filter_map(Iterator::next));
+        let (schema, writer) = self.stream.as_mut().expect("the first page has begun the stream");
+        let batch = RecordBatch::try_new(schema.clone(), arrays).map_err(convert_error)?;
+        let size_bytes = batch.get_array_memory_size().min(2 * BATCH_SIZE_BYTES);
+        writer.get_mut().reserve(size_bytes + METADATA_SIZE_BYTES);
+        writer.write(&batch).map_err(convert_error)?;
+        let mut content = std::mem::take(writer.get_mut());
+        content.shrink_to_fit();
+        Ok(content)
     }
 }
 
+fn convert_error(error: ArrowError) -> Error {
+    Error::internal("cannot encode the rows as Arrow").with_source(error)
+}
+
+fn measure_null_row(snapshot: &Snapshot, columns: &[String]) -> usize {
+    let measure_column = |name: &String| {
+        let description = describe_summary(snapshot.get_columns().get_column(name)?)?;
+        Some(measure_null_bytes(parse_field(name, &description)?.data_type()))
+    };
+    columns.iter().filter_map(measure_column).fold(0, usize::saturating_add).min(u32::MAX as usize)
+}
+
+/// Returns the first of `candidates` that holds all `values`, with an array for each of `ranges`.
 fn build_column(
     name: &str,
     candidates: Vec<Field>,
     values: &JsonValues<'_>,
-) -> Result<(Field, ArrayRef)> {
-    let build =
-        |field| ArrayBuilder::STORED.build_array(&field, values).map(|array| (field, array));
+    ranges: &[Range<usize>],
+) -> Result<(Field, Vec<ArrayRef>)> {
+    let build = |field| {
+        let build_range =
+            |range: &Range<usize>| ArrayBuilder::STORED.build_array(&field, &values[range.clone()]);
+        ranges.iter().map(build_range).collect::<Option<_>>().map(|arrays| (field, arrays))
+    };
     candidates.into_iter().find_map(build).ok_or_else(|| {
         Error::invalid_argument(format!(
             "a value of column {name:?} does not fit the Arrow type of the scan's first page: scan it \
@@ -213,10 +313,12 @@ fn build_attribute_column(
     mut candidates: Vec<Field>,
     writer: &AttributeWriter,
     rows: &ScatteredRows,
-) -> Result<(Field, ArrayRef)> {
+    batch_ranges: &[Range<usize>],
+) -> Result<(Field, Vec<ArrayRef>)> {
     let plain_field = candidates.first().filter(|field| field.extension_type_name().is_none());
     if let Some(array) = plain_field.and_then(|it| writer.build_array(it.data_type(), rows)) {
-        return Ok((candidates.swap_remove(0), array));
+        let arrays = batch_ranges.iter().map(|range| array.slice(range.start, range.len()));
+        return Ok((candidates.swap_remove(0), arrays.collect()));
     }
     let (mut text, mut ranges) = (Vec::new(), Vec::with_capacity(rows.get_row_count()));
     for value in rows.iterate_values(writer.attribute.id) {
@@ -226,7 +328,7 @@ fn build_attribute_column(
     }
     let text = String::from_utf8_lossy(&text);
     let texts = ranges.into_iter().map(|range| Some(&text[range]).filter(|it| *it != "null"));
-    build_column(name, candidates, &Vec::from_iter(texts))
+    build_column(name, candidates, &Vec::from_iter(texts), batch_ranges)
 }
 
 /// A type that holds all values of a column whose files may disagree, as those of JSON appends do.

@@ -34,7 +34,7 @@ mod scan;
 mod schema;
 mod write;
 
-pub use arrow_rows::ArrowRowEncoder;
+pub use arrow_rows::{ArrowBatch, ArrowRowEncoder};
 pub use attributes::{ConstantColumn, create_constant_columns};
 pub use dataset::{Partition, is_dataset_file, is_directory, parse_partitions};
 pub use foreign_parquet::{ParquetFooter, measure_largest_page_bytes};

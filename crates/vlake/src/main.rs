@@ -20,6 +20,7 @@ use serde::de::{self, DeserializeOwned, IntoDeserializer};
 
 use crate::commands::ClientCommand;
 
+#[cfg(not(test))]
 #[global_allocator]
 static ALLOCATOR: vlake_allocator::Allocator = vlake_allocator::Allocator;
 

@@ -20,7 +20,7 @@ use vlake_table::{Assignment, CommitPermit, StagedCopy, WriteGate};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::selection::{RowSelector, Selection};
-use super::update_request::RowTarget;
+use super::update_request::{RowTarget, hash_update};
 use crate::{Node, Shared, run_call};
 
 /// Of the attempts that outlast the retention or the staging grace period.
@@ -78,11 +78,13 @@ impl Node {
         request: UpdateRequest,
         options: ChangeOptions,
     ) -> Result<UpdateResponse> {
-        let content_hash = xxh3_128(&serde_json::to_vec(&request).expect("a request serializes"));
+        let content_hash = hash_update(&request);
         let has_filter = request.filter.is_some();
-        let max_row_bytes = self.shared.write_budget.get_capacity_bytes();
-        let create_target =
-            move |head: &Snapshot| RowTarget::from_update(head, request, max_row_bytes);
+        let reservation = self.reserve_value_check(&request).await?;
+        let create_target = move |head: &Snapshot| {
+            let _reservation = reservation;
+            RowTarget::from_update(head, request)
+        };
         let (snapshot, summary) =
             Box::pin(self.change_rows(table, content_hash, create_target, options)).await?;
         let filter_snapshot = has_filter.then_some(summary.checked_snapshot);

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use vlake_api::{
-    CountRequest, CountResponse, GetRequest, MAX_PAGE_SIZE, ScanRequest, ScanResponse,
+    CountRequest, CountResponse, GetRequest, MAX_PAGE_SIZE, Row, ScanRequest, ScanResponse,
 };
 use vlake_catalog::{RowPosition, Snapshot, Table};
-use vlake_core::{Deadline, Error, ErrorKind, FileId, Reservation, Result, SnapshotId};
+use vlake_core::{Deadline, Error, ErrorKind, FileId, Reservation, Resource, Result, SnapshotId};
 use vlake_filter::ScatteredRows;
 use vlake_query::{FoundRows, RowPage};
 use vlake_table::{ArrowRowEncoder, expand_columns};
@@ -21,6 +21,8 @@ use crate::{Node, explain_expiry, resolve_limit};
 const DEFAULT_PAGE_SIZE: usize = 1_000;
 /// A page ends after this many pieces, so that its time does not grow with the table.
 const MAX_PAGE_PIECE_COUNT: usize = 2048;
+/// The limit on the number of searches bounds the memory of such pages.
+const MAX_UNRESERVED_ELEMENT_BYTES: usize = 256 << 10;
 /// The next page selects from the pieces after this one's last row again, so they are few and small.
 const PAGE_PASS: PassOptions = PassOptions { piece_row_count: 1 << 15, concurrent_piece_count: 4 };
 
@@ -139,6 +141,27 @@ impl Node {
         }
     }
 
+    /// The memory of the elements of lists in Arrow arrays. The caller holds other memory, so this does not wait.
+    fn reserve_elements(&self, rows: &[Row]) -> Result<Option<Reservation>> {
+        let size_bytes = ArrowRowEncoder::estimate_element_bytes(rows);
+        if size_bytes <= MAX_UNRESERVED_ELEMENT_BYTES {
+            return Ok(None);
+        }
+        let budget = &self.shared.write_budget;
+        budget.try_reserve(size_bytes).map(Some).ok_or_else(|| {
+            let capacity_bytes = budget.get_capacity_bytes();
+            let message = format!(
+                "the Arrow arrays of columns need {size_bytes} bytes of memory, and this node's \
+                 --memory-limit leaves {capacity_bytes} for all requests"
+            );
+            // A page of several rows is halved.
+            match rows.len() == 1 && size_bytes <= capacity_bytes / 2 {
+                true => Error::overloaded(Resource::Memory, message),
+                false => Error::new(ErrorKind::TooLarge, message),
+            }
+        })
+    }
+
     async fn read_page(
         &self,
         (table, snapshot): (&Table, &Snapshot),
@@ -167,11 +190,17 @@ impl Node {
             select_page(&selector, start, limit.min(max_row_count).max(1)).await?;
         loop {
             let deadline = Deadline::expire_after(MAX_MEMORY_WAIT);
-            let reservations =
+            let mut reservations =
                 self.reserve_rows(positions.len() * row_size_bytes, deadline).await?;
             let (engine, name) = (&self.shared.query_engine, snapshot.get_table_name());
             let found_rows = engine.locate_rows(name, get_request.clone(), positions.clone());
-            let page = found_rows.read_page(0..positions.len(), accepts_attributes);
+            let page = async {
+                let page = found_rows.read_page(0..positions.len(), accepts_attributes).await?;
+                if accepts_attributes {
+                    reservations.extend(self.reserve_elements(&page.rows)?);
+                }
+                Result::<_>::Ok(page)
+            };
             let RowPage { rows, column_types, attributes } = match page.await {
                 Err(error) if error.kind() == ErrorKind::TooLarge && positions.len() > 1 => {
                     let (file_id, row) = positions.split_off(positions.len() / 2)[0];

@@ -1,19 +1,25 @@
 //! The meaning of an update's request: which rows get which values.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
 
 use vlake_api::{ColumnValues, GetRequest, MAX_COLUMN_COUNT, MAX_UPDATE_ROW_COUNT, UpdateRequest};
 use vlake_catalog::{DeletionVectors, FileSet, RowPosition, Snapshot};
-use vlake_core::{Error, ErrorKind, Result, RowId, RowIdRef};
+use vlake_core::{Deadline, Error, ErrorKind, Reservation, Result, RowId, RowIdRef};
 use vlake_table::{
     AssignedValues, Assignment, ColumnTypes, NewValues, convert_ids, parse_new_values,
 };
+use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::Node;
 
 /// A lookup returns at most 10,000 rows, and an id may have several.
 const LOOKUP_ID_COUNT: usize = 5_000;
+/// A lookup holds a copy of its ids, of about this size at most.
+const LOOKUP_SIZE_BYTES: usize = 1 << 20;
+/// The number of compute threads bounds the memory of such checks.
+const MAX_UNRESERVED_CHECK_BYTES: usize = 1 << 20;
 
 pub(super) enum RowTarget {
     /// A delete has no assignment.
@@ -25,25 +31,65 @@ pub(super) enum RowTarget {
 }
 
 pub(super) struct UpdatesById {
-    /// The names of each id's columns, and their values.
-    updates: BTreeMap<RowId, (Arc<[String]>, NewValues)>,
+    /// Ordered by id.
+    updates: Vec<RowUpdate>,
     column_types: ColumnTypes,
 }
 
-type Members = Vec<(String, Option<Box<str>>)>;
+struct RowUpdate {
+    id: RowId,
+    /// In the request's `rows`.
+    index: usize,
+    /// All rows with these names share them.
+    columns: Arc<[String]>,
+    values: NewValues,
+}
+
+type Members<'a> = Vec<(String, Option<&'a str>)>;
+
+/// The hash of the JSON text of `request`, which is never in memory as a whole.
+pub(super) fn hash_update(request: &UpdateRequest) -> u128 {
+    struct HashWriter(Xxh3Default);
+
+    impl io::Write for HashWriter {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            self.0.update(bytes);
+            Ok(bytes.len())
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    let mut writer = HashWriter(Xxh3Default::new());
+    serde_json::to_writer(&mut writer, request).expect("a request serializes");
+    writer.0.digest128()
+}
+
+impl Node {
+    /// The memory for [`RowTarget::from_update`], beyond that of `request` itself.
+    pub(super) async fn reserve_value_check(
+        &self,
+        request: &UpdateRequest,
+    ) -> Result<Option<Reservation>> {
+        let budget = &self.shared.write_budget;
+        let size_bytes = ColumnTypes::estimate_check_bytes(request, budget.get_capacity_bytes())?;
+        if size_bytes <= MAX_UNRESERVED_CHECK_BYTES {
+            return Ok(None);
+        }
+        budget.reserve_until(Deadline::start_call(), size_bytes, "the values").await.map(Some)
+    }
+}
 
 impl RowTarget {
-    /// `max_row_bytes` is the memory that the values of one row may take.
-    pub fn from_update(
-        head: &Snapshot,
-        request: UpdateRequest,
-        max_row_bytes: usize,
-    ) -> Result<Self> {
+    /// The caller has reserved [`ColumnTypes::estimate_check_bytes`].
+    pub fn from_update(head: &Snapshot, request: UpdateRequest) -> Result<Self> {
         let column_types = ColumnTypes::parse(request.column_types.as_ref())?;
-        column_types.check_values(head, &request, max_row_bytes)?;
+        column_types.check_values(head, &request)?;
         match request {
             UpdateRequest { rows: Some(rows), filter: None, values: None, .. } => {
-                UpdatesById::parse(head, &rows, column_types).map(Self::Ids)
+                UpdatesById::parse(head, rows, column_types).map(Self::Ids)
             }
             UpdateRequest { rows: None, filter: Some(filter), values: Some(values), .. } => {
                 let parse = || split_members(head, parse_object(&values)?);
@@ -64,31 +110,35 @@ impl RowTarget {
 }
 
 impl UpdatesById {
-    fn parse(head: &Snapshot, rows: &[ColumnValues], column_types: ColumnTypes) -> Result<Self> {
+    /// Frees each of `rows` once it has its values.
+    fn parse(head: &Snapshot, rows: Vec<ColumnValues>, column_types: ColumnTypes) -> Result<Self> {
         if rows.len() > MAX_UPDATE_ROW_COUNT {
             let message = format!("rows has more than {MAX_UPDATE_ROW_COUNT} values");
             return Err(Error::new(ErrorKind::TooLarge, message));
         }
-        let (mut updates, mut last_columns) = (BTreeMap::new(), Arc::default());
-        for (index, row) in rows.iter().enumerate() {
-            let mut add_row = || {
-                let mut members = parse_object(row)?;
-                let id = take_id(head, &mut members)?;
-                let (columns, values) = split_members(head, members)?;
-                if columns != last_columns {
-                    last_columns = columns;
-                }
-                if updates.contains_key(&id) {
-                    let id = RowIdRef::from(&id).to_string();
-                    let message = format!(
-                        "id {id:.256} is in an earlier row too, and an update takes each id once"
-                    );
-                    return Err(Error::invalid_argument(message));
-                }
-                updates.insert(id, (last_columns.clone(), values));
-                Ok(())
+        let mut updates = Vec::with_capacity(rows.len());
+        let mut column_sets = BTreeSet::<Arc<[String]>>::new();
+        for (index, row) in rows.into_iter().enumerate() {
+            let parse_row = || {
+                let mut members = parse_object(&row)?;
+                Result::<_>::Ok((take_id(head, &mut members)?, split_members(head, members)?))
             };
-            add_row().map_err(|error| error.with_context(format_args!("row {index}")))?;
+            let (id, (columns, values)) =
+                parse_row().map_err(|error| error.with_context(format_args!("row {index}")))?;
+            let columns = column_sets.get(&columns).cloned().unwrap_or_else(|| {
+                column_sets.insert(columns.clone());
+                columns
+            });
+            updates.push(RowUpdate { id, index, columns, values });
+        }
+        updates
+            .sort_unstable_by(|left, right| (&left.id, left.index).cmp(&(&right.id, right.index)));
+        let repeats = updates.array_windows().filter(|[left, right]| left.id == right.id);
+        if let Some([_, RowUpdate { id, index, .. }]) = repeats.min_by_key(|[_, it]| it.index) {
+            let id = RowIdRef::from(id).to_string();
+            let message =
+                format!("id {id:.256} is in an earlier row too, and an update takes each id once");
+            return Err(Error::invalid_argument(message).with_context(format_args!("row {index}")));
         }
         Ok(Self { updates, column_types })
     }
@@ -99,31 +149,33 @@ impl UpdatesById {
         node: &Node,
         head: &Snapshot,
     ) -> Result<Vec<(Arc<Assignment>, DeletionVectors)>> {
-        let mut groups = BTreeMap::<_, (BTreeMap<_, _>, DeletionVectors)>::new();
-        let (ids, mut batch_size) = (Vec::from_iter(self.updates.keys()), LOOKUP_ID_COUNT);
-        let mut remaining_ids = &ids[..];
-        while !remaining_ids.is_empty() {
-            let (ids, later_ids) = remaining_ids.split_at(batch_size.min(remaining_ids.len()));
-            let request = GetRequest::new(ids.iter().copied().cloned().collect());
+        let mut groups = BTreeMap::<_, (Vec<_>, DeletionVectors)>::new();
+        let (mut remaining_updates, mut batch_size) = (&self.updates[..], self.get_batch_size());
+        while !remaining_updates.is_empty() {
+            let (updates, later_updates) =
+                remaining_updates.split_at(batch_size.min(remaining_updates.len()));
+            let request = GetRequest::new(list_ids(updates));
             let request =
                 GetRequest { snapshot: Some(head.get_id()), include_vectors: false, ..request };
             let (response, _memory, found) =
                 match node.get_first_row_page(head.get_table_name(), request).await {
-                    Err(error) if error.kind() == ErrorKind::TooLarge && ids.len() > 1 => {
-                        batch_size = ids.len() / 2;
+                    Err(error) if error.kind() == ErrorKind::TooLarge && updates.len() > 1 => {
+                        batch_size = updates.len() / 2;
                         continue;
                     }
                     result => result?,
                 };
             for (found_row, &(file_id, row)) in response.rows.iter().zip(found.get_positions()) {
-                let (columns, new_values) = &self.updates[&found_row.id];
-                let (values, rows) = groups.entry(columns.clone()).or_default();
-                values.insert(RowPosition { file_id, row }, new_values.clone());
+                let index = updates.binary_search_by_key(&&found_row.id, |update| &update.id);
+                let update = &updates[index.expect("a found row has a requested id")];
+                let (values, rows) = groups.entry(update.columns.clone()).or_default();
+                values.push((RowPosition { file_id, row }, update.values.clone()));
                 rows.entry(file_id).or_default().insert(row);
             }
-            remaining_ids = later_ids;
+            remaining_updates = later_updates;
         }
-        let create_group = |(columns, (values, rows))| {
+        let create_group = |(columns, (mut values, rows)): (_, (Vec<(RowPosition, _)>, _))| {
+            values.sort_unstable_by_key(|it| it.0);
             let (column_types, values) = (self.column_types.clone(), AssignedValues::ByRow(values));
             (Arc::new(Assignment { columns, column_types, values }), rows)
         };
@@ -137,13 +189,13 @@ impl UpdatesById {
         head: &Snapshot,
         files: &FileSet,
     ) -> Result<DeletionVectors> {
-        let (ids, mut rows) =
-            (Vec::from_iter(self.updates.keys().cloned()), DeletionVectors::new());
-        let mut batches = Vec::from_iter(ids.chunks(LOOKUP_ID_COUNT));
-        while let Some(ids) = batches.pop() {
-            match node.shared.query_engine.find_pending_rows(head, files, ids).await {
+        let mut rows = DeletionVectors::new();
+        let mut batches = Vec::from_iter(self.updates.chunks(self.get_batch_size()));
+        while let Some(updates) = batches.pop() {
+            let ids = list_ids(updates);
+            match node.shared.query_engine.find_pending_rows(head, files, &ids).await {
                 Err(error) if error.kind() == ErrorKind::TooLarge && ids.len() > 1 => {
-                    batches.extend(ids.chunks(ids.len() / 2));
+                    batches.extend(updates.chunks(ids.len() / 2));
                 }
                 positions => {
                     for RowPosition { file_id, row } in positions? {
@@ -154,9 +206,23 @@ impl UpdatesById {
         }
         Ok(rows)
     }
+
+    /// The number of ids of one lookup.
+    fn get_batch_size(&self) -> usize {
+        let id_sizes = self.updates.iter().map(|update| match &update.id {
+            RowId::Int64(_) => 0,
+            RowId::String(text) => text.len(),
+        });
+        let mean_size_bytes = id_sizes.sum::<usize>() / self.updates.len().max(1);
+        LOOKUP_ID_COUNT.min(LOOKUP_SIZE_BYTES / mean_size_bytes.max(1))
+    }
 }
 
-fn parse_object(object: &ColumnValues) -> Result<Members> {
+fn list_ids(updates: &[RowUpdate]) -> Vec<RowId> {
+    updates.iter().map(|update| update.id.clone()).collect()
+}
+
+fn parse_object(object: &ColumnValues) -> Result<Members<'_>> {
     let members = parse_new_values(object).ok_or_else(|| {
         Error::invalid_argument(format!("{:.100} is not an object", object.get_text()))
     })?;
@@ -173,7 +239,7 @@ fn is_id_column(head: &Snapshot, name: &str) -> bool {
     name == head.get_settings().id_column || name == "id" && !head.get_columns().has_column("id")
 }
 
-fn take_id(head: &Snapshot, members: &mut Members) -> Result<RowId> {
+fn take_id(head: &Snapshot, members: &mut Members<'_>) -> Result<RowId> {
     let (settings, index) =
         (head.get_settings(), members.iter().position(|it| is_id_column(head, &it.0)));
     let Some(text) = index.and_then(|index| members.remove(index).1) else {
@@ -183,7 +249,7 @@ fn take_id(head: &Snapshot, members: &mut Members) -> Result<RowId> {
         )));
     };
     let id =
-        text.parse().map(RowId::Int64).or_else(|_| serde_json::from_str(&text).map(RowId::String));
+        text.parse().map(RowId::Int64).or_else(|_| serde_json::from_str(text).map(RowId::String));
     let mut ids = [id.map_err(|_| {
         Error::invalid_argument(format!(
             "id {text:.100} is neither a signed 64-bit integer nor a string"
@@ -194,7 +260,7 @@ fn take_id(head: &Snapshot, members: &mut Members) -> Result<RowId> {
     Ok(id)
 }
 
-fn split_members(head: &Snapshot, members: Members) -> Result<(Arc<[String]>, NewValues)> {
+fn split_members(head: &Snapshot, members: Members<'_>) -> Result<(Arc<[String]>, NewValues)> {
     let is_fixed =
         |name: &str| is_id_column(head, name) || name == head.get_settings().vector_column;
     let message = match members.iter().find(|(name, _)| is_fixed(name)) {
@@ -207,8 +273,24 @@ fn split_members(head: &Snapshot, members: Members) -> Result<(Arc<[String]>, Ne
         }
         None => {
             let (columns, values): (Vec<_>, Vec<_>) = members.into_iter().unzip();
-            return Ok((columns.into(), values.into()));
+            return Ok((columns.into(), values.into_iter().collect()));
         }
     };
     Err(Error::invalid_argument(message))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The log has the hashes of earlier releases.
+    #[test]
+    fn hash_of_an_update_is_that_of_its_json_text() {
+        for row_count in [0, 1, 10, 1000] {
+            let rows = vec![serde_json::json!({"id": 1, "title": "a"}); row_count];
+            let text = serde_json::json!({"rows": rows}).to_string();
+            let expected_hash = xxhash_rust::xxh3::xxh3_128(text.as_bytes());
+            assert_eq!(hash_update(&serde_json::from_str(&text).unwrap()), expected_hash);
+        }
+    }
 }

@@ -33,7 +33,7 @@ use scalars::{
 const MAX_NULL_SIZE_BYTES: usize = 16 << 20;
 
 /// Of an element of a list or an object: its parsed forms, its value in an array, and its levels in Parquet.
-const ELEMENT_SIZE_BYTES: usize = 80;
+pub(crate) const ELEMENT_SIZE_BYTES: usize = 80;
 
 /// The JSON text of each value, or `None` for null.
 pub(crate) type JsonValues<'a> = [Option<&'a str>];
@@ -42,13 +42,26 @@ pub(crate) fn get_json_text(value: &RawValue) -> Option<&str> {
     Some(value.get()).filter(|text| *text != "null")
 }
 
+/// An upper bound on the number of elements and members in the JSON value `text`, at any depth.
+pub(crate) fn count_elements(text: &str) -> usize {
+    if !text.starts_with(['[', '{']) {
+        return 0;
+    }
+    let (mut bytes, mut is_in_string, mut element_count) = (text.bytes(), false, 0);
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'"' => is_in_string = !is_in_string,
+            b'\\' => _ = bytes.next(),
+            b',' | b'[' | b'{' => element_count += usize::from(!is_in_string),
+            _ => {}
+        }
+    }
+    element_count
+}
+
 /// An upper bound on the memory that the elements of the JSON value `text` take while it is stored.
 pub(crate) fn estimate_element_bytes(text: &str) -> usize {
-    let is_element_start = |byte: &u8| matches!(byte, b',' | b'[' | b'{');
-    match text.starts_with(['[', '{']) {
-        true => ELEMENT_SIZE_BYTES * text.bytes().filter(is_element_start).count(),
-        false => 0,
-    }
+    ELEMENT_SIZE_BYTES * count_elements(text)
 }
 
 /// Which numbers a float16 or a float32 holds.

@@ -17,8 +17,11 @@ use crate::descriptions::{map_leaves, measure_null_bytes, parse_field};
 use crate::errors::catch_decoder_panic;
 use crate::json_arrays::{estimate_element_bytes, parse_members};
 
-/// The parsed form takes up to 90 times as much.
 const MAX_SIZE_BYTES: usize = 256 << 10;
+/// The parsed form of the descriptions takes up to this many times their size.
+const EXPANSION_FACTOR: usize = 90;
+/// The parsed form of such a row fits in a chunk.
+const MAX_SMALL_ROW_SIZE_BYTES: usize = 8 << 10;
 /// Of a row that is null in all requested types.
 const MAX_NULL_ROW_SIZE_BYTES: usize = 64 << 20;
 /// The values are checked in chunks of about this memory.
@@ -26,7 +29,6 @@ const CHUNK_SIZE_BYTES: usize = 1 << 20;
 
 /// The JSON text of each column's values that are not null, each with its row.
 type CellsByColumn<'a> = BTreeMap<String, Vec<(usize, &'a str)>>;
-type Members<'a> = Vec<(String, Option<&'a str>)>;
 
 /// A description, and the field that it describes.
 pub(super) struct RequestedType {
@@ -70,29 +72,43 @@ impl ColumnTypes {
         self.0.get(name)
     }
 
+    /// The memory that [`Self::parse`] and [`Self::check_values`] take for `request`, apart from one chunk.
+    /// Fails if a row needs more than `max_row_bytes`.
+    pub fn estimate_check_bytes(request: &UpdateRequest, max_row_bytes: usize) -> Result<usize> {
+        let description_bytes = request.column_types.as_ref().map_or(0, |it| it.get_text().len());
+        let mut max_size_bytes = EXPANSION_FACTOR * description_bytes.min(MAX_SIZE_BYTES);
+        for (row, text) in iterate_rows(request).filter(|it| it.1.len() > MAX_SMALL_ROW_SIZE_BYTES)
+        {
+            let size_bytes = estimate_row_bytes(text);
+            if size_bytes > max_row_bytes {
+                let message = format!(
+                    "its values need {size_bytes} bytes of memory, and this node's --memory-limit \
+                     leaves {max_row_bytes} for writes"
+                );
+                return Err(add_row_context(
+                    request,
+                    row,
+                    Error::new(ErrorKind::TooLarge, message),
+                ));
+            }
+            max_size_bytes = max_size_bytes.max(size_bytes);
+        }
+        Ok(max_size_bytes)
+    }
+
     /// Fails with the row, the column and the value if `request` has a value that its column in `head` cannot
-    /// take, or a row that needs more than `max_row_bytes`. The caller checks the structure of the request.
-    pub fn check_values(
-        &self,
-        head: &Snapshot,
-        request: &UpdateRequest,
-        max_row_bytes: usize,
-    ) -> Result<()> {
-        let add_context = |(row, error): (usize, Error)| match request.rows {
-            Some(_) => error.with_context(format_args!("row {row}")),
-            None => error.with_context("values"),
-        };
+    /// take. The caller checks the structure of the request.
+    pub fn check_values(&self, head: &Snapshot, request: &UpdateRequest) -> Result<()> {
+        let add_context = |(row, error)| add_row_context(request, row, error);
         let (mut cells_by_column, mut chunk_size_bytes) = (CellsByColumn::new(), 0);
-        for (row, object) in request.rows.iter().flatten().chain(&request.values).enumerate() {
-            let members = parse_row(object.get_text(), max_row_bytes);
-            let (members, size_bytes) = members.map_err(|error| add_context((row, error)))?;
-            for (name, text) in members {
+        for (row, object) in iterate_rows(request) {
+            for (name, text) in parse_members(object).unwrap_or_default() {
                 check_name(head, &name).map_err(|error| add_context((row, error)))?;
                 if name != head.get_settings().id_column && head.get_columns().has_column(&name) {
                     cells_by_column.entry(name).or_default().extend(text.map(|it| (row, it)));
                 }
             }
-            chunk_size_bytes += size_bytes;
+            chunk_size_bytes += estimate_row_bytes(object);
             if chunk_size_bytes > CHUNK_SIZE_BYTES {
                 self.check_cells(head, take(&mut cells_by_column)).map_err(add_context)?;
                 chunk_size_bytes = 0;
@@ -112,20 +128,21 @@ impl ColumnTypes {
     }
 }
 
-/// Returns the members of the object `text`, and an estimate of the memory that storing them takes.
-fn parse_row(text: &str, max_size_bytes: usize) -> Result<(Members<'_>, usize)> {
-    let members = parse_members(text).unwrap_or_default();
-    let element_bytes =
-        members.iter().filter_map(|it| it.1).map(estimate_element_bytes).sum::<usize>();
-    let size_bytes = text.len() + element_bytes;
-    if size_bytes > max_size_bytes {
-        let message = format!(
-            "its values need {size_bytes} bytes of memory, and this node's --memory-limit leaves \
-             {max_size_bytes} for writes"
-        );
-        return Err(Error::new(ErrorKind::TooLarge, message));
+/// The index and the JSON text of each row of `request`, or of its `values`.
+fn iterate_rows(request: &UpdateRequest) -> impl Iterator<Item = (usize, &str)> {
+    request.rows.iter().flatten().chain(&request.values).map(ColumnValues::get_text).enumerate()
+}
+
+/// The memory that checking or storing the JSON object `text` takes.
+fn estimate_row_bytes(text: &str) -> usize {
+    text.len() + estimate_element_bytes(text)
+}
+
+fn add_row_context(request: &UpdateRequest, row: usize, error: Error) -> Error {
+    match request.rows {
+        Some(_) => error.with_context(format_args!("row {row}")),
+        None => error.with_context("values"),
     }
-    Ok((members, size_bytes))
 }
 
 /// A filter ignores the case of a name, so it would not see a new column that differs from an attribute only in that.

@@ -2,7 +2,6 @@
 
 mod row_order;
 
-use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::Arc;
 
@@ -26,6 +25,8 @@ const MAX_BATCH_SIZE_BYTES: usize = 8 << 20;
 const BATCH_MEMORY_DIVISOR: usize = 64;
 /// A value is held with its levels, in a buffer that doubles, and in the new file.
 const DECODED_SIZE_FACTOR: usize = 10;
+/// Even a digit or a null takes 8 bytes in its array, and as many in the new file.
+const MIN_VALUE_SIZE_BYTES: usize = 4;
 /// The pages of a file that are fetched and decompressed at once, unless they are unusually large.
 const PAGE_MEMORY_BYTES: usize = 8 << 20;
 const MAX_BATCH_FILE_COUNT: usize = 1024;
@@ -43,13 +44,13 @@ pub struct Assignment {
 
 pub enum AssignedValues {
     Shared(NewValues),
-    ByRow(BTreeMap<RowPosition, NewValues>),
+    /// Ordered by position.
+    ByRow(Vec<(RowPosition, NewValues)>),
 }
 
 /// The names and the values of a JSON object, by name. Returns `None` for other JSON.
-pub fn parse_new_values(object: &ColumnValues) -> Option<Vec<(String, Option<Box<str>>)>> {
-    let members = parse_members(object.get_text())?.into_iter();
-    let mut members = Vec::from_iter(members.map(|(name, text)| (name, text.map(Box::from))));
+pub fn parse_new_values(object: &ColumnValues) -> Option<Vec<(String, Option<&str>)>> {
+    let mut members = parse_members(object.get_text())?;
     members.sort_by(|left, right| left.0.cmp(&right.0));
     Some(members)
 }
@@ -165,12 +166,13 @@ impl Staging<'_> {
                 while batch.size_bytes < max_size_bytes
                     && let Some(row) = rows.next()
                 {
-                    let values = self.get_values(file_id, row).iter().flatten();
+                    let values = self.get_values(file_id, row).iterate_texts();
                     let measure = |text: &str| {
-                        text.len() + estimate_element_bytes(text) / DECODED_SIZE_FACTOR
+                        let element_bytes = estimate_element_bytes(text) / DECODED_SIZE_FACTOR;
+                        MIN_VALUE_SIZE_BYTES.max(text.len() + element_bytes)
                     };
-                    batch.size_bytes +=
-                        row_size_bytes + values.map(|text| measure(text)).sum::<usize>();
+                    let sizes = values.map(|text| measure(text.unwrap_or_default()));
+                    batch.size_bytes += row_size_bytes + sizes.sum::<usize>();
                     part.insert(row);
                 }
                 batch.sources.push(SourceRows { file_id, file: file.clone(), rows: part });
@@ -186,7 +188,10 @@ impl Staging<'_> {
     fn get_values(&self, file_id: FileId, row: u32) -> &NewValues {
         match &self.assignment.values {
             AssignedValues::Shared(values) => values,
-            AssignedValues::ByRow(values) => &values[&RowPosition { file_id, row }],
+            AssignedValues::ByRow(values) => {
+                let index = values.binary_search_by_key(&RowPosition { file_id, row }, |it| it.0);
+                &values[index.expect("each selected row has values")].1
+            }
         }
     }
 
@@ -278,7 +283,7 @@ impl Staging<'_> {
                 let members = parse_new_values(&object)
                     .ok_or_else(|| Error::internal("a row is no object"))?;
                 *values =
-                    values.iter().cloned().chain(members.into_iter().map(|it| it.1)).collect();
+                    values.iterate_texts().chain(members.into_iter().map(|it| it.1)).collect();
             }
         }
         Ok(UpdatedRows { stored, values })

@@ -37,8 +37,31 @@ use crate::ids::format_uuid;
 use crate::read::{LeafEntries, StoredRows, measure_vector_value};
 use crate::schema::{PARTITION_EXTENSION_NAME, create_update_metadata};
 
-/// The JSON text of each new value of a row, or `None` for null.
-pub type NewValues = Arc<[Option<Box<str>>]>;
+/// The JSON text of each new value of a row, or `None` for null. One string holds all, so they take no
+/// more memory than the row did in its request.
+#[derive(Clone)]
+pub struct NewValues(Arc<Box<str>>);
+
+impl NewValues {
+    /// Follows each value. JSON text cannot contain it, and is never empty.
+    const TERMINATOR: char = '\0';
+
+    pub fn iterate_texts(&self) -> impl Iterator<Item = Option<&str>> {
+        self.0.split_terminator(Self::TERMINATOR).map(|text| Some(text).filter(|it| !it.is_empty()))
+    }
+}
+
+impl<'a> FromIterator<Option<&'a str>> for NewValues {
+    fn from_iter<I: IntoIterator<Item = Option<&'a str>>>(texts: I) -> Self {
+        let texts = Vec::from_iter(texts.into_iter().map(Option::unwrap_or_default));
+        let mut joined = String::with_capacity(texts.iter().map(|text| text.len() + 1).sum());
+        for text in texts {
+            joined.push_str(text);
+            joined.push(Self::TERMINATOR);
+        }
+        Self(Arc::new(joined.into()))
+    }
+}
 
 /// Rows of one file.
 pub(super) struct UpdatedRows {
@@ -114,9 +137,10 @@ pub(super) fn encode_updated_rows(
 ) -> Result<Bytes> {
     let StoredRows { metadata, implicit_columns, hive_partitions, .. } = &parts[0].stored;
     let stored_columns = StoredColumns::new(metadata);
-    let build = |(index, name): (usize, &String)| {
-        let rows = parts.iter().flat_map(|part| &part.values);
-        let values = Vec::from_iter(rows.map(|row| row[index].as_deref()));
+    let rows = parts.iter().flat_map(|part| &part.values);
+    let mut rows = Vec::from_iter(rows.map(NewValues::iterate_texts));
+    let build = |name: &String| {
+        let values = Vec::from_iter(rows.iter_mut().map(|row| row.next().flatten()));
         let column = NewColumn::new(head, name, column_types.get_type(name));
         column.build_array(rules, stored_columns.find_column(name), &values)
     };
@@ -129,7 +153,7 @@ pub(super) fn encode_updated_rows(
         let array: ArrayRef = Arc::new(StringArray::from(Vec::from_iter(texts)));
         (field.with_metadata(HashMap::from(metadata)), array)
     };
-    let new_columns = columns.iter().chain(implicit_columns).enumerate().map(build);
+    let new_columns = columns.iter().chain(implicit_columns).map(build);
     let (fields, arrays): (Vec<_>, Vec<_>) =
         new_columns.chain(hive_partitions.iter().enumerate().map(build_partition)).unzip();
     write_file(rules, parts, &fields, &arrays)

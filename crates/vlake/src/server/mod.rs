@@ -9,6 +9,8 @@ mod health;
 mod http;
 mod injection;
 mod log_writer;
+#[cfg(test)]
+mod memory_tests;
 mod metric_descriptions;
 mod process;
 mod sockets;

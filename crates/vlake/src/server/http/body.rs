@@ -16,10 +16,11 @@ use tokio::sync::Semaphore;
 use tokio::task::yield_now;
 use tokio::time::{Instant, timeout, timeout_at};
 use vlake_api::{MAX_BODY_SIZE_BYTES, MAX_DELETE_ID_COUNT};
-use vlake_core::{Deadline, Error, ErrorKind, MemoryBudget, Resource, Result};
+use vlake_core::{Deadline, Error, ErrorKind, MemoryBudget, Reservation, Resource, Result};
 use vlake_node::{MemoryPlan, create_request_budget};
 
 use super::body_budget::{BodyBudget, BodyReservation, WaitPriority};
+use super::json_size::ELEMENT_SIZE_BYTES;
 
 /// The body of every single search fits in this.
 pub const SMALL_BODY_SIZE_BYTES: usize = 128 << 10;
@@ -40,10 +41,8 @@ const MEDIUM_BODY_SIZE_BYTES: usize = 8 << 20;
 const HUGE_PAGE_SIZE_BYTES: usize = 2 << 20;
 /// The kernel takes a response up to this size at once.
 const MAX_UNRESERVED_RESPONSE_BYTES: u64 = 64 << 10;
-/// A deleted id is held as it was parsed, in its operation, and encoded.
-const BYTES_PER_ID: usize = 64;
 /// How long a request waits for memory before it is refused. It counts toward the promised 3 s.
-const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
+pub const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// A large body waits longer, because a few others of its size fill the budget of an idle node.
 const BYTES_PER_TIMEOUT: f64 = 10e6;
 /// The further wait of a write whose idempotency key is committed.
@@ -64,16 +63,30 @@ const MAX_WAITING_RESPONSE_COUNT: usize = 2;
 
 pub struct RequestBody {
     pub content: Bytes,
-    pub _reservation: Option<SharedReservation>,
+    pub reservation: Option<SharedReservation>,
+    /// Of the budget of decoding, for parsed values that exceed the budget of bodies.
+    pub excess_reservation: Option<Reservation>,
 }
 
 /// Ends when the first of its clones is dropped.
 #[derive(Clone)]
 pub struct SharedReservation(Arc<Mutex<Option<BodyReservation>>>);
 
+impl SharedReservation {
+    pub fn take(&self) -> Option<BodyReservation> {
+        self.0.lock().expect("no holder of the lock panics").take()
+    }
+}
+
+impl From<BodyReservation> for SharedReservation {
+    fn from(reservation: BodyReservation) -> Self {
+        Self(Arc::new(Mutex::new(Some(reservation))))
+    }
+}
+
 impl Drop for SharedReservation {
     fn drop(&mut self) {
-        self.0.lock().expect("no holder of the lock panics").take();
+        self.take();
     }
 }
 
@@ -98,16 +111,17 @@ impl CallKind {
         }
     }
 
-    /// The most memory that a body of `size_bytes` takes, with what is parsed from it and the
-    /// connection's buffer. A number in JSON has at least two bytes.
-    fn estimate_memory_bytes(self, size_bytes: usize) -> usize {
+    /// The memory that a usual body of `size_bytes` takes, with what is parsed from it and the connection's
+    /// buffer. A number in JSON has at least two bytes. [`RequestBody::reserve_parsing_memory`] corrects it.
+    pub fn estimate_memory_bytes(self, size_bytes: usize) -> usize {
         let number_count = size_bytes / 2;
         let parsed_bytes = match self {
             Self::Search if size_bytes > SMALL_BODY_SIZE_BYTES => {
                 size_bytes + number_count * size_of::<f32>()
             }
-            Self::Delete => size_bytes + number_count.min(MAX_DELETE_ID_COUNT) * BYTES_PER_ID,
-            Self::Search | Self::Rows | Self::Other => size_bytes,
+            Self::Delete => size_bytes + number_count.min(MAX_DELETE_ID_COUNT) * ELEMENT_SIZE_BYTES,
+            Self::Other => 3 * size_bytes,
+            Self::Search | Self::Rows => size_bytes,
         };
         parsed_bytes + size_bytes.min(MAX_READ_BUFFER_BYTES)
     }
@@ -167,7 +181,7 @@ pub async fn read_body<F: Future<Output = bool>>(
     let mut reserves_parsing = declared_size > 0;
     let estimate_bytes = |reserved_size: usize, reserves_parsing: bool| {
         let is_partial = reserved_size > MEDIUM_BODY_SIZE_BYTES && reserved_size != declared_size;
-        let kind = if reserves_parsing { kind } else { CallKind::Other };
+        let kind = if reserves_parsing { kind } else { CallKind::Rows };
         kind.estimate_memory_bytes(reserved_size) + usize::from(is_partial) * HUGE_PAGE_SIZE_BYTES
     };
     loop {
@@ -244,7 +258,7 @@ pub async fn read_body<F: Future<Output = bool>>(
         reserve_memory(reservation, size_bytes, &is_committed).await?;
         reservation.shrink_to(size_bytes);
     }
-    let reservation = reservation.map(|it| SharedReservation(Arc::new(Mutex::new(Some(it)))));
+    let reservation = reservation.map(SharedReservation::from);
     let content = match &reservation {
         // A write frees its body once the rows are saved, and may then wait for a rebuild.
         Some(reservation) if kind == CallKind::Rows => {
@@ -253,7 +267,7 @@ pub async fn read_body<F: Future<Output = bool>>(
         }
         _ => content.into(),
     };
-    Ok(RequestBody { content, _reservation: reservation })
+    Ok(RequestBody { content, reservation, excess_reservation: None })
 }
 
 impl BodyBudgets {
@@ -265,6 +279,18 @@ impl BodyBudgets {
             waiting_responses: Semaphore::new(MAX_WAITING_RESPONSE_COUNT),
             discards: Arc::new(Semaphore::new(MAX_DISCARD_COUNT)),
             upload_turns: Semaphore::new(Handle::current().metrics().num_workers().div_ceil(2)),
+        }
+    }
+
+    /// See [`BodyBudget::try_get_reserved_bytes`].
+    #[cfg(test)]
+    pub fn create_reservation_gauge(&self) -> impl Fn() -> Option<usize> + use<> {
+        let Self { searches, others, responses, .. } = self;
+        let (searches, others, responses) = (searches.clone(), others.clone(), responses.clone());
+        move || {
+            let body_bytes =
+                searches.try_get_reserved_bytes()? + others.try_get_reserved_bytes()?;
+            Some(body_bytes + responses.get_reserved_bytes())
         }
     }
 
@@ -285,9 +311,9 @@ impl BodyBudgets {
 }
 
 /// The content of a body with its memory. The connection drops that of a response when it has sent it.
-struct ReservedContent<R> {
-    content: Bytes,
-    _reservation: R,
+pub struct ReservedContent<R> {
+    pub content: Bytes,
+    pub _reservation: R,
 }
 
 impl<R> AsRef<[u8]> for ReservedContent<R> {
@@ -348,7 +374,7 @@ fn check_body_size(size_bytes: usize, budget: &BodyBudget) -> Result<()> {
     Err(Error::new(ErrorKind::TooLarge, format!("a body of {size_bytes} bytes exceeds {limit}")))
 }
 
-async fn reserve_memory<F: Future<Output = bool>>(
+pub async fn reserve_memory<F: Future<Output = bool>>(
     reservation: &mut BodyReservation,
     size_bytes: usize,
     is_committed: &impl Fn() -> F,

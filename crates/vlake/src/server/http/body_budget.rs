@@ -60,6 +60,12 @@ impl BodyBudget {
         self.capacity_bytes
     }
 
+    /// Neither waits nor allocates, so an allocator can call it.
+    #[cfg(test)]
+    pub fn try_get_reserved_bytes(&self) -> Option<usize> {
+        Some(self.capacity_bytes + self.small_share_bytes - self.state.try_lock().ok()?.free_bytes)
+    }
+
     pub fn create_reservation(&self) -> BodyReservation {
         BodyReservation { budget: self.clone(), size_bytes: 0, waiter_key: None }
     }
@@ -70,6 +76,10 @@ impl BodyBudget {
 }
 
 impl BodyReservation {
+    pub fn get_capacity_bytes(&self) -> usize {
+        self.budget.capacity_bytes
+    }
+
     pub fn is_from(&self, budget: &BodyBudget) -> bool {
         Arc::ptr_eq(&self.budget.state, &budget.state)
     }

@@ -7,12 +7,14 @@ mod authorization;
 mod body;
 mod body_budget;
 mod call;
+mod chunk_sender;
 mod extract;
-mod json_strings;
+mod json_size;
 mod listener;
 mod load_routes;
 mod node_routes;
 mod numbers;
+mod parsed_body;
 mod paths;
 mod read_routes;
 mod request_log;
@@ -47,7 +49,7 @@ use tokio::time::timeout;
 use tower::ServiceExt;
 use vlake_api::IDEMPOTENCY_KEY_HEADER;
 use vlake_catalog::{ALIAS_LOG_NAME, IdempotencyKey};
-use vlake_core::{Compute, Error, ErrorKind, Priority, Resource, Result};
+use vlake_core::{Compute, Error, ErrorKind, Resource, Result};
 use vlake_node::Node;
 
 use self::alias_resolution::{Resolver, Target};
@@ -59,13 +61,12 @@ use self::body::{
     reserve_response,
 };
 use self::call::Call;
+pub use self::chunk_sender::MEMORY_PER_SLOW_READER_BYTES;
 use self::extract::TableName;
-use self::json_strings::{MAX_STRING_SIZE_BYTES, check_string_sizes};
 pub use self::listener::Listener;
 pub use self::paths::PathAuthorizer;
 use self::request_log::{RequestLog, RequestRecord};
 use self::response::ApiError;
-pub use self::row_stream::MEMORY_PER_SLOW_READER_BYTES;
 use self::table_binding::TableBinding;
 pub use self::tls::TlsFiles;
 pub use self::tokens::Tokens;
@@ -229,7 +230,13 @@ impl Api {
             }
         };
         let is_committed = || Box::pin(self.is_key_committed(parts, table));
-        let read = read_body(&mut body, &self.body_budgets, kind, is_committed);
+        let read = async {
+            let body = read_body(&mut body, &self.body_budgets, kind, is_committed).await?;
+            if !body.needs_parsing_memory(kind) {
+                return Ok(body);
+            }
+            Box::pin(body.reserve_parsing_memory(&self.services, call.name, is_committed)).await
+        };
         let read = match table.filter(|_| call.writes_rows()) {
             Some(table) => Box::pin(self.services.node.receive_write(table, read)).await,
             None => read.await,
@@ -238,12 +245,13 @@ impl Api {
             Some(resolver) => Box::pin(resolver.check_result(target, result)).await,
             None => result,
         };
-        let RequestBody { content, _reservation } = match read {
-            Ok(body) => body,
-            Err(error) => {
-                return check_result(alias_target, Ok(self.refuse_request(error, body))).await;
-            }
-        };
+        let RequestBody { content, reservation: _reservation, excess_reservation: _excess } =
+            match read {
+                Ok(body) => body,
+                Err(error) => {
+                    return check_result(alias_target, Ok(self.refuse_request(error, body))).await;
+                }
+            };
         // A call that can be repeated keeps its body, whose memory a waiting write must release.
         if content.len() > SMALL_BODY_SIZE_BYTES && parts.method != Method::DELETE {
             if let Some(resolver) = resolver.as_ref().filter(|_| call.name == "search") {
@@ -322,13 +330,6 @@ impl Api {
         {
             let id_format = extract::parse_id_format(parts)?;
             return search::search(&self.services.node, table, &content, id_format).await;
-        }
-        if content.len() > MAX_STRING_SIZE_BYTES
-            && CallKind::classify_request(parts) != CallKind::Rows
-        {
-            let (content, call) = (content.clone(), Call::classify_request(parts).name.to_owned());
-            let check = move || check_string_sizes(&content, &call);
-            self.services.compute.run(Priority::Foreground, check).await?;
         }
         let mut request = Request::from_parts(parts.clone(), Body::from(content));
         request.extensions_mut().insert(grant.clone());

@@ -90,7 +90,7 @@ async fn scan_rows(
     JsonBody(request): JsonBody<ScanRequest>,
 ) -> ApiResult<Response> {
     if accepts_arrow(&headers) {
-        return Ok(stream_arrow_rows(services.node.clone(), table, request).await?);
+        return Ok(stream_arrow_rows(services.0, table, request).await?);
     }
     let ScanPage { mut response, reservations, found_rows, .. } =
         services.node.scan_rows(&table, &request).await?;

@@ -5,7 +5,6 @@
 //! that exceeds the node's memory.
 
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, vec};
@@ -14,28 +13,19 @@ use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use futures::channel::mpsc;
 use futures::future::BoxFuture;
-use futures::{SinkExt, StreamExt, stream};
+use futures::{StreamExt, stream};
 use serde::Serialize;
-use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::sleep;
 use vlake_core::{ErrorKind, Reservation, Result};
 
 use super::Services;
+use super::chunk_sender::ChunkSender;
 
 const CHUNK_SIZE_BYTES: usize = 32 << 10;
 const ROWS_KEY: &str = r#""rows":["#;
-/// A client gets this long, and the time of the bytes at the minimum rate. Then it is disconnected.
-pub const SEND_TIMEOUT: Duration = Duration::from_secs(30);
-pub const MIN_BYTES_PER_SECOND: f64 = 1e6;
-/// A client is slow once the node has waited this long for it. Other requests wait 1 s for memory.
-const MAX_HOLDING_WAIT: Duration = Duration::from_millis(200);
-const WAITER_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// The text of the rows that are read again at once.
 const PAGE_SIZE_BYTES: usize = 512 << 10;
-/// Pages are in no budget. One client that reads them is allowed for this much of `--memory-limit`.
-pub const MEMORY_PER_SLOW_READER_BYTES: usize = 8 << 20;
 /// For a page that the node refuses or fails to read.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const MAX_ATTEMPT_COUNT: usize = 10;
@@ -55,16 +45,8 @@ pub fn stream_rows<T: Serialize + Send + 'static>(
     let text = serde_json::to_string(envelope).expect("a response serializes");
     let (head, tail) = text.split_once(ROWS_KEY).expect("the response has rows");
     let (head, tail) = ([head, ROWS_KEY].concat().into_bytes(), tail.to_owned());
-    let (sender, receiver) = mpsc::channel(0);
-    let row_sender = RowSender {
-        services,
-        sender,
-        rows: rows.into_iter(),
-        reservations,
-        slow_reader_permit: None,
-        sent_bytes: 0,
-        wait_duration: Duration::ZERO,
-    };
+    let (sender, receiver) = ChunkSender::new(services);
+    let row_sender = RowSender { sender, rows: rows.into_iter(), reservations };
     let task = tokio::spawn(row_sender.send_rows(head, tail, row_count, read_page));
     // An error closes the connection, so a client cannot take a part for the whole.
     let body = Body::from_stream(receiver.chain(stream::once(async { task.await? })));
@@ -87,16 +69,10 @@ pub async fn retry_page_read<T, Read: Future<Output = Result<T>>>(
 }
 
 struct RowSender<T> {
-    services: Arc<Services>,
-    sender: mpsc::Sender<io::Result<Bytes>>,
+    sender: ChunkSender,
     /// The next rows: all of them, or the rest of a page.
     rows: vec::IntoIter<T>,
     reservations: Vec<Reservation>,
-    /// Present once the rows are freed.
-    slow_reader_permit: Option<OwnedSemaphorePermit>,
-    sent_bytes: usize,
-    /// How long the node has waited for the client.
-    wait_duration: Duration,
 }
 
 impl<T: Serialize> RowSender<T> {
@@ -111,9 +87,9 @@ impl<T: Serialize> RowSender<T> {
         let reserved_row_count = self.rows.len();
         for index in 0..row_count {
             if self.rows.len() == 0 {
-                let page_row_count = match self.slow_reader_permit {
-                    None => reserved_row_count,
-                    Some(_) => PAGE_SIZE_BYTES * index / self.sent_bytes,
+                let page_row_count = match self.sender.has_freed_rows() {
+                    false => reserved_row_count,
+                    true => PAGE_SIZE_BYTES * index / self.sender.get_sent_bytes(),
                 };
                 let indexes = index..row_count.min(index + page_row_count.max(1));
                 let read_page = &mut read_page;
@@ -125,38 +101,11 @@ impl<T: Serialize> RowSender<T> {
             drop(row);
             chunk.extend((index + 1 < row_count).then_some(b','));
             if chunk.len() >= CHUNK_SIZE_BYTES {
-                self.send_chunk(std::mem::take(&mut chunk)).await?;
+                let free_rows = || (self.rows, self.reservations) = Default::default();
+                self.sender.send_chunk(std::mem::take(&mut chunk).into(), free_rows).await?;
             }
         }
         chunk.extend_from_slice(tail.as_bytes());
         Ok(chunk.into())
-    }
-
-    async fn send_chunk(&mut self, chunk: Vec<u8>) -> io::Result<()> {
-        self.sent_bytes += chunk.len();
-        let max_wait_duration =
-            SEND_TIMEOUT + Duration::from_secs_f64(self.sent_bytes as f64 / MIN_BYTES_PER_SECOND);
-        let mut send = pin!(self.sender.send(Ok(chunk.into())));
-        loop {
-            let started_at = Instant::now();
-            let outcome = timeout(WAITER_CHECK_INTERVAL, &mut send).await;
-            self.wait_duration += started_at.elapsed();
-            if self.slow_reader_permit.is_none()
-                && self.wait_duration >= MAX_HOLDING_WAIT
-                && self.services.node.has_waiter_for_row_memory()
-            {
-                let permit = self.services.slow_readers.clone().try_acquire_owned();
-                self.slow_reader_permit = Some(permit.map_err(io::Error::other)?);
-                self.rows = Vec::new().into_iter();
-                self.reservations.clear();
-            }
-            match outcome {
-                Ok(result) => return result.map_err(io::Error::other),
-                Err(elapsed) if self.wait_duration > max_wait_duration => {
-                    return Err(elapsed.into());
-                }
-                Err(_) => {}
-            }
-        }
     }
 }

@@ -67,3 +67,37 @@ fn slow_reader_of_a_sample_blocks_no_other_client() {
     assert_eq!(sample.rows.len(), 1000);
     assert!(sample.rows.iter().all(|row| row.vector.values == vectors[row.row as usize]));
 }
+
+#[test]
+fn slow_readers_of_arrow_pages_block_no_other_client_and_get_the_same_rows() {
+    let writer = Server::start(&["--roles", "ingest"]);
+    let settings = json!({"name": "t", "dimension": 4, "attributes": ["text"]});
+    writer.post("/v1/tables", settings).expect_status(201);
+    let create_row = |id: usize| {
+        let (text, tags) = (format!("{id:>400}"), (id % 3 > 0).then(|| vec![id; id % 7]));
+        json!({"id": id, "vector": [1, 2, 3, id], "text": text, "tags": tags, "body": text.repeat(8)})
+    };
+    let rows = json!({"rows": Vec::from_iter((0..10_000).map(create_row))});
+    writer.post("/v1/tables/t/append", rows).expect_status(200);
+    let server = writer.start_peer(&["--memory-limit", "1GiB", "--standalone"]);
+    for columns in [json!(["text"]), json!(["*"])] {
+        let request = json!({"columns": columns, "include_vectors": true, "limit": 10_000});
+        let start_scan = || {
+            let scan = server.create_request(Method::POST, "/v1/tables/t/scan").json(&request);
+            scan.header("accept", "application/vnd.apache.arrow.stream")
+        };
+        let expected = send_until_admitted(start_scan).bytes().unwrap();
+        // The pages of all would exceed each budget.
+        let slow_scans = [(); 12].map(|()| send_until_admitted(start_scan));
+        let get = json!({"ids": Vec::from_iter(0..10_000)});
+        let start_get = || server.create_request(Method::POST, "/v1/tables/t/get").json(&get);
+        send_until_admitted(start_get);
+        let read_table = |content: &[u8]| {
+            let reader = arrow_ipc::reader::StreamReader::try_new(content, None).unwrap();
+            Vec::from_iter(reader.map(Result::unwrap))
+        };
+        for scan in slow_scans {
+            assert!(read_table(&scan.bytes().unwrap()) == read_table(&expected));
+        }
+    }
+}

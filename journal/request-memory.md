@@ -1,0 +1,17 @@
+# The memory of what is parsed from a body
+
+**Problem.** A body reserved memory by its size and its kind of call, and the reservation was cut down to the budget's capacity. But `[0,0,...]` takes 12 to 30 times its size once it is parsed, and a list of long strings only once.
+An update was estimated as a delete, and `calibrate`, `files` and the table settings only by their size. Each vector of numbers also kept a capacity of 4 KiB.
+
+**Options.**
+
+| Option | Result |
+| --- | --- |
+| A larger factor for each kind of call | Not built. The worst case would refuse a usual batch of 80 MB, whose vectors take 16 MB |
+| An account that each deserializer charges | Not built. Serde's derived code allocates by itself, so each list, map and string would need a visitor and a thread-local account |
+| **Count the values before parsing** | Chosen. The pass that bounds the strings of a body already read every byte |
+
+**Design.** `estimate_parsed_bytes` counts strings, elements, components of vectors, and an update's rows and distinct sets of columns. The body's reservation then grows or shrinks to its size plus that estimate. What exceeds the budget of bodies
+comes from the decoding budget until the body is parsed. If the parsed form alone exceeds the budget of bodies, the call gets 413. Only a delete may keep the excess: any other handler can need the decoding budget, and would wait for itself.
+
+Bodies of up to 8 KiB, and searches of up to 128 KiB, skip that pass. The limits on connections and on running searches bound them.
