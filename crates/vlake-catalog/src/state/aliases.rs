@@ -116,8 +116,11 @@ impl State {
     /// Also finds a reservation that has been released since.
     fn check_not_reserved_after(&self, name: &str, snapshot: SnapshotId) -> Result<()> {
         let record = self.recent_keys.get(&Key::for_reserved_name(name));
+        // A replay from a checkpoint's root lacks records that the committer still had.
+        let is_replay = self.replayed_rules_version.is_some();
+        let unrecorded_snapshot = if is_replay { 0 } else { self.checkpoint.snapshot };
         require!(
-            record.map_or(self.checkpoint.snapshot, KeyRecord::get_snapshot) <= snapshot,
+            record.map_or(unrecorded_snapshot, KeyRecord::get_snapshot) <= snapshot,
             "{name:?} may have been reserved after checked_snapshot {snapshot}"
         );
         Ok(())

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{join, pending};
+use futures::future::{join, join_all, pending};
 use tokio::time::{sleep, timeout};
 use vlake_catalog::{Catalog, CatalogOptions, Operation, TableSettings};
 use vlake_core::{Deadline, Environment, ErrorKind};
@@ -346,4 +346,23 @@ async fn lost_put_of_the_name_record_costs_a_creation_a_fraction_of_the_deadline
     timeout(Duration::from_secs(1), creation).await.expect("the put is hedged").unwrap();
     assert!(injection.is_triggered());
     assert_eq!(node.store.list_all("_tables").await.unwrap().len(), 1);
+}
+
+/// A replay starts from a checkpoint's snapshot, at which that checkpoint was not published yet.
+#[tokio::test(start_paused = true)]
+async fn new_node_replays_reservations_that_overlap_a_checkpoint() {
+    let fixture = Fixture::new().await;
+    let create_tables = async |writer_index| {
+        let node = fixture.start_node().await;
+        node.store.set_latency(Some(LatencyProfile::S3));
+        for table_index in 0..20 {
+            let (name, settings) =
+                (format!("table-{writer_index}-{table_index}"), create_settings(RETENTION));
+            let creation =
+                node.catalog.commit_reserved_creation(&name, settings, &[], None, Deadline::NONE);
+            creation.await.unwrap();
+            fixture.create_catalog().read_aliases().await.unwrap();
+        }
+    };
+    join_all((0..4).map(create_tables)).await;
 }
