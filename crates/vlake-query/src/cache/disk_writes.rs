@@ -26,15 +26,18 @@ pub(super) struct DiskWrites {
     permits: Arc<Semaphore>,
     /// For the values of writes that no search waits for any more.
     late_write_budget: MemoryBudget,
+    /// Each of those writes holds a clone.
+    late_write_token: Arc<()>,
 }
 
 impl DiskWrites {
     pub fn new(late_write_budget: MemoryBudget) -> Self {
-        Self { permits: Arc::new(Semaphore::new(MAX_CONCURRENT_WRITE_COUNT)), late_write_budget }
+        let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_WRITE_COUNT));
+        Self { permits, late_write_budget, late_write_token: Arc::default() }
     }
 
-    /// Returns after at most [`MAX_WAIT`]. A late `write` is dropped if it has not started and its
-    /// `size_bytes` exceed the budget.
+    /// Returns after at most [`MAX_WAIT`], and at once while earlier writes are late: a load has many writes in sequence.
+    /// A late `write` is dropped if it has not started and its `size_bytes` exceed the budget.
     async fn run_write(
         &self,
         environment: &Environment,
@@ -46,10 +49,12 @@ impl DiskWrites {
             let permit = permits.acquire_owned().await;
             run_detached(&task_environment, write.map(|()| drop(permit))).await;
         });
-        if timeout(MAX_WAIT, &mut write).await.is_err()
+        let has_late_writes = Arc::strong_count(&self.late_write_token) > 1;
+        if (has_late_writes || timeout(MAX_WAIT, &mut write).await.is_err())
             && let Some(buffers) = self.late_write_budget.try_reserve(size_bytes)
         {
-            environment.spawn(write.map(|()| drop(buffers)));
+            let token = self.late_write_token.clone();
+            environment.spawn(write.map(|()| drop((buffers, token))));
         }
     }
 }
@@ -126,6 +131,22 @@ mod tests {
             timeout(Duration::from_secs(60), budget.reserve(write_count * SIZE_BYTES)).await;
         disk.set_write_hang(false);
         assert!(reservation.is_ok(), "the writes keep their memory");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn load_waits_for_only_the_first_of_its_late_writes() {
+        let (writes, environment) =
+            (DiskWrites::new(MemoryBudget::new(1 << 20)), Environment::for_test(0));
+        let time_writes = async |duration| {
+            let started_at = Instant::now();
+            for _ in 0..20 {
+                writes.run_write(&environment, 1 << 10, async move { sleep(duration).await }).await;
+            }
+            started_at.elapsed()
+        };
+        assert_eq!(time_writes(10 * MAX_WAIT).await, MAX_WAIT);
+        sleep(200 * MAX_WAIT).await;
+        assert_eq!(time_writes(MAX_WAIT / 2).await, 10 * MAX_WAIT);
     }
 
     #[tokio::test(start_paused = true)]

@@ -19,6 +19,8 @@ use crate::cache::ObjectKey;
 /// A page is full at one part in this many of the log's size. That bounds both the number of files
 /// and the share of the open page, which is always in memory.
 const PAGE_SIZE_DIVISOR: usize = 128;
+/// A smaller file takes as much of the disk, and as long to create.
+const MIN_PAGE_SIZE_BYTES: usize = 4 << 10;
 
 /// Pages for the disk cache.
 pub(super) type FullPages = Vec<(CacheKey, Bytes)>;
@@ -114,7 +116,9 @@ impl EntryLog {
             numbers.push(extent.end);
             (extent.max_length, extent.end) = (extent.max_length.max(end - extent.end), end);
             let page_size_bytes = (self.page_bytes as usize / PAGE_SIZE_DIVISOR)
-                .clamp(2 * max_page_bytes / PAGE_SIZE_DIVISOR, max_page_bytes);
+                .max(2 * max_page_bytes / PAGE_SIZE_DIVISOR)
+                .max(MIN_PAGE_SIZE_BYTES)
+                .min(max_page_bytes);
             if bytes.len() >= page_size_bytes {
                 full_pages.push(self.close_page());
             }
