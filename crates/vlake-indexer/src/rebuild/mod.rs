@@ -96,7 +96,11 @@ pub struct BuildAttempts {
 impl BuildAttempts {
     pub fn new(context: Arc<Context>) -> Self {
         let failures = Mutex::new(Arc::new(FailureTracker::new(context.clone())));
-        Self { context, failures, restart_limit: Mutex::default() }
+        // The age of a running build is unknown. A new time limit at each start of a node could prevent its publication.
+        let generation =
+            context.get_head().ok().and_then(|head| Some(head.get_build()?.generation));
+        let restart_limit = Mutex::new(generation.map(|number| (number, Instant::now())));
+        Self { context, failures, restart_limit }
     }
 
     /// Works on the build of `head`.

@@ -54,6 +54,20 @@ async fn first_build_starts_again_when_the_table_outgrows_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn node_that_starts_during_a_build_does_not_restart_it() {
+    let mut harness = Harness::new(1).await;
+    harness.append(500).await;
+    let node = harness.start_node(create_slow_options()).await;
+    harness.wait_until(|head| head.get_build().is_some()).await;
+    node.kill();
+    sleep(create_slow_options().max_restart_duration).await;
+    harness.append(1500).await;
+    let _node = harness.start_node(create_slow_options()).await;
+    let head = harness.wait_until(|head| head.get_generation().is_some()).await;
+    assert_eq!(head.get_generation().unwrap().trained_row_count, 500);
+}
+
+#[tokio::test(start_paused = true)]
 async fn files_that_arrive_before_the_finish_step_go_into_the_base_runs() {
     let mut harness = Harness::new(2).await;
     harness.append(1000).await;
