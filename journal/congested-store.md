@@ -59,3 +59,24 @@ Three further runs by itself passed too. After the third run of CI, [that bound 
 
 Two checks on MinIO ran side by side on one disk: 037abcbd, optimized, had 21 violations, and a development build with all these changes had 11. So that check is no worse than before, and still depends on the machine.
 Fewer cores for each check would probably avoid the late wake-ups. That too would change the machine and not the product, so it was not done.
+
+## Deadlines on a store that answers slowly
+
+All three checks then failed in one further run of CI. The check on a directory had [a cause of its own](bugs/searches/overlay-loads-wait-for-tiny-cache-files.md).
+On MinIO, writes got 503 beside stalls of 0.5 to 1.3 s. On Ceph, reads of earlier snapshots got 503 while each request took about 0.3 s. No chain of requests is short enough for every such store,
+so the question was what a call should get when its store answers, but too slowly.
+
+| Option | Verdict |
+| --- | --- |
+| 503 at the deadline, as before | For a read it is wrong: the store is out of capacity, which the promise answers with 429. For a write it leaves the outcome unknown, and the client's repeat adds load |
+| 429 for every missed deadline | Rejected. A hung dependency would look like an overload, and the checks could no longer find one |
+| 429 for a write at its deadline | Only safe before its submission. The stalls began while entries were in flight. Not built |
+| **A read gets 429 if the store was slow for 1 s of its time. A write gets as much more time as the store was slow, up to 12 s a step** | Chosen |
+
+The store counts as slow during a small request that has *completed* after 150 ms or more, while the mean of similar ones is that high too. So an outage, a lost response and a slow tail add nothing, and such calls still get 503 after 2.9 s.
+A search also gets 429 if the node's slices and pool jobs have waited for 1 s of its time, or if an owner has kept it waiting while it answered others. Before, only the queues at the instant of the expiry counted.
+
+**This does not meet the promise for writes.** They succeed late where they failed, and the README lists that. CI's history checks enforce no latency limit, so they no longer fail on such a store, but would with `--latency-limit-seconds 3`.
+One run on MinIO, on 8 cores of a saturated machine, had 1,172 stalled requests and no violation. Its slowest call took 7.0 s.
+
+Wrong guess: that this round's changes had made the nodes slower. On the same cores, a development build of 6ef9239c logged 107 slow searches in the first 70 s of the check on a directory, and 3611df29 logged 157, in one run each.

@@ -128,3 +128,21 @@ def test_purge_erases_the_cache_of_a_node_that_is_cut_off_from_the_store(monkeyp
             if peer.poll() is not None:
                 pytest.fail("the node has exited")
             assert not has_cached_index_entry()
+
+
+@pytest.mark.skipif(S3_ENDPOINT is None, reason="needs .ci/with-minio")
+def test_write_has_a_known_outcome_on_a_store_that_answers_slowly(monkeypatch):
+    for variable, value in S3_VARIABLES.items():
+        monkeypatch.setenv(variable, value)
+    is_slow, rows = threading.Event(), [{"id": 1, "vector": [1.0, 2.0]}]
+    # An append takes at least four requests in sequence, which exceed its timeout.
+    with run_proxy(lambda _: time.sleep(0.75 if is_slow.is_set() else 0)) as endpoint:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", endpoint)
+        with run_node(f"s3://lake/{uuid.uuid4()}") as (_, url):
+            vlake.connect(url).create_table("items", 2).append(rows)
+            table = vlake.connect(url, retry_timeout=0).open_table("items")
+            is_slow.set()
+            try:
+                assert table.append(rows).row_count == 1
+            finally:
+                is_slow.clear()

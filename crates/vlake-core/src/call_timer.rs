@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::deadline::create_timeout_error;
+use crate::slow_store::wait_for_timeout;
 use crate::{Deadline, Result};
 
 /// The timer wakes this often to detect a pause of the process.
@@ -67,13 +67,17 @@ impl CallTimer {
     }
 
     /// Runs `future`, and fails with `Unavailable` at the deadline, because the outcome of
-    /// `operation` is then unknown.
+    /// `operation` is then unknown. A [`crate::SlowStorePolicy`] can change that.
     pub async fn run_operation<T>(
         &self,
         operation: &str,
         future: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        self.wait_for(future).await.unwrap_or_else(|| Err(create_timeout_error(operation)))
+        tokio::select! {
+            biased;
+            result = future => result,
+            error = wait_for_timeout(operation, self.wait_until_expired()) => Err(error),
+        }
     }
 
     async fn wait_until_expired(&self) {

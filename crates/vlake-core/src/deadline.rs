@@ -1,11 +1,13 @@
 //! The time by which a call must be answered.
 
+use std::future::pending;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
-use crate::{Error, Result};
+use crate::Result;
+use crate::slow_store::wait_for_timeout;
 
 /// Set when a call arrives, and applied to each of its waits. It is serialized as the remaining
 /// time, so it reaches a peer without relying on any clock.
@@ -61,18 +63,19 @@ impl Deadline {
     }
 
     /// Runs `future`, and fails with `Unavailable` at the deadline, because the outcome of
-    /// `operation` is then unknown.
+    /// `operation` is then unknown. A [`crate::SlowStorePolicy`] can change that.
     pub async fn run_operation<T>(
         self,
         operation: &str,
         future: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        self.wait_for(future).await.unwrap_or_else(|| Err(create_timeout_error(operation)))
+        let expiry = async { _ = self.wait_for(pending::<()>()).await };
+        tokio::select! {
+            biased;
+            result = future => result,
+            error = wait_for_timeout(operation, expiry) => Err(error),
+        }
     }
-}
-
-pub(crate) fn create_timeout_error(operation: &str) -> Error {
-    Error::unavailable(format!("{operation} did not complete before its deadline"))
 }
 
 impl From<Option<Duration>> for Deadline {
@@ -89,8 +92,6 @@ impl From<Deadline> for Option<Duration> {
 
 #[cfg(test)]
 mod tests {
-    use std::future::pending;
-
     use tokio::time::sleep;
 
     use super::*;

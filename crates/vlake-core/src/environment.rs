@@ -12,7 +12,9 @@ use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, SeedableRng};
 
-use crate::{Compute, Priority, PriorityBoost, SearchActivity, abort_on_panic, catch_panic};
+use crate::{
+    Compute, Priority, PriorityBoost, SearchActivity, WaitTime, abort_on_panic, catch_panic,
+};
 
 const RESTART_DELAY: Duration = Duration::from_secs(10);
 
@@ -55,12 +57,19 @@ pub struct Environment {
     rng: Arc<Mutex<Xoshiro256PlusPlus>>,
     compute: Compute,
     search_activity: Arc<SearchActivity>,
+    slow_store_time: Arc<WaitTime>,
 }
 
 impl Environment {
     pub fn new(host: Arc<dyn Host>, seed: u64, compute: Compute) -> Self {
         let rng = Arc::new(Mutex::new(Xoshiro256PlusPlus::seed_from_u64(seed)));
-        Self { host, rng, compute, search_activity: Arc::default() }
+        Self {
+            host,
+            rng,
+            compute,
+            search_activity: Arc::default(),
+            slow_store_time: Arc::default(),
+        }
     }
 
     /// The environment of a real process, with `thread_count` CPU threads of each priority.
@@ -158,5 +167,10 @@ impl Environment {
 
     pub fn get_search_activity(&self) -> &Arc<SearchActivity> {
         &self.search_activity
+    }
+
+    /// The time during which the store has answered this node's small requests slowly.
+    pub fn get_slow_store_time(&self) -> &Arc<WaitTime> {
+        &self.slow_store_time
     }
 }

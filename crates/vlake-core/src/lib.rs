@@ -15,10 +15,12 @@ mod panics;
 mod read_mode;
 mod recall;
 mod search_activity;
+mod slow_store;
 mod standing_delay;
 mod start_queue;
 pub mod tagged;
 mod types;
+mod wait_time;
 
 pub use backlog::Backlog;
 pub use call_timer::CallTimer;
@@ -32,8 +34,10 @@ pub use outlying_clusters::OutlyingClusters;
 pub use panics::{abort_on_panic, catch_panic, convert_panic};
 pub use read_mode::ReadMode;
 pub use search_activity::SearchActivity;
+pub use slow_store::SlowStorePolicy;
 pub use standing_delay::StandingDelay;
 pub use start_queue::StartQueue;
 pub use types::{
     FileId, IdType, MAX_DIMENSION, Metric, Neighbor, RowFormat, RowId, RowIdRef, SnapshotId,
 };
+pub use wait_time::WaitTime;

@@ -3,6 +3,7 @@
 use std::future::ready;
 
 use vlake_cluster::Cluster;
+use vlake_core::SlowStorePolicy;
 
 use crate::commit::forwarding::forward::COMMIT;
 use crate::commit::open_writes::LIST_OPEN_WRITES;
@@ -46,9 +47,14 @@ pub(super) fn register_services(cluster: &Cluster, catalog: &Catalog) {
     let get = get_catalog.clone();
     cluster.register(&COMMIT, move |(name, submission, deadline, claim_entry)| {
         let catalog = get();
-        deadline.run_operation("forwarded commit", async move {
-            catalog?.open_log(&name).await?.commit_for_peer(submission, deadline, claim_entry).await
-        })
+        async move {
+            let catalog = catalog?;
+            let commit = deadline.run_operation("forwarded commit", async {
+                let table = catalog.open_log(&name).await?;
+                table.commit_for_peer(submission, deadline, claim_entry).await
+            });
+            SlowStorePolicy::new(&catalog.inner.objects.environment, false).attach(commit).await
+        }
     });
     let get = get_catalog.clone();
     cluster.register(&ADMIT, move |(name, id, size_bytes, max_wait)| {

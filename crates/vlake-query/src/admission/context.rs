@@ -11,6 +11,7 @@ use vlake_core::{CallTimer, Deadline, Error, Priority, Reservation, Resource, Re
 use super::Resources;
 use super::cost_budget::{CostPermit, estimate_scan_time};
 use super::read_budget::ReadTurn;
+use super::shortages::Shortages;
 use super::slice_queue::Turn;
 use super::stages::StageTimer;
 
@@ -53,6 +54,7 @@ pub(crate) struct Context<'a> {
     pub started_at: Instant,
     pub stages: StageTimer,
     timer: CallTimer,
+    shortages: Shortages,
     /// Whether a queue may refuse the query. False for work that has started elsewhere.
     may_shed: bool,
     is_client_search: bool,
@@ -78,6 +80,7 @@ impl<'a> Context<'a> {
             started_at,
             stages: StageTimer::new(started_at),
             timer: CallTimer::new(Deadline::NONE),
+            shortages: Shortages::new(resources),
             may_shed: false,
             is_client_search: false,
             costly_nanos,
@@ -130,8 +133,14 @@ impl<'a> Context<'a> {
     pub async fn run_until_deadline<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let result = self.timer.wait_for(work).await;
         result.unwrap_or_else(|| {
-            Err(self.resources.create_timeout_error(self.started_at, self.stages.get_stage()))
+            let stage = self.stages.get_stage();
+            Err(self.resources.create_timeout_error(self.started_at, stage, &self.shortages))
         })
+    }
+
+    /// Records that an owner has kept the search waiting for long, while it answered other calls.
+    pub fn record_busy_owner(&self) {
+        self.shortages.has_busy_owner.store(true, Ordering::Relaxed);
     }
 
     /// See [`CallTimer::run_as_work`].
@@ -376,6 +385,37 @@ mod tests {
             }
             assert_eq!(context.get_deadline().get_remaining_time().as_secs(), expected_seconds);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn timeout_is_an_overload_only_if_a_resource_was_short_during_the_search() {
+        let (resources, _guard) =
+            Resources::start(Environment::for_test(0), QueryOptions::default());
+        let time_out = async |wait: &dyn Fn(&Context<'_>), wait_seconds| {
+            let context = Context::for_search(&resources, Deadline::start_call(), true);
+            let work = async {
+                let turns = [0; 2]
+                    .map(|_| resources.admission.cpu_queue.wait_for_slice(None, Duration::ZERO));
+                let [first_turn, second_turn] = turns;
+                let first_turn = first_turn.await;
+                let release = async {
+                    tokio::time::sleep(Duration::from_secs(wait_seconds)).await;
+                    drop(first_turn);
+                };
+                drop(tokio::join!(release, second_turn));
+                tokio::time::sleep(Duration::from_secs(2 - wait_seconds)).await;
+                wait(&context);
+                std::future::pending::<Result<()>>().await
+            };
+            context.run_until_deadline(work).await.unwrap_err().get_exhausted_resource()
+        };
+        let record_slow_store = |_: &Context<'_>| {
+            resources.environment.get_slow_store_time().record_wait(Duration::from_secs(2));
+        };
+        assert_eq!(time_out(&|_| {}, 2).await, Some(Resource::Cpu));
+        assert_eq!(time_out(&record_slow_store, 0).await, Some(Resource::Store));
+        assert_eq!(time_out(&|it| it.record_busy_owner(), 0).await, Some(Resource::Peers));
+        assert_eq!(time_out(&|_| {}, 0).await, None);
     }
 
     #[tokio::test(start_paused = true)]

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tokio::task::yield_now;
 use tokio::time::Instant;
-use vlake_core::{Backlog, Compute, Priority, Resource, Result, StartQueue};
+use vlake_core::{Backlog, Compute, Priority, Resource, Result, StartQueue, WaitTime};
 
 use super::slice_queue::{SliceQueue, Turn};
 use crate::QueryOptions;
@@ -35,6 +35,8 @@ pub(crate) struct CpuQueue {
     bypass_count: AtomicUsize,
     sample_interval: usize,
     pub slices: SliceQueue,
+    /// Of the slices and the pool jobs of started searches.
+    pub wait_time: WaitTime,
 }
 
 impl CpuQueue {
@@ -49,6 +51,7 @@ impl CpuQueue {
             bypass_count: AtomicUsize::new(0),
             sample_interval: SAMPLE_INTERVAL * thread_count,
             slices: SliceQueue::new(thread_count),
+            wait_time: WaitTime::default(),
         }
     }
 
@@ -94,15 +97,28 @@ impl CpuQueue {
 
     /// Runs a job of an ordinary search on the compute pool.
     pub async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        self.pool_jobs.count_work(self.compute.run(Priority::Foreground, job)).await
+        let queued_at = Instant::now();
+        let job = self.compute.run(Priority::Foreground, move || (queued_at.elapsed(), job()));
+        let (delay, output) = self.pool_jobs.count_work(job).await;
+        self.record_delay(delay);
+        output
+    }
+
+    /// A short queue also forms on a node that has idle time.
+    fn record_delay(&self, delay: Duration) {
+        if delay > self.target_delay / 4 {
+            self.wait_time.record_wait(delay);
+        }
     }
 
     /// Waits until a costly search may run a slice of `cpu_time`.
     pub async fn wait_for_slice(&self, due_at: Option<Instant>, cpu_time: Duration) -> Turn<'_> {
+        let queued_at = Instant::now();
         let turn = self.slices.acquire_turn(due_at).await;
         // A queued search starts its first round only after its own passes.
         let idle_pass_count = if self.queue.is_empty() { 1 } else { PASS_COUNT + 1 };
         self.slices.yield_to_ordinary_work(cpu_time, idle_pass_count).await;
+        self.record_delay(queued_at.elapsed());
         turn
     }
 }

@@ -7,6 +7,7 @@ mod cpu_queue;
 mod gate;
 mod peer_limit;
 mod read_budget;
+mod shortages;
 mod slice_queue;
 mod stages;
 mod wide_searches;
@@ -21,6 +22,7 @@ pub(crate) use self::context::{Context, MeasurementPriority};
 use self::gate::Admission;
 pub(crate) use self::peer_limit::RoundPermit;
 use self::read_budget::ReadBudget;
+use self::shortages::Shortages;
 pub(crate) use self::stages::Stage;
 use self::wide_searches::WideSearches;
 use crate::QueryOptions;
@@ -60,12 +62,17 @@ impl Resources {
     }
 
     /// The error of a search that has missed its deadline: 429 if a resource is short, and else 503.
-    fn create_timeout_error(&self, started_at: Instant, stage: Stage) -> Error {
+    fn create_timeout_error(
+        &self,
+        started_at: Instant,
+        stage: Stage,
+        shortages: &Shortages,
+    ) -> Error {
         const MESSAGE: &str = "search did not complete before its deadline";
         let lacks_store = self.read_budget.has_backlog_since(started_at);
         let lacks_cpu = !matches!(stage, Stage::Probe) && !self.admission.cpu_queue.is_empty();
         let shortage = lacks_store.then_some(Resource::Store).or(self.admission.find_shortage());
-        match shortage.or(lacks_cpu.then_some(Resource::Cpu)) {
+        match shortage.or(shortages.find_shortage(self)).or(lacks_cpu.then_some(Resource::Cpu)) {
             Some(resource) => Error::overloaded(resource, MESSAGE),
             None => Error::unavailable(MESSAGE),
         }

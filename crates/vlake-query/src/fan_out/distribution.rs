@@ -468,6 +468,9 @@ impl<'a, W: Work> Dispatch<'a, W> {
                 is_peer_reachable: view.find_member(call.peer).is_none_or(|it| it.is_reachable),
             };
             let (mut verdict, mut delay) = policy.judge_call(status);
+            if !call.is_local && policy.is_owner_busy(status) {
+                context.record_busy_owner();
+            }
             // The wait in an owner's queue looks like silence if this node has no other calls to it, and reading the
             // store would cost many times the scan. So the call of a large search only gets a hedge.
             let is_held = context.get_costly_cpu_time() >= Some(MIN_HELD_CPU_TIME)

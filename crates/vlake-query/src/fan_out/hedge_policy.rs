@@ -85,6 +85,11 @@ impl HedgePolicy {
             && call.elapsed_time >= self.hedge_delay.min(usual_silence)
     }
 
+    /// Whether `call` has waited for half of `fallback_delay`, and its owner is still answering others.
+    pub fn is_owner_busy(&self, call: CallStatus) -> bool {
+        call.elapsed_time >= self.fallback_delay / 2 && call.peer_silence < call.elapsed_time / 2
+    }
+
     fn get_usual_silence(&self, call: CallStatus) -> Duration {
         let time_budget = self.min_wait.max(call.time_to_deadline / REMAINING_TIME_DIVISOR);
         self.hedge_delay.min(time_budget).max(self.get_check_interval())

@@ -163,7 +163,9 @@ async fn repeat_request<T, F: Future<Output = Result<T>>>(
                 result.as_ref().err().filter(|error| error.kind() == ErrorKind::Unavailable);
             limiter.record_availability(error.is_none());
             let Some(error) = error else {
-                limiter.latencies.lock().record_completion(shape, started_at);
+                if limiter.latencies.lock().record_completion(shape, started_at) {
+                    limiter.environment.get_slow_store_time().record_wait(started_at.elapsed());
+                }
                 return result;
             };
             let Some(failure) = error.get_source::<TransientFailure>() else { return result };

@@ -17,6 +17,8 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_millis(800);
 const LATENCY_FACTOR: u32 = 3;
 const SMOOTHING_DIVISOR: u32 = 8;
 const INITIAL_LATENCY: Duration = Duration::from_millis(60);
+/// At this latency, the longest chain of requests, a creation on MinIO, takes most of a call's timeout.
+const MIN_SLOW_LATENCY: Duration = Duration::from_millis(150);
 /// The bounds on the delay grow by the transfer time at these rates.
 const FAST_BYTES_PER_SECOND: f64 = 32e6;
 const SLOW_BYTES_PER_SECOND: f64 = 1e6;
@@ -44,12 +46,15 @@ impl Latencies {
         delay.saturating_mul(2u32.saturating_pow(hedge_count)).min(get_max_delay(shape))
     }
 
-    pub fn record_completion(&mut self, shape: RequestShape, started_at: Instant) {
+    /// Returns whether the attempt was small and slow, and similar ones are slow too.
+    pub fn record_completion(&mut self, shape: RequestShape, started_at: Instant) -> bool {
         let (group, latency) =
             (self.get_group(shape), started_at.elapsed().min(get_max_delay(shape)));
         let mean = group.mean_latency.unwrap_or(INITIAL_LATENCY);
-        group.mean_latency = Some(mean - mean / SMOOTHING_DIVISOR + latency / SMOOTHING_DIVISOR);
+        let mean = mean - mean / SMOOTHING_DIVISOR + latency / SMOOTHING_DIVISOR;
+        group.mean_latency = Some(mean);
         group.latest_start = group.latest_start.max(Some(started_at));
+        shape.size_bytes < SMALLEST_GROUP_SIZE_BYTES && latency.min(mean) >= MIN_SLOW_LATENCY
     }
 
     /// Whether a similar attempt that began after `started_at` has completed.

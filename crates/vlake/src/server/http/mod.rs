@@ -49,7 +49,7 @@ use tokio::time::timeout;
 use tower::ServiceExt;
 use vlake_api::IDEMPOTENCY_KEY_HEADER;
 use vlake_catalog::{ALIAS_LOG_NAME, IdempotencyKey};
-use vlake_core::{Compute, Error, ErrorKind, Resource, Result};
+use vlake_core::{Compute, Error, ErrorKind, Resource, Result, SlowStorePolicy};
 use vlake_node::Node;
 
 use self::alias_resolution::{Resolver, Target};
@@ -143,7 +143,9 @@ impl Api {
             )
             .await
         };
-        let result = AssertUnwindSafe(respond).catch_unwind().await;
+        let policy =
+            SlowStorePolicy::new(self.services.node.get_environment(), call.access == Access::Read);
+        let result = AssertUnwindSafe(policy.attach(respond)).catch_unwind().await;
         let result =
             result.unwrap_or_else(|_| Err(Error::internal("the request handler panicked")));
         let mut response = result.map_err(ApiError::from).into_response();
