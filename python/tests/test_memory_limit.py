@@ -38,7 +38,6 @@ def test_appends_beside_searches_stay_within_the_lowest_memory_limit(tmp_path):
         assert read_peak_mib(node.pid) <= 128
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the peak depends on timing")
 def test_concurrent_verifications_of_a_backup_stay_within_the_memory_limit(tmp_path):
     backup, names = tmp_path / "backup", [f"table{index}" for index in range(8)]
     id_lists = [[f"id-{step}-{index:018d}" for index in range(900_000)] for step in range(2)]

@@ -1,4 +1,4 @@
-"""Open bugs: state that is in no budget takes a node above its `--memory-limit`.
+"""Workloads whose state must not take a node above its `--memory-limit`.
 
 Each test names its file under journal/bugs/memory/. It ends as soon as the limit is exceeded, and
 its whole workload needs at least 1.5 times that limit.
@@ -83,7 +83,6 @@ def large_store(tmp_path_factory):
         yield store, table
 
 
-@exceeds_memory_limit
 def test_deletes_by_filter_keep_other_nodes_within_the_memory_limit(large_store):
     """See snapshots-copy-deleted-positions.md."""
     store, table = large_store
@@ -94,7 +93,6 @@ def test_deletes_by_filter_keep_other_nodes_within_the_memory_limit(large_store)
             check_peak(node)
 
 
-@exceeds_memory_limit
 def test_concurrent_counts_stay_within_the_memory_limit(large_store):
     """See concurrent-counts-exceed-memory-limit.md."""
     with (
@@ -116,15 +114,20 @@ def test_concurrent_counts_stay_within_the_memory_limit(large_store):
         check_peak(node)
 
 
-@exceeds_memory_limit
 def test_idle_tables_stay_within_the_memory_limit(tmp_path):
     """See idle-tables-exceed-memory-limit.md."""
     with run_node(tmp_path, *SMALL_NODE_ARGUMENTS) as (node, url), ThreadPoolExecutor(8) as pool:
         connection = connect_to_node(url)
-        for start in range(0, 7000, 100):
-            names = [f"table{index}" for index in range(start, start + 100)]
-            list(pool.map(lambda name: connection.create_table(name, 2), names))
-            check_peak(node)
+        with pytest.raises(vlake.TooLargeError, match="--memory-limit"):  # noqa: PT012
+            for start in range(0, 7000, 100):
+                names = [f"table{index}" for index in range(start, start + 100)]
+                list(pool.map(lambda name: connection.create_table(name, 2), names))
+                check_peak(node)
+        assert len(connection.list_tables()) > 550
+        check_peak(node)
+    with run_node(tmp_path, *SMALL_NODE_ARGUMENTS) as (node, url):
+        assert len(connect_to_node(url).list_tables()) > 550
+        check_peak(node)
 
 
 def test_update_of_many_values_stays_within_the_memory_limit(tmp_path):

@@ -48,6 +48,7 @@ pub use commit::write_permit::WritePermit;
 pub use gc::GcReport;
 pub use gc::lease::FenceLease;
 pub use gc::verify::{VerifyReport, VerifyScope};
+pub use log::shared_deletions::SharedDeletionVectors;
 pub use options::CatalogOptions;
 pub use reader::delete_history::DeleteBatch;
 pub use reader::probe::ProbeMark;

@@ -6,7 +6,7 @@ use std::time::Duration;
 pub struct CatalogOptions {
     /// The capacity of the cache of checkpoint chunks, deletion vectors and side objects.
     pub cache_size_bytes: usize,
-    /// The number of snapshots before the head that stay in memory. Fewer do while the tombstones
+    /// The number of snapshots before the head that stay in memory. Fewer do while the tombstones and deleted positions
     /// that only they hold exceed `cache_size_bytes`, or those of all tables do.
     pub recent_snapshot_count: usize,
 

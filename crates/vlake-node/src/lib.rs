@@ -84,6 +84,7 @@ struct Shared {
     backup_lock: tokio::sync::Mutex<()>,
     result_budget: MemoryBudget,
     exact_result_budget: MemoryBudget,
+    selection_limits: rows::SelectionLimits,
     delayed_refusals: Semaphore,
     is_ready: watch::Sender<bool>,
     tasks: Mutex<Option<Tasks>>,
@@ -133,6 +134,7 @@ impl Node {
             .with_background_share(options.write_memory_bytes / backup::MEMORY_DIVISOR);
         let column_budgets =
             ColumnBudgets { results: result_budget.clone(), overflow: write_budget.clone() };
+        let selection_limits = rows::SelectionLimits::new(options.query.max_concurrent_query_count);
         let boost = PriorityBoost::default();
         let query_engine = QueryEngine::start(
             environment.with_boost(&boost),
@@ -216,6 +218,7 @@ impl Node {
             backup_lock: Default::default(),
             result_budget,
             exact_result_budget: MemoryBudget::new(options.exact_result_memory_bytes),
+            selection_limits,
             delayed_refusals: Semaphore::new(search::DELAYED_REFUSALS_PER_THREAD * thread_count),
             is_ready,
             tasks,

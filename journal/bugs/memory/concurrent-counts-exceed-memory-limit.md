@@ -1,11 +1,10 @@
-# Concurrent counts exceed the memory limit (open)
+# Concurrent counts exceeded the memory limit
 
-**Found by** an independent tester (a model).
-
-**Symptom.** On 8M rows, 7% of them deleted by filter, 400 concurrent counts took a node of 512 MiB to about 990 MiB, and none got 429. Without the delete, the peak was 317 MiB.
-
-**Cause,** from reading the code. `Node::count_rows` takes no admission permit, and `RowSelector::stream_files` copies the deletion vectors of 256 files for each call, in no budget. Scans, and changes by filter, use the same selector.
-
-**Direction of the fix.** Limit the running selections, and reserve or share their deletion vectors. No fix was tried.
-
-**Test.** `test_concurrent_counts_stay_within_the_memory_limit` in `python/tests/test_unbudgeted_memory.py` is an expected failure.
+- **Found by** an independent tester (a model).
+- **Symptom.** On 8M rows, 7% of them deleted by filter, 400 concurrent counts took a node of 512 MiB to about 990 MiB, and none got 429. Without the delete, the peak was 317 MiB.
+- **Cause.** Each selection copied the deletion vectors of 256 files, and had 32 pieces in flight. Nothing limited the selections. Each exact search copied the vectors of 16,384 files, and each audit those of 1,024.
+- **Fix.** These readers use the snapshot's deleted positions in place, and [share one copy](../../deleted-positions.md#readers) of the stored vectors. A node runs one count or scan for each 2 MiB of its limit, and a further one
+  waits for a second and then gets 429. All selections share as many permits for pieces. Each also has one of its own, so stalled counts stop no other one.
+- **Cost.** Beside many other selections, a count reads fewer pieces at once.
+- **Tests.** `counts_are_limited_and_a_stalled_one_blocks_no_count_of_another_table` in `vlake-node`, `readers_share_stored_deletion_vectors_until_a_fold_changes_them` in `vlake-catalog`,
+  and `test_concurrent_counts_stay_within_the_memory_limit`.

@@ -1,6 +1,7 @@
 //! The tables of one store.
 
 mod aliases;
+mod memory;
 mod reservations;
 mod services;
 mod upgrade;
@@ -15,9 +16,10 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use tokio::time::{sleep, timeout};
 use vlake_cluster::Cluster;
-use vlake_core::{Environment, Error, ErrorKind, Resource, Result};
+use vlake_core::{Environment, Error, ErrorKind, Result};
 use vlake_storage::{Store, StoreClass};
 
+pub use self::memory::TombstoneUsage;
 use crate::log::decode_entry;
 use crate::log::head::create_table_not_found_error;
 use crate::log::names::{NAME_DIRECTORY, has_log, list_root_names};
@@ -42,31 +44,6 @@ struct CatalogInner {
     tables: RwLock<FxHashMap<String, Table>>,
     /// For the listing of the store.
     poll_schedule: PollSchedule,
-}
-
-/// The memory that the tombstones of all tables take on each node.
-#[derive(Clone, Copy, Debug)]
-pub struct TombstoneUsage {
-    pub size_bytes: usize,
-    /// The tables that have tombstones.
-    pub table_count: usize,
-    /// The least limit of the cluster's members.
-    pub limit_bytes: usize,
-}
-
-impl TombstoneUsage {
-    /// Refuses a delete or an upsert while the tombstones exceed their limit.
-    pub fn check_capacity(self) -> Result<()> {
-        let Self { size_bytes, limit_bytes, .. } = self;
-        if size_bytes < limit_bytes {
-            return Ok(());
-        }
-        let message = format!(
-            "tombstones take {size_bytes} bytes until an index node applies them, and the least \
-             --memory-limit of the cluster leaves {limit_bytes} for them"
-        );
-        Err(Error::overloaded(Resource::Memory, message))
-    }
 }
 
 impl Catalog {
@@ -97,37 +74,11 @@ impl Catalog {
         }
     }
 
-    /// Sums over the heads of the tables that this node has opened.
-    pub fn measure_tombstones(&self) -> TombstoneUsage {
-        let view = self.inner.cluster.as_ref().map(Cluster::get_view);
-        let limit_bytes = view.map_or(usize::MAX, |view| view.get_tombstone_limit_bytes());
-        let mut usage = TombstoneUsage { size_bytes: 0, table_count: 0, limit_bytes };
-        for head in
-            self.inner.tables.read().values().filter_map(|table| table.inner.head.get().snapshot)
-        {
-            let size_bytes = head.get_tombstone_size_bytes();
-            usage.size_bytes += size_bytes;
-            usage.table_count += usize::from(head.get_tombstone_count() > 0);
-        }
-        usage
-    }
-
     /// Lets replayed snapshots with many tombstones take `spare_bytes` beyond `cache_size_bytes` until the next
     /// call, which evicts what no longer fits. Returns the accepted bytes: none without such a snapshot.
     pub fn offer_spare_memory(&self, spare_bytes: usize) -> usize {
         let Objects { large_snapshot_caches, options, .. } = &*self.inner.objects;
         large_snapshot_caches.offer_spare_memory(spare_bytes, options.cache_size_bytes)
-    }
-
-    /// Whether the table of `head` should retire its tombstones now, so that their limit is not reached.
-    /// The tables that need not do so together hold less than an eighth of the limit.
-    pub fn should_retire_tombstones(&self, head: &Snapshot) -> bool {
-        if head.get_tombstone_count() == 0 {
-            return false;
-        }
-        let TombstoneUsage { size_bytes, table_count, limit_bytes } = self.measure_tombstones();
-        size_bytes >= limit_bytes / 2
-            && head.get_tombstone_size_bytes() >= limit_bytes / 8 / table_count.max(1)
     }
 
     /// An estimate of the memory that cached chunks take.
@@ -183,6 +134,13 @@ impl Catalog {
         settings.validate()?;
         validate_definitions(attributes, settings)?;
         if self.find_open_table(name).is_none_or(|table| table.get_cached_head().is_err()) {
+            if let Err(refusal) = self.check_table_capacity() {
+                // The call may be the repeat of a creation that this node has not read yet.
+                match Box::pin(self.open_table(name)).await {
+                    Err(error) if error.kind() == ErrorKind::TableNotFound => return Err(refusal),
+                    result => drop(result?),
+                }
+            }
             self.check_foreign_objects(name).await?;
         }
         Ok(())

@@ -106,7 +106,8 @@ impl Table {
             return Ok(None);
         };
         let copied_head = self.get_snapshot(record.snapshot).await?;
-        let reachability = Reachability::compute(log, &head, Extent::Head).await?;
+        let compute = Reachability::compute(log, &head, Extent::Head);
+        let reachability = log.objects.replay_limits.run_inspection(compute).await?;
         Ok(Some(EarlierObjects { table: self.clone(), head, copied_head, reachability }))
     }
 }

@@ -39,8 +39,14 @@ impl TableWriter {
             let started_at = Instant::now();
             let rank = self.inner.peers.as_ref().map_or(0, |it| it.find_own_rank(Role::Index));
             let period = STANDBY_ROUND_PERIOD.saturating_pow(rank as u32);
-            if number.is_multiple_of(period) && self.is_writable().await.unwrap_or(false) {
-                idle_period = self.run_background_round(collector, idle_period, period).await;
+            if number.is_multiple_of(period) {
+                let run_round = move || async move {
+                    match self.is_writable().await.unwrap_or(false) {
+                        true => self.run_background_round(collector, idle_period, period).await,
+                        false => idle_period,
+                    }
+                };
+                idle_period = self.inner.log.objects.gc_pacer.run_work(run_round).await;
             }
             self.wait_for_next_round(collector, started_at, idle_period.as_ref()).await;
         }

@@ -131,7 +131,9 @@ impl Reachability {
                 .await?;
             Ok(chunk.file_ids.zip(files).collect())
         };
-        let tail = (state.get_tail_start()..).zip(state.tail_files.iter().cloned()).collect();
+        let tail = (state.get_tail_start()..)
+            .zip(state.tail_files.iter().map(|it| DataFile::clone(it)))
+            .collect();
         let chunks = stream::iter(chunks).map(read_chunk).buffered(CHUNK_CONCURRENCY);
         chunks.chain(stream::iter([Ok(tail)])).boxed()
     }

@@ -14,6 +14,7 @@ use crate::DeletionVectors;
 use crate::log::keys;
 use crate::log::objects::{FORMAT_VERSION, Objects, REQUEST_CONCURRENCY, StoredObject};
 use crate::log::path_table::PathTable;
+use crate::log::shared_deletions::{SharedDeletionVectors, UnionKey};
 use crate::state::State;
 use crate::state::checkpoint::{DeletionMerge, FileChunk};
 use crate::state::keys::{Key, KeyRecord};
@@ -85,7 +86,7 @@ fn check_file_ids(state: &State, file_ids: &Range<FileId>) -> Result<()> {
 
 fn iterate_tail<'a>(state: &'a State, ids: &Range<FileId>) -> impl Iterator<Item = &'a DataFile> {
     let start = state.get_tail_start();
-    (ids.start.max(start)..ids.end).map(move |id| &state.tail_files[(id - start) as usize])
+    (ids.start.max(start)..ids.end).map(move |id| &*state.tail_files[(id - start) as usize])
 }
 
 pub(crate) async fn get_files(
@@ -201,9 +202,27 @@ pub(crate) async fn get_deletion_vectors(
     state: &State,
     file_ids: Range<FileId>,
 ) -> Result<DeletionVectors> {
-    // The tombstones of later files are all live, so `is_hidden` reports their deleted rows.
-    let retired_ids = file_ids.start..file_ids.end.min(state.retired_file_id_end);
-    load_deletion_vectors(objects, state, retired_ids).await
+    load_deletion_vectors(objects, state, select_retired_ids(state, file_ids)).await
+}
+
+/// As [`get_deletion_vectors`], but callers with the same `file_ids` and stored objects share one copy.
+pub(crate) async fn share_deletion_vectors(
+    objects: &Objects,
+    state: &State,
+    file_ids: Range<FileId>,
+) -> Result<SharedDeletionVectors> {
+    let file_ids = select_retired_ids(state, file_ids);
+    if file_ids.is_empty() {
+        return Ok(SharedDeletionVectors::default());
+    }
+    let references = state.list_deletion_references(select_chunks(state, &file_ids));
+    let key = UnionKey::new(references.iter().map(|(path, _)| &**path), &file_ids);
+    objects.deletion_unions.get_or_load(key, load_union(objects, references, file_ids)).await
+}
+
+/// The tombstones of later files are all live, so `is_hidden` reports their deleted rows.
+fn select_retired_ids(state: &State, file_ids: Range<FileId>) -> Range<FileId> {
+    file_ids.start..file_ids.end.min(state.retired_file_id_end)
 }
 
 pub(crate) async fn load_deletion_vectors(

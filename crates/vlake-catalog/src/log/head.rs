@@ -74,13 +74,13 @@ struct RecentSnapshot {
     snapshot: Snapshot,
     /// The entry that made it.
     entry: Entry,
-    /// The memory of the previous snapshot's tombstones that this one does not share.
+    /// The memory of the previous snapshot's tombstones and deleted positions that this one does not share.
     replaced_size_bytes: usize,
     installed_at: Instant,
 }
 
 impl History {
-    /// The memory of tombstones that only the snapshots before the head hold.
+    /// The memory of tombstones and deleted positions that only the snapshots before the head hold.
     fn measure_replaced_bytes(&self) -> usize {
         self.recent.iter().skip(1).map(|recent| recent.replaced_size_bytes).sum()
     }
@@ -162,11 +162,11 @@ impl HeadCache {
         Some(history.recent.get(index as usize)?.snapshot.clone())
     }
 
-    /// The memory that the tombstones of the head and of the recent snapshots take.
+    /// The memory that the tombstones and deleted positions of the head and of the recent snapshots take.
     pub fn measure_tombstone_bytes(&self) -> usize {
         let history = self.history.read();
         let head = history.head.snapshot.as_ref();
-        head.map_or(0, Snapshot::get_tombstone_size_bytes) + history.measure_replaced_bytes()
+        head.map_or(0, Snapshot::get_delete_size_bytes) + history.measure_replaced_bytes()
     }
 
     /// The head's id and the entries after `after`, as far as they are in memory.
@@ -190,8 +190,7 @@ impl HeadCache {
             && previous.get_uuid() == next.identity.uuid
         {
             files::cache_sealed_paths(objects, previous.get_state(), next);
-            replaced_size_bytes =
-                previous.get_state().tombstones.measure_replaced_bytes(&next.tombstones);
+            replaced_size_bytes = previous.get_state().measure_replaced_bytes(next);
         }
         let snapshot = state.map(|state| Snapshot::new(state, objects.clone()));
         entry.iter().for_each(|entry| self.log.record_applied_entry(entry));
@@ -444,7 +443,9 @@ impl HeadCache {
         let cache = self.clone();
         self.run_detached(async move {
             let _guard = guard;
-            cache.load_head(head, id).await
+            let (is_opening, load) = (head.id == 0, Box::pin(cache.load_head(head, id)));
+            let limits = &cache.log.objects.replay_limits;
+            if is_opening { limits.run_opening(load).await } else { load.await }
         })
         .await
     }

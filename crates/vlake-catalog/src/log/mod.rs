@@ -14,9 +14,11 @@ pub(crate) mod import;
 pub(crate) mod keys;
 pub(crate) mod names;
 pub(crate) mod objects;
+pub(crate) mod pacing;
 pub(crate) mod path_table;
 mod prefetch;
 pub(crate) mod replay_queue;
+pub(crate) mod shared_deletions;
 pub(crate) mod snapshot_caches;
 pub(crate) mod tombstone_chunks;
 

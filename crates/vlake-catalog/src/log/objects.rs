@@ -18,7 +18,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::CatalogOptions;
 use crate::legacy::{FIRST_TAGGED_VERSION, LegacyObject};
 use crate::log::clock::StoreClock;
+use crate::log::pacing::Pacer;
 use crate::log::replay_queue::{ReplayLimits, charge_replay};
+use crate::log::shared_deletions::DeletionUnions;
 use crate::log::snapshot_caches::LargeSnapshotCaches;
 use crate::state::State;
 use crate::state::paths::{HASHED_PREFIX, requires_path_hash};
@@ -100,6 +102,10 @@ pub(crate) struct Objects {
     pub table_count: AtomicUsize,
     pub replay_limits: ReplayLimits,
     pub large_snapshot_caches: LargeSnapshotCaches,
+    pub deletion_unions: DeletionUnions,
+    /// For the probes of polls.
+    pub poll_pacer: Pacer,
+    pub gc_pacer: Pacer,
     cache: Cache<Arc<str>, CachedObject, SizeWeighter, FxBuildHasher>,
 }
 
@@ -128,6 +134,9 @@ impl Objects {
             table_count,
             replay_limits,
             large_snapshot_caches,
+            deletion_unions: DeletionUnions::default(),
+            poll_pacer: Pacer::default(),
+            gc_pacer: Pacer::default(),
             cache,
         }
     }

@@ -1,13 +1,14 @@
 //! Admits the replays of one table's earlier snapshots, as many at once as their tombstones allow.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, OnceCell, OwnedMutexGuard};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use vlake_core::{MemoryBudget, Result, SnapshotId};
 
 use crate::Snapshot;
@@ -15,6 +16,8 @@ use crate::Snapshot;
 const MAX_CONCURRENT_REPLAY_COUNT: usize = 16;
 /// After an inspection has held its lock for this long, it releases it before the next log entry.
 const INSPECTION_TIME_SLICE: Duration = Duration::from_millis(250);
+/// An inspection or an opening that has loaded no object for this long releases its lock, and queues again.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 tokio::task_local! {
     /// Of the replay that the task is running.
@@ -42,6 +45,23 @@ impl ReplayUsage {
         let (loaded_bytes, overrun_guard) = Default::default();
         let overrun_lock = overrun_lock.clone();
         Arc::new(Self { reserved_bytes, loaded_bytes, overrun_lock, overrun_guard, time_slice })
+    }
+
+    /// Runs `step`, but keeps the lock only while that makes progress, so a stalled table blocks no other one.
+    async fn run_unless_stalled<T>(self: Arc<Self>, step: impl Future<Output = T>) -> T {
+        let mut step = pin!(REPLAY_USAGE.scope(self.clone(), step));
+        loop {
+            let loaded_bytes = self.loaded_bytes.load(Ordering::Relaxed);
+            if let Ok(output) = timeout(STALL_TIMEOUT, &mut step).await {
+                return output;
+            }
+            let mut guard = self.overrun_guard.lock();
+            if self.loaded_bytes.load(Ordering::Relaxed) == loaded_bytes
+                && guard.get().is_some_and(|(_, time)| time.elapsed() >= STALL_TIMEOUT)
+            {
+                *guard = Arc::default();
+            }
+        }
     }
 }
 
@@ -82,6 +102,8 @@ pub(crate) struct ReplayLimits {
     overrun_lock: Arc<AsyncMutex<()>>,
     /// The same for [`Self::run_inspection`], so that no search waits for it.
     inspection_lock: Arc<AsyncMutex<()>>,
+    /// The same for [`Self::run_opening`].
+    opening_lock: Arc<AsyncMutex<()>>,
 }
 
 impl ReplayLimits {
@@ -90,17 +112,29 @@ impl ReplayLimits {
             large_replay_budget: MemoryBudget::new(capacity_bytes),
             overrun_lock: Arc::default(),
             inspection_lock: Arc::default(),
+            opening_lock: Arc::default(),
         }
     }
 
     /// Runs a step of a listing or a verification. Of all tables' steps, one at a time may load more than a
     /// small replay does. `step` must not refresh a head, whose other readers would then wait too.
     pub async fn run_inspection<T>(&self, step: impl Future<Output = T>) -> T {
-        let size_bytes =
-            self.large_replay_budget.get_capacity_bytes() / MAX_CONCURRENT_REPLAY_COUNT;
-        let usage =
-            ReplayUsage::new(size_bytes, &self.inspection_lock, Some(INSPECTION_TIME_SLICE));
-        REPLAY_USAGE.scope(usage, step).await
+        let usage = ReplayUsage::new(
+            self.get_small_size_bytes(),
+            &self.inspection_lock,
+            Some(INSPECTION_TIME_SLICE),
+        );
+        usage.run_unless_stalled(Box::pin(step)).await
+    }
+
+    /// Runs the first load of a table's head. One at a time may load more than a small replay does.
+    pub async fn run_opening<T>(&self, load: impl Future<Output = T>) -> T {
+        let usage = ReplayUsage::new(self.get_small_size_bytes(), &self.opening_lock, None);
+        usage.run_unless_stalled(load).await
+    }
+
+    fn get_small_size_bytes(&self) -> usize {
+        self.large_replay_budget.get_capacity_bytes() / MAX_CONCURRENT_REPLAY_COUNT
     }
 }
 
@@ -154,7 +188,7 @@ impl ReplayQueue {
         let result = REPLAY_USAGE.scope(usage, replay).await;
         if let Some(Ok(snapshot)) = &result {
             let mut max_size_bytes = self.max_size_bytes.lock();
-            *max_size_bytes = max_size_bytes.max(Some(snapshot.get_tombstone_size_bytes()));
+            *max_size_bytes = max_size_bytes.max(Some(snapshot.get_delete_size_bytes()));
         }
         result
     }

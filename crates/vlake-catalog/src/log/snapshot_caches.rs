@@ -1,4 +1,4 @@
-//! Bounds the tombstones of the replayed snapshots that all tables of a catalog keep.
+//! Bounds the tombstones and deleted positions of the replayed snapshots that all tables of a catalog keep.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -7,6 +7,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::Snapshot;
+use crate::state::deleted_positions::DeletedPositions;
 use crate::state::tombstones::Tombstones;
 
 /// The replayed snapshots of one table. The least recently used is first.
@@ -71,12 +72,14 @@ impl LargeSnapshotCaches {
     }
 }
 
-/// Whether the tombstones of `snapshots` exceed `max_size_bytes`. The first sum is a cheap upper bound.
+/// Whether the deletes of `snapshots` exceed `max_size_bytes`. The first sum is a cheap upper bound.
 pub(crate) fn exceeds_size(snapshots: &VecDeque<Snapshot>, max_size_bytes: usize) -> bool {
-    snapshots.iter().map(Snapshot::get_tombstone_size_bytes).sum::<usize>() > max_size_bytes
+    snapshots.iter().map(Snapshot::get_delete_size_bytes).sum::<usize>() > max_size_bytes
         && measure_distinct_bytes(snapshots) > max_size_bytes
 }
 
 fn measure_distinct_bytes(snapshots: &VecDeque<Snapshot>) -> usize {
-    Tombstones::measure_distinct_bytes(snapshots.iter().map(|it| &it.get_state().tombstones))
+    let states = snapshots.iter().map(Snapshot::get_state);
+    Tombstones::measure_distinct_bytes(states.clone().map(|state| &state.tombstones))
+        + DeletedPositions::measure_distinct_bytes(states.map(|state| &state.removals.rows))
 }

@@ -151,7 +151,7 @@ impl TableReader {
         }
     }
 
-    /// The memory that the tombstones of the head and of the snapshots just before it take.
+    /// The memory that the tombstones and deleted positions of the head and of the snapshots just before it take.
     pub fn measure_tombstone_bytes(&self) -> usize {
         self.inner.head.measure_tombstone_bytes()
     }
@@ -186,7 +186,7 @@ impl TableReader {
         }
         // A replay that has begun outlives a caller whose deadline passes, so that a later one finds its result.
         let (table, (sender, snapshot)) = (self.clone(), oneshot::channel());
-        let head_size_bytes = head.get_tombstone_size_bytes();
+        let head_size_bytes = head.get_delete_size_bytes();
         self.get_environment().spawn(async move {
             let queue = &table.inner.replay_queue;
             let _guard = queue.lock_snapshot(id).await;

@@ -66,7 +66,7 @@ impl TableReader {
                     let table = Self { inner };
                     table.release_history();
                     if table.inner.head.watch.receiver_count() > 0 {
-                        table.poll_head().await.ok();
+                        Box::pin(table.poll_head()).await.ok();
                     }
                 }
             });
@@ -80,7 +80,8 @@ impl TableReader {
         let poll = async {
             let id = self.inner.head.get_id();
             let is_behind = id == 0 || self.inner.log.contains(id + 1).await?;
-            if is_behind { self.refresh_head().await } else { Ok(()) }
+            let pacer = &self.inner.log.objects.poll_pacer;
+            if is_behind { pacer.run_work(|| self.refresh_head()).await } else { Ok(()) }
         };
         self.inner.poll_schedule.run_if_due(cluster, self.get_options(), poll).await
     }

@@ -19,7 +19,7 @@ use crate::state::State;
 use crate::state::paths::Scope;
 use crate::{BacklogLimits, BuildFailure, PendingWrites, TableSettings, WriteRoute};
 use crate::{Build, ColumnSet, DataFile, DeletionVectors, Generation, ObjectKind, ObjectRef};
-use crate::{FileSet, Purge, SourceVersion};
+use crate::{FileSet, Purge, SharedDeletionVectors, SourceVersion};
 
 /// The immutable state of a table after one log entry. Cheap to clone.
 ///
@@ -305,9 +305,19 @@ impl Snapshot {
         self.get_state().tombstones.get_size_bytes()
     }
 
-    /// The part of [`Self::get_tombstone_size_bytes`] that the later snapshot `head` does not share.
+    /// The memory of the rows that were deleted by position and are not retired.
+    pub fn get_position_size_bytes(&self) -> usize {
+        self.get_state().removals.rows.get_size_bytes()
+    }
+
+    /// The memory of the tombstones and the deleted positions.
+    pub fn get_delete_size_bytes(&self) -> usize {
+        self.get_tombstone_size_bytes() + self.get_position_size_bytes()
+    }
+
+    /// The part of [`Self::get_delete_size_bytes`] that the later snapshot `head` does not share.
     pub fn measure_unshared_tombstone_bytes(&self, head: &Self) -> usize {
-        self.get_state().tombstones.measure_replaced_bytes(&head.get_state().tombstones)
+        self.get_state().measure_replaced_bytes(head.get_state())
     }
 
     /// The snapshot that added the oldest tombstone or removal that is not retired.
@@ -357,6 +367,15 @@ impl Snapshot {
         file_ids: Range<FileId>,
     ) -> Result<DeletionVectors> {
         files::get_deletion_vectors(self.get_objects(), self.get_state(), file_ids).await
+    }
+
+    /// As [`Self::get_stored_deletion_vectors`], for a call that holds them for long. Concurrent calls with the
+    /// same `file_ids` share one copy.
+    pub async fn share_stored_deletion_vectors(
+        &self,
+        file_ids: Range<FileId>,
+    ) -> Result<SharedDeletionVectors> {
+        files::share_deletion_vectors(self.get_objects(), self.get_state(), file_ids).await
     }
 
     /// The snapshot under which this table has staged `path`, or the id of its build. `None` for a

@@ -42,6 +42,13 @@ impl Snapshot {
         positions.map(|it| RoaringBitmap::clone(it)).unwrap_or_default()
     }
 
+    /// Removes from `rows` those of file `file_id` that were deleted by position and are not retired.
+    pub fn remove_deleted_positions(&self, file_id: FileId, rows: &mut RoaringBitmap) {
+        if let Some((_, positions)) = self.get_state().removals.rows.get_file(file_id) {
+            positions.iterate_layers().for_each(|layer| *rows -= layer);
+        }
+    }
+
     /// The latest purge whose objects GC has deleted, with those of all earlier ones.
     pub fn get_collected_purge(&self) -> Option<Purge> {
         self.get_state().find_collected_purge()

@@ -483,7 +483,7 @@ fn append_files(state: &mut State, files: &[DataFile]) -> Result<Range<FileId>> 
     state.next_file_id = FileId::try_from(file_count).map_err(|_| {
         Error::new(ErrorKind::TooLarge, format!("file_count {file_count} exceeds {}", FileId::MAX))
     })?;
-    state.tail_files.extend(files.iter().cloned());
+    state.tail_files.extend(files.iter().cloned().map(Arc::new));
     for (file_id, file) in (first_file_id..state.next_file_id).zip(files) {
         state.columns.add_file(file_id, file);
         if file.skipped_row_count > 0 {

@@ -11,6 +11,7 @@ pub(crate) mod checkpoint;
 mod collections;
 pub(crate) mod columns;
 pub(crate) mod command;
+pub(crate) mod deleted_positions;
 pub(crate) mod file_tags;
 mod id_filter;
 pub(crate) mod id_runs;
@@ -112,7 +113,7 @@ pub(crate) struct State {
     pub file_chunks: Arc<Vec<FileChunk>>,
     /// The files after the chunks, up to `next_file_id`.
     #[serde(deserialize_with = "crate::state::collections::deserialize_vector")]
-    pub tail_files: imbl::Vector<DataFile>,
+    pub tail_files: imbl::Vector<Arc<DataFile>>,
     pub next_file_id: FileId,
     /// Of the visible files.
     pub row_count: u64,

@@ -10,6 +10,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use vlake_core::{FileId, SnapshotId};
 
+use crate::state::deleted_positions::DeletedPositions;
 use crate::{DeletionVectors, FileSet, RemovedFile, is_managed_path};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -17,9 +18,7 @@ pub(crate) struct Removals {
     pub files: FileSet,
     /// The sum of the row counts of `files`.
     pub row_count: u64,
-    /// By file, the rows that are not retired, and the last snapshot that added any.
-    #[serde(deserialize_with = "crate::state::collections::deserialize_map")]
-    rows: imbl::OrdMap<FileId, (SnapshotId, Arc<RoaringBitmap>)>,
+    pub rows: DeletedPositions,
     /// Those that are not retired, in commit order.
     #[serde(deserialize_with = "crate::state::collections::deserialize_vector")]
     batches: imbl::Vector<Batch>,
@@ -47,7 +46,7 @@ struct Batch {
 impl Removals {
     pub fn is_hidden(&self, file_id: FileId, row: u32) -> bool {
         self.files.contains(file_id)
-            || !self.rows.is_empty() && self.rows.get(&file_id).is_some_and(|it| it.1.contains(row))
+            || self.rows.get_file(file_id).is_some_and(|it| it.1.contains(row))
     }
 
     /// The rows that runs may still hold.
@@ -60,18 +59,22 @@ impl Removals {
     }
 
     pub fn has_rows_after(&self, file_id: FileId, snapshot: SnapshotId) -> bool {
-        self.rows.get(&file_id).is_some_and(|(last_snapshot, _)| *last_snapshot > snapshot)
+        self.rows.get_file(file_id).is_some_and(|(last_snapshot, _)| *last_snapshot > snapshot)
     }
 
     /// Whether one of `rows` is deleted by position, and not retired.
     pub fn has_any_row(&self, file_id: FileId, rows: &RoaringBitmap) -> bool {
-        self.rows.get(&file_id).is_some_and(|(_, deleted_rows)| !deleted_rows.is_disjoint(rows))
+        let file = self.rows.get_file(file_id);
+        file.is_some_and(|(_, positions)| {
+            positions.iterate_layers().any(|it| !it.is_disjoint(rows))
+        })
     }
 
     /// Adds the rows of `file_ids` that are not retired to `vectors`.
     pub fn add_rows_to(&self, vectors: &mut DeletionVectors, file_ids: Range<FileId>) {
-        for (file_id, (_, rows)) in self.rows.range(file_ids) {
-            *vectors.entry(*file_id).or_default() |= &**rows;
+        for (file_id, _, positions) in self.rows.iterate_files(file_ids) {
+            let rows = vectors.entry(file_id).or_default();
+            positions.iterate_layers().for_each(|layer| *rows |= layer);
         }
     }
 
@@ -83,11 +86,8 @@ impl Removals {
     ) -> bool {
         let (mut file_id_end, mut row_count) = (0, 0);
         for (file_id, rows) in rows.filter(|(_, rows)| !rows.is_empty()) {
-            let (last_snapshot, all_rows) = self.rows.entry(file_id).or_default();
-            row_count += rows.difference_len(all_rows);
+            row_count += self.rows.add_rows(snapshot, file_id, rows);
             file_id_end = file_id_end.max(file_id + 1);
-            *last_snapshot = snapshot;
-            *Arc::make_mut(all_rows) |= rows;
         }
         let has_rows = file_id_end > 0;
         self.batches.extend(has_rows.then_some(Batch {
@@ -118,14 +118,15 @@ impl Removals {
 
     /// Also deletes the rows of `file_ids` in the same files under their ids from `new_start` on.
     pub fn copy_rows(&mut self, snapshot: SnapshotId, file_ids: Range<FileId>, new_start: FileId) {
-        let rows = self.rows.clone();
-        let copies = rows.range(file_ids.clone());
-        let copies = copies.map(|(id, (_, rows))| (id - file_ids.start + new_start, &**rows));
+        let files = self.rows.iterate_files(file_ids.clone());
+        let mut copies = Vec::from_iter(
+            files.map(|(id, _, rows)| (id - file_ids.start + new_start, rows.merge_layers())),
+        );
         // A replacement has deleted its own rows again.
-        let is_missing = |(id, copy): &(FileId, &RoaringBitmap)| {
-            rows.get(id).is_none_or(|(_, deleted)| !copy.is_subset(deleted))
-        };
-        self.add_rows(snapshot, copies.filter(is_missing));
+        copies.retain(|(id, copy)| {
+            self.rows.get_file(*id).is_none_or(|(_, rows)| !rows.find_missing_rows(copy).is_empty())
+        });
+        self.add_rows(snapshot, copies.iter().map(|(id, copy)| (*id, copy)));
     }
 
     /// `files` are in ascending order of id. Returns whether there was any.
@@ -136,7 +137,7 @@ impl Removals {
         self.row_count += row_count;
         self.files = self.files.join_files(files);
         for file in files {
-            self.rows.remove(&file.id);
+            self.rows.remove_file(file.id);
             self.deleted_skipped_positions.remove(&file.id);
         }
         let managed_files =
@@ -160,10 +161,10 @@ impl Removals {
         file_id_end: FileId,
     ) -> Option<(SnapshotId, FileId)> {
         self.batches.retain(|batch| batch.snapshot > snapshot || batch.file_id_end > file_id_end);
-        let rows = self.rows.range(..file_id_end).map(|(file_id, rows)| (*file_id, rows.0));
+        let rows = self.rows.iterate_files(..file_id_end).map(|(file_id, last, _)| (file_id, last));
         let retired: Vec<_> = rows.filter(|(_, last)| *last <= snapshot).collect();
         for (file_id, _) in &retired {
-            self.rows.remove(file_id);
+            self.rows.remove_file(*file_id);
         }
         Some((retired.iter().map(|(_, last)| *last).max()?, retired.last()?.0 + 1))
     }

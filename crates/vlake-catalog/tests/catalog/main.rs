@@ -2,6 +2,7 @@
 
 mod activation;
 mod commits;
+mod deleted_positions;
 mod freshness;
 mod garbage;
 mod harness;
@@ -10,6 +11,7 @@ mod idle;
 mod lifecycle;
 mod loads;
 mod log_damage;
+mod many_tables;
 mod model;
 mod pending;
 mod removal;

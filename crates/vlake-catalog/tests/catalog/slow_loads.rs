@@ -375,9 +375,38 @@ async fn long_verification_or_listing_does_not_block_the_listing_of_another_tabl
     }
 }
 
-/// An open bug: see journal/bugs/memory/start-with-large-deletes-exceeds-memory-limit.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the reads overlap")]
+async fn stalled_opening_or_listing_delays_that_of_another_large_table_only_for_seconds() {
+    for is_listing in [false, true] {
+        let fixture = create_fixture_with_small_cache().await;
+        let (node, (catalog, store)) = (fixture.start_node().await, create_cold_catalog(&fixture));
+        for name in ["stalled", "large"] {
+            let table = node.catalog.create_table(name, create_settings(RETENTION), None).await;
+            Node { table: table.unwrap(), ..node.clone() }.delete(&Vec::from_iter(1..2000)).await;
+            if is_listing {
+                catalog.open_table(name).await.unwrap();
+            }
+        }
+        store.set_fault_hook(|request| {
+            let is_stalled =
+                request.path.starts_with("stalled/") && request.path.ends_with(".change");
+            (is_stalled && request.kind == RequestKind::Get)
+                .then(|| Fault::Hold(futures::future::pending().boxed()))
+        });
+        let read_table =
+            async |name| catalog.open_table(name).await?.list_snapshots(None, 10).await;
+        let read_other_table = async {
+            sleep(Duration::from_millis(100)).await;
+            timeout(Duration::from_secs(11), read_table("large")).await
+        };
+        tokio::select! {
+            result = read_table("stalled") => panic!("the stalled call returned {result:?}"),
+            result = read_other_table => assert_eq!(result.unwrap().unwrap().len(), 2),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn opening_of_many_tables_reads_large_deletes_one_at_a_time() {
     let fixture = create_fixture_with_small_cache().await;
     let (node, (catalog, store)) = (fixture.start_node().await, create_cold_catalog(&fixture));

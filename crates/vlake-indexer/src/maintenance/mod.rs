@@ -112,14 +112,16 @@ fn start_task(
     }
 }
 
-/// The bytes of the table's tombstones and current model, which count against the memory of background work.
+/// The bytes of the table's tasks, deletes and current model, which count against the memory of background work.
 fn count_held_memory(context: &Context, head: &Snapshot) -> usize {
     if let Some(current) = head.get_generation() {
         context.node.models.remove_replaced_model(head.get_uuid(), &current.model);
     }
     // A commit can rebuild the tombstones' hash table, and GC can decode their ids again.
-    // Each is half of their size.
-    context.table.measure_tombstone_bytes()
+    // Each is half of their size. GC also decodes the deleted positions again.
+    context.node.catalog.compute_table_charge_bytes()
+        + context.table.measure_tombstone_bytes()
         + head.get_tombstone_size_bytes() / 2
+        + head.get_position_size_bytes()
         + context.node.models.get_model_size_bytes(head.get_uuid()) as usize
 }

@@ -96,7 +96,8 @@ fn is_fold_due(stats: &TableStats, generation: &GenerationStats) -> bool {
     let has_many_tombstones = tombstones.count
         >= compute_fold_tombstone_count(options, base_row_count)
         || tombstones.size_bytes >= options.memory_bytes / TOMBSTONE_MEMORY_DIVISOR
-        || tombstones.is_over_budget;
+        || tombstones.is_over_budget
+        || tombstones.are_positions_over_budget;
     let has_many_hidden_rows =
         stats.hidden_row_count >= compute_fold_row_count(options, base_row_count);
     let has_old_tombstone = tombstones.age >= compute_max_tombstone_age(options, base_row_count);
@@ -145,6 +146,7 @@ fn is_first_build_due(stats: &TableStats) -> bool {
     // The scan budget of a small node may end sooner, and then writes wait.
     scan_cost >= stats.options.first_generation_row_count
         || stats.tombstones.is_over_budget
+        || stats.tombstones.are_positions_over_budget
         || stats.has_pending_rows
         || stats.row_count > stats.limits.max_uncovered_row_count
 }

@@ -51,6 +51,8 @@ pub struct TombstoneStats {
     pub age: Duration,
     /// Whether the tombstones of all tables near their limit, and this table should retire its own.
     pub is_over_budget: bool,
+    /// The same for the rows that were deleted by position, which only a fold or a rebuild retires.
+    pub are_positions_over_budget: bool,
 }
 
 #[derive(Clone, Default)]
@@ -102,6 +104,7 @@ pub fn collect_stats<'a>(
         size_bytes: head.get_tombstone_size_bytes(),
         age: observations.measure_tombstone_age(head),
         is_over_budget: context.node.catalog.should_retire_tombstones(head),
+        are_positions_over_budget: context.node.catalog.should_retire_positions(head),
     };
     let describe_generation = |generation: &Generation| {
         let round = generation.fold_round.filter(|_| !running.has_work(Work::Fold));

@@ -326,6 +326,7 @@ impl Attempts<'_> {
     async fn run_attempt(&mut self, head: &Snapshot) -> Result<Outcome> {
         let (Shared { writer, index_gate, .. }, table) = (&*self.node.shared, self.table);
         head.check_no_source()?;
+        self.node.shared.catalog.check_position_capacity(head)?;
         self.earlier_writes.observe_head(head);
         if let Some(head) = self.wait_for_acknowledged_rows(head).await? {
             return Ok(Outcome::Outdated(head));

@@ -91,6 +91,7 @@ impl Node {
     pub async fn count_rows(&self, table: &str, request: CountRequest) -> Result<CountResponse> {
         let (table, snapshot) = self.open_snapshot(table, request.snapshot).await?;
         let count = async |snapshot: &Snapshot| {
+            let _permit = self.shared.selection_limits.admit_read().await?;
             let selector =
                 RowSelector::new(self, &table, snapshot, &request.filter, request.snapshot).await?;
             let pieces = selector.stream_pieces(RowPosition::default(), PassOptions::WHOLE_TABLE);
@@ -184,10 +185,12 @@ impl Node {
             row_size_bytes += ArrowRowEncoder::estimate_null_row_bytes(snapshot, &columns);
         }
         let max_row_count = self.shared.result_budget.get_capacity_bytes() / 2 / row_size_bytes;
-        let selector =
-            RowSelector::new(self, table, snapshot, &request.filter, pinned_snapshot).await?;
-        let (mut positions, mut next_position) =
-            select_page(&selector, start, limit.min(max_row_count).max(1)).await?;
+        let (mut positions, mut next_position) = {
+            let _permit = self.shared.selection_limits.admit_read().await?;
+            let selector =
+                RowSelector::new(self, table, snapshot, &request.filter, pinned_snapshot).await?;
+            select_page(&selector, start, limit.min(max_row_count).max(1)).await?
+        };
         loop {
             let deadline = Deadline::expire_after(MAX_MEMORY_WAIT);
             let mut reservations =

@@ -1,12 +1,15 @@
 //! Finds the live rows of a snapshot that match a filter. It reads only the ids and the filter's attributes
 //! from the data files or the [`AttributeCache`], at background priority, and needs no index.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use roaring::RoaringBitmap;
-use vlake_catalog::{DataFile, DeletionVectors, FileSet, RowPosition, Snapshot, Table};
+use vlake_catalog::{
+    DataFile, DeletionVectors, FileSet, RowPosition, SharedDeletionVectors, Snapshot, Table,
+};
 use vlake_core::{Deadline, Error, ErrorKind, FileId, Priority, Result, SnapshotId};
 use vlake_filter::{Attribute, AttributeBatch, ID_ATTRIBUTE, Predicate};
 use vlake_query::AttributeCache;
@@ -17,7 +20,7 @@ use crate::legacy::FilterCheck;
 use crate::search::{FILTER_EXPANSION_FACTOR, MAX_MEMORY_WAIT};
 
 /// The records and the deletion vectors of this many files are read at once.
-const FILE_PAGE_SIZE: usize = 256;
+const FILE_PAGE_SIZE: FileId = 256;
 /// A piece is shorter where the text of its ids and attributes would exceed this.
 const PIECE_TEXT_SIZE_BYTES: usize = 4 << 20;
 
@@ -51,7 +54,7 @@ struct OpenedFile {
     id: FileId,
     record: DataFile,
     reader: Reader,
-    deleted_rows: RoaringBitmap,
+    deletion_vectors: SharedDeletionVectors,
     /// The attributes, and perhaps the id, that its pieces take from the cache. `None` if they are too large for it.
     cached_attributes: Option<Vec<Attribute>>,
 }
@@ -206,35 +209,42 @@ impl RowSelector {
             ))
         };
         let pieces = self.stream_files(file_ids).map(list_pieces).try_flatten();
-        let selections = pieces.map_ok(|(file, rows)| self.select_piece(file, rows));
-        selections.try_buffered(options.concurrent_piece_count).boxed()
+        let permits = self.node.shared.selection_limits.create_piece_permits();
+        let start_piece = move |(file, rows)| {
+            let permit = permits.acquire_permit();
+            async move {
+                let permit = permit.await;
+                // A finished piece keeps its permit for as long as it waits for an earlier one.
+                Ok(async move { Ok((self.select_piece(file, rows).await?, permit)) })
+            }
+        };
+        let selections = pieces.and_then(start_piece).try_buffered(options.concurrent_piece_count);
+        selections.map_ok(|(piece, _)| piece).boxed()
     }
 
     fn stream_files(&self, file_ids: Vec<Range<FileId>>) -> BoxStream<'_, Result<OpenedFile>> {
-        let split_range = |Range { start, end }: Range<FileId>| {
-            let starts = (start..end).step_by(FILE_PAGE_SIZE);
-            starts.map(move |start| start..end.min(start.saturating_add(FILE_PAGE_SIZE as FileId)))
-        };
-        let pages = Vec::from_iter(file_ids.into_iter().flat_map(split_range));
-        let open_page = move |file_ids: Range<FileId>| async move {
-            let records = self.snapshot.get_files(file_ids.clone()).await?;
-            let mut vectors = self.snapshot.get_deletion_vectors(file_ids.clone()).await?;
+        let open_page = move |(page, ranges): (Range<FileId>, Vec<Range<FileId>>)| async move {
+            let mut records = Vec::new();
+            for file_ids in ranges {
+                records.extend(file_ids.clone().zip(self.snapshot.get_files(file_ids).await?));
+            }
+            let vectors = self.snapshot.share_stored_deletion_vectors(page).await?;
             let reader =
                 self.node.create_reader(&self.snapshot).with_priority(Priority::Background);
             let open_file = move |(id, record)| {
                 // A reader keeps the footer of its last file.
                 let reader = reader.clone().with_attributes(&self.attributes);
-                let deleted_rows = vectors.remove(&id).unwrap_or_default();
+                let deletion_vectors = vectors.clone();
                 let ids = self.has_tombstones || self.is_id_filtered();
                 let id_attribute = ids.then(|| self.snapshot.get_settings().create_id_attribute());
                 let attributes = [&self.attributes, id_attribute.as_slice()].concat();
                 let cached_attributes =
                     self.cache.can_hold(&record, &attributes)?.then_some(attributes);
-                Ok(OpenedFile { id, record, reader, deleted_rows, cached_attributes })
+                Ok(OpenedFile { id, record, reader, deletion_vectors, cached_attributes })
             };
-            Result::<_>::Ok(stream::iter(file_ids.zip(records).map(open_file)))
+            Result::<_>::Ok(stream::iter(records.into_iter().map(open_file)))
         };
-        stream::iter(pages).then(open_page).try_flatten().boxed()
+        stream::iter(split_into_pages(file_ids)).then(open_page).try_flatten().boxed()
     }
 
     async fn select_piece(
@@ -242,11 +252,14 @@ impl RowSelector {
         file: Arc<OpenedFile>,
         piece: Range<u32>,
     ) -> Result<SelectedPiece> {
-        let OpenedFile { id, record, reader, deleted_rows, cached_attributes } = &*file;
+        let OpenedFile { id, record, reader, deletion_vectors, cached_attributes } = &*file;
         let end = RowPosition { file_id: *id, row: piece.end };
         let mut rows = RoaringBitmap::new();
         rows.insert_range(piece.clone());
-        rows -= deleted_rows;
+        if let Some(deleted_rows) = deletion_vectors.get_rows(*id) {
+            rows -= deleted_rows;
+        }
+        self.snapshot.remove_deleted_positions(*id, &mut rows);
         if let Some(candidate_rows) = &self.candidate_rows {
             rows &= &candidate_rows[id];
         }
@@ -326,4 +339,23 @@ impl RowSelector {
         let snapshot = self.snapshot.clone();
         Arc::new(move |id, row| snapshot.is_hidden_by_tombstone(id, file_id, row))
     }
+}
+
+/// Yields each page with its parts of the ascending `file_ids`. A page starts at a multiple of its size, so that
+/// concurrent passes share its deletion vectors.
+fn split_into_pages(
+    file_ids: Vec<Range<FileId>>,
+) -> impl Iterator<Item = (Range<FileId>, Vec<Range<FileId>>)> {
+    let mut ranges = VecDeque::from_iter(file_ids.into_iter().filter(|ids| !ids.is_empty()));
+    std::iter::from_fn(move || {
+        let start = ranges.front()?.start / FILE_PAGE_SIZE * FILE_PAGE_SIZE;
+        let (end, mut parts) = (start.saturating_add(FILE_PAGE_SIZE), Vec::new());
+        while let Some(ids) = ranges.pop_front_if(|ids| (start..end).contains(&ids.start)) {
+            parts.push(ids.start..ids.end.min(end));
+            if ids.end > end {
+                ranges.push_front(end..ids.end);
+            }
+        }
+        Some((start..end, parts))
+    })
 }

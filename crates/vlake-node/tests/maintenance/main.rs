@@ -22,3 +22,4 @@ mod row_changes;
 mod sample;
 mod standby;
 mod support;
+mod table_state;

@@ -91,7 +91,7 @@ impl Retained {
     fn add_earlier_view(&mut self, id: SnapshotId, max_size_bytes: usize) -> Vec<Arc<View>> {
         let Self { views, earlier_ids, .. } = self;
         earlier_ids.retain(|other| *other != id && views.contains_key(other));
-        let measure_view = |view: &View| view.snapshot.get_tombstone_size_bytes();
+        let measure_view = |view: &View| view.snapshot.get_delete_size_bytes();
         let mut size_bytes: usize =
             earlier_ids.iter().chain([&id]).map(|id| measure_view(&views[id].0)).sum();
         let mut evicted = Vec::new();
@@ -176,7 +176,7 @@ impl TableState {
             let evicted = retained.add_earlier_view(id, max_size_bytes);
             drop((retained, evicted));
             // Only one table of the node may exceed `max_size_bytes`.
-            if snapshot.get_tombstone_size_bytes() > max_size_bytes {
+            if snapshot.get_delete_size_bytes() > max_size_bytes {
                 let tables = cache.list_open_tables();
                 let others = tables.iter().filter(|table| !std::ptr::eq(&***table, self));
                 others.for_each(|table| table.release_large_earlier_view(max_size_bytes));
@@ -190,7 +190,7 @@ impl TableState {
         let mut retained = self.retained.lock();
         if let Some(&id) = retained.earlier_ids.back()
             && let Some((view, _)) = retained.views.get(&id)
-            && view.snapshot.get_tombstone_size_bytes() > max_size_bytes
+            && view.snapshot.get_delete_size_bytes() > max_size_bytes
         {
             let evicted = retained.views.remove(&id);
             drop((retained, evicted));
@@ -471,7 +471,8 @@ pub(crate) async fn follow_head(cache: Arc<Cache>, table: Arc<TableState>) {
             }
             planned_generation = generation;
         }
-        table.load_head(&cache).await;
+        // An idle table keeps only a small future.
+        Box::pin(table.load_head(&cache)).await;
         table.release_unused(&cache);
         if heads.changed().await.is_err() {
             break;

@@ -105,7 +105,7 @@ pub(super) async fn scan_new_files(
     let (mut found, scan, mut read_count) = (vec![Vec::new(); scan.0.len()], Arc::new(scan), 0);
     while scanned_end < end && read_count <= max_read_count {
         let file_ids = scanned_end..end.min(scanned_end.saturating_add(FILE_PAGE_SIZE));
-        let mut deletion_vectors = snapshot.get_deletion_vectors(file_ids.clone()).await?;
+        let deletion_vectors = snapshot.share_stored_deletion_vectors(file_ids.clone()).await?;
         scanned_end = file_ids.end;
         for (file_id, file) in snapshot.get_visible_files(file_ids, usize::MAX).await? {
             if read_count > max_read_count {
@@ -117,15 +117,15 @@ pub(super) async fn scan_new_files(
             let size_bytes =
                 Reader::estimate_read_memory_bytes(&file) + attribute_bytes.unwrap_or(0);
             let _buffers = context.reserve_read_buffers(size_bytes).await?;
-            let deleted_rows = Arc::new(deletion_vectors.remove(&file_id).unwrap_or_default());
             let mut batches = reader.stream_rows(&file, 0..file.row_count, BATCH_SIZE_BYTES)?;
             while let Some(batch) = batches.fetch_next().await? {
                 let (scan, snapshot) = (scan.clone(), snapshot.clone());
-                let deleted_rows = deleted_rows.clone();
+                let deletion_vectors = deletion_vectors.clone();
                 let scan_batch = move || {
                     let batch = batch.decode()?;
                     let is_live = |id: RowIdRef<'_>, row| {
-                        !deleted_rows.contains(row) && !snapshot.is_hidden(id, file_id, row)
+                        !deletion_vectors.contains(file_id, row)
+                            && !snapshot.is_hidden(id, file_id, row)
                     };
                     Result::<_>::Ok(scan.scan_batch(file_id, &batch, is_live))
                 };

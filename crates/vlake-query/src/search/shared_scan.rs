@@ -14,7 +14,7 @@ use futures::{StreamExt, future, stream};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
-use vlake_catalog::{DataFile, DeletionVectors, Snapshot};
+use vlake_catalog::{DataFile, SharedDeletionVectors, Snapshot};
 use vlake_core::{Error, FileId, Neighbor, Priority, Result, RowIdRef};
 use vlake_table::{FileSearch, Reader, merge_neighbors};
 
@@ -61,7 +61,7 @@ struct QueuedFile {
 
 struct Search {
     snapshot: Snapshot,
-    deletion_vectors: DeletionVectors,
+    deletion_vectors: SharedDeletionVectors,
     vectors: Arc<Vec<Vec<f32>>>,
     spec: SearchSpec,
     /// Of its read buffers and its CPU work.
@@ -91,7 +91,8 @@ pub(crate) async fn search_files(
     // the generation that ends it.
     let is_backlog = searcher.resources.admission.cost_budget.is_long_scan(value_count);
     let priority = if is_backlog { Priority::Background } else { context.priority };
-    let deletion_vectors = view.snapshot.get_deletion_vectors(first_id..last_id + 1).await?;
+    let deletion_vectors =
+        view.snapshot.share_stored_deletion_vectors(first_id..last_id + 1).await?;
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let (snapshot, vectors) = (view.snapshot.clone(), vectors.clone());
     let search = Arc::new(Search {
@@ -216,10 +217,10 @@ impl ScanQueue {
 async fn scan_file(reader: &Reader, file_id: FileId, file: QueuedFile) {
     let searches: Vec<_> = file.searches.iter().filter_map(Weak::upgrade).collect();
     let describe_search = |search: &Arc<Search>| {
-        let deleted_rows = search.deletion_vectors.get(&file_id).cloned().unwrap_or_default();
+        let deletion_vectors = search.deletion_vectors.clone();
         let snapshot = search.snapshot.clone();
         let is_hidden = Arc::new(move |id: RowIdRef<'_>, row: u32| {
-            deleted_rows.contains(row) || snapshot.is_hidden(id, file_id, row)
+            deletion_vectors.contains(file_id, row) || snapshot.is_hidden(id, file_id, row)
         });
         let SearchSpec { k, selection, .. } = search.spec.clone();
         FileSearch { queries: search.vectors.clone(), k, is_hidden, selection }

@@ -158,8 +158,8 @@ pub(super) fn plan_loads(cache: &Cache) -> (Vec<Release>, Vec<Load>) {
     tables.sort_by(|left, right| left.state.handle.get_name().cmp(right.state.handle.get_name()));
     let shares = cache.resources.options.split_memory();
     let capacity_bytes = shares.index_bytes - shares.min_section_cache_bytes;
-    let tombstone_bytes = cache.catalog.measure_tombstones().size_bytes;
-    let capacity_bytes = (capacity_bytes - tombstone_bytes.min(capacity_bytes / 2)) as u64;
+    let table_bytes = cache.catalog.measure_table_bytes();
+    let capacity_bytes = (capacity_bytes - table_bytes.min(capacity_bytes / 2)) as u64;
     let demands = list_demands(cache, &tables, capacity_bytes);
     tables.sort_by_key(|table| Reverse(table.used_at));
 

@@ -1,0 +1,95 @@
+//! The limits of the state that every node keeps for each table.
+
+use std::time::Duration;
+
+use futures::{FutureExt, future};
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+use vlake_cluster::Role;
+use vlake_core::{ErrorKind, Result};
+use vlake_node::ChangeOptions;
+use vlake_storage::Fault;
+
+use crate::support::*;
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+async fn start_small_node(store: &TestStore, roles: &[Role], seed: u64) -> TestNode {
+    let mut options = create_options(&format!("node-{seed}:1"), roles);
+    options.cluster.tombstone_limit_bytes = 1000;
+    options.query.max_concurrent_query_count = 4;
+    store.start_node_with_options(options, seed).await
+}
+
+async fn count_rows(node: &TestNode, table: &str) -> Result<u64> {
+    let request = serde_json::from_value(json!({"filter": "id >= 0"})).unwrap();
+    Ok(node.node.count_rows(table, request).await?.row_count)
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_positions_above_their_limit_refuse_row_changes_until_a_fold_retires_them() {
+    let store = TestStore::new();
+    let indexer = start_small_node(&store, &Role::ALL, 2).await;
+    indexer.create_table(TABLE).await;
+    for start in (0..2000).step_by(200) {
+        indexer.append_rows(start..start + 200).await;
+    }
+    indexer.rebuild_index().await;
+    indexer.node.stop().await;
+    let node = start_small_node(&store, &[Role::Ingest], 3).await;
+    let delete_rows = |filter: &str| {
+        node.node.delete_matching_rows(TABLE, filter.to_owned(), ChangeOptions::default())
+    };
+    delete_rows("id IN (0, 200, 400, 600, 800, 1000, 1200, 1400, 1600, 1800)").await.unwrap();
+    let error = delete_rows("id = 1").await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::Overloaded, "{error}");
+    let _indexer = start_small_node(&store, &Role::ALL, 4).await;
+    sleep(MINUTE / 6).await;
+    delete_rows("id = 1").await.unwrap();
+    assert_eq!(count_rows(&node, TABLE).await.unwrap(), 1989);
+}
+
+#[tokio::test(start_paused = true)]
+async fn counts_are_limited_and_a_stalled_one_blocks_no_count_of_another_table() {
+    let node = start_small_node(&TestStore::new(), &[Role::Ingest], 2).await;
+    node.create_table(TABLE).await;
+    node.create_table("scratch").await;
+    for start in 0..20 {
+        node.append_rows(start..start + 1).await;
+        node.write_export("export.parquet", start..start + 1).await;
+    }
+    node.store.0.set_fault_hook(|request| {
+        let is_stalled = request.path.starts_with(TABLE) && request.path.ends_with(".parquet");
+        is_stalled.then(|| Fault::Hold(future::pending().boxed()))
+    });
+    let count_beside_stalls = async |stalled_count| {
+        let stalled_counts = future::join_all((0..stalled_count).map(|_| count_rows(&node, TABLE)));
+        let other_count = async {
+            sleep(Duration::from_millis(100)).await;
+            timeout(Duration::from_millis(1500), count_rows(&node, "scratch")).await.unwrap()
+        };
+        tokio::select! {
+            results = stalled_counts => panic!("the stalled counts returned {results:?}"),
+            result = other_count => result.map_err(|error| error.kind()),
+        }
+    };
+    assert_eq!(count_beside_stalls(3).await, Ok(20));
+    assert_eq!(count_beside_stalls(4).await, Err(ErrorKind::Overloaded));
+}
+
+#[tokio::test(start_paused = true)]
+async fn creation_above_the_limit_of_tables_is_refused_until_one_is_dropped() {
+    let node = start_small_node(&TestStore::new(), &[Role::Ingest], 2).await;
+    let create_table = async |index: usize| {
+        let request = json!({"name": format!("table{index}"), "dimension": 2});
+        let result = node.node.create_table(serde_json::from_value(request).unwrap(), None).await;
+        result.map(drop).map_err(|error| error.kind())
+    };
+    for index in 0..256 {
+        create_table(index).await.unwrap();
+    }
+    assert_eq!(create_table(256).await, Err(ErrorKind::TooLarge));
+    assert_eq!(create_table(0).await, Err(ErrorKind::TableExists));
+    node.node.get_catalog().drop_table("table0", None).await.unwrap();
+    assert_eq!(create_table(256).await, Ok(()));
+}
