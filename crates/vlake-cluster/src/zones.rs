@@ -59,6 +59,7 @@ impl View {
 }
 
 /// Returns a member for each key. Pairs are matched best rank first, while the member has capacity.
+/// The key counts of the members differ by at most one.
 fn share_equally<'a>(members: &[&'a Member], keys: &[u64]) -> Vec<&'a Member> {
     let mut pairs = Vec::with_capacity(members.len() * keys.len());
     for (member_index, member) in members.iter().enumerate() {
@@ -67,11 +68,14 @@ fn share_equally<'a>(members: &[&'a Member], keys: &[u64]) -> Vec<&'a Member> {
         }
     }
     pairs.sort_unstable();
-    let mut capacities = vec![keys.len().div_ceil(members.len()); members.len()];
+    let (min_count, mut remainder) = (keys.len() / members.len(), keys.len() % members.len());
+    let mut counts = vec![0; members.len()];
     let mut matches = vec![None; keys.len()];
     for (_, key_index, member_index) in pairs {
-        if matches[key_index].is_none() && capacities[member_index] > 0 {
-            capacities[member_index] -= 1;
+        let count = &mut counts[member_index];
+        if matches[key_index].is_none() && *count < min_count + usize::from(remainder > 0) {
+            *count += 1;
+            remainder -= usize::from(*count > min_count);
             matches[key_index] = Some(members[member_index]);
         }
     }

@@ -39,6 +39,18 @@ fn each_zone_has_one_replica_and_shares_are_equal() {
 }
 
 #[test]
+fn shares_of_a_zone_differ_by_at_most_one_key() {
+    for (member_count, key_count) in [(9, 64), (7, 50), (25, 101), (5, 3)] {
+        let view = create_view(member_count, 1);
+        let owners = view.assign_owners(Role::Query, &Vec::from_iter(0..key_count), 2);
+        let count_keys = |member| owners.iter().filter(|owners| owners[0] == member).count();
+        let counts = BTreeSet::from_iter(view.members.iter().map(count_keys));
+        let min_count = key_count as usize / member_count;
+        assert_eq!(counts, [min_count, min_count + 1].into(), "{member_count} members");
+    }
+}
+
+#[test]
 fn removal_of_a_member_moves_few_keys_and_only_inside_its_zone() {
     for zone_count in [2, 3] {
         let before = create_view(18, zone_count);
