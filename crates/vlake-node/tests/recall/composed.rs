@@ -43,7 +43,18 @@ pub fn create_sampler(distribution: Distribution, seed: u64, scale: usize) -> (S
 async fn measure_classes(distribution: Distribution, seed: u64, scale: usize) -> Vec<Measurement> {
     println!("seed {seed}: {distribution:?}");
     let (mut sampler, row_count) = create_sampler(distribution, seed, scale);
-    let mut table = TestTable::build(distribution.metric, sampler.draw_rows(row_count)).await;
+    let table = TestTable::build(distribution.metric, sampler.draw_rows(row_count)).await;
+    measure_table_classes(table, sampler, seed, scale).await
+}
+
+/// As [`measure_classes`], for a `table` with the first rows of `sampler`.
+pub async fn measure_table_classes(
+    mut table: TestTable,
+    mut sampler: Sampler,
+    seed: u64,
+    scale: usize,
+) -> Vec<Measurement> {
+    let row_count = table.list_live_ids().len();
     let queries = sampler.draw_rows(QUERY_COUNT);
     let mut measurements = Vec::new();
     let mut measure = async |table: &TestTable, class: &str, queries: &Vectors| {

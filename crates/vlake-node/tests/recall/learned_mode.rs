@@ -11,7 +11,7 @@ use vlake_core::{ErrorKind, Metric};
 use vlake_workload::Vectors;
 use vlake_workload::ndarray::{Axis, concatenate};
 
-use crate::composed::create_sampler;
+use crate::composed::{create_sampler, measure_table_classes};
 use crate::distribution::Distribution;
 use crate::search_paths::create_request;
 use crate::table::{MIN_RECALL, TestTable};
@@ -120,4 +120,22 @@ async fn queries_like_the_rows_within_a_class_keep_their_recall_under_dot() {
     let (mut sampler, row_count) = create_sampler(distribution, SEED, 1);
     let rows = sampler.draw_rows(row_count);
     check_unmeasured_queries(distribution.metric, rows, &sampler.draw_rows(QUERY_COUNT)).await;
+}
+
+/// The recall of so few queries varies with the centroids, and about one index in four misses the promise.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "seed 11153, nearest rows deleted before a rebuild")]
+async fn queries_within_a_class_keep_their_recall_after_a_rebuild_drops_their_nearest_rows() {
+    const SEED: u64 = 11153;
+    let distribution = Distribution::draw(SEED);
+    for index_seed in 1..=32 {
+        let (mut sampler, row_count) = create_sampler(distribution, SEED, 1);
+        let rows = sampler.draw_rows(row_count);
+        let ordinary_queries = generate_ordinary_queries(&rows);
+        let table = TestTable::build_with_index_seed(distribution.metric, rows, index_seed).await;
+        table.learn_ordinary_queries(&ordinary_queries).await;
+        let measurements = measure_table_classes(table, sampler, SEED, 1).await;
+        let [.., measurement, _delete_loop] = &measurements[..] else { unreachable!() };
+        assert!(measurement.keeps_promise(), "{measurement}");
+    }
 }

@@ -362,9 +362,9 @@ async fn create_table_with_aligned_rows(generator: &Generator) -> (TestTable, Ve
     (table, queries)
 }
 
-/// After ordinary traffic, sends 500 searches for up to `max_query_count` queries of the first stratum that each have a low
-/// recall there. Returns the table and those queries.
-async fn send_first_stratum_burst(max_query_count: usize) -> (TestTable, Vectors) {
+/// Returns a table after ordinary traffic, and up to `max_query_count` queries of its first stratum that each have a low
+/// recall there.
+async fn prepare_first_stratum_burst(max_query_count: usize) -> (TestTable, Vectors) {
     let generator = Generator::new(51, DIMENSION);
     let (table, queries) = create_table_with_aligned_rows(&generator).await;
     // These suffice only for the first stratum.
@@ -383,27 +383,34 @@ async fn send_first_stratum_burst(max_query_count: usize) -> (TestTable, Vectors
     table.node.calibrate_table("t", create_part(s![560.., ..])).await.unwrap();
     let ordinary = generator.generate_rows(Stream::CrossModalQuery, 20_000..21_000);
     hard_indexes.truncate(max_query_count);
-    let burst =
-        queries.select(Axis(0), &Vec::from_iter(hard_indexes.iter().copied().cycle().take(500)));
     table.send_load(&ordinary, LOAD_INTERVAL).await;
-    table.send_load(&crate::generate_bursts(1, &burst, 1, 0.001), LOAD_INTERVAL).await;
     (table, queries.select(Axis(0), &hard_indexes))
+}
+
+/// Sends 500 searches for `queries`.
+async fn send_burst(table: &TestTable, queries: &Vectors) {
+    let burst = queries.select(Axis(0), &Vec::from_iter((0..queries.nrows()).cycle().take(500)));
+    table.send_load(&crate::generate_bursts(1, &burst, 1, 0.001), LOAD_INTERVAL).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn burst_in_the_first_stratum_is_back_at_the_promise_within_500_searches() {
-    let (table, queries) = send_first_stratum_burst(usize::MAX).await;
+    let (table, queries) = prepare_first_stratum_burst(usize::MAX).await;
+    send_burst(&table, &queries).await;
     table.check_recall("after the burst", &queries, 10).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn burst_of_one_query_leaves_its_stratum_enabled() {
-    let (table, query) = send_first_stratum_burst(1).await;
+    let (table, query) = prepare_first_stratum_burst(1).await;
     // The first stratum has four fifths of these, so without it at most a fifth is calibrated.
     let ordinary =
         Generator::new(51, DIMENSION).generate_rows(Stream::CrossModalQuery, 30_000..30_200);
-    let measurement = table.measure_recall("ordinary queries after the burst", &ordinary, 10).await;
-    assert!(measurement.calibrated_share >= 0.9, "{measurement}");
+    let before = table.measure_recall("ordinary queries before the burst", &ordinary, 10).await;
+    send_burst(&table, &query).await;
+    let after = table.measure_recall("ordinary queries after the burst", &ordinary, 10).await;
+    assert!(after.calibrated_share >= 0.9, "{after}");
+    assert_eq!(after.calibrated_share, before.calibrated_share, "{before}; {after}");
     // Its recall was at most 0.7, and it has had all of the traffic.
     table.check_recall("after the burst", &query, 10).await;
 }
