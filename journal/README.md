@@ -86,6 +86,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Two search paths](search-paths.md)
 - [The margin of a class](class-margin.md)
 - [The first classes of a table](first-classes.md)
+- [What outliers cost a table that learns](outlier-cost.md)
 - [What the fixes of recall and of the write path cost the main job](cost-of-recall-fixes.md)
 - [A measurement that represents the searches](representative-recall.md)
 - [Filters with long lists](list-filters.md)

@@ -9,4 +9,6 @@ A rebuild did not help, because the deletes during it remain tombstones.
 
 **Direction of the fix.** `5bb06fc3` [limits that effort](../../deleted-neighbors.md), and saved a factor of 3.7 on 40M x 64. The same load has not run with it from a fresh table.
 
-**Test.** None: it takes a cluster. The command is in [the docs](../../../docs/performance/scale.md#100-million-rows-of-768-dimensions).
+With the main job on 5M x 64, the mean search after 100 deletes scanned 39,000 rows, against 57,000 on `6ef9239c`. What remains is [within a factor of two of what the recall needs](../../deleted-neighbors.md#the-limit) with these cells, so I tried no further change.
+
+**Test.** `searches_that_delete_their_results_scan_at_most_three_times_the_rows` in `vlake-node` is an expected failure. The command of the large run is in [the docs](../../../docs/performance/scale.md#100-million-rows-of-768-dimensions).

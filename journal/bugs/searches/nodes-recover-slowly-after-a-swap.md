@@ -11,4 +11,6 @@ On `4a95eb4a`, a load of only 2,000 a second began just after a swap: 15% of its
 - The cache disks stalled, and nodes became degraded and read the store. Before the second swap, every cache was at its size limit.
 - The query classes were not measured within their 90 s, so the first swap published them with a higher effort: 679,000 rows a search, in place of 359,000. No stratum was measured in the next 120 s, and one step of the learner failed on a deleted delta of the old generation.
 
-**Test.** None: it takes a cluster.
+**Fix, in part.** The third item is [a saturated node that stops its learning](saturated-node-stops-learning.md), which I reproduced on one node and fixed. The slow loads and the stalls of the disks are not diagnosed.
+
+**Test.** The fixed part has its tests. The rest has none: it takes a cluster.

@@ -41,6 +41,19 @@ impl TrafficClass {
 }
 
 impl TrafficClasses {
+    /// While the class at `index` awaits its margin, returns the next inner one, whose margin had the normalized `vector`
+    /// before that class was added, with [`OutlierScores::vector`].
+    pub(crate) fn find_previous_class(&self, index: usize, vector: &[f32]) -> Option<(usize, f32)> {
+        let outer = Some(&self.classes[index]).filter(|it| it.awaits_margin())?;
+        let get_median = |class: &TrafficClass| class.distance_scale.median;
+        let inner = self.classes.iter().enumerate().filter(|(_, it)| {
+            it.kind == outer.kind && it.mean == outer.mean && get_median(it) < get_median(outer)
+        });
+        let (index, class) =
+            inner.max_by(|(_, left), (_, right)| get_median(left).total_cmp(&get_median(right)))?;
+        Some((index, class.score_vector(vector)))
+    }
+
     /// Returns the class of the normalized `vector`, with [`OutlierScores::vector`]. Of those with the nearest mean, it is
     /// the innermost whose strata reach the vector, or else the outermost.
     pub(crate) fn find_class(&self, kind: SearchKind, vector: &[f32]) -> Option<(usize, f32)> {

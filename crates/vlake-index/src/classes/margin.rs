@@ -43,6 +43,18 @@ impl TrafficClass {
         self.margin.stratum.max_score == self.find_stratum_limit(self.get_max_attached_score())
     }
 
+    /// Whether it has never had a margin, or that was removed.
+    pub(super) fn awaits_margin(&self) -> bool {
+        self.margin.stratum.max_score == 0.0
+    }
+
+    /// Removes a margin without a curve, which then is no longer current.
+    pub fn remove_disabled_margin(&mut self) {
+        if !self.margin.stratum.curve.is_measured() {
+            self.margin = Margin::default();
+        }
+    }
+
     /// Places the margin around the present strata, and keeps its curve. It tolerates the noise by which copies of a
     /// query differ: two of those lie within the squared `max_copy_distance`, and so each within half of it.
     pub fn place_margin(&mut self, max_copy_distance: f32) {

@@ -9,6 +9,7 @@ mod search_path_deletes;
 mod search_path_evidence;
 mod search_path_history;
 mod search_path_margin;
+mod search_path_outliers;
 mod search_path_tables;
 mod search_paths;
 mod table;

@@ -79,3 +79,18 @@ async fn results_that_uncovered_rows_push_to_the_end_are_rescored() {
     let exact_count = pairs.filter(has_exact_distances).count();
     assert!(exact_count > QUERY_COUNT / 2, "{exact_count} searches have exact distances");
 }
+
+/// See journal/bugs/searches/deleted-results-overload-a-large-table.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "deleted results have raised the scanned rows")]
+async fn searches_that_delete_their_results_scan_at_most_three_times_the_rows() {
+    let (mut table, queries) = build_table(143).await;
+    let first = table.measure_recall("first results", &queries, 10).await;
+    delete_results(&mut table, &queries).await;
+    let last = table.measure_recall("last results", &queries, 10).await;
+    assert!(last.keeps_promise(), "{last}");
+    assert!(
+        last.mean_scanned_row_count <= 3 * first.mean_scanned_row_count,
+        "deleted results have raised the scanned rows: {first}; {last}"
+    );
+}

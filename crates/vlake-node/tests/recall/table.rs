@@ -121,7 +121,7 @@ impl TestTable {
         Model::decode(&self.store.get(path).await.unwrap()).unwrap()
     }
 
-    async fn build_with_options(
+    pub async fn build_with_options(
         metric: Metric,
         rows: Vectors,
         transform: fn(f32) -> f32,

@@ -60,7 +60,7 @@ pub(crate) struct Context<'a> {
     is_client_search: bool,
     /// The predicted CPU time of a costly search, and zero for any other.
     costly_nanos: AtomicU64,
-    /// Whether its index search has planned a round on the conservative path.
+    /// Whether its index search has planned a round on the conservative path, or in the margin of a class.
     is_conservative: AtomicBool,
     /// `None` unless the work is a measurement.
     pub measurement_priority: Option<MeasurementPriority>,

@@ -92,7 +92,7 @@ impl CostBudget {
             > min_nanos.max(COSTLY_FACTOR * self.mean_nanos.load(Ordering::Relaxed))
     }
 
-    /// A *typical* search is a calibrated one for few rows.
+    /// A *typical* search is a calibrated one for few rows, outside the margin of its class.
     pub fn record_search(&self, cpu_time: Duration, is_typical: bool) {
         let share = update_mean(&self.typical_share, u64::from(is_typical) * WHOLE_SHARE);
         if is_typical || MIN_TYPICAL_DIVISOR * share < WHOLE_SHARE {

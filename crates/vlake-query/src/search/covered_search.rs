@@ -108,8 +108,8 @@ pub(super) async fn search_covered_files(
                 }
             }
         }
-        let classes = calibrated_path.as_ref().map(|path| &*path.classes);
-        searcher.traffic.record_search(table, &view.snapshot, classes, vector, spec, &answer);
+        let offered_path = calibrated_path.as_ref();
+        searcher.traffic.record_search(table, &view.snapshot, offered_path, vector, spec, &answer);
         if answer.is_inconclusive {
             (answer.membership, answer.is_exact) = (None, true);
             answer.estimates.clear();

@@ -65,6 +65,11 @@ pub(crate) struct Answer {
     pub max_distance_error: f64,
 }
 
+/// A search in a margin can scan as many rows as a conservative one, so the scheduler treats both alike.
+fn is_cheap_path(membership: Option<Membership>) -> bool {
+    membership.is_some_and(|it| !it.is_margin())
+}
+
 pub(crate) async fn search_index(
     peers: &Peers,
     context: &Context<'_>,
@@ -106,10 +111,11 @@ pub(crate) async fn search_index(
             search.get_probed_cluster_count() >= context.resources.options.min_wide_cluster_count;
         let cpu_time = used_cpu_time + executor.predict_total_cpu_time(&round);
         max_cpu_time = max_cpu_time.max(cpu_time);
-        if search.get_membership().is_none() {
+        let is_cheap = is_cheap_path(search.get_membership());
+        if !is_cheap {
             context.mark_conservative();
         }
-        let is_typical = search.get_membership().is_some() && k <= MAX_TYPICAL_K;
+        let is_typical = is_cheap && k <= MAX_TYPICAL_K;
         if context.expect_cpu_time(cpu_time, is_wide, is_typical) && costly_permit.is_none() {
             // A wide search also waits for memory, so it counts like one of any size.
             let admit = context.admit_costly_rounds(if is_wide { Duration::MAX } else { cpu_time });
@@ -146,7 +152,7 @@ pub(crate) async fn search_index(
     let probed_cluster_count = search.get_probed_cluster_count() as u64;
     let (work, membership, features) =
         (search.get_work(), search.get_membership(), search.get_features());
-    context.record_search_cost(max_cpu_time, membership.is_some() && k <= MAX_TYPICAL_K);
+    context.record_search_cost(max_cpu_time, is_cheap_path(membership) && k <= MAX_TYPICAL_K);
     if membership.is_none() && context.priority == Priority::Foreground {
         index.model.search_time.add_search(used_cpu_time);
     }

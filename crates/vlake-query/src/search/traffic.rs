@@ -15,7 +15,7 @@ use vlake_api::{MAX_K, SearchRequest};
 use vlake_catalog::Snapshot;
 use vlake_core::{FileId, Priority, SnapshotId};
 use vlake_filter::ExcludedIds;
-use vlake_index::{Membership, TrafficClasses, normalize_query};
+use vlake_index::{CalibratedPath, Membership, normalize_query};
 use vlake_table::validate_vector;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -34,6 +34,9 @@ const SMOOTHING_WEIGHT: f64 = 0.3;
 const MIN_FURTHER_LEARNING_SHARE: f64 = 0.005;
 /// If all tables together overload a node, those learn first that cost at least this share of what the costliest does.
 const MIN_RELATIVE_COST: f64 = 0.5;
+/// A refusal makes the learning urgent if that can save this share of the time that calibrated searches need. A
+/// saturated node has no idle core for other learning, so the overload would last.
+const MIN_URGENT_TIME_RATIO: f64 = 0.25;
 /// Of one report: the rejected queries, and the admitted ones of each stratum.
 pub(crate) const MAX_REJECTED_QUERY_COUNT: usize = 1024;
 const MAX_ADMITTED_QUERY_COUNT: usize = 32;
@@ -103,6 +106,7 @@ struct TableTraffic {
     search_count: u64,
     /// The `search_count` at which a burst ends the interval.
     burst_report_count: Option<u64>,
+    /// Includes the time of calibrated searches that learning would save.
     conservative_time: Duration,
     calibrated_time: Duration,
     has_refusal: bool,
@@ -124,6 +128,16 @@ impl TableTraffic {
             (self.report, self.burst_detector, self.candidate_counts) = Default::default();
             self.purge_epoch = get_purge_epoch(snapshot);
         }
+    }
+
+    /// Learning saves most of a margin's `time`, and what the `effort_factor` of an unmeasured index adds to any search.
+    fn add_calibrated_time(&mut self, membership: Membership, effort_factor: f32, time: Duration) {
+        let needed_time = match membership.is_margin() {
+            true => Duration::ZERO,
+            false => time.div_f64(f64::from(effort_factor)).min(time),
+        };
+        self.calibrated_time += needed_time;
+        self.conservative_time += time - needed_time;
     }
 
     /// Does nothing unless the table learns, and has `table_name`. Then returns it.
@@ -200,12 +214,12 @@ impl Traffic {
         Self { resources, tables, table_added, burst_found, counters }
     }
 
-    /// `classes` are those of `snapshot`, if the search had them.
+    /// `path` is that of `snapshot`, if the search had one.
     pub(super) fn record_search(
         &self,
         table: &Arc<TableState>,
         snapshot: &Snapshot,
-        classes: Option<&TrafficClasses>,
+        path: Option<&CalibratedPath>,
         vector: &[f32],
         spec: &SearchSpec,
         answer: &Answer,
@@ -228,17 +242,13 @@ impl Traffic {
         if traffic.burst_report_count == Some(traffic.search_count) {
             self.burst_found.notify_one();
         }
-        traffic.has_classes = classes.is_some();
+        traffic.has_classes = path.is_some();
         let max_size_bytes = options.memory_bytes / REPORT_MEMORY_DIVISOR;
         let create_query = || LiveQuery::new(snapshot, vector, spec);
         // A purge's generation learns its classes anew, from one uniform sample of all searches.
         let is_relearning = traffic.has_classes && is_purging(snapshot);
-        if let Some((membership, classes)) = answer.membership.zip(classes) {
-            // Learning saves most of a margin's time too.
-            match membership.is_margin() {
-                true => traffic.conservative_time += answer.estimated_cpu_time,
-                false => traffic.calibrated_time += answer.estimated_cpu_time,
-            }
+        if let Some((membership, path)) = answer.membership.zip(path) {
+            traffic.add_calibrated_time(membership, path.effort_factor, answer.estimated_cpu_time);
             if is_relearning {
                 traffic.add_sample(None, max_size_bytes, create_query);
             }
@@ -246,7 +256,8 @@ impl Traffic {
                 vector: normalize_query(snapshot.get_settings().metric, vector),
                 result_positions: list_result_positions(&answer.neighbors),
             };
-            let burst = traffic.burst_detector.record_search(classes, membership, create_signature);
+            let burst =
+                traffic.burst_detector.record_search(&path.classes, membership, create_signature);
             if let Some(burst) = burst {
                 traffic.record_burst(membership, burst);
             }
@@ -359,8 +370,9 @@ impl Traffic {
             let divisor = if traffic.has_classes { 2.0 } else { 1.0 };
             // While the learner takes the cores, few searches complete, so `share` understates the overload.
             let has_refusal = std::mem::take(&mut traffic.has_refusal);
-            let is_still_overloaded =
-                has_refusal && traffic.conservative_core_count > traffic.calibrated_core_count;
+            let is_still_overloaded = has_refusal
+                && traffic.conservative_core_count
+                    > MIN_URGENT_TIME_RATIO * traffic.calibrated_core_count;
             let is_costly = traffic.conservative_core_count >= MIN_RELATIVE_COST * max_core_count;
             let load_share = if is_costly { total_core_count / thread_count } else { share };
             report.is_urgent = is_still_overloaded
@@ -392,5 +404,23 @@ impl Traffic {
 
     pub fn remove_table(&self, snapshot: &Snapshot) {
         self.tables.lock().remove(&snapshot.get_uuid());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn time_of_an_unmeasured_effort_counts_as_conservative() {
+        let (mut traffic, time) = (TableTraffic::default(), Duration::from_millis(8));
+        let membership = Membership { class: 0, stratum: Some(0) };
+        traffic.add_calibrated_time(membership, 1.0, time);
+        assert_eq!((traffic.calibrated_time, traffic.conservative_time), (time, Duration::ZERO));
+        traffic.add_calibrated_time(membership, 4.0, time);
+        assert_eq!(
+            (traffic.calibrated_time, traffic.conservative_time),
+            (time * 5 / 4, time * 3 / 4)
+        );
     }
 }

@@ -11,8 +11,8 @@ use super::hidden_rows::HiddenRowRule;
 use super::parameters::StopParameters;
 use super::{Search, SearchPath};
 use crate::classes::{
-    FilterRegime, MAX_CURVE_EFFORT, Membership, OutlierScores, SearchFeatures, SearchKind,
-    TrafficClasses, normalize_query,
+    FilterRegime, MAX_CURVE_EFFORT, Membership, SearchFeatures, SearchKind, TrafficClasses,
+    normalize_query,
 };
 use crate::search::query::Query;
 use crate::search::round::Round;
@@ -59,9 +59,8 @@ impl Search<'_> {
         if path.classes.classes[class].popular_queries.is_excluded(&vector) {
             return self;
         }
-        let scores = OutlierScores { vector: vector_score, features: 0.0 };
-        if let Some(Admission { membership, effort, needs_bounded_checks }) =
-            classify_query(&path, class, scores, &vector)
+        if let Some(Admission { membership, effort, vector_score, needs_bounded_checks }) =
+            classify_query(&path, (class, vector_score), None, &vector)
         {
             let conservative_parameters =
                 std::mem::replace(&mut self.attempt.rule.parameters, &StopParameters::CALIBRATED);
@@ -114,9 +113,8 @@ impl Search<'_> {
         let (pending, Membership { class, .. }) =
             (self.pending_admission.take()?, self.get_membership()?);
         let PendingAdmission { path, vector, vector_score, .. } = &pending;
-        let features = path.classes.classes[class].score_features(&self.get_features());
-        let scores = OutlierScores { vector: *vector_score, features };
-        let admission = classify_query(path, class, scores, vector);
+        let admission =
+            classify_query(path, (class, *vector_score), Some(&self.get_features()), vector);
         // Deleted neighbors make many usual queries look unusual, so the features then decide only the effort, and
         // neither the path nor the stratum. A filter's features count fully.
         if self.options.filter.is_none() && self.count_hidden_rows() >= self.attempt.rule.k {
@@ -124,7 +122,8 @@ impl Search<'_> {
             let effort = admission.map_or(path.effort_factor * UNMEASURED_EFFORT, |it| it.effort);
             return self.raise_effort(query, effort);
         }
-        let Some(Admission { membership, effort, needs_bounded_checks }) = admission else {
+        let Some(Admission { membership, effort, vector_score, needs_bounded_checks }) = admission
+        else {
             query.set_scale(1.0);
             let (effort, parameters) =
                 (pending.conservative_effort, pending.conservative_parameters);
@@ -148,7 +147,7 @@ impl Search<'_> {
             // The narrower scan bound may have dropped results from the scanned cells.
             (self.has_bounded_checks, self.base_effort) = (true, effort.max(min_effort));
             // The rows that the checks find can show that the query is beyond the margin.
-            self.pending_admission = Some(pending);
+            self.pending_admission = Some(PendingAdmission { vector_score, ..pending });
             self.vector_effort = self.base_effort;
             self.create_hidden_row_rule().set_effort(&mut self.attempt.rule);
             query.configure_scan(self.attempt.query_scale, true);

@@ -16,12 +16,39 @@ const DISTANCE_RATIO_INDEX: usize = 0;
 pub(super) struct Admission {
     pub membership: Membership,
     pub effort: f32,
+    /// [`OutlierScores::vector`] in the class of `membership`.
+    pub vector_score: f32,
     /// Whether it is in the margin for another reason than a little noise.
     pub needs_bounded_checks: bool,
 }
 
-/// Returns `None` for the conservative path. The normalized `vector` has `scores` in its `class`.
+/// Returns `None` for the conservative path. The normalized `vector` has `vector_score` in its `class`, and only a complete
+/// search has `features`.
 pub(super) fn classify_query(
+    path: &CalibratedPath,
+    (class, vector_score): (usize, f32),
+    features: Option<&SearchFeatures>,
+    vector: &[f32],
+) -> Option<Admission> {
+    let score_query = |class: usize, vector_score| OutlierScores {
+        vector: vector_score,
+        features: features.map_or(0.0, |it| path.classes.classes[class].score_features(it)),
+    };
+    let scores = score_query(class, vector_score);
+    admit_query(path, class, scores, vector).or_else(|| {
+        // A stratum that has the query is disabled.
+        if path.classes.classes[class].find_stratum(scores).is_some() {
+            return None;
+        }
+        let (class, vector_score) =
+            (path.classes.find_previous_class(class, vector)).filter(|&(class, _)| {
+                !path.classes.classes[class].popular_queries.is_excluded(vector)
+            })?;
+        admit_query(path, class, score_query(class, vector_score), vector)
+    })
+}
+
+fn admit_query(
     path: &CalibratedPath,
     class: usize,
     scores: OutlierScores,
@@ -29,34 +56,34 @@ pub(super) fn classify_query(
 ) -> Option<Admission> {
     let CalibratedPath { ref classes, recall_target, effort_factor } = *path;
     let nearest = &classes.classes[class];
+    let create_admission = |membership, effort: f32| Admission {
+        membership,
+        effort: effort_factor * effort,
+        vector_score: scores.vector,
+        needs_bounded_checks: false,
+    };
     let admit_by_stratum = |index: usize| {
         let (effort, _) = nearest.strata[index].curve.find_effort(recall_target)?;
-        Some(Admission {
-            membership: Membership { class, stratum: Some(index) },
-            effort,
-            needs_bounded_checks: false,
-        })
+        Some(create_admission(Membership { class, stratum: Some(index) }, effort))
     };
     let admit_as_copy = || {
         let queries = Some(&nearest.popular_queries);
         let effort =
             queries.filter(|_| recall_target <= crate::PROMISED_RECALL)?.find_effort(vector)?;
-        Some(Admission {
-            membership: Membership { class, stratum: None },
-            effort,
-            needs_bounded_checks: false,
-        })
+        Some(create_admission(Membership { class, stratum: None }, effort))
     };
     let admit_by_margin = || {
         let effort = nearest.find_margin_effort(scores, recall_target)?;
         let needs_bounded_checks = nearest.find_noiseless_stratum(scores).is_none();
-        Some(Admission { membership: Membership::for_margin(class), effort, needs_bounded_checks })
+        Some(Admission {
+            needs_bounded_checks,
+            ..create_admission(Membership::for_margin(class), effort)
+        })
     };
-    let admission = match nearest.find_stratum(scores) {
+    match nearest.find_stratum(scores) {
         Some(index) => admit_by_stratum(index).or_else(admit_as_copy),
         None => admit_as_copy().or_else(admit_by_margin),
-    }?;
-    Some(Admission { effort: effort_factor * admission.effort, ..admission })
+    }
 }
 
 impl SearchFeatures {

@@ -25,7 +25,8 @@ const SAMPLE_MEMORY_DIVISOR: usize = 16;
 /// A rejected query is measured by itself from this many searches on. The second count applies once its class has two
 /// strata and fewer than [`FULL_CURVE_QUERY_COUNT`] outliers. More are another class's queries, which it would delay.
 const POPULAR_SEARCH_COUNTS: [usize; 2] = [8, 2];
-/// Each takes a conservative search. The second count applies in an overload, where a long step delays the next class.
+/// Each takes a conservative search. The second count applies in an overload, where a long step delays the next class, and
+/// to a step that goes before others.
 const MAX_POPULAR_QUERIES_PER_STEP: [usize; 2] = [64, 8];
 /// An outdated stratum does not wait for a full set of distinct queries if this many searches have not brought one.
 const REPETITIVE_SEARCH_COUNT: usize = 8 * FULL_CURVE_QUERY_COUNT;
@@ -56,6 +57,8 @@ pub(super) struct Learner {
     pub pool: Pool,
     /// The searches since a purge began, from which its generation learns. Oldest first.
     pub purge_queries: VecDeque<LiveQuery>,
+    /// Whether the last step has measured popular queries.
+    follows_popular_step: bool,
 }
 
 impl Learner {
@@ -182,7 +185,10 @@ impl Learner {
         {
             self.measured.set_index_state(IndexState::new(&index.snapshot, &index.generation));
         } else if change.needs_measurement {
+            let started_at = Instant::now();
             let measured = self.measure_stored_samples(measurer, change.effort_factor).await?;
+            let (table, elapsed) = (measurer.table.handle.get_name(), started_at.elapsed());
+            tracing::info!(table, ?elapsed, "query classes measured on the changed index");
             self.replace_classes(measurer, measured).await;
             self.commit_classes(measurer).await?;
             return Ok(true);
@@ -192,11 +198,16 @@ impl Learner {
 
     /// Measures and commits one stratum, or else a margin or some popular queries. Returns whether there was anything to do.
     pub async fn run_step(&mut self, measurer: &Measurer, source: QuerySource) -> Result<bool> {
+        // One such query can cost more than its whole class, and a new generation makes all strata need a step. The two
+        // kinds of steps alternate, so that neither waits for all of the other.
+        let allows_popular_first = !std::mem::take(&mut self.follows_popular_step);
         loop {
             let mut step = self.plan_stratum_step(measurer);
+            let is_popular_first =
+                allows_popular_first && self.pool.entries.iter().any(is_frequent_outlier);
             // In an overload, a lower effort for admitted searches comes after all that admits further ones.
             let is_first = |step: &mut StratumStep| {
-                !measurer.learning.is_overloaded()
+                !(measurer.learning.is_overloaded() || is_popular_first)
                     || self.measured.find_curve(step.membership).is_none()
             };
             if let Some(step) = step.take_if(is_first) {
@@ -212,15 +223,25 @@ impl Learner {
                 Some(Extension::Class { index, .. }) => {
                     measurer.learning.inbox.lock().class_used_at.insert(index, Instant::now());
                     measurer.learning.audits.lock().clear_class(index);
+                    self.reset_disabled_margins(measurer);
                 }
                 Some(Extension::Stratum) => {}
+                None if is_popular_first => {
+                    return self.measure_popular_queries(measurer, true).await;
+                }
                 None if self.measure_margin(measurer).await? => return Ok(true),
                 None => {
                     return match step {
                         Some(step) => {
                             self.measure_stratum(measurer, step, source).await.map(|()| true)
                         }
-                        None => self.measure_popular_queries(measurer).await,
+                        None => {
+                            self.measure_popular_queries(
+                                measurer,
+                                measurer.learning.is_overloaded(),
+                            )
+                            .await
+                        }
                     };
                 }
             }
@@ -340,7 +361,12 @@ impl Learner {
         Ok(Some(measurements))
     }
 
-    async fn measure_popular_queries(&mut self, measurer: &Measurer) -> Result<bool> {
+    /// With `is_short`, it measures only the most popular ones.
+    async fn measure_popular_queries(
+        &mut self,
+        measurer: &Measurer,
+        is_short: bool,
+    ) -> Result<bool> {
         let mut outlier_counts = vec![0; self.measured.classes.classes.len()];
         for entry in self.pool.entries.iter().filter(|it| !it.is_measured_alone) {
             if let Some(Membership { class, .. }) = entry.membership.filter(|it| it.is_outlier()) {
@@ -348,29 +374,23 @@ impl Learner {
             }
         }
         let is_popular = |entry: &PoolEntry| {
-            // A client's search can be beyond the margin although its observation, which has no checks, is within it.
-            let Some(Membership { class, .. }) = entry.membership.filter(|it| it.is_outlier())
-            else {
-                return false;
-            };
-            let is_complete = self.measured.classes.classes[class].strata.len() > 1
-                && outlier_counts[class] < FULL_CURVE_QUERY_COUNT;
-            // Copies of a vector have different results under different filters.
-            entry.sample.search_count >= POPULAR_SEARCH_COUNTS[usize::from(is_complete)]
-                && entry.sample.filter.is_none()
-                && !entry.is_measured_alone
+            find_unmeasured_outlier_class(entry).is_some_and(|class| {
+                let is_complete = self.measured.classes.classes[class].strata.len() > 1
+                    && outlier_counts[class] < FULL_CURVE_QUERY_COUNT;
+                entry.sample.search_count >= POPULAR_SEARCH_COUNTS[usize::from(is_complete)]
+            })
         };
-        let indexes =
-            (0..self.pool.entries.len()).filter(|&index| is_popular(&self.pool.entries[index]));
-        let (mut indexes, is_overloaded) =
-            (Vec::from_iter(indexes), measurer.learning.is_overloaded());
-        if is_overloaded {
+        let mut indexes = Vec::from_iter(
+            (0..self.pool.entries.len()).filter(|&index| is_popular(&self.pool.entries[index])),
+        );
+        if is_short {
             indexes.sort_by_key(|&index| Reverse(self.pool.entries[index].sample.search_count));
         }
-        indexes.truncate(MAX_POPULAR_QUERIES_PER_STEP[usize::from(is_overloaded)]);
+        indexes.truncate(MAX_POPULAR_QUERIES_PER_STEP[usize::from(is_short)]);
         if indexes.is_empty() {
             return Ok(false);
         }
+        self.follows_popular_step = true;
         // They are outliers, for which no other sample validates the wide reference.
         if let Some(measurements) = self.measure_entries(measurer, &indexes, true).await? {
             for (&index, measurement) in indexes.iter().zip(measurements) {
@@ -378,6 +398,8 @@ impl Learner {
                     self.pool.entries[index].membership.expect("a popular query has a class").class;
                 self.measured.add_popular_query(class, measurement, 0.0);
             }
+            let table = measurer.table.handle.get_name();
+            tracing::info!(table, query_count = indexes.len(), "popular queries measured");
             self.commit_classes(measurer).await?;
             indexes.iter().for_each(|&index| self.pool.entries[index].is_measured_alone = true);
         }
@@ -438,4 +460,17 @@ impl Learner {
         }
         Ok(current)
     }
+}
+
+/// Returns the class of an `entry` that can be measured as a popular query, and has not been.
+fn find_unmeasured_outlier_class(entry: &PoolEntry) -> Option<usize> {
+    // A client's search can be beyond the margin although its observation, which has no checks, is within it.
+    let membership = entry.membership.filter(|it| it.is_outlier())?;
+    // Copies of a vector have different results under different filters.
+    (entry.sample.filter.is_none() && !entry.is_measured_alone).then_some(membership.class)
+}
+
+fn is_frequent_outlier(entry: &PoolEntry) -> bool {
+    entry.sample.search_count >= POPULAR_SEARCH_COUNTS[0]
+        && find_unmeasured_outlier_class(entry).is_some()
 }

@@ -55,6 +55,16 @@ impl Learner {
         Ok(true)
     }
 
+    /// Has the margins that a burst has disabled measured again. Call it for each new class, which may have taken the
+    /// queries of that burst. If they go on, they disable the margin again.
+    pub fn reset_disabled_margins(&mut self, measurer: &Measurer) {
+        let audits = measurer.learning.audits.lock();
+        let classes = self.measured.classes.classes.iter_mut().enumerate();
+        for (_, class) in classes.filter(|(index, _)| !audits.has_failed(*index)) {
+            class.remove_disabled_margin();
+        }
+    }
+
     /// Returns the newest samples of the outermost strata of `class`, if it has gained a stratum since its margin was
     /// measured, or has newer samples than an outdated margin.
     fn select_margin_sources(&self, class: usize) -> Option<Vec<&Sample>> {

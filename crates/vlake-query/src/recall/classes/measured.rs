@@ -180,12 +180,19 @@ impl MeasuredClasses {
         self.samples.needed_counts.retain(|membership, _| membership.class != class);
     }
 
-    /// Does nothing unless the query meets the target from some effort on. Its copies get at least `min_effort`.
+    /// Only logs a warning unless the query meets the target from some effort on. Its copies get at least `min_effort`.
     pub fn add_popular_query(&mut self, class: usize, measurement: Measurement, min_effort: f32) {
         let (sample, recalls) = measurement;
         let passing_count =
             recalls.all.iter().rev().take_while(|&&recall| recall >= TARGET_RECALL).count();
-        let Some(effort) = CURVE_EFFORTS.get(CURVE_EFFORTS.len() - passing_count) else { return };
+        let Some(effort) = CURVE_EFFORTS.get(CURVE_EFFORTS.len() - passing_count) else {
+            let search_count = sample.search_count;
+            return tracing::warn!(
+                class,
+                search_count,
+                "no effort finds a popular outlier's neighbors"
+            );
+        };
         let region = self.create_region(sample.truth.vector.clone(), sample.copy_distance);
         let queries = &mut self.classes.classes[class].popular_queries.measured;
         let samples =
@@ -198,6 +205,10 @@ impl MeasuredClasses {
 
     /// Makes the copies of `vector` conservative. The known ones lie within the squared `copy_distance`.
     pub fn exclude_query(&mut self, class: usize, vector: Arc<[f32]>, copy_distance: f32) {
+        tracing::warn!(
+            class,
+            "no effort finds a frequent query's neighbors, so it is conservative"
+        );
         let region = self.create_region(vector, copy_distance);
         let Some(class) = self.classes.classes.get_mut(class) else { return };
         let regions = &mut class.popular_queries.excluded;
