@@ -1,4 +1,4 @@
-# Grouped searches take up to 10 s in an overload (open)
+# Grouped searches took up to 10 s in an overload
 
 **Found by** an independent tester (a model).
 
@@ -6,6 +6,11 @@
 
 **Cause.** `QuerySearch::search_again` gives each later pass a new deadline and arrival time, and forbids shedding it. `run_as_work` counts that pass's waits as work, which extends the call's deadline. Admission can refuse only the first pass.
 
-**Direction of the fix.** Admit a grouped search for the cost of all passes, and keep its arrival time and one deadline. No fix was tried.
+**Fix.** All passes run in the search's own context (`Context::run_pass`), with one deadline and one arrival time, so older searches end first. Their CPU times add up to the cost of the search, which can be
+refused when it becomes costly, and not later. Each pass extends the deadline only by its own work: 20 ms, eight times its predicted CPU time, and up to four reads.
 
-**Test.** `passes_of_a_grouped_search_share_one_deadline` in `vlake-query` is an expected failure. Simulated time has no CPU queue, so the passes wait for the store there. It does not cover the admission.
+**Rejected.** Admitting the search for all its passes at its arrival: their number depends on the sizes of the groups, which only the passes show.
+
+**Cost.** A refusal can follow the first cheap passes, whose work is then lost.
+
+**Test.** `passes_of_a_grouped_search_share_one_deadline` in `vlake-query`. Simulated time has no CPU queue, so the passes wait for the store there. It does not cover the admission.

@@ -1,7 +1,7 @@
 //! The priority, deadline, counters and compute pool of one query or background task.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -10,6 +10,7 @@ use vlake_core::{CallTimer, Deadline, Error, Priority, Reservation, Resource, Re
 
 use super::Resources;
 use super::cost_budget::{CostPermit, estimate_scan_time};
+use super::progress::CallProgress;
 use super::read_budget::ReadTurn;
 use super::shortages::Shortages;
 use super::slice_queue::Turn;
@@ -23,6 +24,11 @@ const READ_BYTES_PER_SECOND: f64 = 64e6;
 const INDEX_VALUES_PER_SECOND: f64 = 5e8;
 /// A search without competition keeps about this many reads in flight, if their buffers fit.
 const OVERLAPPING_READ_COUNT: u32 = 16;
+/// What a pass of a search counts as work: this many times its predicted CPU time, the round trips of its rounds, and
+/// their consecutive reads.
+const PASS_CPU_TIME_FACTOR: u32 = 8;
+const TIME_PER_PASS: Duration = Duration::from_millis(20);
+const READ_COUNT_PER_PASS: u64 = 4;
 /// A costly search is due this many times its CPU time after its arrival. So the search with the least CPU time runs
 /// first, equal ones run in arrival order, and none starves.
 const DUE_TIME_FACTOR: u32 = 4;
@@ -56,7 +62,7 @@ pub(crate) struct Context<'a> {
     timer: CallTimer,
     shortages: Shortages,
     /// Whether a queue may refuse the query. False for work that has started elsewhere.
-    may_shed: bool,
+    may_shed: AtomicBool,
     is_client_search: bool,
     /// The predicted CPU time of a costly search, and zero for any other.
     costly_nanos: AtomicU64,
@@ -67,6 +73,10 @@ pub(crate) struct Context<'a> {
     read_turn: ReadTurn,
     read_count: AtomicU64,
     cpu_nanos: AtomicU64,
+    progress: OnceLock<CallProgress>,
+    /// The predicted CPU time of the index searches that have ended, and of those before the current pass.
+    searched_nanos: AtomicU64,
+    earlier_pass_nanos: AtomicU64,
 }
 
 impl<'a> Context<'a> {
@@ -81,7 +91,7 @@ impl<'a> Context<'a> {
             stages: StageTimer::new(started_at),
             timer: CallTimer::new(Deadline::NONE),
             shortages: Shortages::new(resources),
-            may_shed: false,
+            may_shed: AtomicBool::new(false),
             is_client_search: false,
             costly_nanos,
             is_conservative: AtomicBool::new(false),
@@ -89,6 +99,9 @@ impl<'a> Context<'a> {
             read_turn: ReadTurn::default(),
             read_count,
             cpu_nanos,
+            progress: OnceLock::new(),
+            searched_nanos: AtomicU64::new(0),
+            earlier_pass_nanos: AtomicU64::new(0),
         }
     }
 
@@ -111,6 +124,7 @@ impl<'a> Context<'a> {
     /// For a client's search, or a part of one.
     pub fn for_search(resources: &'a Arc<Resources>, deadline: Deadline, may_shed: bool) -> Self {
         let context = Self::new(resources, Priority::Foreground);
+        let may_shed = AtomicBool::new(may_shed);
         Self { timer: CallTimer::new(deadline), may_shed, is_client_search: true, ..context }
     }
 
@@ -123,6 +137,31 @@ impl<'a> Context<'a> {
         let context = Self::for_search(resources, deadline, false);
         costly_cpu_time.inspect(|cpu_time| context.mark_costly(*cpu_time));
         context
+    }
+
+    fn may_shed(&self) -> bool {
+        self.may_shed.load(Ordering::Relaxed)
+    }
+
+    /// Runs a further pass of the search, with the search's arrival time and deadline. Only the work of the passes
+    /// extends that deadline, and their CPU times add up to the cost of the search. It can be refused when it becomes
+    /// costly, but not later, when that would waste most of its work.
+    pub async fn run_pass<T>(&self, pass: impl Future<Output = T>) -> T {
+        self.may_shed.fetch_and(!self.is_costly(), Ordering::Relaxed);
+        let nanos = self.searched_nanos.load(Ordering::Relaxed);
+        let last_nanos = nanos - self.earlier_pass_nanos.swap(nanos, Ordering::Relaxed);
+        self.timer
+            .add_work(TIME_PER_PASS + PASS_CPU_TIME_FACTOR * Duration::from_nanos(last_nanos));
+        let initial_read_count = self.get_read_count();
+        let output = pass.await;
+        let read_count = (self.get_read_count() - initial_read_count).min(READ_COUNT_PER_PASS);
+        self.timer.add_work(TIME_PER_READ * read_count as u32);
+        output
+    }
+
+    /// Records the progress of the work from now on.
+    pub fn track_progress(&self) -> &CallProgress {
+        self.progress.get_or_init(CallProgress::default)
     }
 
     pub fn get_deadline(&self) -> Deadline {
@@ -150,7 +189,7 @@ impl<'a> Context<'a> {
 
     /// Waits behind the work that has started on this node.
     pub async fn wait_for_admission(&self) -> Result<()> {
-        self.resources.admission.wait_for_admission(self.may_shed).await
+        self.resources.admission.wait_for_admission(self.may_shed()).await
     }
 
     /// Declares that the query will wait for a transfer of `size_bytes`, which may extend its deadline.
@@ -187,7 +226,7 @@ impl<'a> Context<'a> {
         // An urgent measurement must not wait behind the conservative searches that it will end.
         let priority = if self.is_client_search { self.priority } else { Priority::Background };
         let reserve = self.run_as_work(searches.reserve_state(priority, cluster_count));
-        if !self.may_shed {
+        if !self.may_shed() {
             return Ok(reserve.await);
         }
         timeout(MAX_WIDE_STATE_DELAY, reserve).await.map_err(|_| {
@@ -235,6 +274,8 @@ impl<'a> Context<'a> {
     /// Declares that the index search will have taken `cpu_time` after its next round. Returns whether it is costly.
     /// The node's own measurements never are: they have their own limits.
     pub fn expect_cpu_time(&self, cpu_time: Duration, is_wide: bool, is_typical: bool) -> bool {
+        let cpu_time =
+            cpu_time + Duration::from_nanos(self.earlier_pass_nanos.load(Ordering::Relaxed));
         let judged_time = if is_typical { cpu_time / TYPICAL_COST_DIVISOR } else { cpu_time };
         let budget = &self.resources.admission.cost_budget;
         let exceeds_threshold = match self.is_conservative.load(Ordering::Relaxed) {
@@ -250,8 +291,9 @@ impl<'a> Context<'a> {
 
     /// Admits rounds of `cpu_time` of a costly search.
     pub async fn admit_costly_rounds(&self, cpu_time: Duration) -> Result<CostPermit<'a>> {
-        let permit = self.resources.admission.cost_budget.admit_rounds(cpu_time, self.may_shed)?;
-        if self.may_shed
+        let permit =
+            self.resources.admission.cost_budget.admit_rounds(cpu_time, self.may_shed())?;
+        if self.may_shed()
             && timeout(MAX_FIRST_TURN_DELAY, self.wait_for_turn(Duration::ZERO)).await.is_err()
         {
             let message = format!("costly searches wait {MAX_FIRST_TURN_DELAY:?} for this node");
@@ -275,6 +317,7 @@ impl<'a> Context<'a> {
 
     /// Records the predicted CPU time of an index search that has ended.
     pub fn record_search_cost(&self, cpu_time: Duration, is_typical: bool) {
+        self.searched_nanos.fetch_add(cpu_time.as_nanos() as u64, Ordering::Relaxed);
         if self.is_client_search {
             self.resources.admission.cost_budget.record_search(cpu_time, is_typical);
         }
@@ -294,6 +337,7 @@ impl<'a> Context<'a> {
             Some(MeasurementPriority::Sliced) => Some(self.started_at),
             _ => Some(self.started_at + DUE_TIME_FACTOR * self.get_costly_cpu_time()?),
         };
+        let _wait = self.progress.get().map(CallProgress::start_wait);
         Some(Box::pin(self.resources.admission.cpu_queue.wait_for_slice(due_at, cpu_time)).await)
     }
 
@@ -319,8 +363,9 @@ impl<'a> Context<'a> {
         // Reads that fill the budget cannot overlap.
         let budget_share = size_bytes as f64 / budget.get_capacity_bytes().max(1) as f64;
         self.timer.add_work(TIME_PER_READ.mul_f64(budget_share.min(1.0)));
+        let _wait = self.progress.get().map(CallProgress::start_wait);
         budget
-            .queue_read(&self.read_turn, self.priority, self.may_shed, self.is_costly(), reserve)
+            .queue_read(&self.read_turn, self.priority, self.may_shed(), self.is_costly(), reserve)
             .await
     }
 

@@ -11,7 +11,7 @@
 //! | fails, is unreachable, or answers nothing for that long | the same | no |
 //!
 //! So busy owners get little additional load, and failed ones cost no refusal. A sliced call is never late, and it is not
-//! lost while its owner runs slices. That of a large search fails over only if the owner fails or is unreachable.
+//! lost while its owner runs slices. That of a large search does not fail over while its owner reports that it advances.
 //!
 //! An item that this node scans from its disk lists the node among its owners. It is the first
 //! choice, and a slow disk is routed around like a slow peer.
@@ -21,13 +21,15 @@ mod tests;
 
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
+use parking_lot::Mutex;
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use vlake_cluster::Address;
 use vlake_core::{Error, ErrorKind, Priority, Result};
 
@@ -38,10 +40,17 @@ use super::replica_selection::ReplicaSelector;
 use crate::admission::{Context, RoundPermit, Stage};
 
 /// A costly search of this predicted CPU time is *large*: it would read hundreds of megabytes from the store in place of its
-/// owners. A smaller one does read the store, and so is answered even if a reachable owner hangs.
+/// owners. So it asks a silent owner whether its call advances.
 const MIN_HELD_CPU_TIME: Duration = Duration::from_millis(10);
 /// A step whose items take less than this in the store is never large, however slow the processor or large `k` is.
 const MIN_HELD_SIZE_BYTES: u64 = 32 << 20;
+
+/// The interval of those questions.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
+
+pub(super) fn is_large_search(context: &Context<'_>) -> bool {
+    context.get_costly_cpu_time() >= Some(MIN_HELD_CPU_TIME)
+}
 
 /// Work that any node can do for any subset of its items.
 pub(crate) trait Work: Sync {
@@ -68,6 +77,11 @@ pub(crate) trait Work: Sync {
         _required_items: Vec<Self::Item>,
     ) -> impl Future<Output = Result<(Self::Output, Vec<Self::Item>)>> + Send {
         self.run_on_peer(peer, items).map_ok(|output| (output, Vec::new()))
+    }
+
+    /// Whether `peer` reports progress for the call of a large search.
+    fn is_advancing_on_peer(&self, _peer: &Address) -> impl Future<Output = bool> + Send {
+        std::future::ready(false)
     }
 
     /// An upper bound on what [`Self::run_locally`] reads from the store for `items`, if one is known.
@@ -168,6 +182,8 @@ struct Attempt<'a, W: Work> {
     weight: f64,
     /// The store reads of the search before the call.
     initial_read_count: u64,
+    /// For the call of a large search: its start, or the last report of its progress.
+    advanced_at: Option<Arc<Mutex<Instant>>>,
     reply: BoxFuture<'a, Reply<W>>,
 }
 
@@ -268,7 +284,7 @@ impl<'a, W: Work> Dispatch<'a, W> {
             }
             let states = item_indexes.iter().map(|&index| &self.items[index]);
             let (work, items) = (self.work, states.clone().map(|it| it.item).collect());
-            let reply = match &call {
+            let mut reply = match &call {
                 Some(call) if !call.is_local => {
                     let required_states =
                         states.filter(|it| purpose != Purpose::Hedge && !it.has_untried_owner());
@@ -277,7 +293,13 @@ impl<'a, W: Work> Dispatch<'a, W> {
                 }
                 _ => work.run_locally(items).map_ok(|output| (output, Vec::new())).boxed(),
             };
+            let mut advanced_at = None;
+            if let Some(call) = call.as_ref().filter(|_| is_large_search(self.context)) {
+                let time = advanced_at.insert(Arc::new(Mutex::new(call.started_at))).clone();
+                reply = self.watch_progress(call, reply, time);
+            }
             self.attempts.push(Attempt {
+                advanced_at,
                 call,
                 item_indexes,
                 purpose,
@@ -291,6 +313,37 @@ impl<'a, W: Work> Dispatch<'a, W> {
                 reply,
             });
         }
+    }
+
+    /// Updates `advanced_at` while it waits for `reply`.
+    fn watch_progress(
+        &self,
+        call: &Call<'a>,
+        reply: BoxFuture<'a, Reply<W>>,
+        advanced_at: Arc<Mutex<Instant>>,
+    ) -> BoxFuture<'a, Reply<W>> {
+        let (work, peer) = (self.work, call.peer);
+        let slices = &self.context.resources.admission.cpu_queue.slices;
+        let local_progress = call.is_local.then(|| self.context.track_progress());
+        let poll_reports = async move {
+            loop {
+                sleep(PROGRESS_INTERVAL).await;
+                let is_advancing = match local_progress {
+                    Some(progress) => progress.is_advancing(slices.has_running_slices()),
+                    None => work.is_advancing_on_peer(peer).await,
+                };
+                if is_advancing {
+                    *advanced_at.lock() = Instant::now();
+                }
+            }
+        };
+        Box::pin(async move {
+            tokio::select! {
+                biased;
+                reply = reply => reply,
+                never = poll_reports => never,
+            }
+        })
     }
 
     /// Starts an attempt for each item without an answer whose attempts have all ended or been abandoned. Returns
@@ -439,7 +492,8 @@ impl<'a, W: Work> Dispatch<'a, W> {
             (context.resources.options.peer_penalty, self.attempts.len());
         let mut next_delay = policy.get_check_interval();
         for index in 0..attempt_count {
-            let Attempt { call: Some(call), item_indexes, progress, .. } = &self.attempts[index]
+            let Attempt { call: Some(call), item_indexes, progress, advanced_at, .. } =
+                &self.attempts[index]
             else {
                 continue;
             };
@@ -472,12 +526,14 @@ impl<'a, W: Work> Dispatch<'a, W> {
                 context.record_busy_owner();
             }
             // The wait in an owner's queue looks like silence if this node has no other calls to it, and reading the
-            // store would cost many times the scan. So the call of a large search only gets a hedge.
-            let is_held = context.get_costly_cpu_time() >= Some(MIN_HELD_CPU_TIME)
-                && status.is_peer_reachable
-                && matches!(verdict, Verdict::Lost | Verdict::Stalled)
-                && (self.work.measure_stored_bytes(self.items.iter().map(|it| it.item)))
-                    .is_none_or(|size_bytes| size_bytes >= MIN_HELD_SIZE_BYTES);
+            // store would cost many times the scan. So the call of a large search only gets a hedge while it advances.
+            let max_stall_time = policy.get_max_stall_time(status).max(2 * PROGRESS_INTERVAL);
+            let is_held =
+                advanced_at.as_ref().is_some_and(|it| it.lock().elapsed() < max_stall_time)
+                    && status.is_peer_reachable
+                    && matches!(verdict, Verdict::Lost | Verdict::Stalled)
+                    && (self.work.measure_stored_bytes(self.items.iter().map(|it| it.item)))
+                        .is_none_or(|size_bytes| size_bytes >= MIN_HELD_SIZE_BYTES);
             if is_held {
                 (verdict, delay) = (Verdict::Late, policy.get_check_interval());
             }

@@ -90,6 +90,11 @@ impl HedgePolicy {
         call.elapsed_time >= self.fallback_delay / 2 && call.peer_silence < call.elapsed_time / 2
     }
 
+    /// How long `call` may go without any progress, if its owner reports that.
+    pub fn get_max_stall_time(&self, call: CallStatus) -> Duration {
+        self.fallback_delay.min(call.time_to_deadline / REMAINING_TIME_DIVISOR)
+    }
+
     fn get_usual_silence(&self, call: CallStatus) -> Duration {
         let time_budget = self.min_wait.max(call.time_to_deadline / REMAINING_TIME_DIVISOR);
         self.hedge_delay.min(time_budget).max(self.get_check_interval())

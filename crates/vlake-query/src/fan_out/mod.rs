@@ -5,6 +5,7 @@ mod hedge_policy;
 mod long_calls;
 mod peer_loads;
 mod placement;
+mod progress_reports;
 mod replica_selection;
 mod utilization;
 
@@ -23,6 +24,8 @@ pub(crate) use self::long_calls::LongService;
 use self::peer_loads::PeerLoads;
 pub(crate) use self::peer_loads::SearchLoad;
 pub(crate) use self::placement::{Placement, PlacementCache, is_holder, select_remote_owners};
+pub(crate) use self::progress_reports::CallKey;
+use self::progress_reports::ServedCalls;
 use crate::QueryOptions;
 use crate::admission::Resources;
 
@@ -44,6 +47,7 @@ pub(crate) struct Peers {
     pub replica_count: usize,
     loads: PeerLoads,
     long_calls: Arc<LongCalls>,
+    served_calls: Arc<ServedCalls>,
 }
 
 impl Peers {
@@ -54,6 +58,7 @@ impl Peers {
             replica_count: options.replica_count,
             loads: PeerLoads::default(),
             long_calls: LongCalls::start(&cluster),
+            served_calls: Arc::default(),
             cluster,
         }
     }

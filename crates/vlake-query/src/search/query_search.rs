@@ -78,17 +78,15 @@ impl QuerySearch<'_> {
         }
     }
 
-    /// The nearest rows of `spec`. Like each search of a batch, it takes a turn in the queue, and has its own deadline.
+    /// The nearest rows of `spec`. See [`Context::run_pass`].
     pub async fn search_again(&self, mut spec: SearchSpec) -> Result<Answer> {
-        let Self { searcher, table, view, vector, .. } = *self;
-        let context =
-            Context::for_search(&searcher.resources, searcher.resources.start_call(), false);
+        let Self { searcher, context, table, view, vector, .. } = *self;
         spec.k += usize::from(self.query_row.is_some());
         let search = async {
             if self.is_exact {
                 let _scan_permit = searcher.resources.admission.admit_full_scan()?;
                 let vectors = Arc::new(vec![vector.to_vec()]);
-                let mut lists = search_all_files(searcher, &context, view, &vectors, &spec).await?;
+                let mut lists = search_all_files(searcher, context, view, &vectors, &spec).await?;
                 return Ok(Answer {
                     neighbors: lists.remove(0),
                     is_exact: true,
@@ -96,12 +94,9 @@ impl QuerySearch<'_> {
                 });
             }
             context.expect_scan(count_uncovered_values(&view.snapshot));
-            context.wait_for_admission().await?;
-            search_view(searcher, &context, table, view, vector, &spec).await
+            search_view(searcher, context, table, view, vector, &spec).await
         };
-        let mut answer =
-            self.context.run_as_work(context.run_until_deadline(Box::pin(search))).await?;
-        self.context.count_reads(context.get_read_count());
+        let mut answer = context.run_pass(Box::pin(search)).await?;
         self.remove_query_row(&mut answer, spec.k);
         Ok(answer)
     }

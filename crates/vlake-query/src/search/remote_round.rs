@@ -11,12 +11,13 @@ use vlake_cluster::{Address, Delivery, Service};
 use vlake_core::{Deadline, Error, Priority, Result, SnapshotId};
 use vlake_filter::Exclusions;
 use vlake_index::{Round, RoundResult, ShardId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Searcher;
 use super::executor::Executor;
 use crate::admission::{Context, MeasurementPriority, Resources};
 use crate::cache::{IndexView, TableState};
-use crate::fan_out::{OwnerLoad, Peers, Placement, Work, distribute_work};
+use crate::fan_out::{CallKey, OwnerLoad, Peers, Placement, Work, distribute_work};
 
 const SCAN_ROUND: Service<RoundRequest, RoundReply> = Service::new("query.execute_round.v10");
 
@@ -60,6 +61,11 @@ impl QueryHeader {
             Some(priority) => Context::for_measurement(resources, priority),
             None => Context::for_peer(resources, deadline, self.costly_cpu_time),
         }
+    }
+
+    /// The same for all calls of one search.
+    pub fn compute_call_key(&self) -> CallKey {
+        xxh3_64_with_seed(&self.vector, xxh3_64_with_seed(self.table.as_bytes(), self.snapshot))
     }
 
     pub fn decode_vector(&self) -> Vec<f32> {
@@ -180,6 +186,10 @@ impl Work for RoundWork<'_> {
         Ok(reply.output)
     }
 
+    async fn is_advancing_on_peer(&self, peer: &Address) -> bool {
+        self.peers.is_call_advancing(peer, self.header.compute_call_key()).await
+    }
+
     fn measure_stored_bytes(&self, shards: impl Iterator<Item = ShardId>) -> Option<u64> {
         let IndexView { generation, delta_bytes, .. } = &*self.executor.index;
         let base_sizes = shards.map(|shard| generation.bases[shard as usize].object.size_bytes);
@@ -197,11 +207,13 @@ impl Work for RoundWork<'_> {
 
 pub(crate) fn register_service(searcher: &Arc<Searcher>) {
     searcher.peers.register_handler(&SCAN_ROUND, searcher, serve_round);
+    searcher.peers.register_progress_service(&searcher.resources);
 }
 
 async fn serve_round(searcher: Arc<Searcher>, request: RoundRequest) -> Result<RoundReply> {
     let RoundRequest { header, pending_model, required_shards, mut round, exclusions } = request;
     let context = header.create_context(&searcher.resources);
+    let _call = searcher.peers.track_served_call(&context, || header.compute_call_key());
     let table = searcher.cache.open_table(&header.table).await?;
     let index = match pending_model {
         None => table.load_view(&searcher.cache, header.snapshot).await?.index.clone(),

@@ -226,6 +226,11 @@ impl Work for FileWork<'_> {
         Ok(neighbors)
     }
 
+    async fn is_advancing_on_peer(&self, peer: &Address) -> bool {
+        let header = QueryHeader::new(self.context, &self.view.snapshot, self.vector);
+        self.searcher.peers.is_call_advancing(peer, header.compute_call_key()).await
+    }
+
     fn measure_stored_bytes(&self, file_ids: impl Iterator<Item = FileId>) -> Option<u64> {
         let files = self.view.uncovered_files.get()?;
         file_ids.map(|id| Some(find_listed_file(files, id)?.record.size_bytes)).sum()
@@ -295,6 +300,7 @@ async fn serve_files(
     let table = searcher.cache.open_table(&header.table).await?;
     let view = table.load_view(&searcher.cache, header.snapshot).await?;
     let (context, vector) = (header.create_context(&searcher.resources), header.decode_vector());
+    let _call = searcher.peers.track_served_call(&context, || header.compute_call_key());
     let work = FileWork {
         searcher: &searcher,
         context: &context,

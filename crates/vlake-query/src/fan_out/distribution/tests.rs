@@ -1,12 +1,9 @@
 //! Scripted owners, in simulated time.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures::future;
-use parking_lot::Mutex;
-use tokio::time::sleep;
 use tokio_util::sync::DropGuard;
 use vlake_cluster::{Cluster, ClusterOptions, LocalNetwork, Role};
 use vlake_core::{Deadline, Environment};
@@ -26,9 +23,13 @@ struct Coordinator {
 }
 
 fn start_coordinator() -> Coordinator {
+    start_node(Role::Ingest)
+}
+
+fn start_node(role: Role) -> Coordinator {
     let (environment, store) = (Environment::for_test(0), Arc::new(MemoryStore::new()));
     let transport = LocalNetwork::new().create_transport(&environment, "coordinator");
-    let (roles, options) = ([Role::Ingest], ClusterOptions::default());
+    let (roles, options) = ([role], ClusterOptions::default());
     let cluster =
         Cluster::new(environment.clone(), store, transport, "coordinator", &roles, options);
     let (resources, _shutdown_guard) = Resources::start(environment, QueryOptions::default());
@@ -42,6 +43,8 @@ struct Owners {
     idle_at: Mutex<Instant>,
     call_count: AtomicUsize,
     store_read_count: AtomicUsize,
+    /// Until then, the owners report that their calls advance.
+    hung_at: Instant,
 }
 
 impl Owners {
@@ -52,6 +55,7 @@ impl Owners {
             idle_at: Mutex::new(Instant::now()),
             call_count: AtomicUsize::new(0),
             store_read_count: AtomicUsize::new(0),
+            hung_at: Instant::now(),
         }
     }
 
@@ -115,6 +119,10 @@ impl Work for Owners {
         };
         sleep_until(sent_at + PROPAGATION_TIME).await;
         Ok(())
+    }
+
+    async fn is_advancing_on_peer(&self, _: &Address) -> bool {
+        Instant::now() < self.hung_at
     }
 }
 
@@ -630,9 +638,10 @@ async fn old_measurement_outlasts_a_short_stall_of_its_owner() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn large_search_never_reads_the_store_while_its_silent_owners_are_reachable() {
+async fn large_search_never_reads_the_store_while_its_silent_owners_report_progress() {
     for owner_count in [1, 2] {
-        let (node, owners) = (&start_coordinator(), Owners::new(Duration::ZERO));
+        let (node, mut owners) = (&start_coordinator(), Owners::new(Duration::ZERO));
+        owners.hung_at += Duration::from_secs(60);
         let context = Context::for_search(&node.resources, Deadline::NONE, true);
         context.mark_costly(Duration::from_secs(1));
         sleep(Duration::from_secs(2)).await;
@@ -687,13 +696,51 @@ async fn costly_search_of_little_stored_data_reads_the_store_if_its_reachable_ow
     assert_eq!(context.run_until_deadline(round).await.unwrap().len(), 1);
 }
 
-/// An open bug: see journal/bugs/searches/large-search-fails-beside-hung-owner.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the search beside a hung owner has failed")]
 async fn large_search_is_answered_if_its_reachable_owners_hang() {
     let (node, owners) = (&start_coordinator(), Owners::new(Duration::ZERO));
     let context = Context::for_search(&node.resources, Deadline::start_call(), true);
     context.mark_costly(2 * MIN_HELD_CPU_TIME);
     let round = owners.run_round(node, &context, Duration::from_secs(3600));
     context.run_until_deadline(round).await.expect("the search beside a hung owner has failed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_search_reads_the_store_once_its_owners_stop_reporting_progress() {
+    let (node, mut owners) = (&start_coordinator(), Owners::new(Duration::ZERO));
+    owners.hung_at += Duration::from_secs(10);
+    let context = Context::for_search(&node.resources, Deadline::NONE, true);
+    context.mark_costly(2 * MIN_HELD_CPU_TIME);
+    owners.run_round(node, &context, Duration::from_secs(3600)).await.unwrap();
+    assert_eq!(owners.get_store_read_count(), 1);
+    assert!(owners.hung_at.elapsed() > Duration::ZERO);
+    assert!(owners.hung_at.elapsed() < 2 * node.resources.options.fallback_delay);
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_reports_progress_only_for_a_call_in_a_queue_that_advances() {
+    const KEY: u64 = 7;
+    let node = start_node(Role::Query);
+    node.peers.register_progress_service(&node.resources);
+    let is_advancing = |key| node.peers.is_call_advancing(node.peers.cluster.get_address(), key);
+    let create_context =
+        |cpu_time| Context::for_peer(&node.resources, Deadline::NONE, Some(cpu_time));
+    let (context, other_context) =
+        (create_context(Duration::from_secs(60)), create_context(MIN_HELD_CPU_TIME));
+    let _call = node.peers.track_served_call(&context, || KEY);
+    let mut turn = other_context.wait_for_turn(Duration::ZERO).await;
+    let mut wait = pin!(context.wait_for_turn(Duration::ZERO));
+    assert!(futures::poll!(&mut wait).is_pending());
+
+    // The other call hangs during its turn.
+    sleep(Duration::from_secs(1)).await;
+    assert!(!is_advancing(KEY).await);
+    drop(turn.take());
+    assert_eq!([is_advancing(KEY).await, is_advancing(KEY + 1).await], [true, false]);
+
+    // The call hangs outside the queue, while the other one advances.
+    drop(wait.await);
+    sleep(Duration::from_secs(1)).await;
+    drop(other_context.wait_for_turn(Duration::ZERO).await);
+    assert!(!is_advancing(KEY).await);
 }
