@@ -15,6 +15,7 @@ cleared only on the normal path, and nobody polled the handles of GC and of the 
 | `spawn`, `spawn_critical` | The process aborts. A node is safe to kill |
 | `spawn_restartable`: a table's GC and evictions | It starts again after 10 s |
 | `catch_panic`: a sync, a backup, a comparison of files, the load or replay of a log, an activation, a peer's call | The call gets `internal` |
+| `catch_panic`: a batch of commits, a checkpoint | The commits [get `unavailable`](bugs/server/panic-of-a-committer-aborts-each-node.md) |
 
-The last two rows decode one table's files, and would meet the same file in the next process. A table whose state makes the committer or a checkpoint panic still aborts
-each node that commits to it. `Environment::for_test` does not abort, so that one test cannot end the others.
+The last three rows work on one table, and would meet the same state in the next process.
+`Environment::for_test` does not abort, so that one test cannot end the others.

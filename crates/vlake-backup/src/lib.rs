@@ -15,6 +15,7 @@ mod verify;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future};
 use parking_lot::Mutex;
@@ -31,6 +32,8 @@ use crate::content::{
 use crate::registered::is_replaceable;
 pub use crate::verify::{verify_checksums, verify_copied_snapshots};
 
+/// For how long a backup waits for a destination that does not answer.
+pub const DESTINATION_TIMEOUT: Duration = Duration::from_secs(600);
 const REQUEST_CONCURRENCY: usize = 32;
 /// A round fails if its lease has lapsed, or if another backup has extended the copy meanwhile.
 const MAX_ROUND_COUNT: usize = 3;
@@ -97,7 +100,9 @@ pub async fn back_up_table(
     shared_memory: MemoryBudget,
 ) -> Result<BackupReport> {
     let BackupDestination { store, check_path } = destination;
-    let (replica, stall_monitor) = (Replica::new(table, store.clone()), StallMonitor::new(store));
+    let replica = Replica::new(table, store.clone());
+    let stall_monitor =
+        StallMonitor::for_destination(store, shared_memory.clone(), DESTINATION_TIMEOUT);
     let (report, orphan_paths) = Default::default();
     let backup = Backup {
         replica,

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use futures::FutureExt;
 use tokio::sync::Mutex;
 use vlake_cluster::Cluster;
-use vlake_core::Result;
+use vlake_core::{Result, WaitingCalls};
 
 use crate::gc::Collector;
 use crate::log::objects::Objects;
@@ -23,6 +23,8 @@ pub struct Table(Arc<TableParts>);
 struct TableParts {
     writer: TableWriter,
     collector: Mutex<Collector>,
+    /// Those that may wait for a scheduled round of `collector`.
+    gc_calls: WaitingCalls,
     /// A verification replays the retained log, so only one runs at a time.
     verify_lock: Mutex<()>,
     /// The low bits of the uuid of the last table that was found to own its name, or 0.
@@ -41,8 +43,8 @@ impl Table {
     pub(crate) fn new(name: &str, objects: Arc<Objects>, cluster: Option<Cluster>) -> Self {
         let reader = TableReader::new(name, objects, cluster);
         let writer = TableWriter::new(reader, |writer| writer.wait_for_upgrade().boxed());
-        let (collector, verify_lock, name_owner) = Default::default();
-        Self(Arc::new(TableParts { writer, collector, verify_lock, name_owner }))
+        let (collector, gc_calls, verify_lock, name_owner) = Default::default();
+        Self(Arc::new(TableParts { writer, collector, gc_calls, verify_lock, name_owner }))
     }
 
     /// Whether the table of the cached head is known to own its name. No alias can get that while it exists.
@@ -57,13 +59,14 @@ impl Table {
 
     /// Runs one round of expiry, fence and deletion.
     pub async fn collect_garbage(&self) -> Result<GcReport> {
+        let _caller = self.0.gc_calls.add_caller();
         let deleted_object_count = self.run_gc_round(&self.0.collector).await?.deleted_count;
         let oldest_snapshot = self.get_cached_head()?.get_oldest_snapshot();
         Ok(GcReport { oldest_snapshot, deleted_object_count })
     }
 
     pub(crate) async fn run_gc_rounds(self) {
-        self.schedule_gc_rounds(&self.0.collector).await;
+        self.0.gc_calls.run_task(Box::pin(self.schedule_gc_rounds(&self.0.collector))).await;
     }
 
     /// Checks that every object of every retained snapshot exists with its recorded size, and that

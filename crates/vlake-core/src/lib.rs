@@ -9,6 +9,7 @@ mod deadline;
 pub mod envelope;
 mod environment;
 mod error;
+mod inactivity;
 mod memory;
 mod outlying_clusters;
 mod panics;
@@ -29,6 +30,9 @@ pub use cpu_work::{measure_cpu_work, record_cpu_work};
 pub use deadline::Deadline;
 pub use environment::{Environment, Host};
 pub use error::{Error, ErrorKind, Resource, Result};
+pub use inactivity::{
+    InactivityTimer, RequestActivity, RequestRepeat, Stall, TimerSet, WaitingCalls,
+};
 pub use memory::{MemoryBudget, Reservation};
 pub use outlying_clusters::OutlyingClusters;
 pub use panics::{abort_on_panic, catch_panic, convert_panic};

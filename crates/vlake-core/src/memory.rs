@@ -1,7 +1,9 @@
 //! A byte budget that large buffers draw on.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -17,6 +19,8 @@ pub struct MemoryBudget {
     small_share: Option<Arc<MemoryBudget>>,
     background_share: Option<Arc<MemoryBudget>>,
     waiter_count: Arc<AtomicUsize>,
+    /// The number of waits that have ended with a reservation.
+    grant_count: Arc<AtomicUsize>,
 }
 
 /// Returns its bytes to the budget when dropped.
@@ -46,6 +50,7 @@ impl MemoryBudget {
             small_share: None,
             background_share: None,
             waiter_count: Arc::default(),
+            grant_count: Arc::default(),
         }
     }
 
@@ -122,6 +127,7 @@ impl MemoryBudget {
         if permit_count == 0 {
             return None;
         }
+        let _waiter = Waiter::new(&self.waiter_count);
         Some(share.acquire_permits(permit_count as usize * BYTES_PER_PERMIT).await)
     }
 
@@ -141,12 +147,28 @@ impl MemoryBudget {
         size_bytes: usize,
         purpose: &str,
     ) -> Result<Reservation> {
-        deadline.wait_for(self.reserve(size_bytes)).await.ok_or_else(|| {
-            let message = format!(
-                "other requests hold the {size_bytes} bytes of memory that {purpose} needs"
-            );
-            Error::overloaded(Resource::Memory, message)
-        })
+        let reservation = deadline.wait_for(self.reserve(size_bytes)).await;
+        reservation.ok_or_else(|| create_refusal(size_bytes, purpose))
+    }
+
+    /// As [`Self::reserve_until`], but waits for as long as the queue advances within each `timeout`.
+    pub async fn reserve_while_advancing(
+        &self,
+        timeout: Duration,
+        size_bytes: usize,
+        purpose: &str,
+    ) -> Result<Reservation> {
+        let mut reserve = pin!(self.reserve(size_bytes));
+        loop {
+            let grant_count = self.grant_count.load(Ordering::Relaxed);
+            if let Some(reservation) = Deadline::expire_after(timeout).wait_for(&mut reserve).await
+            {
+                return Ok(reservation);
+            }
+            if grant_count == self.grant_count.load(Ordering::Relaxed) {
+                return Err(create_refusal(size_bytes, purpose));
+            }
+        }
     }
 
     fn find_small_share(&self, size_bytes: usize) -> Option<&Self> {
@@ -157,6 +179,7 @@ impl MemoryBudget {
         let permit_count = count_permits(size_bytes.min(self.capacity_bytes));
         let _waiter = Waiter::new(&self.waiter_count);
         let permit = self.semaphore.clone().acquire_many_owned(permit_count).await;
+        self.grant_count.fetch_add(1, Ordering::Relaxed);
         Reservation { permit: permit.expect("the semaphore is never closed") }
     }
 }
@@ -177,17 +200,33 @@ impl Drop for Waiter<'_> {
     }
 }
 
+fn create_refusal(size_bytes: usize, purpose: &str) -> Error {
+    let message =
+        format!("other requests hold the {size_bytes} bytes of memory that {purpose} needs");
+    Error::overloaded(Resource::Memory, message)
+}
+
 fn count_permits(size_bytes: usize) -> u32 {
     u32::try_from(size_bytes.div_ceil(BYTES_PER_PERMIT)).unwrap_or(u32::MAX)
 }
 
 #[cfg(test)]
 mod tests {
-    use std::pin::pin;
-
     use futures::FutureExt;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn request_outlasts_its_timeout_in_a_queue_that_advances() {
+        const TIMEOUT: Duration = Duration::from_secs(30);
+        let budget = MemoryBudget::new(64 << 10);
+        let hold_memory = async |_| {
+            let _reservation =
+                budget.reserve_while_advancing(TIMEOUT, 64 << 10, "a test").await.unwrap();
+            tokio::time::sleep(TIMEOUT * 2 / 3).await;
+        };
+        futures::future::join_all((0..10).map(hold_memory)).await;
+    }
 
     #[tokio::test]
     async fn capacity_without_held_reservations_is_available_at_once() {

@@ -3,34 +3,33 @@
 use std::sync::Arc;
 
 use vlake_api::BackupResponse;
-use vlake_backup::{BackupDestination, back_up_table};
-use vlake_core::{Error, Result, catch_panic};
+use vlake_backup::{BackupDestination, DESTINATION_TIMEOUT, back_up_table};
+use vlake_core::{Error, InactivityTimer, Result, catch_panic};
 use vlake_storage::{LimitedStore, Store, StoreClass, check_put_if_absent};
 use vlake_table::Reader;
 
-use crate::{Node, Shared};
+use crate::{Node, Shared, run_call};
 
 /// A backup takes at most this fraction of the memory for writes.
 pub(crate) const MEMORY_DIVISOR: usize = 4;
 
 impl Node {
-    /// Runs to its end even if the caller gives up. A node runs one backup at a time, so a repeated
-    /// call waits for the first and then finds little to copy. `check_path` refuses the paths of
-    /// `destination` to which no registered file may be copied.
+    /// Once it has begun, it runs to its end even if the caller gives up. A node runs one backup at a
+    /// time, so a repeated call waits for the first and then finds little to copy. `check_path` refuses
+    /// the paths of `destination` to which no registered file may be copied.
     pub async fn back_up_table(
         &self,
         table: &str,
         destination: Arc<dyn Store>,
         check_path: impl Fn(&str) -> Result<()> + Send + Sync + 'static,
     ) -> Result<BackupResponse> {
-        let table = self.shared.catalog.open_table(table).await?;
-        let (sender, receiver) = tokio::sync::oneshot::channel();
-        let node = self.clone();
-        let back_up = async move {
-            let Shared { environment, write_budget, backup_lock, .. } = &*node.shared;
-            let _turn = backup_lock.lock().await;
-            let destination = Arc::new(LimitedStore::new(destination, environment.clone()));
-            let destination = destination.with_class(StoreClass::Write);
+        let table = run_call("opening the table", self.shared.catalog.open_table(table)).await?;
+        let (mut sender, receiver) = tokio::sync::oneshot::channel();
+        let back_up = async move |node: &Node| {
+            let Shared { environment, write_budget, .. } = &*node.shared;
+            let destination = LimitedStore::new(destination, environment.clone());
+            let destination = Arc::new(destination.with_inactivity_timeout(DESTINATION_TIMEOUT))
+                .with_class(StoreClass::Write);
             check_put_if_absent(&*destination, environment).await?;
             // A crashed backup may have staged rows that a purge has erased since.
             destination.remove_abandoned_uploads().await?;
@@ -39,9 +38,16 @@ impl Node {
             back_up_table(&table, destination, Reader::create_file_check, write_budget.clone())
                 .await
         };
-        self.shared
-            .environment
-            .spawn(async move { drop(sender.send(catch_panic(back_up).await.flatten())) });
+        let node = self.clone();
+        self.shared.environment.spawn(async move {
+            let _turn = tokio::select! {
+                biased;
+                turn = node.shared.backup_lock.lock() => turn,
+                () = sender.closed() => return,
+            };
+            let back_up = InactivityTimer::run_call("the backup", back_up(&node));
+            drop(sender.send(catch_panic(back_up).await.flatten()));
+        });
         let report = receiver.await.map_err(|_| Error::unavailable("the node is stopping"))??;
         Ok(BackupResponse {
             snapshot: report.snapshot,

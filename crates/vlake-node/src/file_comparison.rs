@@ -12,7 +12,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::Instant;
 use vlake_api::Registration;
 use vlake_catalog::{DataFile, Operation, Snapshot};
-use vlake_core::{Error, ErrorKind, FileId, Result, catch_panic};
+use vlake_core::{Error, ErrorKind, FileId, InactivityTimer, Result, catch_panic};
 use vlake_storage::ObjectMetadata;
 use vlake_table::measure_footer_size_bytes;
 
@@ -71,6 +71,7 @@ impl Node {
         let (unchanged, next_index) = if may_commit {
             // One large file can outlast every attempt of a client, so the work goes on without its caller.
             let (sender, receiver) = oneshot::channel();
+            let compare = InactivityTimer::run_long_call("the comparison of the files", compare);
             self.shared
                 .environment
                 .spawn(async move { drop(sender.send(catch_panic(compare).await.flatten())) });

@@ -4,7 +4,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use roaring::RoaringBitmap;
 use vlake_api::{FileInfo, FileList, ListFilesRequest, MAX_PAGE_SIZE};
 use vlake_catalog::{DataFile, Snapshot, Table};
-use vlake_core::{Error, FileId, Result, RowIdRef};
+use vlake_core::{Error, FileId, InactivityTimer, Result, RowIdRef};
 use vlake_table::RowPositions;
 
 use crate::{Node, explain_expiry, resolve_limit};
@@ -17,7 +17,8 @@ impl Node {
     pub async fn list_files(&self, table: &str, request: ListFilesRequest) -> Result<FileList> {
         let (table, snapshot) = self.open_snapshot(table, request.snapshot).await?;
         let pinned = request.snapshot;
-        match self.list_snapshot_files(&table, &snapshot, request).await {
+        let listing = self.list_snapshot_files(&table, &snapshot, request);
+        match InactivityTimer::run_call("the listing of the files", listing).await {
             Err(error) => {
                 Err(explain_expiry(table.explain_read_error(&snapshot, error).await, pinned))
             }

@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 use vlake_api::{PurgePhase, PurgeRequest, PurgeResponse, PurgeStatus, UnpurgedFile};
 use vlake_catalog::{DataFile, Operation, Purge, Snapshot, Table};
-use vlake_core::{Error, ErrorKind, FileId, Result, SnapshotId};
+use vlake_core::{Error, ErrorKind, FileId, InactivityTimer, Result, SnapshotId};
 use vlake_table::PurgedFile;
 
 use crate::files::{READ_CONCURRENCY, read_deletion_vector};
@@ -120,7 +120,12 @@ impl Node {
             if head.get_uuid() != cursor.table_uuid || head.get_id() < start_snapshot {
                 return Err(create_drop_error(name));
             }
-            match Box::pin(self.purge_part(&table, &head, *cursor, request)).await {
+            match InactivityTimer::run_call(
+                "the purge",
+                self.purge_part(&table, &head, *cursor, request),
+            )
+            .await
+            {
                 Ok((part, next_cursor)) => {
                     *cursor = next_cursor;
                     return Ok(part);

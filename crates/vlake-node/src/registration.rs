@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use vlake_api::{ListStoreFilesRequest, MAX_PATH_COUNT, Registration, StoreFile, StoreFileList};
 use vlake_catalog::{canonicalize_registered_path, is_managed_path};
-use vlake_core::{Error, ErrorKind, Result};
-use vlake_storage::ObjectMetadata;
+use vlake_core::{Deadline, Error, ErrorKind, InactivityTimer, Result};
+use vlake_storage::{ObjectMetadata, split_source_path};
 use vlake_table::{
     AddedFile, FileChange, is_dataset_file, is_directory, reject_metadata_file, reject_table_files,
 };
@@ -27,16 +27,28 @@ impl Node {
         request: ListStoreFilesRequest,
         may_commit: bool,
     ) -> Result<StoreFileList> {
-        let (store, prefix) = (&*self.shared.store, self.resolve_prefix(&request.prefix).await?);
-        let object = if prefix.is_empty() { None } else { store.head(&prefix).await? };
-        let is_named = object.is_some() && !is_directory(store, &prefix, object.as_ref()).await?;
-        let (objects, mut next_after) = match object.filter(|_| is_named) {
-            Some(object) => {
-                reject_table_files(store, &[prefix]).await?;
-                (vec![object], None)
-            }
-            None => self.list_directory(&prefix, request.after.as_deref()).await?,
+        let listing = async {
+            let (store, prefix) =
+                (&*self.shared.store, self.resolve_prefix(&request.prefix).await?);
+            let object = if prefix.is_empty() { None } else { store.head(&prefix).await? };
+            let is_named =
+                object.is_some() && !is_directory(store, &prefix, object.as_ref()).await?;
+            let page = match object.filter(|_| is_named) {
+                Some(object) => {
+                    reject_table_files(store, &[prefix]).await?;
+                    (vec![object], None)
+                }
+                None => self.list_directory(&prefix, request.after.as_deref()).await?,
+            };
+            Ok((page, is_named))
         };
+        // A source may be much slower than the node's own store.
+        let timeout = match split_source_path(&request.prefix) {
+            Some(_) => InactivityTimer::LONG_TIMEOUT,
+            None => Deadline::CALL_TIMEOUT,
+        };
+        let ((objects, mut next_after), is_named) =
+            InactivityTimer::run_operation("the listing of the files", timeout, listing).await?;
         let registrations = match &request.table {
             Some(table) => {
                 let page = self

@@ -15,7 +15,7 @@ use rand::seq::SliceRandom;
 use roaring::RoaringBitmap;
 use vlake_api::{MAX_BATCH_VECTOR_COUNT, Sample, SampleRequest, SampledRow};
 use vlake_catalog::{DataFile, Snapshot};
-use vlake_core::{Deadline, Environment, FileId, Priority, Reservation, Result};
+use vlake_core::{Deadline, Environment, FileId, InactivityTimer, Priority, Reservation, Result};
 use vlake_table::RowPositions;
 
 use crate::files::READ_CONCURRENCY;
@@ -24,7 +24,7 @@ use crate::{Node, explain_expiry, resolve_limit};
 const READ_BATCH_SIZE_BYTES: usize = 1 << 20;
 /// One row without its vector, and the record of its file.
 const ROW_SIZE_BYTES: usize = 1 << 10;
-/// Longer than the wait of a search, because a sample has no deadline.
+/// Longer than the wait of a search, because a sample has no fixed deadline.
 const MAX_MEMORY_WAIT: Duration = Duration::from_secs(2);
 const MAX_GROUP_READ_CONCURRENCY: usize = 32;
 /// Of the groups that are read at once.
@@ -171,7 +171,9 @@ impl Node {
             + limit.min(READ_CONCURRENCY) * READ_BATCH_SIZE_BYTES;
         let deadline = Deadline::expire_after(MAX_MEMORY_WAIT);
         let reservations = self.reserve_rows(size_bytes, deadline).await?;
-        match self.sample_snapshot_rows(&snapshot, limit).await {
+        match InactivityTimer::run_call("the sample", self.sample_snapshot_rows(&snapshot, limit))
+            .await
+        {
             Ok(rows) => Ok((Sample { snapshot: snapshot.get_id(), rows }, reservations)),
             Err(error) => {
                 let error = table.explain_read_error(&snapshot, error).await;

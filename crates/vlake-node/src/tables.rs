@@ -11,7 +11,7 @@ use vlake_catalog::{
     AttributeDefinition, Calibration, ClassRecall, Generation, IdempotencyKey, Operation, Receipt,
     Snapshot, SnapshotSummary, Table, TableSettings,
 };
-use vlake_core::{CallTimer, Deadline, Error, ErrorKind, Result, SnapshotId};
+use vlake_core::{CallTimer, Deadline, Error, ErrorKind, InactivityTimer, Result, SnapshotId};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Node, Tasks, resolve_limit, run_call};
@@ -121,7 +121,7 @@ impl Node {
     }
 
     pub async fn list_tables(&self) -> Result<Vec<String>> {
-        self.shared.catalog.list_tables().await
+        InactivityTimer::run_call("the list of tables", self.shared.catalog.list_tables()).await
     }
 
     /// For a store without aliases. The server calls [`Self::drop_table_with_reservation`].

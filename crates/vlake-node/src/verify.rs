@@ -7,7 +7,7 @@ use futures::{StreamExt, stream};
 use vlake_api::{MAX_PROBLEM_COUNT, VerifyRequest, VerifyResponse};
 use vlake_backup::{verify_checksums, verify_copied_snapshots};
 use vlake_catalog::{DataFile, Operation, Snapshot, Table, VerifyScope};
-use vlake_core::{Error, ErrorKind, FileId, MemoryBudget, Result};
+use vlake_core::{Error, ErrorKind, FileId, InactivityTimer, MemoryBudget, Result};
 use vlake_indexer::{RunCursor, verify_id_run, verify_runs};
 use vlake_storage::{StallMonitor, is_damaged_or_unreadable, split_source_path};
 use vlake_table::Reader;
@@ -99,7 +99,8 @@ impl Node {
     pub async fn verify_part(&self, table: &str, request: VerifyRequest) -> Result<VerifyResponse> {
         let (cursor, uuid) =
             request.cursor.as_deref().map(Cursor::parse_with_table).transpose()?.unzip();
-        let table = self.shared.catalog.open_log(table).await?;
+        let table =
+            InactivityTimer::run_call("verify", self.shared.catalog.open_log(table)).await?;
         let (response, damaged_paths) = Default::default();
         let memory = self.shared.verify_budget.clone();
         let stall_monitor = StallMonitor::new(self.shared.store.clone());
@@ -116,7 +117,9 @@ impl Verification<'_> {
         uuid: Option<u128>,
     ) -> Result<VerifyResponse> {
         let mut next_cursor = first_cursor.or(Some(Cursor::Catalog));
-        let head_uuid = self.table.get_fresh_head().await.ok().map(|head| head.get_uuid());
+        let read_uuid =
+            async { Ok(self.table.get_fresh_head().await.ok().map(|it| it.get_uuid())) };
+        let head_uuid = InactivityTimer::run_call("verify", read_uuid).await?;
         let mut seen = uuid.or(head_uuid);
         while let Some(cursor) = next_cursor {
             next_cursor = match cursor {

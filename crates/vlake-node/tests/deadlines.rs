@@ -9,9 +9,11 @@ use tokio::time::{sleep, timeout};
 use vlake_api::{PurgeRequest, RowFormat};
 use vlake_catalog::Operation;
 use vlake_cluster::{LocalNetwork, Role};
-use vlake_core::{Environment, RowId};
+use vlake_core::{Environment, ErrorKind, RowId};
 use vlake_node::{Node, NodeOptions};
-use vlake_storage::{Fault, InstrumentedStore, Latency, LatencyProfile, MemoryStore, RequestKind};
+use vlake_storage::{
+    Fault, InstrumentedStore, Latency, LatencyProfile, MemoryStore, RequestKind, Store,
+};
 
 const TABLE: &str = "media";
 const MAX_RESPONSE_TIME: Duration = Duration::from_secs(3);
@@ -103,22 +105,26 @@ async fn query_node_gets_ready_beside_a_table_with_a_read_error() {
         .expect("the node is not ready");
 }
 
-/// An open bug: see journal/bugs/maintenance/unreadable-table-keeps-node-unready.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the list of tables has failed: Unavailable")]
 async fn tables_are_listed_beside_a_table_with_a_read_error() {
     let (node, store) = start_node().await;
     store.set_fault_hook(|request| request.path.starts_with("media/log/").then_some(Fault::Fail));
     node.list_tables().await.map_err(|error| error.kind()).expect("the list of tables has failed");
 }
 
-/// The table has one live row and one deleted row. Requests whose path contains `pattern` never end.
-async fn start_node_with_stalled_requests(pattern: &'static str) -> Node {
+/// The table has one live row and one deleted row.
+async fn start_node_with_deleted_row() -> (Node, InstrumentedStore) {
     let (node, store) = start_node().await;
     let rows = json!({"rows": ([1, 2].map(|id| json!({"id": id, "vector": [1, 2, 3, id]})))});
     node.append(TABLE, RowFormat::Json, rows.to_string().into(), None).await.unwrap();
     let body = node.receive_write(TABLE, future::ok(vec![RowId::Int64(1)])).await.unwrap();
     node.delete(TABLE, body, None).await.unwrap();
+    (node, store)
+}
+
+/// Requests whose path contains `pattern` never end.
+async fn start_node_with_stalled_requests(pattern: &'static str) -> Node {
+    let (node, store) = start_node_with_deleted_row().await;
     store.set_fault_hook(move |request| {
         request.path.contains(pattern).then(|| Fault::Hold(future::pending().boxed()))
     });
@@ -131,27 +137,21 @@ async fn flush_on_a_stalled_store_fails_within_the_deadline() {
     timeout(MAX_RESPONSE_TIME, node.flush_writes(TABLE)).await.unwrap().unwrap_err();
 }
 
-/// An open bug: see journal/bugs/commits/calls-have-no-deadline.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the list of tables has timed out")]
 async fn list_of_tables_on_a_stalled_store_fails_within_the_deadline() {
     let node = start_node_with_stalled_requests("").await;
     let result = timeout(MAX_RESPONSE_TIME, node.list_tables()).await;
     result.expect("the list of tables has timed out").unwrap_err();
 }
 
-/// An open bug: see journal/bugs/commits/calls-have-no-deadline.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the purge has timed out")]
 async fn purge_of_one_stalled_file_fails_within_the_deadline() {
     let node = start_node_with_stalled_requests(".parquet").await;
     let result = timeout(MAX_RESPONSE_TIME, node.purge_table(TABLE, PurgeRequest::default())).await;
     result.expect("the purge has timed out").unwrap_err();
 }
 
-/// An open bug: see journal/bugs/commits/calls-have-no-deadline.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the backup has timed out")]
 async fn backup_of_one_stalled_file_fails_within_the_deadline() {
     let node = start_node_with_stalled_requests(".parquet").await;
     let backup = node.back_up_table(TABLE, Arc::new(MemoryStore::new()), |_| Ok(()));
@@ -199,4 +199,100 @@ async fn table_is_created_and_dropped_on_a_minio_whose_writes_are_slow() {
     let find_index = |prefix| paths.iter().position(|path| path.starts_with(prefix)).unwrap();
     let is_concurrent = find_index("_aliases/") < find_index("_active/new/");
     assert!(is_concurrent, "the reservation has waited for the activation: {paths:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn panic_of_the_committer_fails_only_its_commits() {
+    let (node, store) = start_node().await;
+    let delete_row = async |id| {
+        let body = node.receive_write(TABLE, future::ok(vec![RowId::Int64(id)])).await?;
+        node.delete(TABLE, body, None).await
+    };
+    delete_row(1).await.unwrap();
+    store.set_fault_hook(|request| {
+        let is_commit = request.kind == RequestKind::PutIfAbsent && request.path.contains("/log/");
+        is_commit.then(|| Fault::Hold(async { panic!("defect") }.boxed()))
+    });
+    assert_eq!(delete_row(2).await.unwrap_err().kind(), ErrorKind::Unavailable);
+    store.clear_fault_hook();
+    delete_row(2).await.expect("the committer has ended");
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_calls_succeed_on_a_store_that_is_slow_but_answers() {
+    let (node, store) = start_node_with_deleted_row().await;
+    delay_data_files(&store, Duration::from_millis(2800));
+    node.sample_rows(TABLE, Default::default()).await.unwrap();
+    node.list_files(TABLE, Default::default()).await.unwrap();
+    node.back_up_table(TABLE, Arc::new(MemoryStore::new()), |_| Ok(())).await.unwrap();
+    node.purge_table(TABLE, PurgeRequest::default()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeat_of_a_long_call_succeeds_if_each_request_exceeds_the_timeout() {
+    const LATENCY: Duration = Duration::from_secs(10);
+    let (node, store) = start_node_with_deleted_row().await;
+    delay_data_files(&store, LATENCY);
+    let purge_table = || node.purge_table(TABLE, PurgeRequest::default());
+    assert_eq!(purge_table().await.unwrap_err().kind(), ErrorKind::Unavailable);
+    sleep(3 * LATENCY).await;
+    assert_eq!(purge_table().await.unwrap().erased_row_count, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn stall_that_has_ended_does_not_extend_the_next_timeout() {
+    let (node, store) = start_node_with_deleted_row().await;
+    for _ in 0..2 {
+        let stall = sleep(3 * MAX_RESPONSE_TIME).boxed().shared();
+        store.set_fault_hook(move |request| {
+            request.path.ends_with(".parquet").then(|| Fault::Hold(stall.clone().boxed()))
+        });
+        let listing = timeout(MAX_RESPONSE_TIME, node.list_files(TABLE, Default::default()));
+        listing.await.expect("the listing has timed out").unwrap_err();
+        sleep(3 * MAX_RESPONSE_TIME).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_whose_caller_has_given_up_in_the_queue_does_not_run() {
+    let (node, store) = start_node_with_deleted_row().await;
+    delay_data_files(&store, Duration::from_secs(2));
+    let [first, second] = [(); 2].map(|()| Arc::new(MemoryStore::new()));
+    for destination in [&first, &second] {
+        let backup = node.back_up_table(TABLE, destination.clone(), |_| Ok(()));
+        timeout(Duration::from_millis(100), backup).await.unwrap_err();
+    }
+    sleep(Duration::from_secs(600)).await;
+    assert!(!first.list_all("media/log").await.unwrap().is_empty());
+    assert_eq!(second.list_all("").await.unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_whose_uploads_stall_releases_its_memory_and_fails() {
+    let (node, _) = start_node_with_deleted_row().await;
+    let destination =
+        InstrumentedStore::new(Arc::new(MemoryStore::new()), Environment::for_test(2));
+    destination.set_fault_hook(|request| {
+        (request.kind == RequestKind::Put && request.path.ends_with(".parquet"))
+            .then(|| Fault::Hold(future::pending().boxed()))
+    });
+    let (_, budget) = node.get_write_resources();
+    let reserve_all = async {
+        sleep(Duration::from_secs(1)).await;
+        timeout(MAX_RESPONSE_TIME, budget.reserve(budget.get_capacity_bytes())).await.map(drop)
+    };
+    let backup = node.back_up_table(TABLE, Arc::new(destination), |_| Ok(()));
+    let (result, reservation) =
+        future::join(timeout(Duration::from_secs(900), backup), reserve_all).await;
+    reservation.expect("the backup holds the memory for writes");
+    assert_eq!(
+        result.expect("the backup has timed out").unwrap_err().kind(),
+        ErrorKind::Unavailable
+    );
+}
+
+fn delay_data_files(store: &InstrumentedStore, delay: Duration) {
+    store.set_fault_hook(move |request| {
+        request.path.ends_with(".parquet").then(|| Fault::Hold(sleep(delay).boxed()))
+    });
 }

@@ -1,4 +1,4 @@
-//! Lets a store tell the hedging above it that a request is slow, not lost.
+//! Lets a store tell the hedging and the timeouts above it that a request is slow, not lost.
 
 use std::sync::Arc;
 
@@ -21,6 +21,8 @@ struct State {
     recorded_at: Option<Instant>,
     /// The steps in flight that cannot be lost, such as calls of the local file system.
     reliable_step_count: usize,
+    /// Whether the request waits for its permit.
+    is_queued: bool,
 }
 
 impl Progress {
@@ -51,6 +53,23 @@ impl Progress {
         self.0.lock().reliable_step_count += 1;
         let _step = Step(self);
         step.await
+    }
+
+    pub fn set_queued(&self, is_queued: bool) {
+        self.0.lock().is_queued = is_queued;
+    }
+
+    pub fn is_queued(&self) -> bool {
+        self.0.lock().is_queued
+    }
+
+    pub fn has_reliable_step(&self) -> bool {
+        self.0.lock().reliable_step_count > 0
+    }
+
+    /// As [`Self::get_latest_time`], but a reliable step counts only at its end, because a disk can hang.
+    pub fn get_recorded_time(&self) -> Option<Instant> {
+        self.0.lock().recorded_at
     }
 
     pub fn get_latest_time(&self) -> Option<Instant> {

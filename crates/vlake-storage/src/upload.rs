@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::RemoteHandle;
 use futures::stream::FuturesUnordered;
-use vlake_core::{Environment, Error, ErrorKind, Result};
+use vlake_core::{Environment, Error, ErrorKind, Result, TimerSet};
 
 use crate::{Multipart, Part, Store};
 
@@ -119,7 +119,8 @@ impl Upload {
         let size_bytes = content.len();
         let part = Part { index: self.sent_part_count, offset: self.sent_size_bytes, content };
         let transfer = async move { multipart.put_part(part).await.map(|()| size_bytes) };
-        self.transfers.push(self.environment.spawn_scoped(transfer));
+        self.transfers
+            .push(self.environment.spawn_scoped(TimerSet::get_current().attach(transfer)));
         self.sent_part_count += 1;
         self.sent_size_bytes += size_bytes as u64;
         self.in_flight_size_bytes += size_bytes;

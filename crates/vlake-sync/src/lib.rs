@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use vlake_api::{SyncRequest, SyncResponse, TableStatus};
 use vlake_catalog::{IdempotencyKey, Snapshot, SourceVersion};
-use vlake_core::{Deadline, Error, ErrorKind, Result, SnapshotId, catch_panic};
+use vlake_core::{Deadline, Error, ErrorKind, InactivityTimer, Result, SnapshotId, catch_panic};
 use vlake_node::{Node, describe_source};
 use vlake_storage::PathScope;
 use vlake_table::{FileChange, SourceChange, WriteOptions};
@@ -122,6 +122,7 @@ impl Synchronizer {
         let (synchronizer, table) = (self.clone(), table.to_owned());
         self.node.get_environment().spawn(async move {
             let attempts = synchronizer.run_attempts(&table, &request, key, seen_snapshot);
+            let attempts = InactivityTimer::run_long_call("the sync", attempts);
             let result = catch_panic(attempts).await.flatten();
             let error = result.as_ref().err().cloned();
             *turn = error.map(|error| FailedSync {

@@ -36,7 +36,7 @@ impl TableWriter {
         let mode = if force { ActivationMode::Forced } else { ActivationMode::Requested };
         // The cached activation may be that of a directory which a restore has replaced.
         while self.needs_upgrade() || !self.has_intact_activation().await? {
-            let table = self.clone();
+            let (table, _caller) = (self.clone(), self.committer.activation_calls.add_caller());
             let (attempt, is_own) =
                 self.join_attempt(async move { table.run_activation(mode).await });
             // The attempt of another caller may have had other preconditions.
@@ -76,6 +76,7 @@ impl TableWriter {
         }
         let (table, (sender, receiver)) = (self.clone(), tokio::sync::oneshot::channel());
         self.get_environment().spawn(async move {
+            let work = table.committer.activation_calls.run_task(Box::pin(work));
             let result = catch_panic(work).await.flatten();
             table.committer.activation_attempt.lock().take();
             sender.send(result).ok();

@@ -221,17 +221,36 @@ impl Catalog {
         self.inner.tables.write().entry(name.to_owned()).or_insert_with(create).clone()
     }
 
-    /// The sorted names of the tables that exist.
+    /// The sorted names of the tables that exist, and of those whose log is damaged or unreadable. Such a table must
+    /// neither be hidden nor hide the others.
     pub async fn list_tables(&self) -> Result<Vec<String>> {
-        self.open_all_logs(&mut Vec::new()).await?;
-        self.list_open_tables(|table| async move {
+        match self.list_logs(false).await {
+            // The error may have passed, or be one of the whole store.
+            Err(error) if error.kind() == ErrorKind::Unavailable => self.list_logs(true).await,
+            names => names,
+        }
+    }
+
+    async fn list_logs(&self, lists_unreadable_logs: bool) -> Result<Vec<String>> {
+        let mut names = Vec::new();
+        if let Err(error) = self.open_all_logs(&mut names).await
+            && (names.is_empty() || !lists_unreadable_logs)
+        {
+            return Err(error);
+        }
+        let is_listed = |table: Table| async move {
             match table.refresh_head().await {
-                Err(error) if error.kind() == ErrorKind::Unavailable => Err(error),
-                // A table whose log is damaged must not hide the others.
+                Err(error) if error.kind() == ErrorKind::Unavailable && !lists_unreadable_logs => {
+                    Err(error)
+                }
                 result => Ok(result.is_err() || table.get_cached_head().is_ok()),
             }
-        })
-        .await
+        };
+        names.extend(self.list_open_tables(is_listed).await?);
+        names.retain(|name| name != paths::ALIAS_LOG_NAME);
+        names.sort_unstable();
+        names.dedup();
+        Ok(names)
     }
 
     /// As [`Self::list_tables`], for background work. It seldom reads the store, so it can be late

@@ -12,7 +12,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
-use vlake_core::{Deadline, Error, ErrorKind, FileId, Result, SnapshotId};
+use vlake_core::{
+    Deadline, Error, ErrorKind, FileId, Result, SnapshotId, WaitingCalls, catch_panic,
+};
 
 use crate::commit::Attempt;
 use crate::commit::dropped_keys::DroppedKeys;
@@ -124,6 +126,7 @@ pub(crate) struct Committer {
     pub dropped_keys: tokio::sync::Mutex<DroppedKeys>,
     /// The activation or the upgrade that is running.
     pub activation_attempt: Mutex<Option<Attempt>>,
+    pub activation_calls: WaitingCalls,
 }
 
 impl Committer {
@@ -139,6 +142,7 @@ impl Committer {
             last_pointer: (0, Instant::now()).into(),
             dropped_keys: Default::default(),
             activation_attempt: Mutex::default(),
+            activation_calls: WaitingCalls::default(),
         }
     }
 
@@ -265,7 +269,13 @@ impl TableWriter {
                 }
             }
             let mut batch = Vec::new();
-            let outcomes: Vec<_> = match self.commit_batch(&mut contender, &mut batch).await {
+            // The same table would end the next process too. As after any error, the entry may exist.
+            let result = catch_panic(self.commit_batch(&mut contender, &mut batch)).await;
+            let result = result.unwrap_or_else(|panic| {
+                contender = Contender::default();
+                Err(Error::unavailable("the committer has failed").with_source(panic))
+            });
+            let outcomes: Vec<_> = match result {
                 Ok(outcomes) => outcomes.into_iter().map(Ok).collect(),
                 Err(error) => batch.iter().map(|_| Err(error.clone())).collect(),
             };
@@ -599,7 +609,7 @@ impl TableWriter {
         }
         let table = self.clone();
         self.get_environment().spawn(async move {
-            match table.write_checkpoint(&head).await {
+            match catch_panic(table.write_checkpoint(&head)).await.flatten() {
                 Ok(_) => metrics::counter!("vlake_catalog_checkpoints_total").increment(1),
                 Err(error) if error.kind() == ErrorKind::Conflict => {}
                 Err(error) => {

@@ -15,7 +15,7 @@ use metrics::Counter;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until, timeout};
-use vlake_core::{Error, Result};
+use vlake_core::{Error, Result, WaitingCalls};
 
 use crate::TableReader;
 
@@ -61,6 +61,7 @@ pub(crate) struct Prober {
     /// An estimate of the median duration of a probe.
     usual_microseconds: AtomicU64,
     probe_count: Counter,
+    waiting_calls: WaitingCalls,
 }
 
 impl Prober {
@@ -72,6 +73,7 @@ impl Prober {
             immediate_number: AtomicU64::new(0),
             usual_microseconds: MIN_USUAL_MICROSECONDS.into(),
             probe_count: metrics::counter!("vlake_catalog_probes_total"),
+            waiting_calls: WaitingCalls::default(),
         }
     }
 
@@ -122,6 +124,7 @@ impl TableReader {
             };
         }
         prober.immediate_number.store(0, Ordering::Relaxed);
+        let _caller = prober.waiting_calls.add_caller();
         let number = self.request_probe(first_probe);
         let mut completions = prober.completion.subscribe();
         let completion = completions.wait_for(|completion| completion.number >= number).await;
@@ -148,7 +151,15 @@ impl TableReader {
         drop(progress);
         if !was_running {
             let probes = first_probe.into_iter().map(|(_, probe)| probe).collect();
-            self.get_environment().spawn(self.clone().drive_probes(probes));
+            let reader = self.clone();
+            self.get_environment().spawn(async move {
+                reader
+                    .inner
+                    .prober
+                    .waiting_calls
+                    .run_task(reader.clone().drive_probes(probes))
+                    .await
+            });
         } else if is_new_request {
             prober.request.notify_one();
         }

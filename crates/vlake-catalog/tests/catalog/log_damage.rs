@@ -269,6 +269,8 @@ async fn read_error_of_one_log_hides_no_table_from_background_work() {
     }
     node.store.set_fault_hook(|it| it.path.starts_with("broken/").then_some(Fault::Fail));
     assert_eq!(node.catalog.list_known_tables().await.unwrap(), ["broken", TABLE, "other"]);
+    assert_eq!(node.catalog.list_tables().await.unwrap(), ["broken", TABLE, "other"]);
+    node.store.set_fault_hook(|_| Some(Fault::Fail));
     assert_eq!(get_error_kind(node.catalog.list_tables().await), Some(ErrorKind::Unavailable));
 }
 

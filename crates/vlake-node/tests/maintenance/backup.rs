@@ -587,7 +587,8 @@ async fn request_that_needs_the_memory_of_a_stalled_backup_blocks_no_smaller_one
         reserve_after(2, budget.get_capacity_bytes() / 3 * 2),
     );
     response.unwrap();
-    assert!(large_wait >= Duration::from_secs(9), "the request has taken the backup's memory");
+    // The backup gives up its memory after 3 s of the stall.
+    assert_eq!(large_wait, Duration::from_secs(2), "the wait for the backup's memory");
     assert_eq!(small_wait, Duration::ZERO);
 }
 

@@ -52,9 +52,7 @@ async fn stalled_registration_leaves_half_of_the_memory_for_writes() {
     check_write_memory_during_stalled_registration(|_| {}).await;
 }
 
-/// An open bug: see journal/bugs/lake-tables/stalled-source-blocks-appends.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the registration holds the memory for writes")]
 async fn registration_whose_large_reads_stall_leaves_half_of_the_memory_for_writes() {
     check_write_memory_during_stalled_registration(|store| {
         store.clear_fault_hook();

@@ -271,7 +271,8 @@ async fn purge_during_compaction(
     is_deferred: bool,
 ) -> Vec<(String, u64)> {
     let purger = node.store.create_handle().start_node_with(&[Role::Ingest], 3, true).await;
-    let resumption = sleep(Duration::from_secs(10)).boxed().shared();
+    let (resume, resumption) = futures::channel::oneshot::channel::<()>();
+    let resumption = resumption.map(drop).shared();
     purger.store.0.set_fault_hook(move |request| {
         request.path.ends_with(".parquet").then(|| Fault::Hold(resumption.clone().boxed()))
     });
@@ -281,6 +282,7 @@ async fn purge_during_compaction(
             FileChange::from_paths(vec!["exports/compacted.parquet".into()], vec![old_path.into()]);
         let options = WriteOptions { is_deferred, ..WriteOptions::default() };
         node.node.change_files(TABLE, change, options).await.unwrap();
+        drop(resume);
     };
     let (response, ()) =
         tokio::join!(purger.node.purge_table(TABLE, PurgeRequest::default()), compact);

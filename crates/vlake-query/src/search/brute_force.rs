@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use vlake_core::{Neighbor, Priority, Result};
+use vlake_core::{InactivityTimer, Neighbor, Priority, Result};
 
 use super::Searcher;
 use super::criteria::SearchSpec;
@@ -48,7 +48,8 @@ pub(super) async fn search_all_files(
     let background = Context::new(&searcher.resources, Priority::Background);
     let file_ids = 0..view.snapshot.get_next_file_id();
     let scan = search_file_range(searcher, &background, view, file_ids, vectors, spec);
-    let results = context.run_as_work(scan).await?;
+    let results =
+        context.run_as_work(InactivityTimer::run_call("the scan of all files", scan)).await?;
     context.count_reads(background.get_read_count());
     Ok(results)
 }

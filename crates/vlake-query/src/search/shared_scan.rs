@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use vlake_catalog::{DataFile, SharedDeletionVectors, Snapshot};
-use vlake_core::{Error, FileId, Neighbor, Priority, Result, RowIdRef};
+use vlake_core::{Error, FileId, Neighbor, Priority, Result, RowIdRef, TimerSet};
 use vlake_table::{FileSearch, Reader, merge_neighbors};
 
 use super::Searcher;
@@ -66,6 +66,7 @@ struct Search {
     spec: SearchSpec,
     /// Of its read buffers and its CPU work.
     priority: Priority,
+    timers: TimerSet,
     /// Gets one message for each file.
     results: mpsc::UnboundedSender<Result<Vec<Vec<Neighbor>>>>,
 }
@@ -101,6 +102,7 @@ pub(crate) async fn search_files(
         vectors,
         spec: spec.clone(),
         priority,
+        timers: TimerSet::get_current(),
         results: sender,
     });
     let queues = &searcher.shared_scans.get_queues(context.priority);
@@ -234,6 +236,7 @@ async fn scan_file(reader: &Reader, file_id: FileId, file: QueuedFile) {
     let reader = reader.clone().with_attributes(&attributes);
     let scan =
         reader.search_file(file_id, &file.record, searches.iter().map(describe_search).collect());
+    let scan = TimerSet::from_iter(searches.iter().map(|it| &it.timers)).attach(scan);
     let wait_for_cancellation = async {
         for search in &searches {
             search.results.closed().await;

@@ -111,9 +111,7 @@ async fn exact_searches_leave_permits_for_other_searches() {
     check_full_scans_leave_permits(true).await;
 }
 
-/// An open bug: see journal/bugs/commits/calls-have-no-deadline.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the filtered search has timed out")]
 async fn filter_on_a_pending_attribute_ends_within_the_deadline() {
     let (mut cluster, indexer) = TestCluster::create_indexed().await;
     indexer.node.stop().await;

@@ -186,7 +186,7 @@ async fn wide_searches_wait_for_memory_beyond_their_deadline_and_the_excess_is_r
     assert!(duration > Duration::from_secs(3), "{duration:?}");
 }
 
-/// An open bug: see journal/bugs/commits/calls-have-no-deadline.md.
+/// An open bug: see journal/bugs/searches/wide-search-exceeds-deadline.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the wide searches take")]
 async fn wide_searches_end_within_the_deadline() {

@@ -27,9 +27,7 @@ async fn start_node_with_stalled_data_files() -> Node {
     cluster.writer.node
 }
 
-/// An open bug: see journal/bugs/searches/stalled-samples-refuse-reads-of-other-tables.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the sample has timed out")]
 async fn sample_of_a_stalled_file_fails_within_the_deadline() {
     let node = start_node_with_stalled_data_files().await;
     let request = SampleRequest { limit: Some(1), ..Default::default() };
@@ -37,18 +35,14 @@ async fn sample_of_a_stalled_file_fails_within_the_deadline() {
     result.expect("the sample has timed out").unwrap_err();
 }
 
-/// An open bug: see journal/bugs/searches/stalled-samples-refuse-reads-of-other-tables.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the listing has timed out")]
 async fn listing_of_a_stalled_file_fails_within_the_deadline() {
     let node = start_node_with_stalled_data_files().await;
     let result = timeout(MAX_RESPONSE_TIME, node.list_files(TABLE, Default::default())).await;
     result.expect("the listing has timed out").unwrap_err();
 }
 
-/// An open bug: see journal/bugs/searches/stalled-samples-refuse-reads-of-other-tables.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the get beside stalled samples has failed: Overloaded")]
 async fn stalled_samples_leave_the_memory_for_reads_of_other_tables() {
     let node = start_node_with_stalled_data_files().await;
     node.create_table(CreateTableRequest::new("healthy", 256), None).await.unwrap();
@@ -63,9 +57,7 @@ async fn stalled_samples_leave_the_memory_for_reads_of_other_tables() {
     result.expect("the get beside stalled samples has failed");
 }
 
-/// An open bug: see journal/bugs/searches/grouped-searches-exceed-deadline-in-overload.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the grouped search has timed out")]
 async fn passes_of_a_grouped_search_share_one_deadline() {
     const READ_TIME: Duration = Duration::from_millis(10);
     let mut cluster = TestCluster::create_empty(3600).await;

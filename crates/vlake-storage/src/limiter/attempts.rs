@@ -31,6 +31,8 @@ pub(super) struct RequestShape {
     /// Zero if it is unknown.
     pub size_bytes: u64,
     pub reads_content: bool,
+    /// Whether it is a page of a listing, for which a directory store may read a whole directory.
+    pub lists_objects: bool,
     pub is_hedged: bool,
 }
 
@@ -87,11 +89,12 @@ pub(super) async fn run_attempts<T, F: Future<Output = Result<T>>>(
     class: StoreClass,
     shape: RequestShape,
     permit: Option<StorePermit>,
+    progress: Progress,
     create_attempt: impl Fn() -> F,
 ) -> Result<T> {
     let (started_at, may_release_permit) = (Instant::now(), !shape.is_hedged && permit.is_some());
     let late_delay = limiter.get_late_request_delay(class, shape);
-    let mut request = pin!(repeat_request(limiter, class, shape, permit, create_attempt));
+    let mut request = pin!(repeat_request(limiter, class, shape, permit, progress, create_attempt));
     let result = timeout(late_delay, &mut request).await;
     if result.is_err() && can_stall(class, shape) {
         let _guard = limiter.record_stall(class, shape);
@@ -117,9 +120,10 @@ async fn repeat_request<T, F: Future<Output = Result<T>>>(
     class: StoreClass,
     shape: RequestShape,
     mut permit: Option<StorePermit>,
+    progress: Progress,
     create_attempt: impl Fn() -> F,
 ) -> Result<T> {
-    let (parameters, progress) = (class.get_parameters(), Progress::default());
+    let parameters = class.get_parameters();
     let (mut retry_deadline, mut backoff) = (None, INITIAL_BACKOFF);
     let (mut attempts, mut hedge_count, mut hedge_permits) = (Attempts(Vec::new()), 0, Vec::new());
     loop {

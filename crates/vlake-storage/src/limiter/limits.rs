@@ -17,6 +17,7 @@ use vlake_core::Environment;
 
 use super::attempts::{Direction, RequestShape};
 use super::classes::{ClassParameters, StoreClass};
+use super::inactivity::SlowReads;
 use super::latencies::Latencies;
 use super::queue::{Queue, Ticket};
 use crate::Store;
@@ -92,6 +93,7 @@ pub(super) struct Limiter {
     pub environment: Environment,
     pub latencies: Mutex<Latencies>,
     pub background_hedges: Semaphore,
+    pub slow_reads: SlowReads,
     state: Mutex<State>,
     has_work: Notify,
 }
@@ -248,7 +250,8 @@ impl Limiter {
         let state = State { classes: StoreClass::ALL.map(ClassState::new), failing_since: None };
         let (latencies, state) = (Mutex::default(), Mutex::new(state));
         let background_hedges = Semaphore::new(MAX_BACKGROUND_HEDGE_COUNT);
-        Self { environment, latencies, background_hedges, state, has_work: Notify::new() }
+        let (slow_reads, has_work) = Default::default();
+        Self { environment, latencies, background_hedges, slow_reads, state, has_work }
     }
 
     pub async fn acquire_permit(
@@ -272,6 +275,11 @@ impl Limiter {
         self.has_work.notify_one();
         admission.await.expect("only the permit removes its ticket");
         permit
+    }
+
+    /// When a permit of `class` was last released, which advances its queue.
+    pub fn get_release_time(&self, class: StoreClass) -> Instant {
+        self.state.lock().classes[class as usize].released_at
     }
 
     /// Whether the limit of `class` has stopped growing.

@@ -3,6 +3,7 @@
 //! - [`attempts`] repeats a request that is late, throttled or has failed for a passing reason.
 //! - [`limits`] keeps a limit on the cost in flight for each [`StoreClass`], and adapts it to the
 //!   store's latency and throttling. Requests beyond it wait in a [`queue`].
+//! - [`inactivity`] tells a call whether its pending request is slow or stalled.
 //! - [`fence`] discards the writes that a purge has made garbage.
 //! - [`Store::admit_call`] makes a whole call wait before its first request, and sheds it there.
 //!
@@ -13,12 +14,14 @@ mod classes;
 mod commit_puts;
 mod durability;
 mod fence;
+mod inactivity;
 mod latencies;
 mod limits;
 mod queue;
 mod uploads;
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,10 +38,12 @@ use self::attempts::{Direction, RequestShape, run_attempts};
 pub use self::classes::StoreClass;
 pub use self::fence::PathFilter;
 use self::fence::WriteFence;
+use self::inactivity::RequestMonitor;
 pub use self::limits::StorePermit;
 use self::limits::{Limiter, Stage, UPDATE_INTERVAL};
 use self::uploads::LimitedMultipart;
 pub(crate) use self::uploads::LostUpload;
+use crate::progress::Progress;
 use crate::store::LIST_PAGE_SIZE;
 use crate::{
     Listing, Multipart, NewObject, ObjectFactory, ObjectMetadata, PathFactory, PutOutcome, Store,
@@ -65,6 +70,7 @@ pub struct LimitedStore {
     limiter: Arc<Limiter>,
     class: StoreClass,
     fence: Arc<WriteFence>,
+    min_timeout: Duration,
     _controller: Arc<RemoteHandle<()>>,
 }
 
@@ -74,7 +80,21 @@ impl LimitedStore {
         let limiter = Arc::new(Limiter::new(environment.clone()));
         let controller = environment.spawn_critical(limiter.clone().run_controller(inner.clone()));
         let (class, fence) = (StoreClass::Commit, Arc::default());
-        Self { inner, limiter, class, fence, _controller: Arc::new(controller) }
+        Self {
+            inner,
+            limiter,
+            class,
+            fence,
+            min_timeout: Duration::ZERO,
+            _controller: Arc::new(controller),
+        }
+    }
+
+    /// For a store that may be much slower than the node's own. A call outlasts a silence of its requests for
+    /// `min_timeout`.
+    #[must_use]
+    pub fn with_inactivity_timeout(self, min_timeout: Duration) -> Self {
+        Self { min_timeout, ..self }
     }
 
     /// Whether every request has failed for a while, as after the expiry of the credentials.
@@ -88,19 +108,25 @@ impl LimitedStore {
         shape: RequestShape,
         attempt: impl Fn() -> F + Send + Sync + 'static,
     ) -> Result<T> {
-        let class = self.class;
+        let Self { ref limiter, class, min_timeout, .. } = *self;
+        let (progress, attempt) = (Progress::default(), Arc::new(attempt));
+        let monitor =
+            RequestMonitor { limiter, class, shape, progress: progress.clone(), min_timeout };
         if class == StoreClass::Commit {
-            return run_attempts(&self.limiter, class, shape, None, attempt).await;
+            let request = pin!(run_attempts(limiter, class, shape, None, progress, &*attempt));
+            return monitor.run_request(request, attempt.clone()).await;
         }
         // A task, because in a buffered stream that is not polled, the request would keep its permit
         // from the one that the stream's consumer waits for.
-        let limiter = self.limiter.clone();
-        let request = self.limiter.environment.spawn_scoped(async move {
+        let (task_limiter, task_attempt) = (limiter.clone(), attempt.clone());
+        let request = limiter.environment.spawn_scoped(async move {
             let cost = class.compute_cost(shape.reads_content, shape.size_bytes);
-            let permit = limiter.acquire_permit(class, Stage::Request, cost).await;
-            run_attempts(&limiter, class, shape, Some(permit), attempt).await
+            progress.set_queued(true);
+            let permit = task_limiter.acquire_permit(class, Stage::Request, cost).await;
+            progress.set_queued(false);
+            run_attempts(&task_limiter, class, shape, Some(permit), progress, &*task_attempt).await
         });
-        request.await
+        monitor.run_request(request, attempt).await
     }
 
     async fn run_on_path<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
@@ -127,12 +153,19 @@ impl LimitedStore {
                 listing.unwrap_or_else(|| store.list_after(&prefix, after.as_deref()));
             async move { Ok((listing.by_ref().take(LIST_PAGE_SIZE).try_collect().await?, listing)) }
         };
-        self.run_on_path(prefix, describe_lookup(PAGE_SIZE_BYTES), attempt).await
+        let shape = RequestShape { lists_objects: true, ..describe_lookup(PAGE_SIZE_BYTES) };
+        self.run_on_path(prefix, shape, attempt).await
     }
 }
 
 fn describe_read(size_bytes: u64) -> RequestShape {
-    RequestShape { direction: Direction::Read, size_bytes, reads_content: true, is_hedged: true }
+    RequestShape {
+        direction: Direction::Read,
+        size_bytes,
+        reads_content: true,
+        lists_objects: false,
+        is_hedged: true,
+    }
 }
 
 fn describe_lookup(size_bytes: u64) -> RequestShape {
@@ -144,6 +177,7 @@ fn describe_write(size_bytes: usize) -> RequestShape {
         direction: Direction::Write,
         size_bytes: size_bytes as u64,
         reads_content: false,
+        lists_objects: false,
         is_hedged: true,
     }
 }

@@ -116,7 +116,7 @@ impl Writer {
     ) -> Result<PreparedRows> {
         let environment = self.environment.with_priority(priority);
         let compute = environment.get_compute();
-        let mut memory = MemoryShare::new(&self.memory_budget);
+        let mut memory = MemoryShare::for_body(&self.memory_budget);
         let content = self.convert_rows(compute, rules, format, content, &mut memory).await?;
         let base_bytes = memory.get_size_bytes();
         let validation = Validation {

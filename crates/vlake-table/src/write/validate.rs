@@ -1,6 +1,7 @@
 //! Runs the validation of one Parquet file: its reads, its CPU jobs and its memory.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use vlake_catalog::DataFile;
@@ -11,16 +12,26 @@ use crate::errors::catch_decoder_panic;
 use crate::inspect::{Demand, FOOTER_EXPANSION_FACTOR, Inspector, locate_footer};
 use crate::read::{OpenFile, Source};
 
+/// A write is refused if no request has received memory for this long.
+const MEMORY_TIMEOUT: Duration = Duration::from_secs(30);
+
 /// One task's share of the memory budget.
 pub(super) struct MemoryShare {
     budget: MemoryBudget,
     size_bytes: usize,
     reservation: Option<Reservation>,
+    /// Whether a wait for memory can end with a refusal.
+    may_refuse: bool,
 }
 
 impl MemoryShare {
     pub fn new(budget: &MemoryBudget) -> Self {
-        Self { budget: budget.clone(), size_bytes: 0, reservation: None }
+        Self { budget: budget.clone(), size_bytes: 0, reservation: None, may_refuse: false }
+    }
+
+    /// For rows in a request's body, whose memory other requests lack while it waits.
+    pub fn for_body(budget: &MemoryBudget) -> Self {
+        Self { may_refuse: true, ..Self::new(budget) }
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -42,7 +53,14 @@ impl MemoryShare {
         }
         if size_bytes > self.size_bytes {
             self.reservation = None;
-            self.reservation = Some(self.budget.reserve(size_bytes).await);
+            self.reservation = Some(match self.may_refuse {
+                true => {
+                    self.budget
+                        .reserve_while_advancing(MEMORY_TIMEOUT, size_bytes, "decoding")
+                        .await?
+                }
+                false => self.budget.reserve(size_bytes).await,
+            });
             self.size_bytes = size_bytes;
         }
         Ok(())

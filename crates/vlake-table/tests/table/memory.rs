@@ -69,9 +69,7 @@ async fn copy_of_large_pages_leaves_memory_for_other_writes() {
     }
 }
 
-/// An open bug: see journal/bugs/memory/waiting-appends-keep-body-memory.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the append waits for memory without a deadline")]
 async fn append_that_gets_no_memory_is_refused() {
     let fixture = create_fixture().await;
     let _reservation = fixture.write_budget.reserve(MEMORY_BYTES).await;

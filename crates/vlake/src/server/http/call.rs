@@ -1,9 +1,11 @@
-//! Classifies a request before it is routed: the table that it names, and the access that it needs.
+//! Classifies a request before it is routed: the table that it names, the access that it needs, and its timeout.
 
 use std::borrow::Cow;
+use std::time::Duration;
 
 use axum::http::request::Parts;
 use percent_encoding::percent_decode_str;
+use vlake_core::{Deadline, InactivityTimer};
 
 use super::tokens::Access::{self, Admin, Read, Write};
 
@@ -68,6 +70,25 @@ impl<'a> Call<'a> {
     pub fn writes_rows(&self) -> bool {
         self.access == Write
             && matches!(self.name, "append" | "upsert" | "files" | "delete" | "update" | "sync")
+    }
+
+    /// For how long the call may wait for a store that answers none of its requests. A call that is not listed here
+    /// gets the short timeout.
+    pub fn get_inactivity_timeout(&self) -> Duration {
+        let has_own_deadline =
+            matches!(self.name, "search" | "search-batch" | "get" | "append" | "upsert");
+        // Their steps in the node's own store have the short timeout.
+        let may_use_other_store = match (&self.scope, self.access) {
+            (Scope::Table(_), Write | Admin) => {
+                matches!(self.name, "files" | "sync" | "verify" | "backup")
+            }
+            (Scope::AnyToken, Read) => true,
+            _ => false,
+        };
+        match has_own_deadline || may_use_other_store {
+            true => InactivityTimer::LONG_TIMEOUT,
+            false => Deadline::CALL_TIMEOUT,
+        }
     }
 
     pub fn get_table(&self) -> Option<&str> {

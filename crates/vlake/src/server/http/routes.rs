@@ -8,13 +8,15 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
+use futures::FutureExt;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{IntoParams, IntoResponses, OpenApi};
 use utoipa_axum::router::OpenApiRouter;
 use vlake_api::*;
-use vlake_core::Error;
+use vlake_core::{Error, InactivityTimer};
 
 use super::Services;
+use super::call::Call;
 use super::response::ApiError;
 use super::{alias_routes, load_routes, node_routes, read_routes, table_routes, write_routes};
 
@@ -79,7 +81,7 @@ pub fn create_router(services: Arc<Services>) -> Router {
         .with_state(services)
 }
 
-/// Rejects a query string that the call would ignore, and names the route for the metrics.
+/// Rejects a query string that the call would ignore, applies the inactivity timeout, and names the route for the metrics.
 async fn check_and_label_route(path: MatchedPath, request: Request, next: Next) -> Response {
     let query = request.uri().query().unwrap_or_default();
     let route = path.as_str();
@@ -94,7 +96,11 @@ async fn check_and_label_route(path: MatchedPath, request: Request, next: Next) 
             format!("{} {route} takes no query string, but has {query:?}", request.method());
         ApiError::from(Error::invalid_argument(message)).into_response()
     } else {
-        next.run(request).await
+        let (parts, body) = request.into_parts();
+        let timeout = Call::classify_request(&parts).get_inactivity_timeout();
+        let handler = next.run(Request::from_parts(parts, body)).map(Ok);
+        let result = InactivityTimer::run_operation("the call", timeout, handler).await;
+        result.map_err(ApiError::from).into_response()
     };
     response.extensions_mut().insert(path);
     response

@@ -1,0 +1,123 @@
+//! Tells a call's [`InactivityTimer`] whether a pending request is slow or stalled.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+use vlake_core::{InactivityTimer, RequestActivity, RequestRepeat, Result};
+
+use super::StoreClass;
+use super::attempts::{Direction, RequestShape};
+use super::limits::Limiter;
+use crate::progress::{MIN_UPLOAD_BYTES_PER_SECOND, Progress};
+
+/// A request may be silent for this many times the measured latency.
+const LATENCY_FACTOR: u32 = 2;
+const LATENCY_LIFETIME: Duration = Duration::from_secs(600);
+/// The first repeat of a read may have waited for the end of a stall, so only a later one shows the latency.
+const MEASURED_REPEAT_COUNT: usize = 2;
+/// No memory is reserved for a repeat.
+const MAX_REPEATED_SIZE_BYTES: u64 = 8 << 20;
+
+/// The latency of a read that has made a call time out. If the store is only slow, the next call waits longer.
+#[derive(Default)]
+pub(super) struct SlowReads {
+    is_measuring: AtomicBool,
+    /// With the time of its measurement.
+    latency: Mutex<Option<(Duration, Instant)>>,
+}
+
+impl SlowReads {
+    fn get_latency(&self) -> Duration {
+        let measurement = self.latency.lock().filter(|it| it.1.elapsed() < LATENCY_LIFETIME);
+        measurement.map_or(Duration::ZERO, |(latency, _)| latency)
+    }
+
+    async fn measure_latency(&self, repeat_read: impl Fn() -> RequestRepeat) {
+        for repeat_count in 1..=MEASURED_REPEAT_COUNT {
+            let started_at = Instant::now();
+            if timeout(InactivityTimer::LONG_TIMEOUT, repeat_read()).await.is_err() {
+                break;
+            }
+            if repeat_count == MEASURED_REPEAT_COUNT {
+                *self.latency.lock() = Some((started_at.elapsed(), Instant::now()));
+            }
+        }
+        self.is_measuring.store(false, Ordering::Relaxed);
+    }
+}
+
+/// One request of a [`LimitedStore`](super::LimitedStore).
+pub(super) struct RequestMonitor<'a> {
+    pub limiter: &'a Arc<Limiter>,
+    pub class: StoreClass,
+    pub shape: RequestShape,
+    pub progress: Progress,
+    /// See [`LimitedStore::with_inactivity_timeout`](super::LimitedStore::with_inactivity_timeout).
+    pub min_timeout: Duration,
+}
+
+impl RequestMonitor<'_> {
+    /// `attempt` sends `request` once.
+    pub async fn run_request<T: 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        self,
+        request: impl Future<Output = Result<T>> + Unpin,
+        attempt: Arc<impl Fn() -> F + Send + Sync + 'static>,
+    ) -> Result<T> {
+        let mut observed_at = Instant::now();
+        let observe_activity =
+            || self.observe_activity(std::mem::replace(&mut observed_at, Instant::now()));
+        let handle_stall = |ends_call| {
+            let attempt = attempt.clone();
+            self.handle_stall(ends_call, move || attempt().map(drop).boxed())
+        };
+        InactivityTimer::monitor_request(request, observe_activity, handle_stall).await
+    }
+
+    fn observe_activity(&self, observed_at: Instant) -> RequestActivity {
+        let Self { limiter, class, shape, progress, min_timeout } = self;
+        let is_queued = progress.is_queued();
+        let progressed_at = if is_queued {
+            Some(limiter.get_release_time(*class))
+        } else {
+            progress.get_recorded_time()
+        };
+        if progressed_at > Some(observed_at) {
+            return RequestActivity::Progress;
+        }
+        // An upload and a call of the local file system show no progress before their end.
+        let is_write = matches!(shape.direction, Direction::Write);
+        let is_local = progress.has_reliable_step();
+        let mut expected_duration = LATENCY_FACTOR * limiter.slow_reads.get_latency();
+        if is_write || is_local {
+            let transfer_time = shape.get_transfer_time(MIN_UPLOAD_BYTES_PER_SECOND);
+            expected_duration = expected_duration.max(transfer_time);
+        }
+        if is_write || is_local && shape.lists_objects || is_queued {
+            expected_duration = expected_duration.max(InactivityTimer::LONG_TIMEOUT);
+        }
+        RequestActivity::Silence { expected_duration: expected_duration.max(*min_timeout) }
+    }
+
+    /// Returns a repeat of the request, if that is safe.
+    fn handle_stall(
+        &self,
+        ends_call: bool,
+        repeat_read: impl Fn() -> RequestRepeat + Send + Sync + 'static,
+    ) -> Option<RequestRepeat> {
+        let RequestShape { direction, size_bytes, .. } = self.shape;
+        if matches!(direction, Direction::Write) || size_bytes > MAX_REPEATED_SIZE_BYTES {
+            return None;
+        }
+        let (limiter, repeat_read) = (self.limiter.clone(), Arc::new(repeat_read));
+        if ends_call && !limiter.slow_reads.is_measuring.swap(true, Ordering::Relaxed) {
+            let repeat_read = repeat_read.clone();
+            let measure = async move { limiter.slow_reads.measure_latency(&*repeat_read).await };
+            self.limiter.environment.spawn(measure);
+        }
+        Some(async move { repeat_read().await }.boxed())
+    }
+}
