@@ -4,6 +4,7 @@ import json
 import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from itertools import repeat
 from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
@@ -44,8 +45,20 @@ FAULT_OPERATIONS = {"PUT /v1/node/latency", "PUT /v1/node/faults"}
 SOURCE_OPERATIONS = {"POST /v1/tables/{table}/files", "POST /v1/tables/{table}/verify"}
 
 
+def is_table_change(operation: str) -> bool:
+    is_read = operation.endswith(("/search", "/search-batch", "/get", "/count", "/scan"))
+    return "{table}" in operation and not operation.startswith("GET") and not is_read
+
+
+def create_filled_table(connection: vlake.Connection, name: str) -> None:
+    table = connection.create_table(name, 2, attributes=["color"])
+    table.append(ROWS)
+    table.delete([0])
+
+
 def send_operation(url: str, operation: str, table: str, body: object) -> tuple[int, str]:
     method, path = operation.split()
+    path += "?prefix=exports" if path == "/v1/store/files" else ""
     request = Request(
         url + path.format(table=table, alias="alias", key="key"),
         None if body is None else json.dumps(body).encode(),
@@ -80,14 +93,14 @@ def test_every_operation_ends_on_a_stalled_store(monkeypatch, tmp_path, stalled_
             operations = {f"{method.upper()} {path}" for path in paths for method in paths[path]}
             operations -= FAULT_OPERATIONS | (SOURCE_OPERATIONS if stalled_pattern else set())
             bodies = {**BODIES, "POST /v1/tables/{table}/backup": {"to": str(tmp_path)}}
-            # Each operation has its own table, so that none waits for another.
-            tables = {operation: f"table{index}" for index, operation in enumerate(operations)}
-            with vlake.connect(url) as connection:
-                connection.create_table("target", 2)
-                for name in tables.values():
-                    table = connection.create_table(name, 2, attributes=["color"])
-                    table.append(ROWS)
-                    table.delete([0])
+            # Each change has its own table, so that none waits for another.
+            tables = {
+                operation: f"table{index}" if is_table_change(operation) else "target"
+                for index, operation in enumerate(operations)
+            }
+            with vlake.connect(url) as connection, ThreadPoolExecutor(4) as pool:
+                names = {"target", *tables.values()}
+                list(pool.map(create_filled_table, repeat(connection), names))
             is_running.clear()
             try:
                 with ThreadPoolExecutor(len(tables)) as pool:

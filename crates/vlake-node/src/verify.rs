@@ -117,9 +117,15 @@ impl Verification<'_> {
         uuid: Option<u128>,
     ) -> Result<VerifyResponse> {
         let mut next_cursor = first_cursor.or(Some(Cursor::Catalog));
-        let read_uuid =
-            async { Ok(self.table.get_fresh_head().await.ok().map(|it| it.get_uuid())) };
-        let head_uuid = InactivityTimer::run_call("verify", read_uuid).await?;
+        let head_uuid = match InactivityTimer::run_call("verify", self.table.get_fresh_head()).await
+        {
+            Err(error)
+                if error.kind() == ErrorKind::Unavailable && !is_damaged_or_unreadable(&error) =>
+            {
+                return Err(error);
+            }
+            head => head.ok().map(|head| head.get_uuid()),
+        };
         let mut seen = uuid.or(head_uuid);
         while let Some(cursor) = next_cursor {
             next_cursor = match cursor {

@@ -8,7 +8,9 @@ use vlake_api::{
     CountRequest, CountResponse, GetRequest, MAX_PAGE_SIZE, Row, ScanRequest, ScanResponse,
 };
 use vlake_catalog::{RowPosition, Snapshot, Table};
-use vlake_core::{Deadline, Error, ErrorKind, FileId, Reservation, Resource, Result, SnapshotId};
+use vlake_core::{
+    Deadline, Error, ErrorKind, FileId, InactivityTimer, Reservation, Resource, Result, SnapshotId,
+};
 use vlake_filter::ScatteredRows;
 use vlake_query::{FoundRows, RowPage};
 use vlake_table::{ArrowRowEncoder, expand_columns};
@@ -126,13 +128,16 @@ impl Node {
             return Err(Error::invalid_argument("cursor belongs to a scan of another table"));
         }
         let start = cursor.map(|cursor| cursor.next_position).unwrap_or_default();
-        match Box::pin(self.read_page(
-            (&table, &snapshot),
-            request,
-            (start, limit),
-            pinned,
-            accepts_attributes,
-        ))
+        match InactivityTimer::run_call(
+            "the scan",
+            self.read_page(
+                (&table, &snapshot),
+                request,
+                (start, limit),
+                pinned,
+                accepts_attributes,
+            ),
+        )
         .await
         {
             Err(error) => {
