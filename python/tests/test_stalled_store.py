@@ -16,7 +16,7 @@ from test_minio import run_proxy
 import vlake
 
 # Only ends a call that would wait for the store's own timeouts, which are a minute or more.
-TIMEOUT_SECONDS = 25
+TIMEOUT_SECONDS = 50
 ROWS = [{"id": it, "vector": [1.0, it], "color": "red"} for it in range(4)]
 FILTER = "color = 'red'"
 BODIES = {

@@ -89,7 +89,7 @@ impl StallMonitor {
             };
             tracing::debug!(probe_path, ?probe_timeout, "suspending work until its store answers");
             if let Some(probe) = stalled_probe {
-                self.wait_for_recovery(probe).await?;
+                TimerSet::default().attach(self.wait_for_recovery(probe)).await?;
             }
             let mut shared_timeout = self.probe_timeout.lock();
             *shared_timeout = (*shared_timeout).max(2 * probe_timeout);
@@ -120,7 +120,7 @@ impl StallMonitor {
     }
 
     async fn wait_for_recovery(&self, recovery: Recovery<'_>) -> Result<()> {
-        let result = timeout(self.recovery_timeout, TimerSet::default().attach(recovery)).await;
+        let result = timeout(self.recovery_timeout, recovery).await;
         result.unwrap_or_else(|_| Err(create_stall_error(self.recovery_timeout)))
     }
 }

@@ -118,6 +118,12 @@ impl RequestMonitor<'_> {
             let measure = async move { limiter.slow_reads.measure_latency(&*repeat_read).await };
             self.limiter.environment.spawn(measure);
         }
-        Some(async move { repeat_read().await }.boxed())
+        let transfer_time = self.shape.get_transfer_time(MIN_UPLOAD_BYTES_PER_SECOND);
+        let expected_duration = transfer_time.max(self.min_timeout);
+        let observe_activity = move || RequestActivity::Silence { expected_duration };
+        let repeat = async move {
+            InactivityTimer::monitor_request(repeat_read(), observe_activity, |_| None).await
+        };
+        Some(repeat.boxed())
     }
 }
