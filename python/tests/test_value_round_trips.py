@@ -351,6 +351,36 @@ def test_python_float_keeps_a_float32_column_that_has_its_digits(create_table, u
     assert table.count_rows("rating IN (2.7, 4.1)") == 2
 
 
+@pytest.mark.parametrize(
+    ("data_type", "old_value", "value"),
+    [(pa.float32(), 0.5, 0.1), (pa.list_(pa.float32()), [0.5], [0.1])],
+)
+def test_python_reads_a_float_with_short_digits_back_as_float32(
+    create_table, data_type, old_value, value
+):
+    table = create_table(2)
+    for row_id in range(2):
+        table.append(create_rows([row_id], value=pa.array([old_value], data_type)))
+    table.update([{"id": 1, "value": value}])
+    for result in [table.get([0, 1], columns=["value"]), table.scan(columns=["value"]).read_all()]:
+        assert result["value"].combine_chunks().equals(pa.array([old_value, value], data_type))
+
+
+@pytest.mark.parametrize("case", ["other_files", "other_columns", "list", "new_column"])
+def test_update_that_widens_a_column_rounds_no_value_in_another_file(create_table, url, case):
+    table, wrap = create_table(2), (lambda it: [it]) if case == "list" else (lambda it: it)
+    ratings = pa.array([wrap(np.float32(1.5))])
+    columns = {} if case == "new_column" else {"rating": ratings}
+    table.append(create_rows([0], **columns))
+    table.append(create_rows([1], **columns, **({} if case == "other_columns" else {"year": [1]})))
+    expected = [{"rating": wrap(2.7)}, {"rating": wrap(10 / 3)}]
+    rows = [expected[0] | {"id": 0}, expected[1] | {"id": 1}]
+    rows[1] |= {"year": 2} if case == "other_columns" else {}
+    column_types = {"rating": "float32"} if case == "new_column" else None
+    send_request(url, table, "update", {"rows": rows, "column_types": column_types})
+    assert get_json_values(url, table, [0, 1], ["rating"]) == expected
+
+
 @pytest.mark.parametrize("attributes", [[], ["tags"]])
 def test_type_of_a_field_without_values_does_not_count(create_table, attributes):
     table = create_table(2, attributes=attributes)

@@ -85,7 +85,7 @@ impl Node {
 impl RowTarget {
     /// The caller has reserved [`ColumnTypes::estimate_check_bytes`].
     pub fn from_update(head: &Snapshot, request: UpdateRequest) -> Result<Self> {
-        let column_types = ColumnTypes::parse(request.column_types.as_ref())?;
+        let mut column_types = ColumnTypes::parse(request.column_types.as_ref())?;
         column_types.check_values(head, &request)?;
         match request {
             UpdateRequest { rows: Some(rows), filter: None, values: None, .. } => {

@@ -1,6 +1,6 @@
 //! The `column_types` of an update, and the check of its values before any row is read.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::mem::take;
 use std::sync::Arc;
 
@@ -38,7 +38,11 @@ pub(super) struct RequestedType {
 
 /// The types of the values of an update, by column name.
 #[derive(Clone, Default)]
-pub struct ColumnTypes(Arc<HashMap<String, RequestedType>>);
+pub struct ColumnTypes {
+    requested_types: Arc<HashMap<String, RequestedType>>,
+    /// The columns with a narrow float whose type does not hold all values of the update.
+    widened_columns: Arc<BTreeSet<String>>,
+}
 
 impl ColumnTypes {
     /// `descriptions` has the form of a response's `column_types`.
@@ -65,11 +69,12 @@ impl ColumnTypes {
             types
                 .insert(name.clone(), requested.ok_or_else(|| Error::invalid_argument(message()))?);
         }
-        Ok(Self(Arc::new(types)))
+        Ok(Self { requested_types: Arc::new(types), ..Self::default() })
     }
 
-    pub(super) fn get_type(&self, name: &str) -> Option<&RequestedType> {
-        self.0.get(name)
+    pub(super) fn create_column<'a>(&'a self, head: &'a Snapshot, name: &'a str) -> NewColumn<'a> {
+        let is_widened = self.widened_columns.contains(name);
+        NewColumn::new(head, name, self.requested_types.get(name), is_widened)
     }
 
     /// The memory that [`Self::parse`] and [`Self::check_values`] take for `request`, apart from one chunk.
@@ -97,14 +102,16 @@ impl ColumnTypes {
     }
 
     /// Fails with the row, the column and the value if `request` has a value that its column in `head` cannot
-    /// take. The caller checks the structure of the request.
-    pub fn check_values(&self, head: &Snapshot, request: &UpdateRequest) -> Result<()> {
+    /// take. Records the columns that it widens. The caller checks the structure of the request.
+    pub fn check_values(&mut self, head: &Snapshot, request: &UpdateRequest) -> Result<()> {
         let add_context = |(row, error)| add_row_context(request, row, error);
         let (mut cells_by_column, mut chunk_size_bytes) = (CellsByColumn::new(), 0);
         for (row, object) in iterate_rows(request) {
             for (name, text) in parse_members(object).unwrap_or_default() {
                 check_name(head, &name).map_err(|error| add_context((row, error)))?;
-                if name != head.get_settings().id_column && head.get_columns().has_column(&name) {
+                let has_type = head.get_columns().has_column(&name)
+                    || self.requested_types.contains_key(&name);
+                if name != head.get_settings().id_column && has_type {
                     cells_by_column.entry(name).or_default().extend(text.map(|it| (row, it)));
                 }
             }
@@ -118,13 +125,20 @@ impl ColumnTypes {
     }
 
     fn check_cells(
-        &self,
+        &mut self,
         head: &Snapshot,
         cells_by_column: CellsByColumn<'_>,
     ) -> Result<(), (usize, Error)> {
-        cells_by_column.iter().try_for_each(|(name, cells)| {
-            NewColumn::new(head, name, self.get_type(name)).check_values(cells)
-        })
+        for (name, cells) in cells_by_column {
+            let column = self.create_column(head, &name);
+            if head.get_columns().has_column(&name) {
+                column.check_values(&cells)?;
+            }
+            if column.is_widened_by(&cells) {
+                Arc::make_mut(&mut self.widened_columns).insert(name);
+            }
+        }
+        Ok(())
     }
 }
 

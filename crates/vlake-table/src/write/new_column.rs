@@ -69,10 +69,17 @@ pub(super) struct NewColumn<'a> {
     /// The type that reads give the column. An attribute has one only if its files agree with it.
     description: Option<Value>,
     requested: Option<&'a RequestedType>,
+    float_rule: FloatRule,
 }
 
 impl<'a> NewColumn<'a> {
-    pub fn new(head: &'a Snapshot, name: &'a str, requested: Option<&'a RequestedType>) -> Self {
+    /// `is_widened` tells that another file of the update may give the column a wider type.
+    pub fn new(
+        head: &'a Snapshot,
+        name: &'a str,
+        requested: Option<&'a RequestedType>,
+        is_widened: bool,
+    ) -> Self {
         let summary = head.get_columns().get_column(name);
         let attribute_type = head.find_attribute(name).and_then(|it| it.value_type);
         let agrees_with_attribute = |column: &&Column| {
@@ -82,7 +89,20 @@ impl<'a> NewColumn<'a> {
             })
         };
         let description = summary.filter(agrees_with_attribute).and_then(describe_summary);
-        Self { name, summary, attribute_type, description, requested }
+        let float_rule = if is_widened { FloatRule::Exact } else { FloatRule::ShortestDigits };
+        Self { name, summary, attribute_type, description, requested, float_rule }
+    }
+
+    /// Whether the column's type, or else the requested one, has a narrow float and does not hold `cells`.
+    pub fn is_widened_by(&self, cells: &Cells<'_>) -> bool {
+        let own_field = self.description.as_ref().and_then(|it| parse_field(self.name, it));
+        let field = own_field.or_else(|| Some(self.requested?.field.clone()));
+        let is_narrow =
+            |it: &Field| matches!(it.data_type(), DataType::Float16 | DataType::Float32);
+        field.filter(|it| has_leaf(it, &is_narrow)).is_some_and(|field| {
+            let values = Vec::from_iter(cells.iter().map(|(_, text)| Some(*text)));
+            self.build_values(field, FloatRule::ShortestDigits, &values).is_none()
+        })
     }
 
     /// `stored` is from [`StoredColumns::find_column`].
@@ -205,7 +225,7 @@ impl<'a> NewColumn<'a> {
             stored.filter(is_counted).map(|it| it.0).into_iter().chain([own_field.clone()]);
         // If the files disagree, a read has all digits of a float32.
         let float_rule = match descriptions.len() == 1 {
-            true => FloatRule::ShortestDigits,
+            true => self.float_rule,
             false => FloatRule::Exact,
         };
         let has_common_type = |other: &Value| {
@@ -240,7 +260,7 @@ impl<'a> NewColumn<'a> {
         RequestedType { field, .. }: &RequestedType,
         values: &JsonValues<'_>,
     ) -> Option<(Field, ArrayRef)> {
-        self.build_values(field.clone(), FloatRule::ShortestDigits, values)
+        self.build_values(field.clone(), self.float_rule, values)
     }
 
     /// Returns `None` unless `field` holds `values`, with the meaning that their requested type gives them.

@@ -27,7 +27,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::column_types::ColumnTypes;
 use super::leaf_buffer::{RowGroupWriter, write_chunk};
-use super::new_column::{NewColumn, StoredColumns};
+use super::new_column::StoredColumns;
 use super::parquet::create_properties;
 use super::split::remove_unknown_types;
 use super::vector_chunk::{FlatValues, encode_vector_chunk};
@@ -141,7 +141,7 @@ pub(super) fn encode_updated_rows(
     let mut rows = Vec::from_iter(rows.map(NewValues::iterate_texts));
     let build = |name: &String| {
         let values = Vec::from_iter(rows.iter_mut().map(|row| row.next().flatten()));
-        let column = NewColumn::new(head, name, column_types.get_type(name));
+        let column = column_types.create_column(head, name);
         column.build_array(rules, stored_columns.find_column(name), &values)
     };
     let build_partition = |(index, partition): (usize, &Partition)| {
