@@ -311,18 +311,46 @@ def test_json_append_keeps_the_digits_that_the_usual_type_lacks(node):
     assert table.search([1, 0], filter="a = 0.1")["id"].to_pylist() == [0]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=vlake.InvalidArgumentError, reason="the decoder refuses the whole footer"
-)
-def test_annotation_that_does_not_apply_to_its_physical_type_is_ignored(store, create_table):
-    rows = pa.table({"id": [1], "vector": [[1.0, 0.0]], "at": pa.array([bytes(12)], pa.binary(12))})
+def write_annotated_file(path, values, annotation):
+    """Append the Thrift fields `annotation` to the schema element of the column `at`."""
+    rows = pa.table({"id": [1], "vector": [[1.0, 0.0]], "at": values, "title": ["a"]})
     buffer = io.BytesIO()
     pq.write_table(rows, buffer, store_schema=False)
-    # The `logicalType` of the schema element becomes TIMESTAMP, in UTC and in nanoseconds.
-    name_field, annotation = b"\x18\x02at", bytes.fromhex("6c8c111c3c00000000")
+    name_field, annotation = b"\x18\x02at", bytes.fromhex(annotation)
     content = buffer.getvalue().replace(name_field + b"\0", name_field + annotation + b"\0", 1)
     footer_size_bytes = int.from_bytes(content[-8:-4], "little") + len(annotation)
-    path = store / "wide_timestamp.parquet"
     path.write_bytes(content[:-8] + footer_size_bytes.to_bytes(4, "little") + b"PAR1")
-    assert pq.read_metadata(path).schema.column(2).logical_type.type == "TIMESTAMP"
-    assert create_table(2).add_files([path.name]).row_count == 1
+
+
+@pytest.mark.parametrize(
+    ("values", "annotation"),
+    [
+        # The logical type TIMESTAMP, in UTC and in nanoseconds.
+        (pa.array([bytes(12)], pa.binary(12)), "6c8c111c3c00000000"),
+        # The logical type DATE, with and without its converted type, and that alone.
+        (pa.array([7]), "6c6c0000"),
+        (pa.array([7]), "250c4c6c0000"),
+        (pa.array([7]), "250c"),
+    ],
+)
+def test_annotation_that_does_not_apply_to_its_physical_type_is_ignored(
+    store, create_table, values, annotation
+):
+    table = create_table(2)
+    path = store / f"{table.name}-annotated.parquet"
+    write_annotated_file(path, values, annotation)
+    assert table.add_files([path.name]).row_count == 1
+    for title in ["a", "b"]:
+        for rows in [table.get([1], columns=["*"]), table.scan(columns=["*"]).read_all()]:
+            assert (rows["at"].to_pylist(), rows["title"][0].as_py()) == (values.to_pylist(), title)
+        table.update([{"id": 1, "title": "b"}])
+
+
+# DECIMAL(30, 2), and the converted type TIME_MICROS beside the logical type TIMESTAMP.
+@pytest.mark.parametrize("annotation", ["250a1504153c", "25104c8c111c2c00000000"])
+def test_contradictory_annotation_is_not_ignored(store, create_table, annotation):
+    table = create_table(2)
+    path = store / f"{table.name}-annotated.parquet"
+    write_annotated_file(path, pa.array([7]), annotation)
+    with pytest.raises(vlake.InvalidArgumentError, match="footer is malformed"):
+        table.add_files([path.name])

@@ -11,6 +11,7 @@ use vlake_catalog::TableSettings;
 use vlake_core::{Error, IdType, Result};
 
 use super::InputRules;
+use super::annotations::decode_applicable_schema;
 use super::column::ColumnInspector;
 use super::rows::{RowChecker, add_row_context, create_null_vector_error};
 use crate::errors::{create_decoder_error, create_limit_error, format_column_names};
@@ -68,7 +69,12 @@ pub(crate) fn decode_footer(footer: &[u8]) -> Result<ParquetMetaData> {
         .with_column_stats_policy(ParquetStatisticsPolicy::SkipAll)
         .with_encoding_stats_policy(ParquetStatisticsPolicy::SkipAll)
         .with_size_stats_policy(ParquetStatisticsPolicy::SkipAll);
-    ParquetMetaDataReader::decode_metadata_with_options(footer, Some(&options))
+    let decode =
+        |options| ParquetMetaDataReader::decode_metadata_with_options(footer, Some(&options));
+    decode(options.clone())
+        .or_else(|error| {
+            decode(options.with_schema(decode_applicable_schema(footer).ok_or(error)?))
+        })
         .map_err(|error| create_decoder_error("footer is malformed", error))
 }
 

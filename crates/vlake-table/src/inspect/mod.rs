@@ -2,6 +2,7 @@
 //!
 //! Every value of every column is decoded, so a file that passes can be read in every way.
 
+mod annotations;
 mod chunk;
 mod column;
 mod exclusion;

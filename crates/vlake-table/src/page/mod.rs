@@ -24,7 +24,8 @@ use hybrid::visit_runs;
 pub(crate) use levels::MaxLevels;
 pub(crate) use snappy::{SnappySegment, split_snappy_values};
 pub(crate) use thrift::{
-    ByteReader, encode_string_pairs, has_field, locate_list_field, visit_integers,
+    ByteReader, convert_structs, encode_string_pairs, has_field, has_top_level_field,
+    locate_list_field, remove_fields, visit_integers,
 };
 pub(crate) use values::{ColumnType, ValueType, decode_int32_deltas};
 

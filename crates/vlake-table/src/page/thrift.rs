@@ -58,6 +58,14 @@ impl<'a> ByteReader<'a> {
         Ok(Some(header & 15))
     }
 
+    /// The length of a list, and the type of its elements.
+    fn read_list_header(&mut self) -> Result<(u64, u8)> {
+        let header = self.read_u8()?;
+        let length = if header >> 4 == 15 { self.read_varint()? } else { (header >> 4).into() };
+        // A boolean takes a byte of its own in a list.
+        Ok((length, (header & 15).max(TYPE_BYTE)))
+    }
+
     fn read_zigzag(&mut self) -> Result<i64> {
         let value = self.read_varint()?;
         Ok((value >> 1) as i64 ^ -((value & 1) as i64))
@@ -84,6 +92,18 @@ pub(crate) fn has_field(content: &[u8], field_path: &[i16]) -> Result<bool> {
     Ok(is_found)
 }
 
+/// Whether the struct at the start of `content` has the field `id`, even if that holds only empty structs.
+pub(crate) fn has_top_level_field(content: &[u8], id: i16) -> Result<bool> {
+    let (mut reader, mut field_id) = (ByteReader(content), 0);
+    while let Some(field_type) = reader.read_field_header(&mut field_id)? {
+        if field_id == id {
+            return Ok(true);
+        }
+        read_value(&mut reader, field_type)?;
+    }
+    Ok(false)
+}
+
 /// The bytes of a list in the struct at the start of `content`. `None` unless the field occurs once.
 pub(crate) fn locate_list_field(content: &[u8], list_id: i16) -> Result<Option<Range<usize>>> {
     let (mut reader, mut field_id, mut ranges) = (ByteReader(content), 0, Vec::new());
@@ -104,17 +124,59 @@ pub(crate) fn encode_string_pairs(pairs: impl ExactSizeIterator<Item = [String; 
     for pair in pairs {
         for text in pair {
             output.push(1 << 4 | TYPE_BINARY);
-            let mut length = text.len();
-            while length >= 0x80 {
-                output.push(length as u8 | 0x80);
-                length >>= 7;
-            }
-            output.push(length as u8);
+            write_varint(text.len() as u64, &mut output);
             output.extend_from_slice(text.as_bytes());
         }
         output.push(0);
     }
     output
+}
+
+/// Copies the list of structs at the start of `content`. `convert` appends the replacement of each struct.
+pub(crate) fn convert_structs(
+    content: &[u8],
+    output: &mut Vec<u8>,
+    mut convert: impl FnMut(&[u8], &mut Vec<u8>) -> Result<()>,
+) -> Result<()> {
+    let mut reader = ByteReader(content);
+    let (length, _) = reader.read_list_header()?;
+    output.extend_from_slice(&content[..content.len() - reader.0.len()]);
+    (0..length).try_for_each(|_| convert(read_value(&mut reader, TYPE_STRUCT)?, output))
+}
+
+/// Appends the struct at the start of `content` to `output`, without the fields `removed_ids`.
+pub(crate) fn remove_fields(
+    content: &[u8],
+    removed_ids: &[i16],
+    output: &mut Vec<u8>,
+) -> Result<()> {
+    let (mut reader, mut field_id) = (ByteReader(content), 0);
+    while let Some(field_type) = reader.read_field_header(&mut field_id)? {
+        let value = read_value(&mut reader, field_type)?;
+        if !removed_ids.contains(&field_id) {
+            // This form of the header does not depend on the previous field.
+            output.push(field_type);
+            write_varint(((field_id << 1) ^ (field_id >> 15)) as u16 as u64, output);
+            output.extend_from_slice(value);
+        }
+    }
+    output.push(0);
+    Ok(())
+}
+
+/// Returns the bytes of the next value.
+fn read_value<'a>(reader: &mut ByteReader<'a>, value_type: u8) -> Result<&'a [u8]> {
+    let content = reader.0;
+    visit_value(reader, value_type, &mut Vec::new(), 1, &mut |_, _| {})?;
+    Ok(&content[..content.len() - reader.0.len()])
+}
+
+fn write_varint(mut value: u64, output: &mut Vec<u8>) {
+    while value >= 0x80 {
+        output.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    output.push(value as u8);
 }
 
 /// `visit` gets `None` for a binary value.
@@ -139,11 +201,7 @@ fn visit_value(
             visit(path, None);
         }
         TYPE_LIST => {
-            let header = reader.read_u8()?;
-            let length =
-                if header >> 4 == 15 { reader.read_varint()? } else { (header >> 4).into() };
-            // A boolean takes a byte of its own in a list.
-            let element_type = (header & 15).max(TYPE_BYTE);
+            let (length, element_type) = reader.read_list_header()?;
             for _ in 0..length {
                 visit_value(reader, element_type, path, depth + 1, visit)?;
             }
