@@ -44,11 +44,21 @@ fn format_page(query: &Query) -> String {
     let start = query.get("marker").or(query.get("startFrom")).cloned().unwrap_or_default();
     let mut paths = (0..BLOB_COUNT).map(format_path).filter(|path| *path >= start);
     let (name, marker) = (paths.next().unwrap(), paths.next().unwrap_or_default());
+    format_entries(&format_blob(&name), &marker)
+}
+
+fn format_entries(entries: &str, marker: &str) -> String {
     format!(
-        "<EnumerationResults><Blobs><Blob><Name>{name}</Name><Properties>\
+        "<EnumerationResults><Blobs>{entries}</Blobs><NextMarker>{marker}</NextMarker></EnumerationResults>"
+    )
+}
+
+fn format_blob(name: &str) -> String {
+    format!(
+        "<Blob><Name>{name}</Name><Properties>\
          <Last-Modified>Fri, 01 Jan 2027 00:00:00 GMT</Last-Modified><Etag>1</Etag>\
          <Content-Length>1</Content-Length><Content-Type>text/plain</Content-Type>\
-         </Properties></Blob></Blobs><NextMarker>{marker}</NextMarker></EnumerationResults>"
+         </Properties></Blob>"
     )
 }
 
@@ -78,6 +88,22 @@ async fn listing_starts_at_its_offset() {
     let paths = list_paths(&*store.await, Some(&format_path(37))).await;
     assert_eq!(paths, [38, 39].map(format_path));
     assert_eq!(*request_count.lock(), 3);
+}
+
+#[tokio::test]
+async fn listing_skips_the_names_that_are_no_paths() {
+    let store = open_scripted_store(|_, _| {
+        let blobs =
+            ["log/", "log/./a", "log/_runs//b", "log/c", "log/d/", "log/e "].map(format_blob);
+        let prefixes = ["log//", "log/./", "log/f/"]
+            .map(|name| format!("<BlobPrefix><Name>{name}</Name></BlobPrefix>"));
+        let directory =
+            format_blob("log/f").replace("<Etag>", "<ResourceType>directory</ResourceType><Etag>");
+        (200, format_entries(&[blobs.concat(), prefixes.concat(), directory].concat(), ""))
+    });
+    let store = store.await;
+    assert_eq!(list_paths(&*store, None).await, ["log/c", "log/e "]);
+    assert_eq!(store.list_directories("log").await.unwrap(), ["f"]);
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 //!
 //! It shares the HTTP layer and the classification of errors with S3. See journal/azure.md.
 
+pub(crate) mod listing;
 mod multipart;
 mod options;
 
@@ -15,13 +16,14 @@ use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, stream};
 use object_store::azure::{AzureAuthorizer, MicrosoftAzure};
 use object_store::client::{HttpClient, HttpConnector, HttpRequest, HttpRequestBody};
-use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::list::PaginatedListOptions;
 use object_store::path::Path;
-use object_store::{GetOptions, ListResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use tokio::time::sleep;
 use vlake_core::{Error, Result};
 
+use self::listing::{Blob, Entries, read_page};
 use self::multipart::AzureMultipart;
 use self::options::Settings;
 use crate::limiter::TransientFailure;
@@ -87,7 +89,7 @@ impl AzureStore {
         prefix: &str,
         delimiter: Option<&'static str>,
         start_key: Option<String>,
-    ) -> Result<Vec<ListResult>> {
+    ) -> Result<Vec<Entries>> {
         validate_prefix(prefix)?;
         let key_prefix = format!("{}{}", self.key_prefix, format_directory(prefix));
         let mut options = PaginatedListOptions {
@@ -97,10 +99,11 @@ impl AzureStore {
         };
         let (mut pages, mut backoff) = (Vec::new(), INITIAL_PAGE_BACKOFF);
         while pages.is_empty() || options.page_token.is_some() {
-            match self.client.list_paginated(Some(&key_prefix), options.clone()).await {
+            match read_page(&self.client, &key_prefix, options.clone()).await {
                 Ok(page) => {
-                    pages.push(page.result);
-                    (options.page_token, backoff) = (page.page_token, INITIAL_PAGE_BACKOFF);
+                    pages.push(page.blobs);
+                    options.page_token = page.next_marker.filter(|marker| !marker.is_empty());
+                    backoff = INITIAL_PAGE_BACKOFF;
                 }
                 Err(error)
                     if is_transient(&error) && !pages.is_empty() && backoff <= MAX_PAGE_BACKOFF =>
@@ -118,12 +121,15 @@ impl AzureStore {
     async fn list_objects(self, prefix: String, after: String) -> Result<Vec<ObjectMetadata>> {
         let start_key =
             find_start_path(&prefix, &after).map(|it| format!("{}{it}", self.key_prefix));
-        let select_object = |object: ObjectMeta| {
-            let path = object.location.as_ref().strip_prefix(&*self.key_prefix)?;
-            (*path > *after && validate_path(path).is_ok()).then(|| convert_metadata(path, &object))
+        let select_object = |Blob { name, properties }| {
+            let path = name.strip_prefix(&*self.key_prefix)?;
+            let is_file = properties.resource_type.is_none_or(|it| it != "directory");
+            let (modified_at, etag) = (properties.last_modified, properties.etag.as_deref());
+            (is_file && *path > *after && validate_path(path).is_ok())
+                .then(|| describe_object(path, properties.size_bytes, modified_at, etag))
         };
         let pages = self.list_pages(&prefix, None, start_key).await?.into_iter();
-        let mut objects = Vec::from_iter(pages.flat_map(|it| it.objects).filter_map(select_object));
+        let mut objects = Vec::from_iter(pages.flat_map(|it| it.blobs).filter_map(select_object));
         objects.sort_unstable_by(|left, right| left.path.cmp(&right.path));
         Ok(objects)
     }
@@ -265,8 +271,10 @@ impl Store for AzureStore {
 
     async fn list_directories(&self, prefix: &str) -> Result<Vec<String>> {
         let pages = self.list_pages(prefix, Some("/"), None).await?;
-        let names = pages.iter().flat_map(|page| &page.common_prefixes).filter_map(Path::filename);
-        Ok(names.map(String::from).collect())
+        let parent = format!("{}{}", self.key_prefix, format_directory(prefix));
+        let names = (pages.iter().flat_map(|page| &page.prefixes))
+            .filter_map(|directory| directory.name.strip_prefix(&parent)?.strip_suffix('/'));
+        Ok(names.filter(|name| validate_path(name).is_ok()).map(String::from).collect())
     }
 
     fn with_class(self: Arc<Self>, _class: StoreClass) -> Arc<dyn Store> {

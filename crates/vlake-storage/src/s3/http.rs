@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::key_locks::{KeyLockDetection, add_condition};
-use super::listing::{Page, PageRequest, UrlOverride};
+use super::listing::{PageRequest, UrlOverride};
 use crate::progress::{MIN_UPLOAD_BYTES_PER_SECOND, Progress};
 
 /// A limit on silence, not on the whole request, so that a large read can finish. A request is
@@ -51,7 +51,7 @@ impl HttpService for Service {
             request.headers_mut().clear();
         }
         let detection = request.extensions().get::<KeyLockDetection>().cloned();
-        let is_page_request = request.extensions().get::<PageRequest>().is_some();
+        let page_request = request.extensions().get::<PageRequest>().copied();
         let is_put = request.method() == "PUT";
         let upload_seconds = request.body().content_length() as f64 / MIN_UPLOAD_BYTES_PER_SECOND;
         let response_timeout = SILENCE_TIMEOUT + Duration::from_secs_f64(upload_seconds);
@@ -71,11 +71,9 @@ impl HttpService for Service {
         let content_length = head.headers.get("content-length");
         let size_bytes = content_length.and_then(|value| value.to_str().ok()?.parse().ok());
         let mut content = read_body(body, size_bytes.unwrap_or(0)).await?;
-        if is_page_request && head.status.is_success() {
-            let page: Page = quick_xml::de::from_reader(&content[..])
+        if let Some(page_request) = page_request.filter(|_| head.status.is_success()) {
+            content = (page_request.extract_page(&content, &mut head.extensions))
                 .map_err(|error| HttpError::new(HttpErrorKind::Decode, error))?;
-            head.extensions.insert(page);
-            content = "<ListBucketResult/>".into();
         }
         // The response to a HEAD request has the code only in this header.
         if let Some(code) = head.headers.get(AZURE_ERROR_CODE_HEADER).filter(|_| content.is_empty())

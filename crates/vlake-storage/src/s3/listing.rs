@@ -6,12 +6,14 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use object_store::aws::AmazonS3;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::signer::{Method, SignedUrlOptions, Signer};
-use object_store::{MultipartId, Result};
+use object_store::{Extensions, MultipartId, Result};
+use quick_xml::de::{DeError, from_reader};
 use serde::Deserialize;
 
 /// The clock skew that S3 allows for any other request.
@@ -59,9 +61,32 @@ struct ListedUpload {
 #[derive(Clone)]
 pub struct UrlOverride(pub String);
 
-/// Marks a request whose response is a [`Page`].
-#[derive(Clone)]
-pub struct PageRequest;
+/// Marks a request whose response is a page of a listing.
+#[derive(Clone, Copy)]
+pub enum PageRequest {
+    S3,
+    Azure,
+}
+
+impl PageRequest {
+    /// Adds the page in `content` to `extensions`. Returns the empty page that `object_store` gets in its place.
+    pub fn extract_page(
+        self,
+        content: &[u8],
+        extensions: &mut Extensions,
+    ) -> Result<Bytes, DeError> {
+        Ok(match self {
+            Self::S3 => {
+                extensions.insert::<Page>(from_reader(content)?);
+                "<ListBucketResult/>".into()
+            }
+            Self::Azure => {
+                extensions.insert::<crate::azure::listing::Page>(from_reader(content)?);
+                "<EnumerationResults><Blobs/></EnumerationResults>".into()
+            }
+        })
+    }
+}
 
 /// Returns a page, and the options that read the next one if the page has a continuation token.
 pub async fn read_page(
@@ -69,7 +94,7 @@ pub async fn read_page(
     key_prefix: &str,
     mut options: PaginatedListOptions,
 ) -> Result<(Page, Option<PaginatedListOptions>)> {
-    options.extensions.insert(PageRequest);
+    options.extensions.insert(PageRequest::S3);
     let key_prefix = Some(key_prefix).filter(|prefix| !prefix.is_empty());
     let mut response = client.list_paginated(key_prefix, options.clone()).await?;
     let mut page: Page = response.result.extensions.remove().expect("the connector adds the page");

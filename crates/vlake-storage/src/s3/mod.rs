@@ -8,7 +8,7 @@ pub(crate) mod credentials;
 pub(crate) mod errors;
 pub(crate) mod http;
 mod key_locks;
-mod listing;
+pub(crate) mod listing;
 mod listing_order;
 mod multipart;
 pub(crate) mod options;
