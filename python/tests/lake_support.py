@@ -101,7 +101,7 @@ def serve_rest_catalog(catalog, outage_statuses=()):
     """Serve the two calls that a sync makes, and yield the namespace's URL.
 
     A token is valid for 20 calls, and the last of them fails. So do the first calls, with
-    `outage_statuses`.
+    `outage_statuses`. An entry of bytes is the body of a response with status 200.
     """
     remaining_calls, outage_statuses = {}, list(outage_statuses)
 
@@ -116,7 +116,8 @@ def serve_rest_catalog(catalog, outage_statuses=()):
 
         def do_GET(self):
             if outage_statuses:
-                return self.send_json(outage_statuses.pop(), {})
+                status = outage_statuses.pop()
+                return self.send_json(*((200, status) if type(status) is bytes else (status, {})))
             if not remaining_calls.get(self.headers["Authorization"]):
                 return self.send_json(401, {"error": {"message": "the token has expired"}})
             remaining_calls[self.headers["Authorization"]] -= 1
@@ -132,7 +133,7 @@ def serve_rest_catalog(catalog, outage_statuses=()):
         def send_json(self, status, body):
             self.send_response(status)
             self.end_headers()
-            self.wfile.write(json.dumps(body).encode())
+            self.wfile.write(body if type(body) is bytes else json.dumps(body).encode())
 
         def log_message(self, *arguments):
             pass

@@ -4,6 +4,7 @@ import dataclasses
 import json
 import random
 import re
+import subprocess
 import threading
 from datetime import date
 from decimal import Decimal
@@ -15,7 +16,7 @@ import numpy as np
 import polars as pl
 import pyarrow as pa
 import pytest
-from conftest import run_node
+from conftest import BINARY, run_node
 
 import vlake
 from vlake import _writes
@@ -177,6 +178,23 @@ def test_response_that_is_cut_at_any_byte_is_no_success(create_table):
             size_bytes += 1
         assert table.delete([1]).snapshot == 7
         node.shutdown()
+
+
+def test_command_repeats_a_call_whose_response_is_cut_and_has_no_length():
+    bodies = [b'{"snapshot":7,"row_count":3}', b'{"snapshot":7,"ro', b""]
+
+    class CuttingProxy(BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            head = b"HTTP/1.0 200 OK\r\nContent-Type: application/json\r\n\r\n"
+            self.wfile.write(head + bodies.pop())
+
+    with HTTPServer(("127.0.0.1", 0), CuttingProxy) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        url = f"http://127.0.0.1:{proxy.server_port}"
+        output = subprocess.check_output([BINARY, "count", "cut", "--json", "--url", url])
+        proxy.shutdown()
+    assert json.loads(output)["row_count"] == 3
 
 
 def test_call_is_repeated_after_a_timeout_that_exceeds_retry_timeout(create_table):

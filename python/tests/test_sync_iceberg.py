@@ -344,7 +344,7 @@ def test_whitespace_around_a_secret_of_a_catalog_is_ignored(lake, catalog, optio
 def test_follower_waits_for_a_catalog_that_is_unreachable_at_its_start(lake, catalog):
     table = lake.create_table("outage")
     create_source(catalog, "outage", create_rows([1]))
-    with serve_rest_catalog(catalog, [408, 503]) as url:
+    with serve_rest_catalog(catalog, [408, 503, b'{"metadata-loc', b"<html>Maintenance"]) as url:
         arguments = ["--iceberg", f"{url}/tables/outage", "--catalog-credential", "vlake:secret"]
         command = lake.format_command("sync", table.name, *arguments, "--follow")
         with subprocess.Popen([*command, "--interval-seconds", "0.02"]) as follower:

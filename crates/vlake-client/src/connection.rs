@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{MaybeDone, maybe_done, select_all};
-use reqwest::header::RETRY_AFTER;
+use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
 use reqwest::redirect::Policy;
 use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -263,7 +263,15 @@ impl Connection {
         let status = response.status();
         if status.is_success() {
             self.pin_alias(&response);
-            return Ok(response.bytes().await?);
+            // A body without a length may end with its connection, so only its content shows a cut.
+            let may_be_cut = response.content_length().is_none()
+                && response.headers().get(CONTENT_TYPE).is_some_and(|it| it == "application/json");
+            let content = response.bytes().await?;
+            if may_be_cut {
+                serde_json::from_slice::<IgnoredAny>(&content)
+                    .map_err(ClientError::from_incomplete_response)?;
+            }
+            return Ok(content);
         }
         let retry_after = response.headers().get(RETRY_AFTER);
         let retry_after = retry_after.and_then(|value| value.to_str().ok()?.parse().ok());

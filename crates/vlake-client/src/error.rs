@@ -20,6 +20,12 @@ pub enum ClientError {
 }
 
 impl ClientError {
+    /// For a successful response that is not JSON: a proxy has cut it, or sent its own page.
+    pub fn from_incomplete_response(error: serde_json::Error) -> Self {
+        let message = format!("the response is incomplete or not JSON: {error}");
+        Self::Api { status: 502, code: ErrorCode::Internal, message, retry_after: None }
+    }
+
     /// The server's error code, if the server answered.
     pub fn get_code(&self) -> Option<ErrorCode> {
         match self {

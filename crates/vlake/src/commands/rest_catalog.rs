@@ -125,12 +125,13 @@ impl CatalogTable {
     }
 }
 
-/// Fails as a call of a node does. A server error or a timeout is an outage, which a follower waits out.
+/// Fails as a call of a node does. A server error, a timeout or a response that is not JSON is an outage, which
+/// a follower waits out.
 async fn fetch_json(request: RequestBuilder) -> Result<Value, ClientError> {
     let response = request.send().await?;
     let (status, content) = (response.status(), response.bytes().await?);
     if status == StatusCode::OK {
-        return Ok(serde_json::from_slice(&content)?);
+        return serde_json::from_slice(&content).map_err(ClientError::from_incomplete_response);
     }
     let body: Value = serde_json::from_slice(&content).unwrap_or_default();
     let reason =
