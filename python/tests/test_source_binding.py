@@ -383,6 +383,63 @@ def test_replacement_keeps_a_commit_after_the_response_of_the_catalog(
     assert_refused(table, vlake.StaleMetadataError, iceberg=abandoned_response)
 
 
+def replace_during_commit(catalog, table, properties):
+    """Replace the source while a commit has its file, and the catalog still names the parent."""
+    source = create_source(catalog, "items", create_rows([0]), properties=dict(properties))
+    table.sync(iceberg=(response := record_response(source)))
+    append_rows(source, [1])
+    for _ in range(2):
+        table.sync(iceberg=response, replace_source=True)
+    return source
+
+
+@pytest.mark.parametrize("properties", [{}, SHORT_LOG, SHORT_LOG | {"format-version": 1}])
+def test_child_of_a_commit_that_was_in_progress_at_a_replacement_is_synced(
+    catalog, table, properties
+):
+    source = replace_during_commit(catalog, table, properties)
+    earlier_response = record_response(source)
+    for row_id in [2, 3]:
+        append_rows(source, [row_id])
+        table.sync(iceberg=source)
+        assert_equal_rows(table, create_rows(range(row_id + 1)))
+        assert_refused(table, vlake.StaleMetadataError, iceberg=earlier_response)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=vlake.StaleMetadataError, reason="a rolled-back commit has the same file"
+)
+def test_commit_that_was_in_progress_at_a_replacement_is_synced(catalog, table):
+    table.sync(iceberg=replace_during_commit(catalog, table, {}))
+    assert_equal_rows(table, create_rows([0, 1]))
+
+
+def test_numbered_files_are_ordered_without_a_metadata_log(catalog, table):
+    source = create_source(catalog, "items", create_rows([0]), properties={"format-version": 1})
+
+    def write_numbered_file(number):
+        path = Path(source.metadata_location.removeprefix("file://"))
+        metadata = json.loads(path.read_text()) | {"metadata-log": []}
+        (numbered_path := path.with_name(f"v{number}.metadata.json")).write_text(
+            json.dumps(metadata)
+        )
+        return numbered_path
+
+    first_path = write_numbered_file(1)
+    table.sync(iceberg=source.location())
+    for number in [2, 3]:
+        append_rows(source, [number])
+        write_numbered_file(number)
+        table.sync(iceberg=source.location())
+        assert_equal_rows(table, source.scan().to_arrow())
+    assert_refused(table, vlake.StaleMetadataError, iceberg=first_path)
+    # A restored table has written the synced file's name again.
+    for number in [3, 4]:
+        append_rows(source, [10 + number])
+        write_numbered_file(number)
+    assert_refused(table, vlake.StaleMetadataError, iceberg=source.location())
+
+
 def test_rollback_is_synced_after_its_metadata_files_are_deleted(catalog, table):
     source = create_source(catalog, "items", create_rows([0]), properties=dict(NO_OLD_FILES))
     snapshot_id = source.current_snapshot().snapshot_id

@@ -6,7 +6,7 @@
 
 **Cause.** A replacement abandons every later metadata file, and the node cannot tell a live one from one that was rolled back. Only the catalog can.
 
-**Fix.** A client with a catalog asks it again after the replacement. If it names another file that a plain sync refuses as stale, the client replaces again, up to 10 times. The command line prints the catalog's URL in the advice, and Python's advice begins with `replace_source=True`. A commit whose file exists at the listing and that the catalog accepts only after the whole sync is still abandoned, until the next replacement.
+**Fix.** A client with a catalog asks it again after the replacement. If it names another file that a plain sync refuses as stale, the client replaces again, up to 10 times. The command line prints the catalog's URL in the advice, and Python's advice begins with `replace_source=True`. A commit whose file exists at the listing and that the catalog accepts only after the whole sync is [still abandoned](replacement-abandons-commit-in-progress.md).
 
 **Options that were dropped.** Replacing until two responses agree never ends beside a writer that commits faster than a sync. The times of files cannot decide, because no clock takes part in the binding.
 

@@ -48,6 +48,10 @@ pub struct SourceBinding {
     /// The hash of the last entry of the Iceberg `snapshot-log`, which orders commits that add no snapshot.
     #[serde(default)]
     pub snapshot_log_hash: Option<u64>,
+    /// The abandoned commits that may have been in progress at the replacement: children of the synced commit
+    /// that had no child. A sync leaves them out of the ancestors, because only a live commit gets a child.
+    #[serde(default)]
+    pub unconfirmed_commit_ids: Vec<u64>,
 }
 
 /// A compare-and-swap. `None` is a table that follows no source.

@@ -12,7 +12,7 @@ use vlake_catalog::SourceBinding;
 use vlake_core::{Error, ErrorKind, Result};
 use vlake_storage::ObjectMetadata;
 
-use super::metadata::{get_file_name, read_text, strip_metadata_suffix};
+use super::metadata::{get_file_name, parse_version, read_text, strip_metadata_suffix};
 use crate::binding::SyncBase;
 use crate::legacy;
 use crate::listing::compute_hash;
@@ -97,6 +97,10 @@ impl Commit {
     fn iterate_log(&self) -> impl Iterator<Item = &LogEntry> {
         self.metadata_log.iter().flatten().rev()
     }
+
+    fn iterate_ancestor_ids(&self) -> impl Iterator<Item = u64> {
+        self.iterate_log().map(|entry| compute_commit_id(&entry.metadata_file, entry.timestamp_ms))
+    }
 }
 
 /// A binding without a position. `directory` identifies a table that has no UUID.
@@ -129,19 +133,32 @@ pub(super) fn bind_commit(
     let base = &legacy::complete_base(reader, base, current, location, commit)?;
     let current = base.binding.as_ref().unwrap_or(current);
     let is_forked = commit.has_last_snapshot(current) == Some(false);
-    let ancestor_ids = find_ancestors(reader, base, current, commit_id, commit)?;
+    let mut ancestor_ids = find_ancestors(reader, base, current, commit_id, commit)?;
+    ancestor_ids.retain(|id| !current.unconfirmed_commit_ids.contains(id));
+    if !is_forked
+        && current.check_successor(&new, &ancestor_ids).is_err()
+        && has_later_file_number(reader, current, &new)?
+    {
+        ancestor_ids.extend(current.commit_id);
+    }
     let is_successor = !is_forked && current.check_successor(&new, &ancestor_ids).is_ok();
     new.abandoned_commit_ids = current.abandoned_commit_ids.clone();
     new.max_abandoned_sequence_number = current.max_abandoned_sequence_number;
     // A binding of an earlier release lacks the hash, and an unchanged source needs no commit.
     if current.commit_id == Some(commit_id) {
         new.snapshot_log_hash = current.snapshot_log_hash;
+        new.unconfirmed_commit_ids = current.unconfirmed_commit_ids.clone();
     }
-    let (mut later_ids, max_sequence_number) = match base.new_epoch {
-        Some(_) => list_later_commits(reader, location, commit)?,
-        None => (Vec::new(), None),
-    };
+    let LaterCommits { commit_ids: mut later_ids, mut childless_ids, max_sequence_number } =
+        match base.new_epoch {
+            Some(_) => list_later_commits(reader, location, commit)?,
+            None => LaterCommits::default(),
+        };
     if base.new_epoch.is_some() && !(is_successor && later_ids.is_empty()) {
+        childless_ids.retain(|id| {
+            !current.is_known_commit(*id) || current.unconfirmed_commit_ids.contains(id)
+        });
+        new.unconfirmed_commit_ids = childless_ids;
         let kept_ids = [&[commit_id][..], &ancestor_ids].concat();
         later_ids.extend(match is_successor {
             true => current.abandoned_commit_ids.clone(),
@@ -200,6 +217,33 @@ fn find_ancestors(
     Ok(ancestor_ids)
 }
 
+/// Whether `new` is a `vN.metadata.json` after the synced one, which is unchanged. Without a catalog, creating
+/// that file is the commit, so the numbers order the commits even if a writer's `metadata-log` is wrong.
+fn has_later_file_number(
+    reader: &LakeReader,
+    current: &SourceBinding,
+    new: &SourceBinding,
+) -> Result<bool> {
+    fn split_path(binding: &SourceBinding) -> Option<(&str, u64)> {
+        let (directory, name) = binding.metadata_path.as_ref()?.rsplit_once('/')?;
+        Some((directory, parse_version(strip_metadata_suffix(name)?)?))
+    }
+    let is_later = (split_path(current).zip(split_path(new)))
+        .is_some_and(|(current, new)| current.0 == new.0 && current.1 < new.1);
+    Ok(is_later
+        && current.abandoned_commit_ids.is_empty()
+        && new.sequence_number >= current.sequence_number
+        && read_synced_commit(reader, current)?.is_some())
+}
+
+/// `None` unless the synced file is unchanged. A restored table writes the names `vN.metadata.json` again.
+fn read_synced_commit(reader: &LakeReader, current: &SourceBinding) -> Result<Option<Commit>> {
+    let Some(path) = &current.metadata_path else { return Ok(None) };
+    Ok(read_commit(reader, path)?.filter(|commit| {
+        current.commit_id == Some(compute_commit_id(path, commit.last_updated_ms))
+    }))
+}
+
 /// The commits that are abandoned once the commit and the ancestors in `kept_ids` replace `current`.
 fn list_abandoned_commits(
     reader: &LakeReader,
@@ -208,10 +252,8 @@ fn list_abandoned_commits(
 ) -> Result<Vec<u64>> {
     let is_kept = |commit_id: u64| kept_ids.contains(&commit_id);
     let mut commit_ids = Vec::from_iter(current.commit_id);
-    if let Some(path) = current.metadata_path.as_ref().filter(|_| !current.commit_id.is_some_and(is_kept))
-        && let Some(commit) = read_commit(reader, path)?
-        // A restored table writes the names `vN.metadata.json` again.
-        && current.commit_id == Some(compute_commit_id(path, commit.last_updated_ms))
+    if !current.commit_id.is_some_and(is_kept)
+        && let Some(commit) = read_synced_commit(reader, current)?
     {
         commit_ids.extend(list_ancestors(reader, &commit, MAX_READ_COUNT, is_kept)?);
     }
@@ -219,32 +261,49 @@ fn list_abandoned_commits(
     Ok(commit_ids.filter(|id| !is_kept(*id)).collect())
 }
 
-/// The commits beside `location` that would pass for successors of `commit`, the oldest first. A replacement
-/// states that the source is at `commit`, so it abandons them, even if no sync has seen them.
-/// Also returns the highest sequence number in that directory, unless the node may not list it.
+/// The commits that would pass for successors of a replacement's commit.
+#[derive(Default)]
+struct LaterCommits {
+    /// The oldest first.
+    commit_ids: Vec<u64>,
+    /// Those whose parent is the replacement's commit, and that have no child.
+    childless_ids: Vec<u64>,
+    /// The highest one in the directory, unless the node may not list it.
+    max_sequence_number: Option<i64>,
+}
+
+/// Reads the files beside `location`. A replacement states that the source is at `commit`, so it abandons the
+/// later commits, even if no sync has seen them.
 fn list_later_commits(
     reader: &LakeReader,
     location: &str,
     commit: &Commit,
-) -> Result<(Vec<u64>, Option<i64>)> {
+) -> Result<LaterCommits> {
     let commit_id = compute_commit_id(location, commit.last_updated_ms);
-    let (mut commit_ids, locations) = (Vec::new(), list_sibling_files(reader, location)?);
-    let mut max_sequence_number = locations.first().map(|_| commit.last_sequence_number);
+    let (mut later, locations) = (LaterCommits::default(), list_sibling_files(reader, location)?);
+    later.max_sequence_number = locations.first().map(|_| commit.last_sequence_number);
+    let mut parent_ids = BTreeSet::new();
     for other_location in locations {
         let name = get_file_name(&other_location);
         if !commit.has_ancestor(name)
             && let Some(other) = read_commit(reader, &other_location)?
             && other.table_uuid == commit.table_uuid
-            && (other.last_sequence_number > commit.last_sequence_number
-                || other.iterate_log().any(|entry| {
-                    compute_commit_id(&entry.metadata_file, entry.timestamp_ms) == commit_id
-                }))
         {
-            commit_ids.insert(0, compute_commit_id(name, other.last_updated_ms));
-            max_sequence_number = max_sequence_number.max(Some(other.last_sequence_number));
+            let parent_id = other.iterate_ancestor_ids().next();
+            parent_ids.extend(parent_id);
+            if other.last_sequence_number > commit.last_sequence_number
+                || other.iterate_ancestor_ids().any(|id| id == commit_id)
+            {
+                let other_id = compute_commit_id(name, other.last_updated_ms);
+                later.commit_ids.insert(0, other_id);
+                later.childless_ids.extend((parent_id == Some(commit_id)).then_some(other_id));
+                later.max_sequence_number =
+                    later.max_sequence_number.max(Some(other.last_sequence_number));
+            }
         }
     }
-    Ok((commit_ids, max_sequence_number))
+    later.childless_ids.retain(|id| !parent_ids.contains(id));
+    Ok(later)
 }
 
 /// The locations of the newest metadata files in the directory of `location`, the newest first. It is empty if
@@ -286,8 +345,7 @@ fn list_ancestors(
 ) -> Result<Vec<u64>> {
     let (mut commit, mut commit_ids) = (commit.clone(), Vec::new());
     for read_count in 0.. {
-        for entry in commit.iterate_log() {
-            let commit_id = compute_commit_id(&entry.metadata_file, entry.timestamp_ms);
+        for commit_id in commit.iterate_ancestor_ids() {
             reader.keep_memory(2 * size_of::<u64>())?;
             commit_ids.push(commit_id);
             if is_last(commit_id) {

@@ -160,7 +160,7 @@ pub(super) fn strip_metadata_suffix(name: &str) -> Option<&str> {
 }
 
 /// Of `vN` or `N`.
-fn parse_version(stem: &str) -> Option<u64> {
+pub(super) fn parse_version(stem: &str) -> Option<u64> {
     stem.strip_prefix('v').unwrap_or(stem).parse().ok()
 }
 
