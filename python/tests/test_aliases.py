@@ -97,6 +97,34 @@ def test_snapshot_number_of_both_tables_is_not_guessed(tmp_path: Path) -> None:
         assert pickle.loads(pickle.dumps(old_snapshot)).table_uuid == old_snapshot.table_uuid
 
 
+@pytest.mark.parametrize("convert_snapshot", [lambda it: it, int], ids=["result", "number"])
+def test_snapshot_of_a_dropped_table_does_not_read_the_alias_of_its_name(
+    tmp_path: Path, convert_snapshot: Any
+) -> None:
+    with vlake.connect(tmp_path) as lake:
+        table, successor = (lake.create_table(name, 1) for name in ["media", "successor"])
+        snapshot = convert_snapshot(table.append({"id": [1], "vector": [[1.0]]}).snapshot)
+        for row_id in [100, 101]:
+            successor.append({"id": [row_id], "vector": [[1.0]]})
+        lake.drop_table("media")
+        lake.set_alias("media", "successor")
+        with pytest.raises(vlake.TableNotFoundError):
+            table.scan(snapshot=snapshot)
+        assert table.count_rows() == 2
+        with pytest.raises(vlake.InvalidArgumentError, match=r"another table|ambiguous"):
+            table.scan(snapshot=snapshot)
+
+
+def test_append_to_a_table_that_was_created_again_adds_no_column(tmp_path: Path) -> None:
+    with vlake.connect(tmp_path) as lake:
+        table = lake.create_table("media", 1)
+        lake.drop_table("media")
+        lake.create_table("media", 1, vector_column="embedding")
+        table.append([{"id": 1, "embedding": [1.0]}])
+        rows = table.scan(columns=["*"], include_vectors=False).read_all()
+        assert rows.num_rows == 1 and "vector" not in rows.column_names
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,

@@ -197,6 +197,42 @@ def test_fill_attributes_keeps_a_struct_of_metadata(create_table: CreateTable) -
     assert [it.metadata for it in documents] == metadatas
 
 
+def test_group_by_is_refused_until_earlier_documents_have_its_attribute(
+    create_table: CreateTable,
+) -> None:
+    store = VlakeVectorStore(create_table(2), LiteralEmbeddings())
+    store.add_texts(["1 0", "1 1"], [{"source": "a"}, {"source": "b"}])
+    store.table.set_attributes(["source"])
+    store.add_texts(["0 1"], [{"source": "c"}])
+    with pytest.raises(vlake.InvalidArgumentError, match=r"group_by would miss.*fill_attributes"):
+        store.similarity_search("1 0", group_by="source")
+    store.fill_attributes()
+    documents = store.similarity_search("1 0", group_by="source")
+    assert [it.metadata["source"] for it in documents] == ["a", "b", "c"]
+
+
+def test_metadata_key_id_does_not_select_another_document(create_table: CreateTable) -> None:
+    store = VlakeVectorStore(create_table(2), LiteralEmbeddings())
+    store.add_texts(["1 0", "0 1"], [{"id": 2}, {"id": 1}], ids=["1", "2"])
+    with pytest.raises(vlake.InvalidArgumentError, match="metadata key 'id'"):
+        store.delete(filter={"id": 1})
+    assert list_ids(store.similarity_search("1 0", filter="id = 2")) == ["2"]
+
+
+def test_delete_finds_the_keys_of_a_map_of_metadata(create_table: CreateTable) -> None:
+    table, map_type = create_table(2), pa.map_(pa.string(), pa.string())
+    metadatas = pa.array([[("tenant", "a")], [("tenant", "b")]], map_type)
+    rows = {"id": [1, 2], "vector": [[1.0, 0.0]] * 2, "text": ["a", "b"], "metadata": metadatas}
+    table.append(rows)
+    table.set_attributes(["tenant"])
+    store = VlakeVectorStore(table, LiteralEmbeddings())
+    with pytest.raises(vlake.InvalidArgumentError, match="fill_attributes"):
+        store.delete(filter={"tenant": "a"})
+    store.fill_attributes()
+    store.delete(filter={"tenant": "a"})
+    assert [it.metadata for it in store.similarity_search("1 0")] == [{"tenant": "b"}]
+
+
 def test_attribute_may_have_the_name_of_a_result_field(create_table: CreateTable) -> None:
     metadata = {"distance": 12, "vector": "v", "columns.x": 1, "file": "f", "empty": None}
     table = create_table(2, vector_column="embedding", attributes=list(metadata))

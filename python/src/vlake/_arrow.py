@@ -9,6 +9,7 @@ import numpy as np
 import pyarrow as pa
 
 from vlake._errors import InvalidArgumentError
+from vlake._result_fields import restore_columns
 from vlake._values import convert_values, find_imported_module, reject_time_multiplier
 
 _CONVERSION_ERRORS = (pa.ArrowException, ArithmeticError, TypeError, ValueError)
@@ -23,14 +24,21 @@ class ArrowStream(Protocol):
 Rows = ArrowStream | Mapping[str, Any] | Sequence[Mapping[str, Any]]
 
 
-def convert_rows(rows: Rows, vector_column: str) -> pa.Table:
+def convert_rows(rows: Rows, id_column: str, vector_column: str) -> pa.Table:
     """Return `rows` as an Arrow table with the same values."""
     try:
-        return _convert_rows(rows, vector_column)
+        return restore_columns(_convert_rows(rows, vector_column), id_column, vector_column)
     except InvalidArgumentError:
         raise
     except _CONVERSION_ERRORS as error:
         raise InvalidArgumentError(f"rows cannot be converted to Arrow: {error}") from error
+
+
+def adds_null_vectors(rows: Rows, vector_column: str) -> bool:
+    """Whether `convert_rows` adds `vector_column`, because `rows` are dicts that all lack it."""
+    return isinstance(rows, Sequence) and all(
+        isinstance(row, Mapping) and vector_column not in row for row in rows
+    )
 
 
 def is_scalar(value: Any) -> bool:

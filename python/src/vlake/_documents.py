@@ -16,7 +16,9 @@ from vlake._table import Table
 ROW_FIELDS = ("id", "file", "row")
 
 
-def decode_columns(rows: pa.Table | pa.RecordBatch, fields: Sequence[str]) -> list[dict[str, Any]]:
+def decode_columns(
+    rows: pa.Table | pa.RecordBatch, fields: Sequence[str], metadata_column: str
+) -> list[dict[str, Any]]:
     """Return the values of each row that are not null, without the result's own `fields`."""
     decoded: list[dict[str, Any]] = [{} for _ in range(rows.num_rows)]
     arrays: list[Any] = list(rows.columns)
@@ -27,6 +29,8 @@ def decode_columns(rows: pa.Table | pa.RecordBatch, fields: Sequence[str]) -> li
         key = name.removeprefix("columns.") if name.removeprefix("columns.") in fields else name
         is_json = getattr(column.type, "extension_name", None) == "arrow.json"
         values: list[Any] = column.to_pylist()
+        if key == metadata_column and pa.types.is_map(column.type):
+            values = [None if pairs is None else dict(pairs) for pairs in values]
         for columns, value in zip(decoded, values, strict=True):
             if value is not None:
                 columns[key] = json.loads(value) if is_json else value
@@ -71,7 +75,7 @@ def scan_unmoved_ids(
     if first_rows.num_rows == 0 or names.isdisjoint(first_rows.schema.names):
         return
     for batch in table.scan(filter, columns=[metadata_column], include_vectors=False):
-        rows = decode_columns(batch, ROW_FIELDS)
+        rows = decode_columns(batch, ROW_FIELDS, metadata_column)
         for row_id, columns in zip(batch["id"].to_pylist(), rows, strict=True):
             metadata = decode_metadata(columns.get(metadata_column), metadata_column)
             if metadata.get(attribute) is not None:
@@ -87,7 +91,7 @@ def move_metadata_key(
     """
     rows = table.get(ids, columns=["*"], include_vectors=False)
     documents_by_id: dict[Any, list[tuple[Any, dict[str, Any]]]] = {}
-    decoded_rows, object_ids = decode_columns(rows, ROW_FIELDS), set()
+    decoded_rows, object_ids = decode_columns(rows, ROW_FIELDS, metadata_column), set()
     for row_id, columns in zip(rows["id"].to_pylist(), decoded_rows, strict=True):
         if isinstance(columns.get(metadata_column), dict):
             object_ids.add(row_id)

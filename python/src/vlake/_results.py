@@ -14,6 +14,7 @@ import pyarrow as pa
 
 from vlake._errors import InvalidArgumentError
 from vlake._event_loop import is_on_event_loop, run_blocking
+from vlake._result_fields import mark_fields
 from vlake._values import is_same_value
 
 _UNITS_PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
@@ -50,6 +51,7 @@ def convert_results(
         else:
             # An alias may have changed to a table of another dimension.
             arrays[name] = pa.array(values, pa.list_(pa.float32(), len(values[0])))
+    field_names = list(arrays)
     if list(columns) == ["*"]:
         names = rows[0]["columns"] if rows else responses[0].get("column_types", {})
         has_other_ids = any(row["columns"].get("id") != row["id"] for row in rows)
@@ -65,7 +67,9 @@ def convert_results(
         metadata[b"searched_snapshot"] = b"%d" % searched_snapshot
     if next_cursor := responses[0].get("next_cursor"):
         metadata[b"next_cursor"] = next_cursor.encode()
-    return pa.Table.from_arrays(list(arrays.values()), list(arrays), metadata=metadata)
+    fields = [pa.field(name, array.type) for name, array in arrays.items()]
+    schema = mark_fields(pa.schema(fields, metadata), field_names)
+    return pa.Table.from_arrays(list(arrays.values()), schema=schema)
 
 
 def _decode_vectors(texts: list[str]) -> Any:

@@ -8,6 +8,7 @@ import pyarrow as pa
 
 from vlake._errors import InvalidArgumentError
 from vlake._event_loop import is_on_event_loop
+from vlake._result_fields import mark_fields
 from vlake._transport import Transport
 
 _MAX_PAGE_SIZE = 10_000
@@ -28,7 +29,8 @@ class ScanBatches(Iterator[pa.RecordBatch]):
         self._batches = deque[pa.RecordBatch]()
         page = self._read_page(self._cursor)
         snapshot = (page.schema.metadata or {})[b"snapshot"]
-        self.schema = page.schema.with_metadata({b"snapshot": snapshot})
+        field_names = ["id", "file", "row", *(["vector"] if request["include_vectors"] else [])]
+        self.schema = mark_fields(page.schema, field_names).with_metadata({b"snapshot": snapshot})
         self._add_page(page)
 
     def __next__(self) -> pa.RecordBatch:
@@ -55,7 +57,8 @@ class ScanBatches(Iterator[pa.RecordBatch]):
                 f"a page of the scan has the types {page.schema.types}, and the first one has "
                 f"{self.schema.types}; store each column with one type in all files"
             )
-        self._batches.extend(page.replace_schema_metadata(self.schema.metadata).to_batches())
+        if page.num_rows:
+            self._batches.extend(pa.table(page.columns, schema=self.schema).to_batches())
         self._row_count += page.num_rows
         self._cursor = (page.schema.metadata or {}).get(b"next_cursor")
 

@@ -21,7 +21,7 @@ from vlake._arguments import (
     convert_scalar,
     encode_vector,
 )
-from vlake._arrow import Rows, convert_rows
+from vlake._arrow import Rows, adds_null_vectors, convert_rows
 from vlake._errors import (
     InvalidArgumentError,
     NoResponseError,
@@ -695,7 +695,11 @@ class Table:
         self, call: str, rows: Rows, flags: dict[str, bool], key: str | None
     ) -> WriteResult:
         writer = TableWriter(self._transport, self._path, **flags)
-        table = run_blocking(convert_rows, rows, self._identity.vector_column)
-        return parse_record(
-            WriteResult, writer.write_rows(call, table, self._identity.id_column, key)
-        )
+        # The name may belong to a later table, whose vector has another column.
+        if isinstance(self._transport, BoundTransport) and adds_null_vectors(
+            rows, self._identity.vector_column
+        ):
+            self._transport.resolve_table()
+        id_column, vector_column = self._identity.id_column, self._identity.vector_column
+        table = run_blocking(convert_rows, rows, id_column, vector_column)
+        return parse_record(WriteResult, writer.write_rows(call, table, id_column, key))

@@ -60,9 +60,7 @@ class TableHistory:
         return table
 
     def record_snapshot(self, table: TableIdentity, response: object) -> None:
-        """Record that the snapshot of a response through an alias belongs to `table`."""
-        if table.name == self.name:
-            return
+        """Record that the snapshot of a response belongs to `table`."""
         if isinstance(response, pa.Table):
             snapshot = (response.schema.metadata or {}).get(b"snapshot")
         else:
@@ -79,29 +77,37 @@ class TableHistory:
     def find_table(
         self, transport: Transport, snapshot: object, cursor: object
     ) -> TableIdentity | None:
-        """Return the table of `cursor` or `snapshot`, if it is one that the alias has had."""
+        """Return the table of `cursor` or `snapshot`, if it is one that the name has had."""
         if isinstance(cursor, bytes):
             cursor = cursor.decode()
         if isinstance(cursor, str) and "." in cursor:
             return self._alias_tables.get(cursor.partition(".")[0])
+        table: TableIdentity | None
         if isinstance(snapshot, TableSnapshot):
-            uuid = snapshot.table_uuid
-            is_known = uuid in self._alias_tables or uuid == self.latest.uuid
-            if not is_known and self.record_status(transport.read(self.path)).uuid != uuid:
+            table = self._alias_tables.get(snapshot.table_uuid, self.latest)
+            if table.uuid != snapshot.table_uuid:
+                table = self.record_status(transport.read(self.path))
+            if table.uuid != snapshot.table_uuid:
                 raise InvalidArgumentError(
                     f"snapshot {snapshot} belongs to another table than {self.name!r} has now. "
                     f"Open that table by its own name"
                 )
-            return self._alias_tables.get(uuid)
+            return table
         number = int(snapshot) if isinstance(snapshot, Integral) else None
         if number is None or (table := self._snapshot_tables.get(number)) is None:
             return None
+        # Only its drop takes a table's own name from it, and the read then fails.
+        if table.name == self.name and table == self.latest:
+            return table
         status = transport.read(self.path)
         current_table = self.record_status(status)
+        # A table that is created again continues the snapshot numbers of its name.
+        if table.name == current_table.name == self.name:
+            return current_table
         # All tables count their snapshots from 1.
         if current_table != table and number <= status["snapshot"]:
             raise InvalidArgumentError(
-                f"snapshot {number} is ambiguous: alias {self.name!r} has returned it from table "
+                f"snapshot {number} is ambiguous: {self.name!r} has returned it from table "
                 f"{table.name!r}, and now points to table {current_table.name!r}, which has also "
                 f"reached it. Open the table to read by its own name"
             )

@@ -16,6 +16,7 @@ import pyarrow as pa
 
 from vlake._arrow import Rows, convert_rows
 from vlake._errors import InvalidArgumentError
+from vlake._result_fields import reject_unmarked_fields
 from vlake._transport import encode_json
 from vlake._values import convert_values, is_missing
 
@@ -37,10 +38,11 @@ def encode_update(
     request: dict[str, Any] = {"filter": filter, "values": _convert_value(values)}
     types = _infer_types([values] if isinstance(values, Mapping) else [])
     if isinstance(rows, Sequence) and all(isinstance(row, Mapping) for row in rows):
+        reject_unmarked_fields(itertools.chain.from_iterable(rows))
         dicts = [_decode_id(row, id_column) for row in rows]
         request["rows"], types = _convert_value(dicts), _infer_types(dicts)
     elif rows is not None:
-        table = convert_rows(rows, vector_column)
+        table = convert_rows(rows, id_column, vector_column)
         request["rows"] = _convert_table(table, id_column)
         types = {field.name: field.type for field in table.schema}
     descriptions = {}

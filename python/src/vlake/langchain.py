@@ -243,24 +243,31 @@ class VlakeVectorStore(VectorStore):
         return [name for name in status.attributes if name not in columns]
 
     def _check_filter(
-        self, filter: str | Mapping[str, Any] | None, *, uses_cache: bool
+        self, filter: str | Mapping[str, Any] | None, *, uses_cache: bool, group_by: object = None
     ) -> str | None:
-        """Return `filter` as SQL. Raise if a document has one of its keys only in the JSON."""
+        """Return `filter` as SQL. Raise if a document has its key or `group_by` only in JSON."""
         condition = format_filter(filter)
-        if not isinstance(condition, str):
+        if not isinstance(condition, str) and not isinstance(group_by, str):
             return condition
         status = self._read_status()
+        for name in filter if isinstance(filter, Mapping) else ():
+            if name not in status.attributes and name.casefold() == status.id_column.casefold():
+                raise InvalidArgumentError(
+                    f"filter would compare the document's id, and not its metadata key {name!r}, "
+                    "which cannot be an attribute: to select by id, pass a SQL condition"
+                )
         for name in self._list_attributes(status):
             key = (self.table._identity, name)
-            if (uses_cache and key in self._checked_attributes) or not contains_name(
-                condition, name
-            ):
+            is_filtered = isinstance(condition, str) and contains_name(condition, name)
+            is_grouped = isinstance(group_by, str) and group_by.casefold() == name.casefold()
+            if (uses_cache and key in self._checked_attributes) or not (is_filtered or is_grouped):
                 continue
             for row_id in scan_unmoved_ids(self.table, status, self._metadata_column, name):
                 self._checked_attributes.discard(key)
                 raise InvalidArgumentError(
-                    f"filter would miss document {row_id!r}, which was added before its metadata "
-                    f"key {name!r} became an attribute: call fill_attributes() of this store"
+                    f"{'filter' if is_filtered else 'group_by'} would miss document {row_id!r}, "
+                    f"which was added before its metadata key {name!r} became an attribute: call "
+                    "fill_attributes() of this store"
                 )
             self._checked_attributes.add(key)
         return condition
@@ -268,7 +275,8 @@ class VlakeVectorStore(VectorStore):
     def _search_documents(
         self, vector: list[float], k: int, *, score_threshold: float | None = None, **kwargs: Any
     ) -> tuple[pa.Table, list[Document]]:
-        filter = self._check_filter(kwargs.pop("filter", None), uses_cache=True)
+        group_by = kwargs.get("group_by")
+        filter = self._check_filter(kwargs.pop("filter", None), uses_cache=True, group_by=group_by)
         rows = self.table.search(vector, k, filter=filter, columns=["*"], **kwargs)
         if score_threshold is not None:
             distances: list[Any] = rows["distance"].to_pylist()
@@ -279,7 +287,8 @@ class VlakeVectorStore(VectorStore):
 
     def _convert_rows(self, rows: pa.Table, fields: Sequence[str]) -> list[Document]:
         documents, row_ids = [], rows["id"].to_pylist()
-        for row_id, columns in zip(row_ids, decode_columns(rows, fields), strict=True):
+        decoded_rows = decode_columns(rows, fields, self._metadata_column)
+        for row_id, columns in zip(row_ids, decoded_rows, strict=True):
             columns.pop(self.table._identity.id_column, None)
             if self._text_column not in columns:
                 raise InvalidArgumentError(

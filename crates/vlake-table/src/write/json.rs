@@ -102,7 +102,33 @@ impl JsonRows {
                 ),
             ));
         }
+        rows.parsed.reject_results(&rules.settings)?;
         Ok(rows.parsed)
+    }
+
+    /// The rows of a response have their values in the object `columns`, beside their position in a data file.
+    fn reject_results(&self, settings: &TableSettings) -> Result<()> {
+        let is_in_all_rows = |name: &str, is_match: fn(&[u8]) -> bool| {
+            self.columns.get(name).is_some_and(|cells| {
+                cells.len() == self.row_count
+                    && cells.iter().all(|(_, range)| is_match(&self.content[range.clone()]))
+            })
+        };
+        let fields = [&*settings.id_column, "id", "vector", "distance", "file", "row", "columns"];
+        if self.columns.keys().all(|name| fields.contains(&name.as_str()))
+            && is_in_all_rows("columns", |text| text.starts_with(b"{"))
+            && is_in_all_rows("file", |text| text.ends_with(b".parquet\""))
+            && is_in_all_rows("row", |text| text.iter().all(u8::is_ascii_digit))
+        {
+            let [id_name, vector_name] = [&settings.id_column, &settings.vector_column]
+                .map(|name| serde_json::Value::from(&**name));
+            return Err(Error::invalid_argument(format!(
+                "the rows are those of a scan, a get or a search, so the table would get the columns \
+                 \"file\", \"row\" and \"columns\". Convert each row with: jq -c '.columns + \
+                 {{{id_name}: .id, {vector_name}: .vector}}'"
+            )));
+        }
+        Ok(())
     }
 
     pub fn measure_values(&self, rules: &InputRules) -> ValueSizes {
