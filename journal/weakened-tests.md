@@ -239,3 +239,13 @@ the main test files on recall, row changes, snapshots, backups and lake tables. 
 | The burst in an outer stratum | **Not restored** at a share of 42%. A new test requires a recall of 0.95 and more effort there, which is the manual's rule for a moderate burst | Nothing, under that rule |
 | `.ci/with-minio` | **Not restored:** no test runs on two drives without parity | A second run with that layout |
 | MinIO's three expected failures, the imported file, the paused writer, the congested rebuild, the drift, the appending client and the hedge delay | Restored. The delayed put on MinIO is fixed, so its test has no mark. In that test a node now reads the entry, which aborts the delayed put | |
+
+Five of these were then changed, by a model that had not written them.
+
+| Test | State |
+| --- | --- |
+| `update_undoes_no_write_during_its_first_attempt` | It counts conflicts again. Its three seeds have 1, 1 and 1 with `is_retired`, and 1, 0 and 0 without. It requires exactly one in the first case, and at most one in the second |
+| The replacement beside repeated folds | The expected failure `compaction_commits_while_updates_and_folds_keep_committing`. The compaction restarts 9 times, where it allows 3 |
+| Python's 0.1 and `[0.1]` | `test_python_reads_a_float_with_short_digits_back_as_float32` |
+| `injected_delay_counts_as_slow_read_time_in_the_foreground` | A read on the test's own thread must count the whole delay, less that thread's wait for a core. The read on another thread keeps its half |
+| The slow nodes without peer links | An [expected failure](bugs/commits/distant-cut-off-writers-miss-deadline.md) requires their commits |

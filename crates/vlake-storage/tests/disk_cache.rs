@@ -225,8 +225,24 @@ async fn injected_delay_counts_as_slow_read_time_in_the_foreground() {
     cache.set_read_delay(delay);
     assert_eq!(cache.read_value_at_priority(&key, Priority::Background).unwrap(), value);
     assert_eq!(cache.get_slow_read_time(), Duration::ZERO);
+    let initial_core_wait = read_core_wait_time();
+    assert_eq!(cache.read_value(&key).unwrap(), value);
+    let expected = delay.saturating_sub(read_core_wait_time() - initial_core_wait);
+    let slow_read_time = cache.get_slow_read_time();
+    // A read of under 2 ms is not slow.
+    assert!(
+        slow_read_time >= expected || expected < Duration::from_millis(2),
+        "{slow_read_time:?}"
+    );
+    // This read runs on another thread, whose wait for a core is unknown here.
     assert_eq!(cache.get(&key).await.unwrap(), value);
-    assert!(cache.get_slow_read_time() >= delay / 2);
+    assert!(cache.get_slow_read_time() >= slow_read_time + delay / 2);
+}
+
+/// The time for which this thread has been runnable without a core.
+fn read_core_wait_time() -> Duration {
+    let statistics = fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    Duration::from_nanos(statistics.split(' ').nth(1).map_or(0, |text| text.parse().unwrap()))
 }
 
 #[tokio::test]

@@ -16,5 +16,5 @@ the simulator's seeds 911000051 and 916000263 with `--row-changes`. Its commit w
 **Still open.** A larger or deferred update must be visible before its source file can be replaced, and a release of it would abandon a build or flood the exact scan. A replacement also repeats its commit after the first row change of its files, and after each fold that retires a delete. The figures above are from before its lock went to the front of the queue.
 The simulator still allows a replacement 6 s beside a pending update.
 
-**Tests.** `compaction_does_not_wait_for_the_delta_of_a_small_update`, and the expected failure `compaction_does_not_wait_for_the_rebuild_of_a_large_update`. `replacement_beside_updates_commits_within_the_deadline` runs the first
+**Tests.** `compaction_does_not_wait_for_the_delta_of_a_small_update`, and the expected failures `compaction_does_not_wait_for_the_rebuild_of_a_large_update` and `compaction_commits_while_updates_and_folds_keep_committing`. The second commits an update, a delete and a fold during each attempt, and allows three restarts. `replacement_beside_updates_commits_within_the_deadline` runs the first
 seed, and now passes. Any change of the schedule can hide the case in that seed, so that alone does not show a fix.

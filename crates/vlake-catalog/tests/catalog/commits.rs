@@ -982,9 +982,20 @@ async fn slow_committer_hands_its_role_over_and_gets_it_back_when_it_is_fast_aga
     assert_eq!(put_count.load(Ordering::Relaxed), 1);
 }
 
-/// Each round waits for the posts of the slow nodes, and often for their put.
 #[tokio::test(start_paused = true)]
 async fn cut_off_nodes_commit_in_time_beside_cut_off_nodes_with_a_slow_link_to_the_store() {
+    commit_on_cut_off_nodes_with_slow_links(false).await;
+}
+
+/// An open bug: see journal/bugs/commits/distant-cut-off-writers-miss-deadline.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a slow node has missed its deadline")]
+async fn cut_off_nodes_with_a_slow_link_to_the_store_commit_in_time() {
+    commit_on_cut_off_nodes_with_slow_links(true).await;
+}
+
+/// Each round waits for the posts of the slow nodes, and often for their put.
+async fn commit_on_cut_off_nodes_with_slow_links(requires_slow_commits: bool) {
     let round_trip = Duration::from_millis(60);
     for (slow_round_trip_ms, interval_ms) in [(200, 100), (130, 200)] {
         let fixture = Fixture::with_options(3, CatalogOptions::default(), RETENTION).await;
@@ -1005,6 +1016,10 @@ async fn cut_off_nodes_commit_in_time_beside_cut_off_nodes_with_a_slow_link_to_t
             let node_index = (index + index / 11) as usize % nodes.len();
             let result = commit_before_deadline(&nodes[node_index], 3 * round_trip).await;
             assert!(result.is_ok() || node_index >= healthy_nodes.len(), "{index}: {result:?}");
+            assert!(
+                result.is_ok() || !requires_slow_commits,
+                "a slow node has missed its deadline at commit {index}: {result:?}"
+            );
         };
         join_all((0..90_000 / interval_ms).map(commit_later)).await;
     }

@@ -90,6 +90,9 @@ fn update_undoes_no_write_during_its_first_attempt() {
             let update = client.change_rows(set_column(0..100, 0, 5), Some(0));
             hold_staging(simulation, update, write_beside_update(simulation, client, is_retired))
                 .await?;
+            // Without a fold, it has a conflict only if it selects again, which depends on the schedule.
+            let conflict_count = simulation.get_counter(CONFLICTS);
+            assert!((u64::from(is_retired)..=1).contains(&conflict_count), "{conflict_count}");
             Ok(())
         });
     }
@@ -212,6 +215,49 @@ fn compaction_does_not_wait_for_the_delta_of_a_small_update() {
 #[should_panic(expected = "the compaction waits for the index")]
 fn compaction_does_not_wait_for_the_rebuild_of_a_large_update() {
     compact_beside_pending_update("true");
+}
+
+/// An open bug: see journal/bugs/replacing-files/replacement-beside-updates-takes-over-3-s.md.
+#[test]
+#[should_panic(expected = "each fold has restarted the compaction")]
+fn compaction_commits_while_updates_and_folds_keep_committing() {
+    run_row_scenario(true, async |simulation, client| {
+        let rows = simulation.generate_rows(1000..1040);
+        simulation.write(Write::Register(rows.clone())).await;
+        simulation.wait_until_settled().await?;
+        let removed_paths = simulation.list_registered_files().into_iter().map(|it| it.0).collect();
+        let compaction = Replacement { removed_paths, rows, ..Replacement::default() };
+        let machine = simulation.get_machine(0);
+        // Each attempt reads the ids of the rows that were deleted during the previous one.
+        let set_trap = || {
+            simulation.set_pause_trap(|machine, request| {
+                machine.index == 0 && request.path.starts_with("imports/")
+            })
+        };
+        let mut trap = Some(set_trap());
+        let interfere = async {
+            for id in 1000..1020 {
+                trap.take().unwrap().wait_for_hit().await?;
+                client.change_rows(set_column([0], 0, id), Some(1)).await;
+                simulation.get_machine(1).write_once(Write::Delete(vec![id])).await?;
+                simulation.wait_until_settled().await?;
+                trap = (id < 1019).then(set_trap);
+                machine.resume();
+            }
+            std::future::pending::<Result<()>>().await
+        };
+        tokio::select! {
+            biased;
+            outcome = interfere => outcome?,
+            snapshot = machine.write_once(Write::Replace(compaction)) => drop(snapshot?),
+        }
+        let restart_count = simulation.get_counter("vlake_replanned_replacements_total");
+        assert!(
+            restart_count <= 3,
+            "each fold has restarted the compaction: {restart_count} times"
+        );
+        Ok(())
+    });
 }
 
 /// Runs `calls` while four clients update random rows, and one upserts, without a pause.
