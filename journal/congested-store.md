@@ -80,3 +80,18 @@ A search also gets 429 if the node's slices and pool jobs have waited for 1 s of
 One run on MinIO, on 8 cores of a saturated machine, had 1,172 stalled requests and no violation. Its slowest call took 7.0 s.
 
 Wrong guess: that this round's changes had made the nodes slower. On the same cores, a development build of 6ef9239c logged 107 slow searches in the first 70 s of the check on a directory, and 3611df29 logged 157, in one run each.
+
+## Probes on a congested store
+
+A node kept four probes of each table in flight at any latency. Now the time by which probes exceed the fastest one, beyond 75 ms, adds to their interval, so a distant store sees no change.
+Behind a proxy that passed about 500 requests a second, in one run each side by side:
+
+| | Before | After |
+| --- | --- | --- |
+| Requests to the log in flight | 68 | 52 |
+| Reads of data files in 260 s | 22,244 | 32,692 |
+| The two longest rebuilds | 113 and 134 s | 87 and 99 s |
+| The median request | 0.31 s | 0.31 s |
+
+I expected a shorter queue. The check's clients wait for their answers, so they used the freed capacity. At that rate, a rebuild is a chain of over 100 round trips, and a flush of deferred rows can exceed the check's timeout of 60 s.
+That happened once on an unthrottled Ceph, on 8 cores of a saturated machine, where [a restarted node](bugs/maintenance/restarted-node-abandons-an-old-build.md) also abandoned the build.
