@@ -28,6 +28,8 @@ The request is sent by `LimitedStore`, and not by the S3 client below it. There 
 
 Every put gets it, also a heartbeat's. A list of the puts that need it would be one more thing that each caller must remember.
 
+That request also succeeds for an object that is lost already, so [a slow one is confirmed](minio-flush-confirmation.md).
+
 ## Readers
 
 A writer can die between its put and that request. A repeat of its write is then acknowledged from the entry, by another node. So `Store::sync` sends the request too, unless a peer has reported

@@ -119,8 +119,9 @@ pub trait Store: Send + Sync + 'static {
     }
 
     /// Makes the object that [`Store::put_unsynced`] has stored durable. Any node may call it.
-    async fn flush_object(&self, _path: &str) -> Result<()> {
-        Ok(())
+    /// Returns false if it finds the object absent, as after a power loss of the store.
+    async fn flush_object(&self, _path: &str) -> Result<bool> {
+        Ok(true)
     }
 
     /// As [`Store::put_if_absent`], but the entry appears only after `prerequisite` has succeeded. On MinIO,

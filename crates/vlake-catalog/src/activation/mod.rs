@@ -94,13 +94,18 @@ impl TableWriter {
             self.inner.log.objects.earlier_nodes.check_stopped().await?;
         }
         if !self.has_intact_activation().await? {
+            // MinIO can lose an object between its check and the sync below, which would succeed.
+            let store = &self.inner.log.objects.store;
+            if store.has_blocking_reads() && mode != ActivationMode::Automatic {
+                store.sync_all().await?;
+            }
             self.check_completeness(force).await?;
             match mode {
                 ActivationMode::Automatic => self.check_later_objects().await?,
                 _ => self.delete_posts_and_leases().await?,
             }
             // The program that has copied the table may have synced nothing.
-            self.inner.log.objects.store.sync_all().await.map_err(reject_failed_writeback)?;
+            store.sync_all().await.map_err(reject_failed_writeback)?;
             match mode {
                 ActivationMode::Automatic => self.write_activation().await?,
                 _ => self.replace_activation().await?,

@@ -18,7 +18,7 @@ use vlake_core::{
 
 use crate::commit::Attempt;
 use crate::commit::dropped_keys::DroppedKeys;
-use crate::commit::flush::{Flush, join_flushes};
+use crate::commit::flush::{Flush, LostObjects, join_flushes};
 use crate::commit::helping::contention::{Contender, Intent, Observations};
 use crate::commit::helping::inbox::PostedBatch;
 use crate::commit::helping::round::compute_gather_timeout;
@@ -298,14 +298,16 @@ impl TableWriter {
         let mut is_fresh = false;
         // A silent peer costs the batch one timeout, not one in each plan.
         let mut abandoned_writes = BTreeSet::new();
+        let mut lost_objects = LostObjects::default();
         loop {
             match is_fresh {
                 true => batch.retain(|it| !it.reply.is_closed()),
                 false => committer.refill_batch(batch),
             }
             let (head, mut flushes) = (self.inner.head.get(), Vec::new());
-            let mut plan =
-                self.plan_confirmed_batch(&head, &[], batch, &mut abandoned_writes).await;
+            let mut plan = self
+                .plan_confirmed_batch(&head, &[], batch, &mut abandoned_writes, &lost_objects)
+                .await;
             if let Some(snapshot) = head.snapshot.as_ref().filter(|_| plan.entry.is_some())
                 && self.is_contended(contender, false)
             {
@@ -319,10 +321,16 @@ impl TableWriter {
                     &abandoned_writes,
                 );
                 let Some(collected) = turn.await else { continue };
-                flushes = self.inner.log.create_posted_flushes(&collected);
+                flushes = self.inner.log.create_posted_flushes(&collected, &lost_objects);
                 committer.refill_batch(batch);
                 plan = self
-                    .plan_confirmed_batch(&head, &collected, batch, &mut abandoned_writes)
+                    .plan_confirmed_batch(
+                        &head,
+                        &collected,
+                        batch,
+                        &mut abandoned_writes,
+                        &lost_objects,
+                    )
                     .await;
             }
             let Plan { outcomes, entry } = plan;
@@ -335,12 +343,16 @@ impl TableWriter {
                 continue;
             };
             let is_hedge = batch.iter().any(|queued| queued.is_hedge);
-            flushes.extend(batch.iter().filter_map(|queued| queued.flush.clone()));
+            let intact = batch
+                .iter()
+                .filter(|it| lost_objects.check_command(&it.submission.command).is_ok());
+            flushes.extend(intact.filter_map(|queued| queued.flush.clone()));
             if self.put_entry(entry, &flushes, Some(state), is_hedge, &mut backoff).await? {
                 metrics::histogram!("vlake_catalog_batch_size").record(batch.len() as f64);
                 *contender = Contender::default();
                 return Ok(outcomes);
             }
+            lost_objects.record_flushes(&flushes);
             contender.record_loss();
             self.return_submissions_after_claim(batch);
             is_fresh = false;
@@ -411,6 +423,7 @@ impl TableWriter {
         collected: &[PostedBatch],
         batch: &mut Vec<QueuedSubmission>,
         abandoned_writes: &mut BTreeSet<FileId>,
+        lost_objects: &LostObjects,
     ) -> Plan {
         let (mut unchecked_head, mut confirmed) = (head.snapshot.as_ref(), BTreeSet::new());
         loop {
@@ -420,6 +433,7 @@ impl TableWriter {
                 submissions: batch.iter().map(|it| it.submission.clone()).collect(),
                 concurrent_count: self.committer.count_queued_before(batch, head.id),
                 abandoned_writes: abandoned_writes.clone(),
+                lost_objects: lost_objects.clone(),
             };
             let posted = collected.iter().flat_map(|it| &it.submissions);
             let commands = posted.chain(&input.submissions).map(|it| &it.command);

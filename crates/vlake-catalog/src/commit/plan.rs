@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use vlake_core::{Error, FileId, Result};
 
 use crate::commit::committer::{Outcome, Submission};
+use crate::commit::flush::LostObjects;
 use crate::commit::helping::inbox::PostedBatch;
 use crate::log::head::{Head, create_table_not_found_error};
 use crate::log::{Body, Entry, Log};
@@ -22,6 +23,7 @@ pub(crate) struct PlanInput {
     pub concurrent_count: usize,
     /// The first files of the pending writes that have no open call.
     pub abandoned_writes: BTreeSet<FileId>,
+    pub lost_objects: LostObjects,
 }
 
 /// The outcomes of a batch on one head. They hold once `entry` is in the log or, without an entry,
@@ -33,7 +35,14 @@ pub(crate) struct Plan {
 }
 
 pub(crate) fn plan_batch(log: &Log, input: &PlanInput) -> Plan {
-    let PlanInput { head, collected, submissions, concurrent_count, abandoned_writes } = input;
+    let PlanInput {
+        head,
+        collected,
+        submissions,
+        concurrent_count,
+        abandoned_writes,
+        lost_objects,
+    } = input;
     let create_error = || create_table_not_found_error(&log.table);
     let Some(head_state) = head.snapshot.as_ref().map(|it| it.get_state()) else {
         let outcomes = submissions.iter().map(|_| Outcome::Rejected(create_error())).collect();
@@ -42,7 +51,9 @@ pub(crate) fn plan_batch(log: &Log, input: &PlanInput) -> Plan {
     let (mut state, mut commands) = (State { id: head.id + 1, ..head_state.clone() }, Vec::new());
     for batch in collected {
         for submission in &batch.submissions {
-            admit_submission(&mut state, &mut commands, submission, &batch.abandoned_writes).ok();
+            let abandoned_writes = &batch.abandoned_writes;
+            admit_submission(&mut state, &mut commands, submission, abandoned_writes, lost_objects)
+                .ok();
         }
     }
     // The call of a collected write may have ended. If that write is pending, one that began later must wait
@@ -51,7 +62,9 @@ pub(crate) fn plan_batch(log: &Log, input: &PlanInput) -> Plan {
         state.pending.iter().any(|it| head_state.pending.find_write(it.file_ids.start).is_none());
     let admitted_count = if has_new_pending_write { *concurrent_count } else { submissions.len() };
     let admit = |submission: &Submission| match submission.table_uuid == head_state.identity.uuid {
-        true => admit_submission(&mut state, &mut commands, submission, abandoned_writes),
+        true => {
+            admit_submission(&mut state, &mut commands, submission, abandoned_writes, lost_objects)
+        }
         false => Err(create_error()),
     };
     let outcomes = submissions.iter().take(admitted_count).map(admit).map_while(Result::transpose);
@@ -67,6 +80,7 @@ fn admit_submission(
     commands: &mut Vec<StoredCommand>,
     submission: &Submission,
     abandoned_writes: &BTreeSet<FileId>,
+    lost_objects: &LostObjects,
 ) -> Result<Option<Outcome>> {
     let command = &submission.command;
     let record = state.recent_keys.get(&command.key.key);
@@ -85,6 +99,8 @@ fn admit_submission(
         return Ok(Some(Outcome::Blocked(abandoned_writes.clone())));
     }
     let (next_state, receipt) = apply(state, command)?;
+    // GC deletes the objects of a command that is too old, and `apply` has the better error for that.
+    lost_objects.check_command(command)?;
     // A tombstone does not hide the new rows of a replacement that takes effect in its own entry.
     if next_state.tombstones.count_ids() > state.tombstones.count_ids()
         && state.new_rows.has_rows_of_snapshot(state.id)

@@ -268,7 +268,10 @@ impl Objects {
     /// Writes `value` to a new path under `seen`.
     pub async fn stage<T: StoredObject>(&self, seen: &State, value: Arc<T>) -> Result<Arc<str>> {
         let path = self.stage_unsynced(seen, value).await?;
-        self.store.flush_object(&path).await.map(|()| path)
+        match self.store.flush_object(&path).await? {
+            true => Ok(path),
+            false => Err(create_lost_write_error(&path)),
+        }
     }
 
     /// As [`Self::stage`], for an object that the committer makes durable before the entry that names it.
@@ -293,6 +296,11 @@ impl Objects {
         self.store.put(path, content).await?;
         Ok(size_bytes)
     }
+}
+
+/// For an object that was absent at its flush.
+pub(crate) fn create_lost_write_error(path: &str) -> Error {
+    Error::unavailable(format!("the store has lost the write of {path:?}"))
 }
 
 fn create_path<T: StoredObject>(environment: &Environment, seen: &State) -> Arc<str> {

@@ -6,10 +6,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{self, BoxFuture};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use vlake_core::{Error, Result};
 
+use super::durability::ObjectState;
 use super::{LimitedStore, TransientFailure, describe_write};
-use crate::{NewObject, ObjectFactory, PutOutcome, Store, SyncCaller};
+use crate::{NewObject, ObjectFactory, PutOutcome, Store};
 
 /// An attempt of a put to a new path is never cancelled, so a larger one would waste a full link.
 const MAX_NEW_PATH_PUT_SIZE_BYTES: usize = 1 << 20;
@@ -32,8 +34,9 @@ impl LimitedStore {
             let (path, content) = first_object.lock().take().unwrap_or_else(&create_object);
             let (store, fence) = (inner.clone(), fence.clone());
             async move {
+                let started_at = Instant::now();
                 match fence.run_attempt(&path, store.put_in_one_request(&path, content)).await? {
-                    Some(PutOutcome::Created) | None => Ok(path),
+                    Some(PutOutcome::Created) | None => Ok((path, started_at)),
                     // A proxy has sent the request twice, and the other one may not have completed.
                     Some(PutOutcome::Rejected) => {
                         let cause = "the path is taken".into();
@@ -43,7 +46,9 @@ impl LimitedStore {
                 }
             }
         };
-        self.run_request(shape, attempt).await
+        let (path, started_at) = self.run_request(shape, attempt).await?;
+        self.recent_puts.record_put(path.clone(), started_at);
+        Ok(path)
     }
 
     /// A put-if-absent whose stages are hedged one by one, so that a lost request repeats no earlier stage.
@@ -54,17 +59,16 @@ impl LimitedStore {
         content: Bytes,
         prerequisite: BoxFuture<'_, Result<()>>,
     ) -> Result<PutOutcome> {
-        let shape = describe_write(content.len());
+        let (shape, staged_content) = (describe_write(content.len()), content.clone());
         let stage = self.run_on_path(path, shape, move |store, path| {
-            store.stage_put_if_absent(path, content.clone())
+            store.stage_put_if_absent(path, staged_content.clone())
         });
         let (Some(complete), ()) = future::try_join(stage, prerequisite).await? else {
             return Ok(PutOutcome::Rejected);
         };
-        let outcome = self.run_request(shape, move || complete()).await?;
-        if outcome == PutOutcome::Created {
-            self.sync_immutable(path, SyncCaller::Writer).await?;
-        }
-        Ok(outcome)
+        let started_at = Instant::now();
+        let is_created = self.run_request(shape, move || complete()).await? == PutOutcome::Created
+            && self.sync_created_object(path, &content, started_at).await? == ObjectState::Intact;
+        Ok(if is_created { PutOutcome::Created } else { PutOutcome::Rejected })
     }
 }

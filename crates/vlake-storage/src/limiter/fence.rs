@@ -37,7 +37,7 @@ impl OpenUpload {
 }
 
 impl WriteFence {
-    fn is_fenced(&self, path: &str) -> bool {
+    pub fn is_fenced(&self, path: &str) -> bool {
         let directory = path.split_once('/').map_or(path, |(directory, _)| directory);
         self.filters.read().get(directory).is_some_and(|filter| filter(path))
     }

@@ -36,13 +36,15 @@ use vlake_core::{Environment, Error, Resource, Result};
 pub(crate) use self::attempts::TransientFailure;
 use self::attempts::{Direction, RequestShape, run_attempts};
 pub use self::classes::StoreClass;
+pub(crate) use self::durability::join_with_hedged_read;
+use self::durability::{ExpectedObject, FlushRequest, ObjectState, RecentPuts, create_loss_error};
 pub use self::fence::PathFilter;
 use self::fence::WriteFence;
 use self::inactivity::RequestMonitor;
 pub use self::limits::StorePermit;
 use self::limits::{Limiter, Stage, UPDATE_INTERVAL};
-use self::uploads::LimitedMultipart;
 pub(crate) use self::uploads::LostUpload;
+use self::uploads::{LimitedMultipart, MAX_LOST_UPLOAD_COUNT};
 use crate::progress::Progress;
 use crate::store::LIST_PAGE_SIZE;
 use crate::{
@@ -71,6 +73,7 @@ pub struct LimitedStore {
     class: StoreClass,
     fence: Arc<WriteFence>,
     min_timeout: Duration,
+    recent_puts: Arc<RecentPuts>,
     _controller: Arc<RemoteHandle<()>>,
 }
 
@@ -86,6 +89,7 @@ impl LimitedStore {
             class,
             fence,
             min_timeout: Duration::ZERO,
+            recent_puts: Arc::default(),
             _controller: Arc::new(controller),
         }
     }
@@ -258,9 +262,13 @@ impl Store for LimitedStore {
             return self.put(&path, content).await.map(|()| path);
         }
         let object = (path, content.clone());
-        let create_object = Box::new(move || (create_path(), content.clone()));
+        let repeated_content = content.clone();
+        let create_object = Box::new(move || (create_path(), repeated_content.clone()));
         let path = self.put_in_single_requests(object, create_object).await?;
-        self.flush_drives(&path).await.map(|()| path)
+        if !self.flush_object(&path).await? {
+            self.put(&path, content).await?;
+        }
+        Ok(path)
     }
 
     async fn put_unsynced(
@@ -274,8 +282,10 @@ impl Store for LimitedStore {
         }
     }
 
-    async fn flush_object(&self, path: &str) -> Result<()> {
-        self.flush_drives(path).await
+    async fn flush_object(&self, path: &str) -> Result<bool> {
+        let (expected, written_at) = (ExpectedObject::Any, self.recent_puts.find_start_time(path));
+        let state = self.flush_and_confirm(path, FlushRequest::StartUpload, expected, written_at);
+        Ok(state.await? == ObjectState::Intact)
     }
 
     async fn put_log_entry(
@@ -297,15 +307,23 @@ impl Store for LimitedStore {
         let is_check = path.starts_with(crate::CHECK_PREFIX);
         let is_hedged = self.class != StoreClass::Commit && !is_check;
         let shape = RequestShape { is_hedged, ..describe_write(content.len()) };
-        let put = self.run_on_path(path, shape, move |store, path| {
-            let content = content.clone();
-            async move { store.put_if_absent(&path, content).await }
-        });
-        let outcome = put.await?;
-        if outcome == PutOutcome::Created && self.has_blocking_reads() && !is_check {
-            self.sync_immutable(path, SyncCaller::Writer).await?;
+        for _ in 0..=MAX_LOST_UPLOAD_COUNT {
+            let (started_at, sent_content) = (Instant::now(), content.clone());
+            let put = self.run_on_path(path, shape, move |store, path| {
+                let content = sent_content.clone();
+                async move { store.put_if_absent(&path, content).await }
+            });
+            let outcome = put.await?;
+            if outcome == PutOutcome::Rejected || is_check {
+                return Ok(outcome);
+            }
+            match self.sync_created_object(path, &content, started_at).await? {
+                ObjectState::Intact => return Ok(PutOutcome::Created),
+                ObjectState::Different => return Ok(PutOutcome::Rejected),
+                ObjectState::Absent => {}
+            }
         }
-        Ok(outcome)
+        Err(create_loss_error(path))
     }
 
     async fn start_multipart(&self, path: &str) -> Result<Arc<dyn Multipart>> {
@@ -342,10 +360,7 @@ impl Store for LimitedStore {
         if !self.has_blocking_reads() {
             return self.inner.sync_immutable(path, caller).await;
         }
-        self.run_on_path(path, describe_write(0), move |store, path| async move {
-            store.sync_immutable(&path, caller).await
-        })
-        .await
+        self.sync_existing_object(path, FlushRequest::SyncImmutable(caller)).await
     }
 
     async fn read_creation_time(&self, path: &str) -> Result<Option<Duration>> {
@@ -365,12 +380,7 @@ impl Store for LimitedStore {
         if !self.has_blocking_reads() {
             return self.inner.sync(path).await;
         }
-        self.run_on_path(
-            path,
-            describe_write(0),
-            |store, path| async move { store.sync(&path).await },
-        )
-        .await
+        self.sync_existing_object(path, FlushRequest::Sync).await
     }
 
     async fn sync_all(&self) -> Result<()> {

@@ -2,19 +2,22 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use vlake_core::Result;
 
 use super::attempts::RequestShape;
+use super::durability::{ExpectedObject, FlushRequest, ObjectState, create_loss_error};
 use super::fence::OpenUpload;
 use super::{LimitedStore, MAX_PUT_SIZE_BYTES, describe_write};
 use crate::{Multipart, Part, Store};
 
 /// The number of uploads that one put may lose.
-const MAX_LOST_UPLOAD_COUNT: usize = 8;
+pub(super) const MAX_LOST_UPLOAD_COUNT: usize = 8;
 
 /// The source of an error after which no completion of that upload can store the object.
 #[derive(Debug)]
@@ -45,7 +48,8 @@ impl LimitedStore {
                 return Ok(());
             };
             let upload = self.fence.register_upload(path, upload);
-            match self.complete_upload(upload, content.len()).await {
+            let expected = ExpectedObject::from_content(&content);
+            match self.complete_upload(upload, content.len(), expected).await {
                 Err(error)
                     if error.get_source::<LostUpload>().is_some()
                         && lost_count < MAX_LOST_UPLOAD_COUNT =>
@@ -106,27 +110,38 @@ impl LimitedStore {
     }
 
     /// Counts as `size_bytes`, because the store joins or syncs the parts first.
-    async fn complete_upload(&self, upload: Arc<OpenUpload>, size_bytes: usize) -> Result<()> {
-        let path = upload.path.clone();
+    async fn complete_upload(
+        &self,
+        upload: Arc<OpenUpload>,
+        size_bytes: usize,
+        expected: ExpectedObject,
+    ) -> Result<()> {
+        let (path, started_at) = (upload.path.clone(), Some(Instant::now()));
         self.run_upload_request(upload, describe_write(size_bytes), None).await?;
-        self.flush_drives(&path).await
+        match self.flush_and_confirm(&path, FlushRequest::StartUpload, expected, started_at).await?
+        {
+            ObjectState::Intact => Ok(()),
+            _ => Err(create_loss_error(&path)),
+        }
     }
 }
 
 pub(super) struct LimitedMultipart {
     store: LimitedStore,
     upload: Arc<OpenUpload>,
+    size_bytes: AtomicU64,
 }
 
 impl LimitedMultipart {
     pub fn new(store: LimitedStore, path: &str, inner: Arc<dyn Multipart>) -> Self {
-        Self { upload: store.fence.register_upload(path, inner), store }
+        Self { upload: store.fence.register_upload(path, inner), store, size_bytes: 0.into() }
     }
 }
 
 #[async_trait]
 impl Multipart for LimitedMultipart {
     async fn put_part(&self, part: Part) -> Result<()> {
+        self.size_bytes.fetch_max(part.offset + part.content.len() as u64, Ordering::Relaxed);
         // MinIO deletes a stored part when another attempt arrives, even if that is then cancelled.
         let is_hedged = !self.store.has_blocking_reads()
             && self.upload.get_inner().is_some_and(|inner| inner.allows_hedged_parts());
@@ -135,6 +150,7 @@ impl Multipart for LimitedMultipart {
     }
 
     async fn complete(&self) -> Result<()> {
-        self.store.complete_upload(self.upload.clone(), MAX_PUT_SIZE_BYTES).await
+        let expected = ExpectedObject::SizeBytes(self.size_bytes.load(Ordering::Relaxed));
+        self.store.complete_upload(self.upload.clone(), MAX_PUT_SIZE_BYTES, expected).await
     }
 }

@@ -5,28 +5,24 @@
 //! is cut off blocks that key for 30 s. The completion of a multipart upload takes the lock only after
 //! the whole request has arrived. See journal/key-locks.md.
 
-use std::pin::pin;
 use std::sync::{Arc, Once, OnceLock};
-use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{FutureExt, future};
+use futures::future;
 use object_store::client::{HttpRequest, HttpResponse};
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use object_store::{GetOptions, MultipartId, ObjectStore};
-use tokio::sync::oneshot;
-use tokio::time::sleep;
 use vlake_core::{Error, Result};
 
 use super::S3Store;
 use super::errors::{convert_error, has_code};
 use super::listing::list_upload_ids;
+use crate::limiter::join_with_hedged_read;
 use crate::{Multipart, Part, PutCompletion, PutOutcome, SyncCaller};
 
 /// No object has this path.
 const DETECTION_PATH: &str = "_checks/server";
-const READ_HEDGE_DELAY: Duration = Duration::from_millis(100);
 const REFUSAL_CODES: [&str; 4] =
     ["AccessDenied", "SlowDownWrite", "XMinioAdminBucketQuotaExceeded", "XMinioStorageFull"];
 
@@ -95,22 +91,6 @@ fn ignore_refusal(path: &str, result: object_store::Result<()>) -> Result<()> {
 /// Whether the upload has ended. Whoever creates or reads an object aborts the uploads of its key.
 fn is_aborted(error: &Error) -> bool {
     error.get_source().is_some_and(|it| has_code(it, "NoSuchUpload"))
-}
-
-/// Repeats a read that is silent for [`READ_HEDGE_DELAY`] after the end of `write`. The caller's hedge would
-/// come after three writes, and repeat `write` too.
-async fn join_with_hedged_read<W, F: Future>(
-    write: impl Future<Output = W>,
-    create_read: impl Fn() -> F,
-) -> (W, F::Output) {
-    let (sender, write_end) = oneshot::channel();
-    let hedge = async {
-        write_end.await.ok();
-        sleep(READ_HEDGE_DELAY).await;
-        create_read().await
-    };
-    let read = async { future::select(pin!(create_read()), pin!(hedge)).await.factor_first().0 };
-    future::join(write.inspect(|_| sender.send(()).unwrap_or(())), read).await
 }
 
 impl S3Store {

@@ -1,5 +1,6 @@
 //! Faults that need a MinIO of several servers, on a mock of what such a deployment was seen to do.
 
+mod power_losses;
 mod slow_writes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,6 +39,12 @@ struct MockMinio {
     ignores_aborts: bool,
     /// A power loss would remove these objects, because no synchronous write has reached their drives since their rename.
     unsynced_keys: BTreeSet<String>,
+    /// The power fails before the next flush of an unsynced key that ends with this.
+    power_loss_suffix: Option<&'static str>,
+    /// What the power loss leaves at that key.
+    restored_content: Option<Bytes>,
+    /// Of the reads of objects below `media/`.
+    read_count: usize,
     /// The start of each upload gets this error.
     start_error: Option<(StatusCode, &'static str)>,
     /// Delays the next completion of [`ENTRY_PATH`], and gets the sender that ends the delay.
@@ -90,6 +97,7 @@ impl MockMinio {
 
     /// The only range that these tests read is the first byte.
     fn read_object(&mut self, key: &str, has_range: bool) -> Response {
+        self.read_count += usize::from(key.starts_with("media/"));
         if self.leaks_read_locks {
             self.locked_keys.insert(key.into());
         }
@@ -106,14 +114,16 @@ impl MockMinio {
         }
     }
 
-    fn complete_upload(&mut self, key: &str, upload_id: usize) -> Response {
+    fn complete_upload(&mut self, key: &str, upload_id: usize, may_replace: bool) -> Response {
         let Some((_, content)) = self.uploads[upload_id].clone() else {
             return create_error(StatusCode::NOT_FOUND, "NoSuchUpload");
         };
         if self.locked_keys.contains(key) {
             return create_error(StatusCode::SERVICE_UNAVAILABLE, "RequestTimeout");
         }
-        if self.objects.contains_key(key) && self.unreadable_key.as_deref() != Some(key) {
+        let is_taken =
+            self.objects.contains_key(key) && self.unreadable_key.as_deref() != Some(key);
+        if is_taken && !may_replace {
             return create_error(StatusCode::PRECONDITION_FAILED, "PreconditionFailed");
         }
         self.objects.insert(key.into(), content);
@@ -138,11 +148,17 @@ async fn handle_request(
         delay.send(sender).unwrap();
         receiver.await.ok();
     }
+    if method == Method::POST && upload_id.is_none() {
+        power_losses::interrupt_flush(&server, key).await;
+    }
     slow_writes::delay_request(&server, &method, key, &parameters).await;
     let mut server = server.lock().await;
     let mut response = StatusCode::OK.into_response();
     match (method, upload_id) {
-        (Method::POST, Some(id)) => response = server.complete_upload(key, id),
+        (Method::POST, Some(id)) => {
+            let may_replace = headers.get("if-none-match").is_some_and(|value| value != "*");
+            response = server.complete_upload(key, id, may_replace);
+        }
         (Method::POST, None) if let Some((status, code)) = server.start_error => {
             response = create_error(status, code);
         }
