@@ -24,8 +24,8 @@ use crate::commit::Attempt;
 use crate::legacy::FIRST_TAGGED_VERSION;
 use crate::log::names::{has_log, list_root_names};
 use crate::log::objects::{Objects, REQUEST_CONCURRENCY};
-use crate::reader::activation::put_or_read;
 use crate::reader::activation::stamp::Stamp;
+use crate::reader::activation::{put_or_read, tag_unused_record};
 use crate::state::paths;
 
 /// No table's name starts with an underscore.
@@ -75,6 +75,9 @@ impl UpgradeList {
         let names = stream::iter(list_root_names(store).await?.0);
         let find_log = |name: String| async move {
             if !has_log(store, &name).await? {
+                if paths::validate_table_name(&name).is_ok() {
+                    tag_unused_record(store, &name).await?;
+                }
                 return Ok(None);
             }
             Ok(read_log_stamp(store, &name).await?.map(|stamp| (name, stamp)))

@@ -195,6 +195,10 @@ impl Catalog {
             return Ok(());
         };
         let (table, mut guard) = (self.insert_table(name), PositionGuard(*previous_id));
+        // A copy of another table may have begun since the reservation.
+        if *previous_id == 0 && table.inner.head.get_id() == 0 {
+            self.check_foreign_objects(name).await?;
+        }
         match Box::pin(table.commit_creation(creation, Some(&mut guard))).await {
             Ok(_) => self.record_name(name).await,
             Err(error) if error.kind() == ErrorKind::TableExists => {}

@@ -59,7 +59,7 @@ impl TableWriter {
         let create_body = |head: &Head, key| match head.snapshot {
             None => Ok(Body::CreateTable {
                 key,
-                uuid,
+                uuid: self.add_creation_tag(uuid),
                 settings: settings.clone(),
                 attributes: attributes.clone(),
                 name: Some(self.get_name().to_owned()),
@@ -112,7 +112,7 @@ impl TableWriter {
             None => release_check.clone(),
             Some(_) => Ok(()),
         };
-        // An activation without a log has no effect, so it comes before the first entry.
+        // The record holds only for a table with its tag, so it can precede the first entry.
         match self.inner.head.get() {
             head @ Head { id: 0, .. } => {
                 check_release(&head)?;
@@ -123,9 +123,11 @@ impl TableWriter {
                         && create_body(&head, key).is_ok()
                 });
                 let admission = early_guard.map(|guard| guard.request_admission(&head));
-                let (activation, admission) =
-                    future::join(self.write_activation(), future::OptionFuture::from(admission))
-                        .await;
+                let (activation, admission) = future::join(
+                    self.write_creation_record(),
+                    future::OptionFuture::from(admission),
+                )
+                .await;
                 activation.and(admission.transpose())?;
             }
             head => {
@@ -134,7 +136,7 @@ impl TableWriter {
                 check.or_else(|error| create_body(&head, key).and(Err(error)))?;
             }
         }
-        let mut searched_snapshot = 0;
+        let (mut searched_snapshot, mut is_tag_loaded) = (0, false);
         loop {
             let head = self.inner.head.get();
             let last = head.get_lifecycle_snapshot();
@@ -144,6 +146,12 @@ impl TableWriter {
                     return Ok(id);
                 }
                 searched_snapshot = last;
+            }
+            if head.id > 0 && head.snapshot.is_none() && !is_tag_loaded {
+                create_body(&head, key)?;
+                self.load_creation_tag().await?;
+                is_tag_loaded = true;
+                continue;
             }
             let body = create_body(&head, key)?;
             check_release(&head)?;

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use vlake_catalog::{Catalog, Operation};
-use vlake_core::ErrorKind;
+use vlake_core::envelope::Format;
+use vlake_core::{Deadline, ErrorKind};
 use vlake_storage::{Fault, RequestKind, Store};
 
 use crate::harness::*;
@@ -414,4 +415,94 @@ async fn activation_deletes_the_posts_and_leases_of_the_original() {
     }
     copy.start_node().await.table.activate(false).await.unwrap();
     assert_eq!(copy.list_paths("0123456789abcdef").await, [""; 0]);
+}
+
+/// Returns a store without the table, and a node's catalog whose creation of it has failed at its log entry.
+async fn fail_creation(original: &Fixture, has_copied_token: bool) -> (Fixture, Catalog) {
+    let copy = Fixture::with_options(77, original.options.clone(), RETENTION).await;
+    let node = copy.start_node().await;
+    for path in copy.list_paths("").await {
+        copy.store.delete(&path).await.unwrap();
+    }
+    if has_copied_token {
+        copy_objects(original, &copy, original.list_paths("/write-token").await).await;
+    }
+    node.store.set_fault_hook(|request| {
+        (request.content.is_some() && request.path.contains("/log/")).then_some(Fault::Fail)
+    });
+    let (environment, options) = (node.table.get_environment().clone(), copy.options.clone());
+    let catalog = Catalog::new(environment, node.table.get_store().clone(), None, options);
+    assert!(catalog.create_table(TABLE, create_settings(RETENTION), None).await.is_err());
+    assert_eq!(copy.list_paths("/write-token").await.len(), 1);
+    node.store.set_fault_hook(|_| None);
+    (copy, catalog)
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_under_the_name_of_a_failed_creation_takes_no_commit() {
+    for has_copied_token in [false, true] {
+        let (original, _) = create_original().await;
+        let (copy, creator) = fail_creation(&original, has_copied_token).await;
+        copy_objects(&original, &copy, (1..=4).map(format_entry_path)).await;
+        assert!(!creator.open_table(TABLE).await.unwrap().is_writable().await.unwrap());
+        check_paused_copy(&original, &copy, Duration::ZERO).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_under_the_name_of_a_failed_creation_takes_no_creation_after_its_drop() {
+    let (original, writer) = create_log(3).await;
+    writer.catalog.drop_table(TABLE, None).await.unwrap();
+    let (copy, creator) = fail_creation(&original, false).await;
+    copy_objects(&original, &copy, (1..=4).map(format_entry_path)).await;
+    let creation = creator.create_table(TABLE, create_settings(RETENTION), None).await;
+    assert_eq!(get_error_kind(creation), Some(ErrorKind::TableInactive));
+}
+
+#[tokio::test(start_paused = true)]
+async fn table_that_other_nodes_drop_and_create_again_stays_active() {
+    let fixture = Fixture::new().await;
+    for _ in 0..2 {
+        fixture.create_catalog().drop_table(TABLE, None).await.unwrap();
+        fixture
+            .create_catalog()
+            .create_table(TABLE, create_settings(RETENTION), None)
+            .await
+            .unwrap();
+        assert_eq!(commit_delete(&fixture.start_node().await).await, None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_under_the_name_of_a_failed_creation_of_an_earlier_release_takes_no_commit() {
+    let (original, _) = create_original().await;
+    let (copy, _) = fail_creation(&original, false).await;
+    let format = Format { name: "activation record", magic: *b"VLAR", version: 3 };
+    for record in copy.store.list_all(&format!("_active/{TABLE}")).await.unwrap() {
+        let content = copy.store.get(&record.path).await.unwrap();
+        let payload = format.open_any_version(&content).unwrap().1.to_vec();
+        copy.store.put(&record.path, Format { version: 2, ..format }.seal(payload)).await.unwrap();
+    }
+    copy.create_catalog().upgrade_tables().await;
+    copy_objects(&original, &copy, (1..=4).map(format_entry_path)).await;
+    check_paused_copy(&original, &copy, Duration::ZERO).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reserved_creation_is_not_completed_in_a_copy_that_has_no_entry_yet() {
+    let (original, _) = create_original().await;
+    let copy = Fixture::with_options(77, original.options.clone(), RETENTION).await;
+    let node = copy.start_node().await;
+    node.store.set_fault_hook(|request| {
+        (request.content.is_some() && request.path.starts_with("new/log/")).then_some(Fault::Fail)
+    });
+    let settings = create_settings(RETENTION);
+    let creation =
+        node.catalog.commit_reserved_creation("new", settings, &[], None, Deadline::NONE);
+    assert!(creation.await.is_err());
+    copy.store.put("new/data/1/0/1-0123456789abcdef.parquet", "rows".into()).await.unwrap();
+    let catalog = copy.create_catalog();
+    let change = catalog.change_alias("alias", Some("new"), None, &|_| Ok(())).await;
+    assert_eq!(get_error_kind(change), Some(ErrorKind::InvalidArgument));
+    assert!(copy.store.list_all("new/log").await.unwrap().is_empty());
 }

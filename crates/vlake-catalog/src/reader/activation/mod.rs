@@ -16,6 +16,9 @@
 //! token, which no copy keeps, and counts only while the token has it. A put that replaces a token can reach
 //! the store again at any time, and change its stamp. So such a token has the stamp of another object,
 //! `TABLE/write-token-HASH`, which is created by put-if-absent.
+//!
+//! A creation that fails leaves both objects without a log, and a copy can bring another log. So the record of a
+//! creation has a *tag*, and counts only for a table that has the tag as the low 64 bits of its uuid.
 
 pub(crate) mod stamp;
 
@@ -23,13 +26,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use futures::future;
+use parking_lot::Mutex;
 use vlake_core::envelope::{Format, read_version};
-use vlake_core::{Error, ErrorKind, Result};
+use vlake_core::{Error, ErrorKind, Result, SnapshotId};
 use vlake_storage::{PutOutcome, Store};
 use xxhash_rust::xxh3::xxh3_128;
 
-use self::stamp::Stamp;
+use self::stamp::{Stamp, compute_creation_tag};
 use crate::TableReader;
+use crate::log::Body;
 
 pub(crate) const ACTIVATION_DIRECTORY: &str = "_active";
 const TOKEN_FORMAT: Format = Format { name: "write token", magic: *b"VLWT", version: 1 };
@@ -39,6 +44,8 @@ const REPLACEMENT_FORMAT: Format = Format { version: 2, ..TOKEN_FORMAT };
 #[derive(Default)]
 pub(crate) struct Activation {
     is_active: AtomicBool,
+    /// Of the last record that this node has read or written.
+    creation_tag: Mutex<Option<u64>>,
 }
 
 impl Activation {
@@ -63,12 +70,16 @@ impl TableReader {
         self.inner.head.get().snapshot.is_some_and(|head| head.needs_upgrade())
     }
 
-    /// Sends no request after it has returned true.
+    /// Sends no request after it has returned true for a log with an entry.
     pub(crate) async fn is_active(&self) -> Result<bool> {
         if self.inner.activation.is_active.load(Ordering::Relaxed) {
             return Ok(true);
         }
-        Box::pin(self.read_activation()).await
+        let tag = *self.inner.activation.creation_tag.lock();
+        Box::pin(async {
+            Ok(tag.is_some() && self.apply_record(tag).await? || self.read_activation().await?)
+        })
+        .await
     }
 
     /// The condition for the put of a log entry.
@@ -100,12 +111,63 @@ impl TableReader {
         let read_record = log.get_or_confirm_absence(&record_path);
         let (record, stamp) =
             future::try_join(read_record, Stamp::read(store, &stamp_path)).await?;
-        let stamps = record.and_then(|it| Stamp::decode(&it)).zip(stamp);
-        let is_active = stamps.is_some_and(|(recorded, stamp)| recorded.matches_token(&stamp));
-        if is_active {
-            self.inner.activation.set_active();
+        let stamps = record.as_ref().and_then(|it| Stamp::decode(it)).zip(stamp);
+        match record
+            .filter(|_| stamps.is_some_and(|(recorded, stamp)| recorded.matches_token(&stamp)))
+        {
+            Some(record) => self.apply_record(compute_creation_tag(&token, &record)).await,
+            None => Ok(false),
         }
-        Ok(is_active)
+    }
+
+    /// Whether a record with the token's stamp and with `tag` holds for the cached head.
+    async fn apply_record(&self, tag: Option<u64>) -> Result<bool> {
+        *self.inner.activation.creation_tag.lock() = tag;
+        if let Some(tag) = tag {
+            let head = self.inner.head.get();
+            let uuid = match &head.snapshot {
+                Some(snapshot) => Some(snapshot.get_uuid()),
+                // Only a creation can follow, but a copy can still bring another log.
+                None if head.id == 0 => return Ok(true),
+                None => self.read_dropped_uuid(head.id).await?,
+            };
+            if uuid.is_some_and(|uuid| uuid as u64 != tag) {
+                return Ok(false);
+            }
+        }
+        self.inner.activation.set_active();
+        Ok(true)
+    }
+
+    /// Returns `None` if the entry that has created the table is damaged, which must not block its name.
+    async fn read_dropped_uuid(&self, drop_id: SnapshotId) -> Result<Option<u128>> {
+        let log = &self.inner.log;
+        let read_uuid = async {
+            let Body::DropTable { created_snapshot, .. } = log.read(drop_id).await?.body else {
+                return Ok(None);
+            };
+            let Body::CreateTable { uuid, .. } = log.read(created_snapshot).await?.body else {
+                return Ok(None);
+            };
+            Ok(Some(uuid))
+        };
+        read_uuid
+            .await
+            .or_else(|error: Error| if error.is_damage() { Ok(None) } else { Err(error) })
+    }
+
+    /// For the creation of a table after a drop. A node that knows the activation from a peer lacks the tag.
+    pub(crate) async fn load_creation_tag(&self) -> Result<()> {
+        if self.inner.activation.creation_tag.lock().is_some() {
+            return Ok(());
+        }
+        self.has_intact_activation().await.map(drop)
+    }
+
+    /// Returns the uuid of a new table. Follows [`Self::write_creation_record`] or [`Self::load_creation_tag`].
+    pub(crate) fn add_creation_tag(&self, uuid: u128) -> u128 {
+        let tag = *self.inner.activation.creation_tag.lock();
+        tag.map_or(uuid, |tag| uuid >> 64 << 64 | u128::from(tag))
     }
 
     /// Distinguishes the table in this store from its original and from its activated copies, whose logs may
@@ -115,13 +177,31 @@ impl TableReader {
         Ok(token.map_or(0, |token| xxh3_128(&token)))
     }
 
-    /// Concurrent callers agree on one token.
+    /// For a log that exists.
     pub(crate) async fn write_activation(&self) -> Result<()> {
-        let store = &*self.inner.log.objects.store;
-        let token = TOKEN_FORMAT.encode(&self.get_environment().generate_id());
-        self.write_record(&put_or_read(store, &self.format_token_path(), token).await?).await?;
+        self.write_record(&self.create_token().await?).await?;
         self.inner.activation.set_active();
         Ok(())
+    }
+
+    /// Precedes the first entry of a log.
+    pub(crate) async fn write_creation_record(&self) -> Result<()> {
+        let (store, token) = (&*self.inner.log.objects.store, self.create_token().await?);
+        let (path, stamp) = (self.format_record_path(&token), self.create_stamp(&token).await?);
+        let stored = put_or_read(store, &path, stamp.encode_for_creation()).await?;
+        // A copy of a store can have the record of a table whose creation had not committed.
+        let recorded = Stamp::decode(&stored).filter(|recorded| recorded.matches_token(&stamp));
+        let record = recorded.unwrap_or(stamp).encode_for_creation();
+        if record != stored {
+            store.put(&path, record.clone()).await?;
+        }
+        self.apply_record(compute_creation_tag(&token, &record)).await.map(drop)
+    }
+
+    /// Concurrent callers agree on one token.
+    async fn create_token(&self) -> Result<Bytes> {
+        let token = TOKEN_FORMAT.encode(&self.get_environment().generate_id());
+        put_or_read(&*self.inner.log.objects.store, &self.format_token_path(), token).await
     }
 
     /// Also replaces a token that came with a copy.
@@ -140,18 +220,20 @@ impl TableReader {
 
     async fn write_record(&self, token: &Bytes) -> Result<()> {
         let (store, path) = (&*self.inner.log.objects.store, self.format_record_path(token));
-        let stamp_path = self.format_stamp_path(token);
-        if stamp_path != self.format_token_path() {
-            put_or_read(store, &stamp_path, token.clone()).await?;
-        }
-        let stamp = Stamp::read(store, &stamp_path).await?;
-        let stamp = stamp.ok_or_else(|| Error::unavailable(format!("{stamp_path} is absent")))?;
-        let record = stamp.encode();
-        // A copy of a store can have the record of a table whose creation had not committed.
+        let record = self.create_stamp(token).await?.encode();
         if put_or_read(store, &path, record.clone()).await? != record {
             store.put(&path, record).await?;
         }
         Ok(())
+    }
+
+    async fn create_stamp(&self, token: &Bytes) -> Result<Stamp> {
+        let (store, stamp_path) = (&*self.inner.log.objects.store, self.format_stamp_path(token));
+        if stamp_path != self.format_token_path() {
+            put_or_read(store, &stamp_path, token.clone()).await?;
+        }
+        let stamp = Stamp::read(store, &stamp_path).await?;
+        stamp.ok_or_else(|| Error::unavailable(format!("{stamp_path} is absent")))
     }
 
     /// The object whose stamp the record of `token` holds.
@@ -171,7 +253,7 @@ impl TableReader {
     }
 
     fn format_record_path(&self, token: &[u8]) -> String {
-        format!("{}/{:032x}", self.format_record_directory(), xxh3_128(token))
+        format_record_path(self.get_name(), token)
     }
 
     pub(crate) fn create_inactive_error(&self) -> Error {
@@ -181,6 +263,23 @@ impl TableReader {
              in this store. Once it is complete, run `vlake activate {name}`"
         );
         Error::new(ErrorKind::TableInactive, message)
+    }
+}
+
+fn format_record_path(table: &str, token: &[u8]) -> String {
+    format!("{ACTIVATION_DIRECTORY}/{table}/{:032x}", xxh3_128(token))
+}
+
+/// Adds the tag to the record that a failed creation of an earlier release has left for `table`, which has
+/// no log. A concurrent creation writes the same bytes.
+pub(crate) async fn tag_unused_record(store: &dyn Store, table: &str) -> Result<()> {
+    let token_path = crate::state::paths::format_token_path(table);
+    let Some(token) = store.get_or_confirm_absence(&token_path).await? else { return Ok(()) };
+    let path = format_record_path(table, &token);
+    let Some(stored) = store.get_or_confirm_absence(&path).await? else { return Ok(()) };
+    match Stamp::decode(&stored).map(|stamp| stamp.encode_for_creation()) {
+        Some(record) if record != stored => store.put(&path, record).await,
+        _ => Ok(()),
     }
 }
 

@@ -4,11 +4,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vlake_core::envelope::Format;
+use vlake_core::envelope::{Format, read_version};
 use vlake_core::{Error, Result};
 use vlake_storage::Store;
+use xxhash_rust::xxh3::xxh3_64;
 
 const FORMAT: Format = Format { name: "activation record", magic: *b"VLAR", version: 2 };
+/// Has the same payload, and holds only for the tables whose uuids have its tag.
+const CREATION_FORMAT: Format = Format { version: 3, ..FORMAT };
 
 /// The content of an activation record.
 #[derive(Serialize, Deserialize)]
@@ -42,10 +45,15 @@ impl Stamp {
         FORMAT.encode(self)
     }
 
+    /// The record that precedes the first entry of a log.
+    pub fn encode_for_creation(&self) -> Bytes {
+        CREATION_FORMAT.encode(self)
+    }
+
     /// Returns `None` for a damaged record, which `activate` replaces.
     pub fn decode(record: &[u8]) -> Option<Self> {
-        let (version, payload) = FORMAT.open_any_version(record).ok()?;
-        if version == FORMAT.version {
+        let (version, payload) = CREATION_FORMAT.open_any_version(record).ok()?;
+        if version >= FORMAT.version {
             return FORMAT.deserialize(payload).ok();
         }
         let (metadata, name): (Option<_>, _) = postcard::take_from_bytes(payload).ok()?;
@@ -61,6 +69,12 @@ impl Stamp {
             || self.created_at.is_some() && self.created_at == current.created_at;
         is_same_bucket && is_same_file && self.modified_at == current.modified_at
     }
+}
+
+/// Returns `None` unless a creation has written `record`. The stamp makes the tag differ in a copy of `token`.
+pub(super) fn compute_creation_tag(token: &[u8], record: &[u8]) -> Option<u64> {
+    (read_version(record) == Some(CREATION_FORMAT.version))
+        .then(|| xxh3_64(&[token, record].concat()))
 }
 
 #[test]
