@@ -172,6 +172,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Comparing with other indexes](peer-comparison.md)
 - [A benchmark for billions of rows on small machines](scale-run.md)
 - [Where the time goes, on 4 billion rows](time-budget.md)
+- [4 billion rows again, with a cell map](scale-run-cell-map.md)
 - [Where the time goes, on a sharded table of 768 dimensions](time-budget-768.md)
 - [100 million rows of 768 dimensions on many machines](scale-run-768.md)
 - [The live job on one node, beside the baseline](measurements/live-job.md)

@@ -168,7 +168,8 @@ which kinds of traffic break the cluster first.
 ## 4 billion rows
 
 The code was `1f584e95`, and the seed 7404. The cluster had 588 cores and took 612 core-hours: 297 until the first generation was published, 110 for the measured run with its ground truth, about 45 idle while the variants below
-were compiled, and the rest for them and for the limits. [The docs](../docs/performance/scale.md#four-billion-rows) have the figures, and [another entry](time-budget.md) where the time went. No step failed or was repeated.
+were compiled, and the rest for them and for the limits. [Another entry](time-budget.md) shows where the time went. No step failed or was repeated. The p99 was 100 ms at 2,000 searches a second, 113 to 124 ms at 5,000, 146 ms at 10,000, and 163 ms
+through a destroyed node and two power losses, at a recall of at least 0.983 and 0.968. The docs have [a later run](scale-run-cell-map.md).
 
 | At 5,000 searches/s | Predicted | Measured in the first, the second and the sixth phase |
 | --- | --- | --- |

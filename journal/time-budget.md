@@ -1,7 +1,7 @@
 # Where the time goes, on 4 billion rows
 
 The main job at the largest size that the machines hold: 4 billion x 64, commit `1f584e95`, seed 7404, on 133 virtual machines. 50 of them, with 8 cores each, built the index and then served it.
-The company's 768 dimensions need 3.4 TB in each zone, and these machines have 24 GB each. [The run's entry](scale-run.md#4-billion-rows) has its failures, and [the docs](../docs/performance/scale.md#four-billion-rows) its figures.
+The company's 768 dimensions need 3.4 TB in each zone, and these machines have 24 GB each. [The run's entry](scale-run.md#4-billion-rows) has its failures, and [a later run](scale-run-cell-map.md) has a table for newer code.
 For one node, see [the live job's profile](main-job.md#where-a-searchs-time-goes).
 
 `benchmarks/sample_host.py` read each machine's counters once a second, and `summarize_hosts.py` computed the shares over 49 of the 50. A machine has finished a step when it has transferred 99% of its bytes of that step, which was
