@@ -9,9 +9,11 @@
 **Fix.** Replays draw on a budget of the size of the catalog's cache, and up to 16 run at once. The size of a snapshot is unknown before its replay, so a table's first replay runs alone. A later one reserves the
 largest size so far, or that of the head's tombstones if it is larger. Callers for one snapshot share a replay. The cache counts shared ids and hash tables once.
 
-**Cost.** Snapshots whose tombstones take more than half of that budget are still replayed one at a time, and a slow store can then cause 503. That is open:
-`replays_of_snapshots_whose_tombstones_fill_the_cache_overlap` is an expected failure.
+**A second fix.** Snapshots whose tombstones took more than half of that budget were still replayed one at a time, each from its checkpoint. Now a replay delivers each snapshot that it passes and that a caller
+waits for, and continues for up to a checkpoint interval to reach further ones. Sharing only the decoded checkpoint was rejected: each replay would then build its own tables for the deletes after it.
 
-**Test.** `replays_of_small_snapshots_overlap` in `crates/vlake-catalog/tests/catalog/slow_loads.rs`.
+**Cost.** Large snapshots with different checkpoints, or [of different tables](pinned-searches-of-several-tables-fail.md), still wait for each other.
+
+**Tests.** `replays_of_small_snapshots_overlap`, `replays_of_snapshots_whose_tombstones_fill_the_cache_overlap` and `concurrent_callers_get_their_own_snapshots_from_one_replay_in_any_order` in `crates/vlake-catalog/tests/catalog/slow_loads.rs`.
 
 The reservation is an estimate, which [a later fix](../memory/concurrent-replays-exceed-memory-limit.md) checks.

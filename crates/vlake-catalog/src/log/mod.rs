@@ -423,7 +423,7 @@ impl Log {
         })
     }
 
-    fn create_order_error(&self, id: SnapshotId) -> Error {
+    pub fn create_order_error(&self, id: SnapshotId) -> Error {
         Error::corrupt(format!("log entry {} belongs to no table", self.get_path(id)))
     }
 
@@ -516,12 +516,27 @@ impl Log {
     }
 
     /// Replays the entries after `state`, up to the existing snapshot `id` of the same table.
-    pub async fn replay_until(&self, mut state: State, id: SnapshotId) -> Result<State> {
+    pub async fn replay_until(&self, state: State, id: SnapshotId) -> Result<State> {
+        let state = self.replay_and_visit(state, id, |_| future::ready(())).await?;
+        self.build_tombstone_tables(&state).await;
+        Ok(state)
+    }
+
+    /// As [`Self::replay_until`], but awaits `visit` for each new state, and builds no tombstone table.
+    pub async fn replay_and_visit<Visit: Future<Output = ()>>(
+        &self,
+        mut state: State,
+        id: SnapshotId,
+        visit: impl Fn(&State) -> Visit,
+    ) -> Result<State> {
         while state.id < id {
             let (start_id, mut entries) = (state.id, self.stream_entries(state.id + 1..=id));
             while let Some(loaded) = entries.next().await {
                 match loaded {
-                    Ok(loaded) => state = self.replay(state, &loaded).await?,
+                    Ok(loaded) => {
+                        state = self.replay(state, &loaded).await?;
+                        visit(&state).await;
+                    }
                     // Reads also time out while a slow entry is applied. The progress is kept.
                     Err(error) if error.kind() == ErrorKind::Unavailable && state.id > start_id => {
                         break;
@@ -530,10 +545,13 @@ impl Log {
                 }
             }
         }
+        Ok(state)
+    }
+
+    pub async fn build_tombstone_tables(&self, state: &State) {
         let tombstones = state.tombstones.clone();
         let is_large = tombstones.count_ids() > MAX_INLINE_TOMBSTONE_COUNT;
         self.objects.run_job(is_large, move || tombstones.build_tables()).await;
-        Ok(state)
     }
 }
 

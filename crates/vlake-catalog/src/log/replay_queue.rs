@@ -1,13 +1,14 @@
 //! Admits the replays of one table's earlier snapshots, as many at once as their tombstones allow.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Mutex as AsyncMutex, OnceCell, OwnedMutexGuard};
+use tokio::sync::{Mutex as AsyncMutex, OnceCell, OwnedMutexGuard, SetOnce};
 use tokio::time::{Instant, timeout};
 use vlake_core::{MemoryBudget, Result, SnapshotId};
 
@@ -146,13 +147,34 @@ pub(crate) struct ReplayQueue {
     /// The largest tombstones that a replay has returned.
     max_size_bytes: Mutex<Option<usize>>,
     snapshot_locks: Mutex<BTreeMap<SnapshotId, Weak<AsyncMutex<()>>>>,
+    /// The snapshots that callers wait for. Any replay that passes one delivers it.
+    deliveries: Mutex<BTreeMap<SnapshotId, Weak<SetOnce<Snapshot>>>>,
 }
 
 impl ReplayQueue {
     pub fn new(shared_limits: ReplayLimits) -> Self {
-        let (admission_lock, max_size_bytes, snapshot_locks) = Default::default();
+        let (admission_lock, max_size_bytes, snapshot_locks, deliveries) = Default::default();
         let budget = MemoryBudget::new(shared_limits.large_replay_budget.get_capacity_bytes());
-        Self { budget, shared_limits, admission_lock, max_size_bytes, snapshot_locks }
+        Self { budget, shared_limits, admission_lock, max_size_bytes, snapshot_locks, deliveries }
+    }
+
+    pub fn request_delivery(&self, id: SnapshotId) -> Arc<SetOnce<Snapshot>> {
+        let mut deliveries = self.deliveries.lock();
+        deliveries.retain(|_, delivery| delivery.strong_count() > 0);
+        let delivery = deliveries.get(&id).and_then(Weak::upgrade).unwrap_or_default();
+        deliveries.insert(id, Arc::downgrade(&delivery));
+        delivery
+    }
+
+    /// The last of `ids` for which a caller still waits.
+    pub fn find_last_delivery(
+        &self,
+        ids: RangeInclusive<SnapshotId>,
+    ) -> Option<(SnapshotId, Arc<SetOnce<Snapshot>>)> {
+        let deliveries = self.deliveries.lock();
+        let mut requested =
+            deliveries.range(ids).rev().filter_map(|(id, it)| Some((*id, it.upgrade()?)));
+        requested.find(|(_, delivery)| !delivery.initialized())
     }
 
     /// Makes the callers for one snapshot wait for the first, whose result they then find in the cache.

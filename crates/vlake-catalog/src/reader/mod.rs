@@ -10,8 +10,8 @@ pub(crate) mod probe;
 pub(crate) mod role;
 
 use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
@@ -34,6 +34,7 @@ use crate::reader::entry_locks::EntryLocks;
 use crate::reader::peers::Peers;
 use crate::reader::polling::PollSchedule;
 use crate::reader::probe::Prober;
+use crate::state::State;
 use crate::{CatalogOptions, DeletionVectors, Snapshot};
 
 /// The most replayed snapshots that stay in memory for pinned queries.
@@ -186,13 +187,14 @@ impl TableReader {
         }
         // A replay that has begun outlives a caller whose deadline passes, so that a later one finds its result.
         let (table, (sender, snapshot)) = (self.clone(), oneshot::channel());
-        let head_size_bytes = head.get_delete_size_bytes();
+        let (head_id, head_size_bytes) = (head.get_id(), head.get_delete_size_bytes());
+        let delivery = self.inner.replay_queue.request_delivery(id);
         self.get_environment().spawn(async move {
             let queue = &table.inner.replay_queue;
             let _guard = queue.lock_snapshot(id).await;
             let replay = async || match sender.is_closed() {
                 true => None,
-                false => Some(catch_panic(table.replay_snapshot(id)).await.flatten()),
+                false => Some(catch_panic(table.replay_snapshot(id, head_id)).await.flatten()),
             };
             let result = match table.find_old_snapshot(id) {
                 Some(snapshot) => Some(Ok(snapshot)),
@@ -202,7 +204,11 @@ impl TableReader {
                 sender.send(result).ok();
             }
         });
-        snapshot.await.unwrap_or_else(|_| Err(Error::unavailable("node is shutting down")))
+        tokio::select! {
+            biased;
+            snapshot = delivery.wait() => Ok(snapshot.clone()),
+            result = snapshot => result.unwrap_or_else(|_| Err(Error::unavailable("node is shutting down"))),
+        }
     }
 
     fn find_old_snapshot(&self, id: SnapshotId) -> Option<Snapshot> {
@@ -213,18 +219,62 @@ impl TableReader {
         Some(snapshot)
     }
 
-    async fn replay_snapshot(&self, id: SnapshotId) -> Result<Snapshot> {
-        let ReaderInner { log, old_snapshots, .. } = &*self.inner;
+    /// Also delivers the nearby snapshots that other callers wait for. They share most of its memory.
+    async fn replay_snapshot(&self, id: SnapshotId, head_id: SnapshotId) -> Result<Snapshot> {
+        let ReaderInner { log, old_snapshots, replay_queue, .. } = &*self.inner;
         // A replay from a cached snapshot also shares its tombstones' memory.
         let nearest = (old_snapshots.lock().iter())
             .filter(|snapshot| snapshot.get_id() < id)
             .max_by_key(|snapshot| snapshot.get_id())
             .map(|snapshot| snapshot.get_state().clone());
-        let snapshot = match log.with_purpose(ReplayPurpose::Read).load_state(id, nearest).await {
-            Ok(state) => Snapshot::new(state, log.objects.clone()),
-            Err(error) => return Err(self.explain_missing_object(id, error).await),
+        let (log, own_snapshot) = (&log.with_purpose(ReplayPurpose::Read), &OnceLock::new());
+        let deliver_state = move |state: &State| {
+            let delivery = replay_queue.find_last_delivery(state.id..=state.id);
+            let state = (state.id == id || delivery.is_some()).then(|| state.clone());
+            async move {
+                let Some(state) = state else { return };
+                log.build_tombstone_tables(&state).await;
+                let snapshot = Snapshot::new(state, log.objects.clone());
+                self.insert_old_snapshot(&snapshot);
+                if snapshot.get_id() == id {
+                    own_snapshot.get_or_init(|| snapshot.clone());
+                }
+                if let Some((_, delivery)) = delivery {
+                    delivery.set(snapshot).ok();
+                }
+            }
         };
+        let replay = async {
+            let start =
+                log.load_start(id, nearest).await?.ok_or_else(|| log.create_order_error(id))?;
+            if start.id == id {
+                deliver_state(&start).await;
+            }
+            // A further snapshot has a later checkpoint, and one after `head_id` may belong to another table.
+            let max_id = head_id.min(id + log.objects.options.checkpoint_interval).max(id);
+            let last_id =
+                replay_queue.find_last_delivery(id..=max_id).map_or(id, |(last_id, _)| last_id);
+            log.replay_and_visit(start, last_id, deliver_state).await
+        };
+        match (replay.await.map(drop), own_snapshot.get()) {
+            // After an error behind `id`, the other callers run their own replays.
+            (_, Some(snapshot)) => Ok(snapshot.clone()),
+            (result, None) => {
+                let error = result.expect_err("a complete replay has passed `id`");
+                Err(self.explain_missing_object(id, error).await)
+            }
+        }
+    }
+
+    fn insert_old_snapshot(&self, snapshot: &Snapshot) {
+        let ReaderInner { log, old_snapshots, .. } = &*self.inner;
         let (mut snapshots, mut evicted) = (old_snapshots.lock(), Vec::new());
+        evicted.extend(
+            snapshots
+                .iter()
+                .position(|it| it.get_id() == snapshot.get_id())
+                .and_then(|index| snapshots.remove(index)),
+        );
         snapshots.push_back(snapshot.clone());
         while snapshots.len() > OLD_SNAPSHOT_COUNT
             || snapshots.len() > 1 && exceeds_size(&snapshots, log.objects.options.cache_size_bytes)
@@ -238,7 +288,6 @@ impl TableReader {
             let Objects { large_snapshot_caches, options, .. } = &*log.objects;
             large_snapshot_caches.add_cache(old_snapshots, options.cache_size_bytes);
         }
-        Ok(snapshot)
     }
 
     /// Turns an `ObjectNotFound` from a read on `snapshot` into `SnapshotExpired` or

@@ -84,11 +84,30 @@ async fn replays_of_small_snapshots_overlap() {
         .await;
 }
 
-/// An open bug: see journal/bugs/searches/concurrent-earlier-snapshots-get-503.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the replays do not overlap")]
 async fn replays_of_snapshots_whose_tombstones_fill_the_cache_overlap() {
     check_replays_overlap(create_fixture_with_many_tombstones().await.0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_callers_get_their_own_snapshots_from_one_replay_in_any_order() {
+    for first_index in [0, 7, 15] {
+        let fixture = create_fixture_with_many_tombstones().await.0;
+        let (writer, mut expected) = (fixture.start_node().await, Vec::new());
+        for id in 0..16 {
+            expected.push((writer.delete(&[id]).await.snapshot, 30_001 + id as usize));
+        }
+        writer.force_checkpoint(&fixture.options).await;
+        expected.rotate_left(first_index);
+        let (catalog, store) = create_cold_catalog(&fixture);
+        let table = catalog.open_table(TABLE).await.unwrap();
+        store.set_fault_hook(|_| Some(Fault::Hold(sleep(Duration::from_millis(100)).boxed())));
+        let loads =
+            futures::future::try_join_all(expected.iter().map(|it| table.get_snapshot(it.0)));
+        let snapshots = timeout(Duration::from_secs(1), loads).await.unwrap().unwrap();
+        let counts = snapshots.iter().map(|it| (it.get_id(), it.get_tombstone_count()));
+        assert_eq!(Vec::from_iter(counts), expected);
+    }
 }
 
 /// The tombstones have about the size of the cache. Also returns the last snapshot without them.
@@ -138,6 +157,8 @@ async fn replays_that_are_larger_than_all_earlier_ones_load_their_tombstones_one
     let (writer, mut ids) = (fixture.start_node().await, Vec::new());
     for id in 0..8 {
         ids.push(writer.delete(&[id]).await.snapshot);
+        // One replay would serve all snapshots that are within a checkpoint interval.
+        writer.force_checkpoint(&fixture.options).await;
     }
     retire_tombstones(&writer, &fixture.options).await;
     let (catalog, store) = create_cold_catalog(&fixture);
