@@ -32,3 +32,16 @@ A reader of data files applies the positions and the stored deletion vectors. It
 - **Chosen:** the union of a range of files is shared, for as long as any reader holds it, by all snapshots with the same objects. A selection's pages start at multiples of 256 files, so concurrent ones ask for the same ranges.
 
 The shared unions are in no budget. Readers at different files of one table can together hold one copy of its stored vectors, for each set of objects that they read.
+
+## Measurements
+
+Peak resident sets of dev builds, each from one run on a busy machine.
+
+| Workload | Limit | Before | After |
+| --- | --- | --- | --- |
+| 32M rows: a delete by filter of 6%, then 70 of 0.01%, on a node that only follows | 256 MiB | 339 to 349 MiB (a tester's release build) | 86 MiB |
+| 320M rows: the delete of 6%, then 10 of 0.01% | 1,024 MiB | Not run | 145, then 151 MiB |
+| 8M rows: 400 concurrent counts | 512 MiB | 990 MiB (a tester's release build) | 284 MiB, and 144 got 429 |
+| 320M rows: 2,000 concurrent counts, for 25 s | 1,024 MiB | Not run | 270 MiB, and 1,488 got 429 |
+
+The admitted counts of both runs shared a starved CPU, and outlasted their clients' timeouts.

@@ -17,6 +17,9 @@ From `heaptrack` on a node with all roles that started on 500 tables of 50 rows,
 
 The first guess was the snapshots, which were under a tenth. The allocator also kept much of the start's peak: with 2,000 tables, a node had 317 MiB of anonymous memory before a restart and 415 MiB after it.
 
+After the changes, 3,000 further empty tables add 20 KB each to a node with all roles after its start, 12 KB to an ingest node, and 27 KB to the node that created them.
+With 3,687 tables of 50 rows, which is its limit, a node of 512 MiB peaks at 236 MiB, and at 178 MiB after a restart. These are single runs of a dev build.
+
 ## Options
 
 | Option | Outcome |
