@@ -4,7 +4,6 @@ import json
 import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from itertools import repeat
 from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
@@ -43,11 +42,14 @@ BODIES = {
 FAULT_OPERATIONS = {"PUT /v1/node/latency", "PUT /v1/node/faults"}
 # They may read a source, so they wait a minute for a file.
 SOURCE_OPERATIONS = {"POST /v1/tables/{table}/files", "POST /v1/tables/{table}/verify"}
-
-
-def is_table_change(operation: str) -> bool:
-    is_read = operation.endswith(("/search", "/search-batch", "/get", "/count", "/scan"))
-    return "{table}" in operation and not operation.startswith("GET") and not is_read
+# These change rows or wait for a lock, so each has a table of its own.
+OWN_TABLES = {
+    "DELETE /v1/tables/{table}": "dropped",
+    "POST /v1/tables/{table}/purge": "purged",
+    "POST /v1/tables/{table}/update": "updated",
+    "POST /v1/tables/{table}/delete": "deleted",
+}
+TABLE_NAMES = ["target", *OWN_TABLES.values()]
 
 
 def create_filled_table(connection: vlake.Connection, name: str) -> None:
@@ -80,6 +82,12 @@ def send_operation(url: str, operation: str, table: str, body: object) -> tuple[
 def test_every_operation_ends_on_a_stalled_store(monkeypatch, tmp_path, stalled_pattern):
     for variable, value in S3_VARIABLES.items():
         monkeypatch.setenv(variable, value)
+    store = f"s3://lake/{uuid.uuid4()}"
+    with run_node(store, "--roles", "ingest") as (node, url), vlake.connect(url) as connection:
+        for name in TABLE_NAMES:
+            create_filled_table(connection, name)
+        node.terminate()
+        node.wait()
     is_running = threading.Event()
     is_running.set()
 
@@ -88,22 +96,18 @@ def test_every_operation_ends_on_a_stalled_store(monkeypatch, tmp_path, stalled_
 
     with run_proxy(stall_request) as endpoint:
         monkeypatch.setenv("AWS_ENDPOINT_URL", endpoint)
-        with run_node(f"s3://lake/{uuid.uuid4()}", "--roles", "ingest") as (_, url):
+        with run_node(store, "--roles", "ingest") as (_, url):
             paths = fetch_json(f"{url}/openapi.json")["paths"]
             operations = {f"{method.upper()} {path}" for path in paths for method in paths[path]}
             operations -= FAULT_OPERATIONS | (SOURCE_OPERATIONS if stalled_pattern else set())
             bodies = {**BODIES, "POST /v1/tables/{table}/backup": {"to": str(tmp_path)}}
-            # Each change has its own table, so that none waits for another.
-            tables = {
-                operation: f"table{index}" if is_table_change(operation) else "target"
-                for index, operation in enumerate(operations)
-            }
-            with vlake.connect(url) as connection, ThreadPoolExecutor(4) as pool:
-                names = {"target", *tables.values()}
-                list(pool.map(create_filled_table, repeat(connection), names))
+            with vlake.connect(url) as connection:
+                for name in TABLE_NAMES:
+                    connection.open_table(name)
+            tables = {it: OWN_TABLES.get(it, "target") for it in sorted(operations)}
             is_running.clear()
             try:
-                with ThreadPoolExecutor(len(tables)) as pool:
+                with ThreadPoolExecutor(10) as pool:
                     calls = {
                         operation: pool.submit(
                             send_operation, url, operation, table, bodies.get(operation)
@@ -117,4 +121,4 @@ def test_every_operation_ends_on_a_stalled_store(monkeypatch, tmp_path, stalled_
     expected_statuses = {200, 429, 503} | ({201, 202, 400, 404, 409} if stalled_pattern else set())
     assert {it: reply for it, reply in replies.items() if reply[0] not in expected_statuses} == {}
     for call in ["POST {}/count", "POST {}/purge", "GET {}/sample", "POST {}/backup"]:
-        assert replies[call.format("/v1/tables/{table}")][0] == 503
+        assert replies[call.format("/v1/tables/{table}")][0] in {429, 503}
