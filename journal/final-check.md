@@ -77,6 +77,9 @@ All need `--row-changes`, and each fails in the same way when it is run again. [
 
 In the last three, that final call has no answer, so it checked nothing.
 
+All five pass on `3611df29` and on `e6db1c1d`, as do 75 fresh seeds on the latter (25 each from 931000000, 931001000 and 931002000). Any change of the schedule can hide such a case, so that shows no fix:
+a scan or a `verify` of many files on a slow store can still take longer than the simulated client waits.
+
 ## The README
 
 On a fresh clone of `6a277813`, `cargo install --locked --path crates/vlake` succeeded. It took 18 minutes on eight oversubscribed cores, and 70 minutes of CPU time.

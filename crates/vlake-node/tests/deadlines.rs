@@ -269,6 +269,17 @@ async fn backup_whose_caller_has_given_up_in_the_queue_does_not_run() {
 
 #[tokio::test(start_paused = true)]
 async fn backup_whose_uploads_stall_releases_its_memory_and_fails() {
+    check_memory_during_stalled_uploads(1).await;
+}
+
+/// An open bug: see journal/bugs/backup/long-stall-of-uploads-delays-large-appends.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the backup holds the memory for writes")]
+async fn backup_whose_uploads_stall_releases_its_memory_for_each_large_request() {
+    check_memory_during_stalled_uploads(20).await;
+}
+
+async fn check_memory_during_stalled_uploads(request_count: usize) {
     let (node, _) = start_node_with_deleted_row().await;
     let destination =
         InstrumentedStore::new(Arc::new(MemoryStore::new()), Environment::for_test(2));
@@ -278,13 +289,14 @@ async fn backup_whose_uploads_stall_releases_its_memory_and_fails() {
     });
     let (_, budget) = node.get_write_resources();
     let reserve_all = async {
-        sleep(Duration::from_secs(1)).await;
-        timeout(MAX_RESPONSE_TIME, budget.reserve(budget.get_capacity_bytes())).await.map(drop)
+        for _ in 0..request_count {
+            sleep(Duration::from_secs(1)).await;
+            let reserve = timeout(MAX_RESPONSE_TIME, budget.reserve(budget.get_capacity_bytes()));
+            reserve.await.expect("the backup holds the memory for writes");
+        }
     };
     let backup = node.back_up_table(TABLE, Arc::new(destination), |_| Ok(()));
-    let (result, reservation) =
-        future::join(timeout(Duration::from_secs(900), backup), reserve_all).await;
-    reservation.expect("the backup holds the memory for writes");
+    let (result, ()) = future::join(timeout(Duration::from_secs(900), backup), reserve_all).await;
     assert_eq!(
         result.expect("the backup has timed out").unwrap_err().kind(),
         ErrorKind::Unavailable

@@ -15,7 +15,7 @@ doubles with each stall of a call, so that the call ends on a slow store, and la
 **Second fix.** A source that answered reads of one byte, but no larger ones, was not noticed. The monitor now also cancels all work of the call once a transfer has been [silent](../../inactivity-timeout.md) for 3 s.
 Cancelling only that file was tried first: the next file then took its memory, and stalled too. A backup does so only while a request waits for memory.
 It repeats one stalled read, without the work's memory, and starts the work again once that has ended. Only the work itself can repeat an upload, so a backup pauses for as long as it has waited, with a
-timeout that doubles. A large append can therefore wait for up to a minute late in such a stall.
+timeout that doubles. That can [still delay](../backup/long-stall-of-uploads-delays-large-appends.md) a large append.
 `registration_whose_large_reads_stall_leaves_half_of_the_memory_for_writes` and `backup_whose_uploads_stall_releases_its_memory_and_fails` test that.
 
 **Tests.** `stalled_registration_leaves_half_of_the_memory_for_writes` and `registration_ends_although_every_read_is_slower_than_the_first_probe_timeout`.
