@@ -51,7 +51,7 @@ def test_update_with_a_result_changes_only_the_columns_of_the_rows(
 def test_renamed_or_replaced_field_is_stored(create_table: CreateTable) -> None:
     source, copy = create_table(2), create_table(2)
     source.append({"id": [0, 1], "vector": VECTORS})
-    rows = source.get([0, 1]).rename_columns({"row": "position"})
+    rows = source.get([0, 1]).rename_columns(["id", "file", "position", "vector"])
     copy.append(rows.set_column(1, "file", pa.array(OWN_COLUMNS["file"])))
     stored = read_rows(copy)
     assert (stored["position"], stored["columns.file"]) == ([0, 1], OWN_COLUMNS["file"])
