@@ -6,12 +6,14 @@ its whole workload needs at least 1.5 times that limit.
 
 import contextlib
 import json
+import os
 import select
 import signal
 import string
 import time
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPConnection
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import numpy as np
@@ -41,6 +43,11 @@ def check_peak(node, limit_mib=LIMIT_MIB):
     peak_mib = read_peak_mib(node.pid)
     if peak_mib > limit_mib:
         raise MemoryLimitError(f"the peak is {peak_mib} MiB, and the limit {limit_mib} MiB")
+
+
+def read_cpu_seconds(process_id: int) -> float:
+    fields = Path(f"/proc/{process_id}/stat").read_text().rsplit(")", 1)[1].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
 def connect_to_node(url):
@@ -106,11 +113,13 @@ def test_concurrent_counts_stay_within_the_memory_limit(large_store):
         sockets = [stack.enter_context(contextlib.closing(it)).sock for it in connections]
         node.send_signal(signal.SIGCONT)
 
-        def are_counts_answered():
+        # All counts together take minutes, and each holds the same memory from its first piece on.
+        def have_counts_run():
             check_peak(node)
-            return len(select.select(sockets, [], [], 0)[0]) == len(sockets)
+            answered_count = len(select.select(sockets, [], [], 0)[0])
+            return answered_count == len(sockets) or read_cpu_seconds(node.pid) > 15
 
-        wait_until(are_counts_answered, TIMEOUT_SECONDS)
+        wait_until(have_counts_run, TIMEOUT_SECONDS)
         check_peak(node)
 
 

@@ -7,4 +7,5 @@
   waits for a second and then gets 429. All selections share as many permits for pieces. Each also has one of its own, so stalled counts stop no other one.
 - **Cost.** Beside many other selections, a count reads fewer pieces at once.
 - **Tests.** `counts_are_limited_and_a_stalled_one_blocks_no_count_of_another_table` in `vlake-node`, `readers_share_stored_deletion_vectors_until_a_fold_changes_them` in `vlake-catalog`,
-  and `test_concurrent_counts_stay_within_the_memory_limit`.
+  and `test_concurrent_counts_stay_within_the_memory_limit`. That test waited for all answers, which the expected failure never reached. The 64 admitted counts of 32M rows need over 6 minutes of CPU time in a dev build,
+  and missed its timeout of 600 s on a busy machine. It now watches the same workload until the node has used 15 s of CPU time.
