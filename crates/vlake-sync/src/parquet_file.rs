@@ -1,5 +1,6 @@
 //! Reads a Parquet file by row groups, because a Delta checkpoint can be larger than memory.
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,31 +13,38 @@ use parquet::arrow::async_reader::AsyncFileReader;
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::ParquetMetaData;
 use vlake_core::{Error, ErrorKind, Reservation};
-use vlake_table::{ParquetFooter, measure_largest_page_bytes};
+use vlake_table::{ParquetFooter, measure_largest_batch_bytes, measure_largest_page_bytes};
 
 use crate::reader::{CONCURRENT_READ_COUNT, LakeReader, attach_reservation};
 
 /// Most footers fit, and then take one read.
 const FOOTER_READ_SIZE_BYTES: u64 = 64 << 10;
+const BATCH_ROW_COUNT: usize = 1024;
+
+/// The row group and the column of each chunk, by its start.
+type ChunkPositions = HashMap<u64, (usize, usize)>;
 
 pub(crate) struct ParquetFile {
     reader: LakeReader,
     location: String,
     size_bytes: u64,
     footer_reservation: Option<Reservation>,
+    /// Present once the file is open.
+    chunks: Option<(Arc<ParquetMetaData>, ChunkPositions)>,
 }
 
 impl ParquetFile {
     pub fn new(reader: &LakeReader, location: &str, size_bytes: u64) -> Self {
         let (reader, location) = (reader.clone(), location.to_owned());
-        Self { reader, location, size_bytes, footer_reservation: None }
+        Self { reader, location, size_bytes, footer_reservation: None, chunks: None }
     }
 
     pub async fn open(
         mut self,
     ) -> Result<(ArrowReaderMetadata, ParquetRecordBatchStreamBuilder<Self>)> {
         let metadata = self.read_metadata().await.map_err(|error| self.convert_error(error))?;
-        Ok((metadata.clone(), ParquetRecordBatchStreamBuilder::new_with_metadata(self, metadata)))
+        let builder = ParquetRecordBatchStreamBuilder::new_with_metadata(self, metadata.clone());
+        Ok((metadata, builder.with_batch_size(BATCH_ROW_COUNT)))
     }
 
     async fn read_metadata(&mut self) -> vlake_core::Result<ArrowReaderMetadata> {
@@ -50,16 +58,35 @@ impl ParquetFile {
             None => self.reader.fetch(&self.location, Some(start..end)).await?,
         };
         self.footer_reservation = Some(self.reader.reserve_memory(footer.estimate_memory_bytes())?);
-        ParquetFooter::decode_metadata(&content).map_err(|error| self.add_file_context(error))
+        let metadata = ParquetFooter::decode_metadata(&content)
+            .map_err(|error| self.add_file_context(error))?;
+        let mut positions = HashMap::new();
+        for (group_index, group) in metadata.metadata().row_groups().iter().enumerate() {
+            for (column_index, column) in group.columns().iter().enumerate() {
+                let start = column.dictionary_page_offset().unwrap_or(column.data_page_offset());
+                positions.insert(start as u64, (group_index, column_index));
+            }
+        }
+        self.chunks = Some((metadata.metadata().clone(), positions));
+        Ok(metadata)
     }
 
-    /// The library reads whole column chunks, and decompresses one page of each at a time.
+    /// The library reads whole column chunks, and decompresses one page of each at a time into a batch.
     async fn fetch_chunk(&self, range: Range<u64>) -> Result<Bytes> {
         let fetch = async {
+            let column = self.chunks.as_ref().and_then(|(metadata, positions)| {
+                let (group_index, column_index) = *positions.get(&range.start)?;
+                Some(metadata.row_group(group_index).column(column_index))
+            });
+            let column =
+                column.ok_or_else(|| Error::internal("a read starts at no column chunk"))?;
             let chunk = self.reader.fetch(&self.location, Some(range)).await?;
-            let size_bytes =
-                measure_largest_page_bytes(&chunk).map_err(|error| self.add_file_context(error))?;
-            Ok(attach_reservation(chunk, self.reader.reserve_memory(size_bytes)?))
+            let add_context = |error| self.add_file_context(error);
+            let page_bytes = measure_largest_page_bytes(&chunk, column).map_err(add_context)?;
+            let chunk = attach_reservation(chunk, self.reader.reserve_memory(page_bytes)?);
+            let batch_bytes = measure_largest_batch_bytes(chunk.clone(), column, BATCH_ROW_COUNT);
+            let batch_bytes = batch_bytes.map_err(add_context)?;
+            Ok(attach_reservation(chunk, self.reader.reserve_memory(batch_bytes)?))
         };
         fetch.await.map_err(|error| self.convert_error(error))
     }
@@ -98,7 +125,8 @@ impl AsyncFileReader for ParquetFile {
 
 #[cfg(test)]
 mod tests {
-    use arrow_array::{ArrayRef, RecordBatch, StringArray};
+    use arrow_array::types::Int64Type;
+    use arrow_array::{ArrayRef, ListArray, RecordBatch, StringArray};
     use parquet::arrow::ArrowWriter;
     use parquet::basic::Compression;
     use parquet::file::properties::WriterProperties;
@@ -138,7 +166,10 @@ mod tests {
     }
 
     fn encode_strings(size_bytes: usize, row_count: usize) -> Vec<u8> {
-        let column: ArrayRef = Arc::new(StringArray::from(vec!["a".repeat(size_bytes); row_count]));
+        encode_column(Arc::new(StringArray::from(vec!["a".repeat(size_bytes); row_count])))
+    }
+
+    fn encode_column(column: ArrayRef) -> Vec<u8> {
         let batch = RecordBatch::try_from_iter([("path", column)]).unwrap();
         let properties = WriterProperties::builder().set_compression(Compression::SNAPPY).build();
         let mut writer =
@@ -148,13 +179,28 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn list_above_the_memory_budget_is_refused() {
+        let lists = [Some(vec![Some(0); BUDGET_BYTES / 8])];
+        let column = Arc::new(ListArray::from_iter_primitive::<Int64Type, _, _>(lists));
+        let error = read_file(encode_column(column)).await.unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::TooLarge, "{error}");
+    }
+
+    #[tokio::test]
+    async fn many_copies_of_a_short_value_beside_a_long_one_are_read() {
+        let (short_text, long_text) = ("a".repeat(200), "b".repeat(BUDGET_BYTES / 16));
+        let texts = (0..100_000).map(|row| if row == 7 { &long_text } else { &short_text });
+        let texts = texts.enumerate().map(|(row, text)| Some(text).filter(|_| row % 3 > 0));
+        read_file(encode_column(Arc::new(StringArray::from_iter(texts)))).await.unwrap();
+    }
+
+    #[tokio::test]
     async fn page_above_the_memory_budget_is_refused() {
         let error = read_file(encode_strings(BUDGET_BYTES, 1)).await.unwrap_err();
         assert_eq!(error.kind(), ErrorKind::TooLarge, "{error}");
     }
 
     #[tokio::test]
-    #[should_panic(expected = "a batch exceeds the budget")]
     async fn copies_of_a_dictionary_value_stay_within_the_memory_budget() {
         match read_file(encode_strings(BUDGET_BYTES / 128, 1024)).await {
             Ok(size_bytes) => assert!(size_bytes <= BUDGET_BYTES, "a batch exceeds the budget"),

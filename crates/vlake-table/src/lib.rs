@@ -37,7 +37,7 @@ mod write;
 pub use arrow_rows::{ArrowBatch, ArrowRowEncoder};
 pub use attributes::{ConstantColumn, create_constant_columns};
 pub use dataset::{Partition, is_dataset_file, is_directory, parse_partitions};
-pub use foreign_parquet::{ParquetFooter, measure_largest_page_bytes};
+pub use foreign_parquet::{ParquetFooter, measure_largest_batch_bytes, measure_largest_page_bytes};
 pub use ground_truth::{GroundTruth, NeighborScan, TestQuery};
 pub use id_run::{
     IdBranch, IdChild, IdEntry, IdLeaf, IdRunEncoder, IdRunSummary, compute_id_key, select_keys,
