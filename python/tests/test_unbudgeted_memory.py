@@ -157,8 +157,8 @@ def test_update_of_many_values_stays_within_the_memory_limit(tmp_path):
             check_peak(node, limit_mib)
 
 
-@exceeds_memory_limit
-def test_build_of_4096_dimensions_stays_within_the_memory_limit(tmp_path):
+@pytest.mark.parametrize("limit_mib", [pytest.param(LIMIT_MIB, marks=exceeds_memory_limit), 320])
+def test_build_of_4096_dimensions_stays_within_the_memory_limit(tmp_path, limit_mib):
     """See wide-build-exceeds-memory-limit.md."""
     vectors = np.random.default_rng(1).standard_normal((12_000, 4096), np.float32)
     (tmp_path / "input").mkdir()
@@ -172,14 +172,15 @@ def test_build_of_4096_dimensions_stays_within_the_memory_limit(tmp_path):
             table = connect_to_node(url).create_table(name, 4096)
             table.add_files(["input/rows.parquet"])
             table.request_rebuild()
-        with run_node(tmp_path, *SMALL_NODE_ARGUMENTS, "--roles", "index") as (node, _):
+        arguments = ["--memory-limit", f"{limit_mib}MiB", "--roles", "index"]
+        with run_node(tmp_path, *arguments) as (node, _):
 
             def are_tables_indexed():
-                check_peak(node)
+                check_peak(node, limit_mib)
                 return all(fetch_json(f"{url}/v1/tables/{it}")["generation"] for it in names)
 
             wait_until(are_tables_indexed, TIMEOUT_SECONDS)
-            check_peak(node)
+            check_peak(node, limit_mib)
 
 
 def test_slow_arrow_scans_leave_the_memory_for_a_get(tmp_path):

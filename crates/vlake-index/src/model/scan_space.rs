@@ -17,11 +17,11 @@ use super::transform::find_median;
 /// The share of the variance that the scan space keeps. See journal/scan-codes.md.
 pub(crate) const RETAINED_VARIANCE: f32 = 0.93;
 const MIN_DIMENSION: usize = 192;
-const MAX_DIMENSION: usize = 512;
+pub(super) const MAX_DIMENSION: usize = 512;
 /// A scan code has two bits a dimension if one would give fewer bits than this.
 const MIN_CODE_BIT_COUNT: usize = 192;
 /// Fewer rows do not determine a subspace, and more add nothing.
-const MIN_SAMPLE_ROW_COUNT: usize = 1024;
+pub(super) const MIN_SAMPLE_ROW_COUNT: usize = 1024;
 pub(super) const MAX_SAMPLE_ROW_COUNT: usize = 8192;
 const PROJECTION_BATCH_ROW_COUNT: usize = 32;
 /// A row is an outlier if it has this many times the typical squared norm outside the scan space.

@@ -124,6 +124,15 @@ impl Transform {
         transform
     }
 
+    /// [`Self::train`] fits no projection to fewer rows.
+    pub const MIN_PROJECTED_ROW_COUNT: usize = super::scan_space::MIN_SAMPLE_ROW_COUNT;
+
+    /// What fitting a projection takes beside the sample: a covariance matrix, and two sets of axes.
+    pub fn estimate_projection_bytes(point_dimension: usize) -> usize {
+        let row_count = point_dimension + 2 * super::scan_space::MAX_DIMENSION;
+        row_count * point_dimension * size_of::<f32>()
+    }
+
     /// Applies [`crate::IndexOptions::has_two_scan_bits`], which changes nothing else that is trained.
     pub fn with_two_scan_bits(mut self, has_two_bits: bool) -> Self {
         if has_two_bits && ScanCodec::is_valid(self.scan_space.dimension, 2) {

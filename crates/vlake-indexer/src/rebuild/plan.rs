@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use vlake_catalog::{Build, TableSettings};
 use vlake_core::envelope::Format;
 use vlake_core::{Error, IdType, Result};
-use vlake_index::{IndexOptions, Routes};
+use vlake_index::{IndexOptions, Routes, Transform};
 use vlake_vector::DIMENSION_ALIGNMENT;
 
 use super::cell_map::CellMapLimits;
@@ -23,6 +23,8 @@ const MIN_SAMPLE_ROW_COUNT: usize = 8192;
 const MAX_READ_SAMPLE_RATE: f64 = 0.25;
 /// The task that trains the root holds its sample up to this many times.
 const ROOT_COPY_COUNT: usize = 3;
+/// The headroom of a node holds the matrices of a projection up to this size, as for 1,024 dimensions.
+const UNRESERVED_PROJECTION_BYTES: usize = 8 << 20;
 /// A build of at most this many tasks is faster on one node than with claims and markers.
 const MAX_LOCAL_TASK_COUNT: u64 = 4;
 /// A task of a training step has about this many points, unless the step then has too few or too many tasks.
@@ -159,6 +161,8 @@ pub struct Plan {
     /// The rows of that part. Less than `min_root_row_count` only for lack of memory.
     pub root_row_count: usize,
     pub min_root_row_count: usize,
+    /// The rows that fit in memory beside the matrices of a projection, or else too few to fit one.
+    pub max_transform_row_count: usize,
     /// With one branch, the root's part is the whole sample.
     pub branch_count: usize,
     /// The size of a sampled row after the transform.
@@ -218,6 +222,15 @@ impl Plan {
         let min_root_row_count = needed_row_count.min(row_count as usize);
         let root_row_count = (useful_row_count.min(max_point_count))
             .max(min_root_row_count.min(count_points(max_memory)));
+        let max_transform_row_count = match estimate_projection_bytes(point_size_bytes) {
+            0 => usize::MAX,
+            projection_bytes => {
+                let size_bytes =
+                    parameters.max_task_memory.size_bytes.saturating_sub(projection_bytes);
+                count_points(TaskMemory { size_bytes }).max(Transform::MIN_PROJECTED_ROW_COUNT - 1)
+            }
+        };
+        let root_row_count = root_row_count.min(max_transform_row_count);
         let compute_rate = |count: usize| (count as f64 / row_count as f64).min(1.0);
         let root_sample_rate = compute_rate(root_row_count);
         let sample_rate =
@@ -235,6 +248,7 @@ impl Plan {
             root_sample_rate,
             root_row_count,
             min_root_row_count,
+            max_transform_row_count,
             sample_row_count: sample_row_count as u64,
             branch_count,
             point_size_bytes,
@@ -269,7 +283,12 @@ impl Plan {
     pub fn get_root_memory(&self) -> TaskMemory {
         let size_bytes =
             self.root_row_count.saturating_mul(ROOT_COPY_COUNT * self.point_size_bytes);
-        TaskMemory { size_bytes }
+        match self.root_row_count < Transform::MIN_PROJECTED_ROW_COUNT {
+            true => TaskMemory { size_bytes },
+            false => TaskMemory {
+                size_bytes: size_bytes + estimate_projection_bytes(self.point_size_bytes),
+            },
+        }
     }
 
     /// The samples of one `partition` task, if there are `sample_count` with at most `max_point_count` points each.
@@ -309,6 +328,12 @@ impl Plan {
         let min_count = self.parameters.options.preferred_task_count.div_ceil(4);
         (self.sample_row_count / MAX_TASK_POINT_COUNT).min(max_count).max(min_count) as usize
     }
+}
+
+/// The memory that the task of the root needs for a projection, beside its sample.
+fn estimate_projection_bytes(point_size_bytes: usize) -> usize {
+    let size_bytes = Transform::estimate_projection_bytes(point_size_bytes / size_of::<f32>());
+    size_bytes.saturating_sub(UNRESERVED_PROJECTION_BYTES)
 }
 
 fn compute_shard_count(options: &BuildOptions, cluster_count: usize) -> usize {

@@ -37,6 +37,8 @@ const ROOT_ITERATION_COUNT: usize = 8;
 /// The most rows that train the transform.
 const TRANSFORM_ROW_COUNT: usize = 8192;
 const SECTION_READ_CONCURRENCY: usize = 8;
+/// The reads of a section take this fraction of their task's memory, which its jobs leave free.
+const SECTION_READ_MEMORY_DIVISOR: usize = 4;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Root {
@@ -183,10 +185,10 @@ impl Rebuild {
         let IndexOptions { precision, has_two_scan_bits, .. } = self.plan.parameters.options.index;
         let vectors = read_sections(resources, samples, ROOT_SECTION, dimension, 1).await?;
         let queries = self.list_live_queries().await.concat();
+        let max_row_count = self.plan.max_transform_row_count.min(TRANSFORM_ROW_COUNT);
         let train = move || {
             let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
-            let rows =
-                vectors.chunks_exact(dimension).sample(&mut rng, TRANSFORM_ROW_COUNT).concat();
+            let rows = vectors.chunks_exact(dimension).sample(&mut rng, max_row_count).concat();
             let transform = Transform::train(metric, dimension, &rows, &queries, precision, seed)
                 .with_two_scan_bits(has_two_scan_bits);
             let points = transform.apply(&vectors);
@@ -350,7 +352,12 @@ async fn read_sections(
         .iter()
         .map(|sample| sample.read_section(&*resources.spill_store, section))
         .collect();
-    let mut reads = stream::iter(reads).buffered(SECTION_READ_CONCURRENCY);
+    // A section is held as it was read and as values, whatever `stride` is.
+    let value_counts = samples.iter().map(|sample| sample.get_value_count(section));
+    let read_size_bytes = 2 * value_counts.max().unwrap_or(0) * size_of::<f32>();
+    let concurrency =
+        resources.memory.size_bytes / SECTION_READ_MEMORY_DIVISOR / read_size_bytes.max(1);
+    let mut reads = stream::iter(reads).buffered(concurrency.clamp(1, SECTION_READ_CONCURRENCY));
     while let Some(values) = reads.try_next().await? {
         values
             .chunks_exact(dimension)
