@@ -14,7 +14,7 @@ On a release build of 1f584e95, 149 passed unchanged at their first run. None sh
 | A backup that is refused because a node has written to the copy | Intended: a backup is read-only | Passes when it activates the copy before that write |
 | Recall after the rebuild of an emptied table; the rebuild after all files are replaced | Intended: `stats` has fields that are not numbers | Both pass when they average only the numbers |
 | An upgrade with an absent file | The environment: the program of 0.1.0 was not built yet | Passes unchanged with it |
-| A node of 256 MiB that ingests 2 million rows beside searches | A bug, and an unresolved timeout | An append waited for a rebuild for over the script's 30 s. So it did with a less optimized build of c75ed3f on those busy cores. With a longer timeout, the node [exceeded its limit](bugs/memory/appends-with-searches-exceed-lowest-memory-limit.md) by 24 and 28 MiB, which stays open |
+| A node of 256 MiB that ingests 2 million rows beside searches | A bug, and an unresolved timeout | An append waited for a rebuild for over the script's 30 s. So it did with a less optimized build of c75ed3f on those busy cores. With a longer timeout, the node [exceeded its limit](bugs/memory/small-node-overload.md) by 24 and 28 MiB |
 
 One more script prints six wrong answers of c75ed3f. All are gone: two cases have the right result, one has it after `--replace-source`, and three are refused as the changelog says.
 

@@ -6,11 +6,16 @@
 
 #![allow(unsafe_code)]
 
+mod collection;
+
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr;
 
 use mimalloc::MiMalloc;
+
+use self::collection::MIN_CHECKED_SIZE_BYTES;
+pub use self::collection::{collect_if_requested, request_collection};
 
 const MAX_BLOCK_SIZE_BYTES: usize = 32 << 10;
 const ALIGNMENT_BYTES: usize = 8;
@@ -124,6 +129,9 @@ thread_local! {
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        if layout.size() >= MIN_CHECKED_SIZE_BYTES {
+            collect_if_requested();
+        }
         let class = SizeClass::find(layout);
         let cached = class.and_then(|class| access_list(class, FreeList::pop_block)?);
         // SAFETY: the size of a class is not zero, and the caller guarantees that for `layout`.

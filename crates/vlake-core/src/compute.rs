@@ -133,6 +133,17 @@ impl Compute {
         Self { pools: Some(Arc::new(pools)), ..Self::inline() }
     }
 
+    /// Runs `job` once on each thread, when that has no other work.
+    pub fn broadcast_job(&self, job: fn()) {
+        if let Some(Pools { foreground, costly, background, idle, disk, .. }) =
+            self.pools.as_deref()
+        {
+            for pool in [foreground, costly, background, idle, disk] {
+                pool.spawn_broadcast(move |_| job());
+            }
+        }
+    }
+
     /// The same pools, on which every job has `priority`.
     pub fn with_priority(&self, priority: Priority) -> Self {
         Self { fixed_priority: Some(priority), ..self.clone() }

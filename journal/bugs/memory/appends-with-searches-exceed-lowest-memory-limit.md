@@ -5,7 +5,7 @@
 **Symptom.** On a node with all roles, two clients each appended 8,000 rows of 64 dimensions a second, and two searched. After 25 s, `VmHWM` was 143 to 156 MiB.
 Appends alone gave 127 and 139 MiB. With a limit of 192 MiB, the peak was 154 MiB.
 
-A later tester (a model) found the same at 256 MiB, with 2 million rows of 64 dimensions, 20 searches a second and no disk cache: 1f584e95 peaked at 280 and 284 MiB, and c75ed3f at 242 MiB.
+A later tester (a model) found the same at 256 MiB, with 2 million rows of 64 dimensions, 20 searches a second and no disk cache: 1f584e95 peaked at 280 and 284 MiB, and c75ed3f at 242 MiB. That peak is [fixed](small-node-overload.md).
 
 **Cause.** The budgets leave a sixth of the limit and 32 MiB for code, connections and the allocator, and the code has outgrown its part. At 128 MiB, 49 MiB of the resident set were file-backed pages, against 37 MiB with 081f52b.
 At 256 MiB, the largest sample of anonymous memory was 202 MiB with both programs, but 69 MiB were file-backed with 1f584e95, and 38 MiB with c75ed3f. That was a build without LTO and at `opt-level` 1, whose code is smaller than a release's.

@@ -2,10 +2,23 @@
 
 **Found by** an independent tester (a model).
 
-**Symptom.** A node of 256 MiB with all roles and no `--cache-dir` gets 2M x 64 rows in appends of 4 MiB, and 20 searches a second. The check that each search ends within 3 s, and that the resident set stays within the limit, passed at c75ed3f and fails at 6ef9239c.
+**Symptom.** A node of 256 MiB with all roles and no `--cache-dir` gets 2M x 64 rows in appends of 4 MiB, and 20 searches a second. The check that each search ends within 3 s, and that the resident set stays within the limit, passed at c75ed3f and failed at 6ef9239c.
 
-**Cause.** Not traced. The index exceeds the query engine's budget, so searches read the store while the rebuild and the appends use their own budgets in full.
+**Cause of the peak.** A release build peaked at 266 MiB, of which 78 MiB were pages of the program. When the load stopped, the node held 28 MiB of index in 121 MiB of anonymous memory. A debugger then called `mi_collect` on 31 of its 45 threads, and that fell to 77 MiB.
+Each thread owns its partly used and retired pages, and the allocator's control thread could return only those that no thread owns. The program had grown by more than the headroom that this left.
 
-**Direction of the fix.** Measure the peak of each budget, and the memory outside them, on both commits. No fix was tried.
+**Wrong guesses.**
 
-**Test.** It has no strict expected failure, because both the peak and the latencies depend on the machine's load. `test_appends_beside_searches_stay_within_the_lowest_memory_limit` in `python/tests/test_memory_limit.py` has a like workload, and is an expected failure that may pass.
+| Guess | Result |
+| --- | --- |
+| The budgets leave too little headroom | With 31 MiB less in them, the peak was 265 MiB |
+| mimalloc's options `page_full_retain`, `page_reclaim_on_free` and `generic_collect` suffice | At 409,600 rows, 239 MiB in place of 258, in one run each |
+
+**Fix of the peak.** Near the limit, a node below 2 GiB asks its threads to collect every 100 ms. Each does so at its next allocation of 4 KiB or more, and those of the compute pools also when they are idle.
+Development builds with and without that ran side by side up to 1.72 million rows, and peaked at 216 and 266 MiB, with 58 MiB of program pages. A release build maps about 20 MiB more.
+
+**Cost.** The two runs loaded their rows at the same rate. The CPU time of the further page faults was not measured.
+
+**Open.** The latencies were not traced, because those runs shared saturated cores. The index exceeds the query engine's budget, so searches read the store, and an append can wait for a rebuild for over 30 s.
+
+**Test.** Neither part has a strict test, because both depend on the machine's load. `test_appends_beside_searches_stay_within_the_lowest_memory_limit` in `python/tests/test_memory_limit.py` has a like workload at 128 MiB, and is an expected failure that may pass.

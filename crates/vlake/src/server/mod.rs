@@ -167,6 +167,7 @@ async fn start_services(
     metrics::gauge!("vlake_build_info", "version" => env!("CARGO_PKG_VERSION")).set(1);
     let host = Arc::new(SkewableHost::default());
     let compute = Compute::with_threads(limits.thread_count);
+    allocator::enable_thread_collection(limits.memory_bytes as u64, &compute);
     let environment = Environment::new(host.clone(), rand::random(), compute.clone());
 
     let cloud_options = CloudOptions::from_env(arguments.instance_credentials);
