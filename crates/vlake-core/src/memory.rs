@@ -30,8 +30,13 @@ pub struct Reservation {
 }
 
 impl Reservation {
-    pub fn get_size_bytes(&self) -> usize {
-        self.permit.num_permits() * BYTES_PER_PERMIT
+    /// Keeps `size_bytes` in all, in the first of `reservations`.
+    pub fn shrink_all(reservations: &mut [Self], mut size_bytes: usize) {
+        for reservation in reservations {
+            reservation.shrink_to(size_bytes);
+            size_bytes =
+                size_bytes.saturating_sub(reservation.permit.num_permits() * BYTES_PER_PERMIT);
+        }
     }
 
     /// Returns what exceeds `size_bytes` to the budget.
@@ -87,7 +92,15 @@ impl MemoryBudget {
         let permits = reservations.iter().map(|reservation| &reservation.permit);
         let permits = permits.filter(|permit| Arc::ptr_eq(permit.semaphore(), &self.semaphore));
         let held_bytes = permits.map(|permit| permit.num_permits() * BYTES_PER_PERMIT).sum();
-        Self { capacity_bytes: self.capacity_bytes.saturating_sub(held_bytes), ..self.clone() }
+        let background_share = self.background_share.as_ref().map(|share| {
+            match reservations.iter().any(|it| Arc::ptr_eq(it.permit.semaphore(), &share.semaphore))
+            {
+                true => Arc::new(share.exclude_reservations(reservations)),
+                false => share.clone(),
+            }
+        });
+        let capacity_bytes = self.capacity_bytes.saturating_sub(held_bytes);
+        Self { capacity_bytes, background_share, ..self.clone() }
     }
 
     /// Whether a request waits for memory. The holder of a reservation can then give it up.
@@ -235,6 +248,13 @@ mod tests {
         let remainder = budget.exclude_reservations(&held);
         assert_eq!(remainder.get_capacity_bytes(), 24 << 10);
         assert!(remainder.reserve(64 << 10).now_or_never().is_some());
+    }
+
+    #[tokio::test]
+    async fn holder_of_background_memory_does_not_wait_for_its_own_share() {
+        let budget = MemoryBudget::new(64 << 10).with_background_share(32 << 10);
+        let held = budget.reserve_background(8 << 10).await;
+        assert!(budget.exclude_reservations(&held).reserve(56 << 10).now_or_never().is_some());
     }
 
     #[tokio::test]

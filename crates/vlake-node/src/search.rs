@@ -17,8 +17,13 @@ use crate::{Node, Shared, run_call};
 
 /// An estimate for one result, with its candidates and its JSON. Its columns are reserved as they are read.
 const RESULT_SIZE_BYTES: usize = 1 << 10;
-/// Each byte of a filter can be a token, and the parser holds all tokens and the syntax tree.
-pub(crate) const FILTER_EXPANSION_FACTOR: usize = 128;
+/// Only the running searches of a large batch hold candidates, so its results take less.
+const FINISHED_RESULT_SIZE_BYTES: usize = 352;
+const MAX_RUNNING_RESULT_COUNT: usize = 4096;
+/// The parser of a filter holds all tokens and the syntax tree.
+const FILTER_EXPANSION_FACTOR: usize = 128;
+/// A token is held three times while their list doubles.
+const TOKEN_SIZE_BYTES: usize = 320;
 /// A cursor is held decoded, as a condition, and as the next cursor.
 const CURSOR_EXPANSION_FACTOR: usize = 16;
 /// A component of a result's vector is held as a number, and as JSON text.
@@ -49,15 +54,26 @@ impl Node {
     }
 
     pub async fn search(&self, table: &str, request: SearchRequest) -> Result<SearchResponse> {
+        self.search_with_reservations(table, request, &mut Vec::new()).await
+    }
+
+    /// Adds the memory of the results and of their JSON to `reservations`, for a caller that holds them.
+    pub async fn search_with_reservations(
+        &self,
+        table: &str,
+        request: SearchRequest,
+        reservations: &mut Vec<Reservation>,
+    ) -> Result<SearchResponse> {
         let result_count = request.get_max_result_count();
         let mut size_bytes = estimate_search_bytes(result_count, request.filter.as_deref())
             + request.cursor.as_ref().map_or(0, String::len) * CURSOR_EXPANSION_FACTOR;
         if request.include_vectors {
             size_bytes += Box::pin(self.estimate_vector_bytes(table, result_count)).await?;
         }
-        let (_reservation, deadline) = self.reserve_results(size_bytes, request.exact).await?;
+        let deadline = self.reserve_results(size_bytes, request.exact, reservations).await?;
         let check = FilterCheck::new(&request.filter, request.snapshot, request.exact, deadline);
-        let response = self.shared.query_engine.search(table, request, deadline).await?;
+        let response =
+            self.shared.query_engine.search(table, request, deadline, reservations).await?;
         self.check_filter_attributes(table, check, response.snapshot).await?;
         self.shared.search_counters.record(1, &response.stats);
         Ok(response)
@@ -68,14 +84,25 @@ impl Node {
         table: &str,
         request: BatchSearchRequest,
     ) -> Result<BatchSearchResponse> {
+        self.search_batch_with_reservations(table, request, &mut Vec::new()).await
+    }
+
+    /// See [`Self::search_with_reservations`].
+    pub async fn search_batch_with_reservations(
+        &self,
+        table: &str,
+        request: BatchSearchRequest,
+        reservations: &mut Vec<Reservation>,
+    ) -> Result<BatchSearchResponse> {
         let result_count = count_searches(&request)? * request.get_max_result_count();
         let mut size_bytes = estimate_search_bytes(result_count, request.filter.as_deref());
         if request.include_vectors {
             size_bytes += self.estimate_vector_bytes(table, result_count).await?;
         }
-        let (_reservation, deadline) = self.reserve_results(size_bytes, request.exact).await?;
+        let deadline = self.reserve_results(size_bytes, request.exact, reservations).await?;
         let check = FilterCheck::new(&request.filter, request.snapshot, request.exact, deadline);
-        let response = self.shared.query_engine.search_batch(table, request, deadline).await?;
+        let response =
+            self.shared.query_engine.search_batch(table, request, deadline, reservations).await?;
         self.check_filter_attributes(table, check, response.snapshot).await?;
         self.shared.search_counters.record(response.results.len() as u64, &response.stats);
         Ok(response)
@@ -157,13 +184,13 @@ impl Node {
         self.shared.result_budget.has_waiter() || self.shared.write_budget.has_waiter()
     }
 
-    /// What requests hold of the budgets of decoding and of results.
+    /// What requests hold of the budgets of decoding, of results and of reads.
     pub fn get_reserved_request_bytes(&self) -> usize {
-        let Shared { write_budget, result_budget, exact_result_budget, .. } = &*self.shared;
-        [write_budget, result_budget, exact_result_budget]
-            .map(|it| it.get_reserved_bytes())
-            .iter()
-            .sum()
+        let Shared { write_budget, result_budget, exact_result_budget, query_engine, .. } =
+            &*self.shared;
+        let budgets = [write_budget, result_budget, exact_result_budget];
+        let size_bytes: usize = budgets.iter().map(|budget| budget.get_reserved_bytes()).sum();
+        size_bytes + query_engine.get_reserved_read_bytes()
     }
 
     /// The budget of decoding keeps a quarter.
@@ -207,28 +234,48 @@ impl Node {
         Ok(reservations)
     }
 
-    /// The first wait of a search, so it also returns the search's deadline.
+    /// The first wait of a search, so it returns the search's deadline. What exceeds the budget of results comes
+    /// from that of decoding.
     async fn reserve_results(
         &self,
         size_bytes: usize,
         is_exact: bool,
-    ) -> Result<(Option<Reservation>, Deadline)> {
-        let Shared { query_engine, result_budget, exact_result_budget, .. } = &*self.shared;
+        reservations: &mut Vec<Reservation>,
+    ) -> Result<Deadline> {
+        let Shared { query_engine, result_budget, exact_result_budget, write_budget, .. } =
+            &*self.shared;
         if size_bytes < MIN_RESERVATION_BYTES {
-            return Ok((None, query_engine.start_call()));
+            return Ok(query_engine.start_call());
+        }
+        let budget = if is_exact { exact_result_budget } else { result_budget };
+        let excess_bytes = size_bytes.saturating_sub(budget.get_capacity_bytes());
+        if excess_bytes > write_budget.get_capacity_bytes() {
+            let max_bytes = budget.get_capacity_bytes() + write_budget.get_capacity_bytes();
+            let message = format!(
+                "the results and the filter need {size_bytes} bytes of memory, and this node's \
+                 --memory-limit leaves {max_bytes} for them: request fewer results"
+            );
+            return Err(Error::new(ErrorKind::TooLarge, message));
         }
         // An exact search holds its memory for a scan of the whole table, and waits only for others.
         if is_exact {
-            let reservation = exact_result_budget.reserve(size_bytes).await;
-            return Ok((Some(reservation), query_engine.start_call()));
+            reservations.push(budget.reserve(size_bytes - excess_bytes).await);
+            if excess_bytes > 0 {
+                reservations.extend(Box::pin(write_budget.reserve_background(excess_bytes)).await);
+            }
+            return Ok(query_engine.start_call());
         }
         let deadline = query_engine.start_call();
-        let reserve = result_budget.reserve_until(
-            deadline.limit_to(MAX_MEMORY_WAIT),
-            size_bytes,
-            "the result",
-        );
-        Ok((Some(reserve.await?), deadline))
+        let wait_deadline = deadline.limit_to(MAX_MEMORY_WAIT);
+        for (budget, part_bytes) in
+            [(budget, size_bytes - excess_bytes), (write_budget, excess_bytes)]
+        {
+            if part_bytes > 0 {
+                reservations
+                    .push(budget.reserve_until(wait_deadline, part_bytes, "the result").await?);
+            }
+        }
+        Ok(deadline)
     }
 }
 
@@ -252,8 +299,17 @@ fn count_searches(request: &BatchSearchRequest) -> Result<usize> {
 }
 
 fn estimate_search_bytes(result_count: usize, filter: Option<&str>) -> usize {
-    let filter_size_bytes = filter.map_or(0, |filter| filter.len().min(MAX_FILTER_SIZE_BYTES));
-    result_count * RESULT_SIZE_BYTES + filter_size_bytes * FILTER_EXPANSION_FACTOR
+    let running_bytes = result_count.min(MAX_RUNNING_RESULT_COUNT) * RESULT_SIZE_BYTES;
+    running_bytes.max(result_count * FINISHED_RESULT_SIZE_BYTES) + estimate_filter_bytes(filter)
+}
+
+/// The memory of parsing `filter`. A longer one than the limit is not parsed.
+pub(crate) fn estimate_filter_bytes(filter: Option<&str>) -> usize {
+    let Some(text) = filter.filter(|text| text.len() <= MAX_FILTER_SIZE_BYTES) else { return 0 };
+    let is_word =
+        |left: &u8, right: &u8| left.is_ascii_alphanumeric() && right.is_ascii_alphanumeric();
+    let token_count = text.as_bytes().chunk_by(is_word).count();
+    (text.len() * FILTER_EXPANSION_FACTOR).max(token_count * TOKEN_SIZE_BYTES)
 }
 
 pub(crate) struct SearchCounters {

@@ -80,18 +80,25 @@ impl QueryEngine {
         measure_memory(&self.searcher.cache)
     }
 
+    /// The memory of the buffers of the reads in flight.
+    pub fn get_reserved_read_bytes(&self) -> usize {
+        self.searcher.resources.read_budget.get_reserved_bytes()
+    }
+
     /// The deadline of a search that arrives now.
     pub fn start_call(&self) -> Deadline {
         self.searcher.resources.start_call()
     }
 
+    /// Adds the memory of the results' long ids to `reservations`.
     pub async fn search(
         &self,
         table: &str,
         request: SearchRequest,
         deadline: Deadline,
+        reservations: &mut Vec<Reservation>,
     ) -> Result<SearchResponse> {
-        search::search(&self.searcher, table, request, deadline).await
+        search::search(&self.searcher, table, request, deadline, reservations).await
     }
 
     pub async fn search_batch(
@@ -99,8 +106,9 @@ impl QueryEngine {
         table: &str,
         request: BatchSearchRequest,
         deadline: Deadline,
+        reservations: &mut Vec<Reservation>,
     ) -> Result<BatchSearchResponse> {
-        search::search_batch(&self.searcher, table, request, deadline).await
+        search::search_batch(&self.searcher, table, request, deadline, reservations).await
     }
 
     /// `reservations` are those that the caller holds for the rows.

@@ -203,7 +203,8 @@ impl Node {
             let (engine, name) = (&self.shared.query_engine, snapshot.get_table_name());
             let found_rows = engine.locate_rows(name, get_request.clone(), positions.clone());
             let page = async {
-                let page = found_rows.read_page(0..positions.len(), accepts_attributes).await?;
+                let page =
+                    found_rows.read_first_page(accepts_attributes, &mut reservations).await?;
                 if accepts_attributes {
                     reservations.extend(self.reserve_elements(&page.rows)?);
                 }

@@ -17,7 +17,7 @@ use vlake_table::{Reader, RowFilter};
 
 use crate::Node;
 use crate::legacy::FilterCheck;
-use crate::search::{FILTER_EXPANSION_FACTOR, MAX_MEMORY_WAIT};
+use crate::search::{MAX_MEMORY_WAIT, estimate_filter_bytes};
 
 /// The records and the deletion vectors of this many files are read at once.
 const FILE_PAGE_SIZE: FileId = 256;
@@ -82,10 +82,8 @@ impl RowSelector {
         filter: &Option<String>,
         pinned_snapshot: Option<SnapshotId>,
     ) -> Result<Self> {
-        let size_bytes =
-            filter.as_ref().map_or(0, String::len).min(vlake_filter::MAX_FILTER_SIZE_BYTES);
         let deadline = Deadline::expire_after(MAX_MEMORY_WAIT);
-        let _memory = node.reserve_rows(size_bytes * FILTER_EXPANSION_FACTOR, deadline).await?;
+        let _memory = node.reserve_rows(estimate_filter_bytes(filter.as_deref()), deadline).await?;
         let (bound_snapshot, text) = (snapshot.clone(), filter.clone());
         let bind = move || vlake_query::bind_filter_text(&bound_snapshot, text.as_deref());
         let selection =

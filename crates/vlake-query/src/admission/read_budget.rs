@@ -67,6 +67,10 @@ impl ReadBudget {
         self.total.get_capacity_bytes()
     }
 
+    pub fn get_reserved_bytes(&self) -> usize {
+        self.total.get_reserved_bytes()
+    }
+
     /// Whether searches wait for their reads, or a read has had to queue since `time`.
     pub fn has_backlog_since(&self, time: Instant) -> bool {
         self.queues.iter().any(|queue| queue.waiting_searches.is_full())

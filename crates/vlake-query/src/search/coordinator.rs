@@ -10,7 +10,7 @@ use vlake_api::{
     SearchResponse, SearchStats,
 };
 use vlake_catalog::Snapshot;
-use vlake_core::{Deadline, Error, ErrorKind, Result, RowId, SnapshotId};
+use vlake_core::{Deadline, Error, ErrorKind, Reservation, Result, RowId, SnapshotId};
 use vlake_table::validate_vector;
 
 use super::Searcher;
@@ -58,6 +58,7 @@ pub(crate) async fn search(
     table_name: &str,
     mut request: SearchRequest,
     deadline: Deadline,
+    reservations: &mut Vec<Reservation>,
 ) -> Result<SearchResponse> {
     let _permit = admit_search(searcher, request.k)?;
     let context = Context::for_search(&searcher.resources, deadline, true);
@@ -98,7 +99,14 @@ pub(crate) async fn search(
         return Err(Error::invalid_argument("a search takes either a vector with values or an id"));
     }
     if snapshot.is_none() && !exact && id.is_none() && is_single_pass {
-        let attempt = search_newest_snapshot(searcher, &context, table_name, &vector, &parameters);
+        let attempt = search_newest_snapshot(
+            searcher,
+            &context,
+            table_name,
+            &vector,
+            &parameters,
+            reservations,
+        );
         match context.run_until_deadline(attempt.boxed()).await {
             Err(error) if error.kind() == ErrorKind::SnapshotExpired => {}
             Err(_) if parameters.criteria.value_limit.get_version() > 0 => {}
@@ -115,8 +123,14 @@ pub(crate) async fn search(
         Some(id) => Queries::Rows(vec![id], "id"),
         None => Queries::Vectors(Arc::new(vec![vector])),
     };
-    let search =
-        search_one_snapshot(searcher, table_name, queries, parameters, context.get_deadline());
+    let search = search_one_snapshot(
+        searcher,
+        table_name,
+        queries,
+        parameters,
+        context.get_deadline(),
+        reservations,
+    );
     let (response, next_cursor) = Box::pin(search).await?;
     let BatchSearchResponse { snapshot, generation, mut results, column_types, stats } = response;
     let results = results.remove(0);
@@ -129,6 +143,7 @@ async fn search_newest_snapshot(
     table_name: &str,
     vector: &[f32],
     parameters: &Parameters,
+    reservations: &mut Vec<Reservation>,
 ) -> Result<SearchResponse> {
     let table = &searcher.cache.open_table(table_name).await?;
     let value_count =
@@ -138,7 +153,8 @@ async fn search_newest_snapshot(
     if (IdMemory::is_needed(criteria.k) || !criteria.columns.is_empty())
         && let Some(view) = table.get_head_view(&searcher.cache)
     {
-        id_memory = Some(Box::pin(IdMemory::reserve(context, &view, 1, criteria)).await?);
+        id_memory =
+            Some(Box::pin(IdMemory::reserve(context, &view, 1, criteria, reservations)).await?);
     }
     searcher.sampler.sample_query(table, &[vector], &parameters.criteria, false);
     let FreshAnswer { view, answer, searched_snapshot } =
@@ -150,13 +166,19 @@ async fn search_newest_snapshot(
         if let Some(memory) = &mut id_memory {
             memory.add_results(&view.snapshot, &outcomes[0].results).await?;
         }
-        let reservations = id_memory.as_ref().map_or(&[][..], IdMemory::get_reservations);
+        let get_budget = || match &id_memory {
+            Some(memory) => memory.get_remaining_budget(),
+            None => {
+                context.resources.options.column_budgets.overflow.exclude_reservations(reservations)
+            }
+        };
         let column_types =
-            add_columns(context, &view, parameters, &mut outcomes, reservations).await?;
+            add_columns(context, &view, parameters, &mut outcomes, get_budget).await?;
         Ok((outcomes, column_types))
     };
     match outcome.await {
         Ok(([Outcome { results, stats, .. }], column_types)) => {
+            reservations.extend(id_memory.into_iter().flat_map(IdMemory::into_id_reservations));
             let stats = SearchStats {
                 storage_read_count: context.get_read_count(),
                 searched_snapshot,
@@ -182,6 +204,7 @@ pub(crate) async fn search_batch(
     table_name: &str,
     request: BatchSearchRequest,
     deadline: Deadline,
+    reservations: &mut Vec<Reservation>,
 ) -> Result<BatchSearchResponse> {
     let BatchSearchRequest {
         vectors,
@@ -224,7 +247,9 @@ pub(crate) async fn search_batch(
         (include_vectors, vector_encoding),
     )?;
     let parameters = Parameters { criteria, snapshot, rescore, cursor: None };
-    Ok(search_one_snapshot(searcher, table_name, queries, parameters, deadline).await?.0)
+    Ok(search_one_snapshot(searcher, table_name, queries, parameters, deadline, reservations)
+        .await?
+        .0)
 }
 
 /// The search counts as running until the result is dropped.
@@ -247,6 +272,7 @@ async fn search_one_snapshot(
     queries: Queries,
     parameters: Parameters,
     deadline: Deadline,
+    reservations: &mut Vec<Reservation>,
 ) -> Result<(BatchSearchResponse, Option<String>)> {
     let mut attempts = Attempts::new(searcher, table_name, parameters.snapshot, deadline);
     let parameters = Arc::new(parameters);
@@ -255,11 +281,28 @@ async fn search_one_snapshot(
         let (context, table, view) = attempts.open_view().await?;
         let search = async {
             // First, because it decides whether the plan's results hold attributes.
-            let id_memory =
-                IdMemory::reserve(&context, &view, search_count, &parameters.criteria).await?;
+            let mut id_memory = IdMemory::reserve(
+                &context,
+                &view,
+                search_count,
+                &parameters.criteria,
+                reservations,
+            )
+            .await?;
             let plan = plan_searches(&context, &table, &view, &queries, &parameters);
             let plan = Arc::new(context.run_until_deadline(plan).await?);
-            search_vectors(searcher, &context, &table, &view, &plan, &parameters, id_memory).await
+            let response = search_vectors(
+                searcher,
+                &context,
+                &table,
+                &view,
+                &plan,
+                &parameters,
+                &mut id_memory,
+            )
+            .await?;
+            reservations.extend(id_memory.into_id_reservations());
+            Ok(response)
         };
         let version = parameters.criteria.value_limit.get_version();
         let error = match search.await {
@@ -316,7 +359,7 @@ async fn search_vectors(
     view: &Arc<View>,
     plan: &Arc<Plan>,
     parameters: &Arc<Parameters>,
-    mut id_memory: IdMemory,
+    id_memory: &mut IdMemory,
 ) -> Result<(BatchSearchResponse, Option<String>)> {
     let (snapshot, vectors) = (&view.snapshot, &plan.vectors);
     for (index, vector) in vectors.iter().enumerate() {
@@ -405,15 +448,10 @@ async fn search_vectors(
     }
     let column_context =
         Context::for_search(&searcher.resources, searcher.resources.start_call(), false);
-    let reservations = id_memory.get_reservations();
     let column_types = column_context
-        .run_until_deadline(add_columns(
-            &column_context,
-            view,
-            parameters,
-            &mut outcomes,
-            reservations,
-        ))
+        .run_until_deadline(add_columns(&column_context, view, parameters, &mut outcomes, || {
+            id_memory.get_remaining_budget()
+        }))
         .await?;
     context.count_reads(column_context.get_read_count());
 

@@ -19,6 +19,7 @@ use super::Searcher;
 use super::attempts::Attempts;
 use super::cached_rows::read_cached_rows;
 use super::data_files::{KnownRows, read_columns, read_rows, reserve_read};
+use super::id_account::IdAccount;
 use super::id_lookup::{Selection, find_rows, map_ids};
 use super::id_memory::measure_long_id;
 use crate::admission::Context;
@@ -84,13 +85,40 @@ impl FoundRows {
         indexes: Range<usize>,
         accepts_attributes: bool,
     ) -> Result<RowPage> {
+        self.read_charged_page(indexes, accepts_attributes, None).await
+    }
+
+    /// As [`Self::read_page`] for all rows, whose ids the caller does not know. Adds the memory of long ones to
+    /// `reservations`, or fails with `TooLarge`.
+    pub async fn read_first_page(
+        &self,
+        accepts_attributes: bool,
+        reservations: &mut Vec<Reservation>,
+    ) -> Result<RowPage> {
+        let account =
+            IdAccount::new(self.searcher.resources.options.column_budgets.overflow.clone());
+        let id_memory = Some((&account, reservations));
+        self.read_charged_page(0..self.positions.len(), accepts_attributes, id_memory).await
+    }
+
+    async fn read_charged_page(
+        &self,
+        indexes: Range<usize>,
+        accepts_attributes: bool,
+        id_memory: Option<(&IdAccount, &mut Vec<Reservation>)>,
+    ) -> Result<RowPage> {
+        let account = id_memory.as_ref().map(|it| it.0);
+        let charge_id = move |id| match account {
+            Some(account) => account.charge_id(id),
+            None => id,
+        };
         let Self { searcher, table_name, request, positions } = self;
         let _permit = searcher.resources.admission.admit_query()?;
         let deadline = searcher.resources.start_call();
         let attempts = Attempts::new(searcher, table_name, request.snapshot, deadline);
         let (context, table, view) = &attempts.open_view().await?;
         let read_ids = |_, file: DataFile, rows: Vec<u32>| async move {
-            map_ids(context, view, &file, &rows, |id| id).await
+            map_ids(context, view, &file, &rows, charge_id).await
         };
         let read = async {
             let positions = &positions[indexes];
@@ -101,7 +129,11 @@ impl FoundRows {
                 Some(ids) => ids,
                 None => read_rows(view, positions.to_vec(), read_ids).await?,
             };
-            let budget = searcher.resources.options.column_budgets.overflow.clone();
+            let mut budget = searcher.resources.options.column_budgets.overflow.clone();
+            if let Some((account, reservations)) = id_memory {
+                reservations.extend(account.take_reservations()?);
+                budget = budget.exclude_reservations(reservations);
+            }
             // The description of the types needs no row.
             let attributes = cached.clone().filter(|_| accepts_attributes);
             let cached = if attributes.is_some() { Some(Arc::default()) } else { cached };

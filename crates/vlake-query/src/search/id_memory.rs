@@ -22,7 +22,7 @@ use crate::admission::Context;
 use crate::cache::View;
 
 /// An id is held by a candidate, by a result and by the response.
-const COPY_COUNT: usize = 3;
+pub(super) const COPY_COUNT: usize = 3;
 /// The caller's estimate of a result allows for an id of this size.
 const SHORT_ID_SIZE_BYTES: usize = 256;
 /// And for attributes of this size.
@@ -57,11 +57,13 @@ impl IdMemory {
         result_count * MAX_ID_SIZE_BYTES > UNRESERVED_TEXT_BYTES
     }
 
+    /// `held_reservations` are those of the request, for which it must not wait.
     pub async fn reserve(
         context: &Context<'_>,
         view: &View,
         search_count: usize,
         criteria: &Criteria,
+        held_reservations: &[Reservation],
     ) -> Result<Self> {
         let snapshot = &view.snapshot;
         let limit_count = |count: usize| snapshot.get_row_count().min(count as u64) as usize;
@@ -70,7 +72,12 @@ impl IdMemory {
             None => search_count * limit_count(criteria.k),
             Some(it) => (search_count * limit_count(criteria.k * it.size)).max(limit_count(MAX_K)),
         };
-        let budget = context.resources.options.column_budgets.overflow.clone();
+        let budget = context
+            .resources
+            .options
+            .column_budgets
+            .overflow
+            .exclude_reservations(held_reservations);
         let mut memory = Self {
             budget,
             text_bytes: 0,
@@ -201,8 +208,15 @@ impl IdMemory {
         self.grow_to(self.text_bytes).await
     }
 
-    pub fn get_reservations(&self) -> &[Reservation] {
-        &self.reservations
+    /// What the request's reservations leave of the budget.
+    pub fn get_remaining_budget(&self) -> MemoryBudget {
+        self.budget.exclude_reservations(&self.reservations)
+    }
+
+    /// What the results and their response still need. Their columns have their own charge.
+    pub fn into_id_reservations(mut self) -> Vec<Reservation> {
+        Reservation::shrink_all(&mut self.reservations, self.reserved_bytes);
+        self.reservations
     }
 
     /// A quarter of the budget stays for the request's columns, and for writes.

@@ -24,6 +24,7 @@ mod distance_limit;
 mod executor;
 mod get;
 mod groups;
+mod id_account;
 mod id_lookup;
 mod id_memory;
 mod index_search;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{FutureExt, future};
 use vlake_api::{ColumnValues, SearchResult, SearchStats, TakenPath, Vector};
 use vlake_catalog::{ClassSummary, Snapshot};
-use vlake_core::{FileId, Neighbor, Reservation, Result, SnapshotId};
+use vlake_core::{FileId, MemoryBudget, Neighbor, Result, SnapshotId};
 
 use super::criteria::{Criteria, SearchSpec};
 use super::cursor::Cursor;
@@ -158,7 +158,7 @@ pub(super) async fn add_columns(
     view: &View,
     parameters: &Parameters,
     outcomes: &mut [Outcome],
-    reservations: &[Reservation],
+    get_budget: impl FnOnce() -> MemoryBudget,
 ) -> Result<Option<ColumnValues>> {
     let mut results = outcomes.iter().flat_map(|outcome| &outcome.results);
     if results.any(|result| measure_omitted_id(&view.snapshot, &result.id).is_some()) {
@@ -185,15 +185,13 @@ pub(super) async fn add_columns(
     let has_only_attributes = is_id_alone || parameters.criteria.returns_attributes(&view.snapshot);
     let known_rows: Option<Vec<_>> =
         has_only_attributes.then(|| rows.map(get_known_row).collect()).flatten();
-    let budget =
-        context.resources.options.column_budgets.overflow.exclude_reservations(reservations);
     let (values, types) = Box::pin(read_columns(
         context,
         view,
         &positions,
         known_rows.map(KnownRows::Encoded),
         (columns, false),
-        budget,
+        get_budget(),
     ))
     .await?;
     let results = outcomes.iter_mut().flat_map(|outcome| &mut outcome.results);

@@ -96,7 +96,7 @@ async fn encode_page(
         let next_cursor = response.next_cursor.clone().filter(|_| !is_single_page);
         let (prefix, batches) = encoder.encode_page(&response, attributes.as_deref())?;
         let column_values = response.rows.into_iter().filter_map(|row| row.columns).collect();
-        shrink_reservations(&mut reservations, measure_batches(&batches));
+        Reservation::shrink_all(&mut reservations, measure_batches(&batches));
         let prefix = prefix.into();
         Ok(EncodedPage {
             encoder,
@@ -145,7 +145,7 @@ async fn send_page(
         }
         sender.send_chunk(content.into(), || held = None).await?;
         if let Some((batches, reservations, _)) = &mut held {
-            shrink_reservations(reservations, size_bytes + measure_batches(batches.as_slice()));
+            Reservation::shrink_all(reservations, size_bytes + measure_batches(batches.as_slice()));
         }
     }
     Ok(encoder)
@@ -153,12 +153,4 @@ async fn send_page(
 
 fn measure_batches(batches: &[ArrowBatch]) -> usize {
     batches.iter().map(|batch| batch.content.len()).sum()
-}
-
-/// Keeps `size_bytes` in all.
-fn shrink_reservations(reservations: &mut [Reservation], mut size_bytes: usize) {
-    for reservation in reservations {
-        reservation.shrink_to(size_bytes);
-        size_bytes = size_bytes.saturating_sub(reservation.get_size_bytes());
-    }
 }

@@ -322,9 +322,23 @@ impl<R> AsRef<[u8]> for ReservedContent<R> {
     }
 }
 
+/// The memory in which a handler has encoded its response.
+#[derive(Clone)]
+struct HandlerReservations(Arc<Vec<Reservation>>);
+
+/// Keeps `reservations` until [`reserve_response`] has replaced them.
+pub fn attach_reservations(mut response: Response, reservations: Vec<Reservation>) -> Response {
+    if !reservations.is_empty() {
+        response.extensions_mut().insert(HandlerReservations(Arc::new(reservations)));
+    }
+    response
+}
+
 /// Counts a large response until it is sent, so that slow clients cannot pile them up. Only calls
 /// without an effect have such responses, so they may still be refused.
-pub async fn reserve_response(response: Response, budgets: &BodyBudgets) -> Result<Response> {
+pub async fn reserve_response(mut response: Response, budgets: &BodyBudgets) -> Result<Response> {
+    let attached = response.extensions_mut().remove::<HandlerReservations>();
+    let mut reservations = attached.and_then(|it| Arc::into_inner(it.0)).unwrap_or_default();
     let size_bytes = response.body().size_hint().lower();
     if size_bytes <= MAX_UNRESERVED_RESPONSE_BYTES {
         return Ok(response);
@@ -332,9 +346,13 @@ pub async fn reserve_response(response: Response, budgets: &BodyBudgets) -> Resu
     let (size_bytes, waiter) = (size_bytes as usize, budgets.waiting_responses.try_acquire());
     let timeout = if waiter.is_ok() { RESERVATION_TIMEOUT } else { Duration::ZERO };
     let deadline = Deadline::expire_after(timeout);
-    let _reservation =
-        budgets.responses.reserve_until(deadline, size_bytes, "the response").await?;
+    let reservation = budgets.responses.reserve_until(deadline, size_bytes, "the response").await?;
     drop(waiter);
+    // What exceeds the budget of responses stays in the last budgets that the handler has drawn on.
+    reservations.reverse();
+    let excess_bytes = size_bytes.saturating_sub(budgets.responses.get_capacity_bytes());
+    Reservation::shrink_all(&mut reservations, excess_bytes);
+    let _reservation = (reservation, reservations);
     let (parts, body) = response.into_parts();
     let content = body
         .collect()

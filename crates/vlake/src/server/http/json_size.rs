@@ -13,6 +13,8 @@ const MAX_STRING_SIZE_BYTES: usize = 512 << 10;
 /// An element of a list or a map, without its text. A deleted id is held as it was parsed, in its operation, and
 /// encoded.
 pub const ELEMENT_SIZE_BYTES: usize = 64;
+/// A path of a registration, without its text: its parsed forms, and the record of its file.
+const PATH_SIZE_BYTES: usize = 512;
 /// A row of an update, without its text: its id, its values and its position.
 const UPDATED_ROW_SIZE_BYTES: usize = 128;
 /// The rows of an update that have one set of columns get their own data file. This is for its record, and for
@@ -81,6 +83,9 @@ pub fn estimate_parsed_bytes(content: &[u8], call: &str) -> Result<usize> {
             content.len() + row_count * UPDATED_ROW_SIZE_BYTES + rows.size_bytes
         }
         "delete" => 3 * string_bytes + element_bytes,
+        "files" => 4 * string_bytes + element_count * PATH_SIZE_BYTES,
+        // The settings of a table are copied into an operation.
+        "" => 2 * (string_bytes + element_bytes),
         _ => string_bytes + element_bytes + component_count * size_of::<f32>(),
     })
 }

@@ -16,7 +16,7 @@ use vlake_node::{FoundRows, ScanPage};
 
 use super::Services;
 use super::arrow_stream::{accepts_arrow, stream_arrow_rows};
-use super::body::SMALL_BODY_SIZE_BYTES;
+use super::body::{SMALL_BODY_SIZE_BYTES, attach_reservations};
 use super::extract::{JsonBody, Parameters, ResponseIdFormat, TableName};
 use super::response::ApiResult;
 use super::routes::{Context, Errors, IdFormatHeader, TablePath};
@@ -157,7 +157,9 @@ async fn search_batch(
     JsonBody(request): JsonBody<BatchSearchRequest>,
 ) -> ApiResult<Response> {
     let started_at = tokio::time::Instant::now();
-    let mut answer = services.node.search_batch(&table, request).await?;
+    let (node, mut reservations) = (&services.node, Vec::new());
+    let mut answer =
+        node.search_batch_with_reservations(&table, request, &mut reservations).await?;
     answer.stats.elapsed_ms = measure_elapsed_ms(started_at);
     let formatter = IdFormatter::new(&services.node, &table, id_format).await?;
     answer
@@ -166,7 +168,8 @@ async fn search_batch(
         .flatten()
         .for_each(|it| formatter.format_row(&mut it.id, &mut it.columns));
     let stats = answer.stats.clone();
-    Ok(attach_stats(encode_response(answer, |answer| &answer.results), stats))
+    let response = attach_stats(encode_response(answer, |answer| &answer.results), stats);
+    Ok(attach_reservations(response, reservations))
 }
 
 /// Measures sample queries, so that searches like them take the calibrated path.

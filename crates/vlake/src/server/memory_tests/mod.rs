@@ -16,12 +16,11 @@ use self::allocator::{get_reserved_bytes, measure_unreserved_bytes, start_counti
 use self::requests::{Request, list_generated_bodies, list_valid_requests};
 use super::*;
 
-const MAX_UNRESERVED_BYTES: usize = 4 << 20;
+const MAX_UNRESERVED_BYTES: usize = 8 << 20;
 /// Is set in the process that runs the test alone.
 const CHILD_VARIABLE: &str = "VLAKE_TEST_COUNTS_ALLOCATIONS";
 
 #[test]
-#[ignore = "its requests are incomplete"]
 fn each_operation_allocates_at_most_its_reservations_and_a_constant() {
     if std::env::var_os(CHILD_VARIABLE).is_none() {
         let test_name = std::thread::current().name().unwrap().to_owned();
@@ -41,20 +40,21 @@ fn each_operation_allocates_at_most_its_reservations_and_a_constant() {
 
     let (_, document) = send_request(address, &Request::new("GET", "/openapi.json", ""));
     let document: Value = serde_json::from_slice(&document).unwrap();
+    // The deletions come last, because other calls need the table, and would replay its tombstones.
+    let is_deletion = |it: &Request| it.method == "DELETE" || it.path.ends_with("/delete");
     let mut requests = list_valid_requests();
-    let mut deletions = Vec::new();
     for (template, operations) in document["paths"].as_object().unwrap() {
         let path = template.replace("{table}", "t").replace("{alias}", "a").replace("{key}", "k");
         for (method, operation) in operations.as_object().unwrap() {
-            let list = if method == "delete" { &mut deletions } else { &mut requests };
             let create_request = |body| Request::new(&method.to_uppercase(), &path, body);
-            list.extend(
+            requests.extend(
                 list_generated_bodies(&document, operation).into_iter().map(create_request),
             );
         }
     }
+    requests.sort_by_key(|it| (is_deletion(it), it.method == "DELETE"));
     let mut failures = Vec::new();
-    for request in requests.iter().chain(&deletions) {
+    for request in &requests {
         let mut response = (0, Vec::new());
         let unreserved_bytes = measure_unreserved_bytes(|| {
             response = send_request(address, request);

@@ -123,6 +123,34 @@ fn searches_whose_long_ids_do_not_fit_are_refused_within_the_limit() {
     }
 }
 
+/// One page could have all rows, whose ids take 48 MB.
+#[test]
+fn scan_of_long_ids_returns_all_rows_within_the_limit() {
+    let writer = Server::start(&["--roles", "ingest"]);
+    create_string_table(&writer);
+    for start in (0..3000).step_by(500) {
+        writer.append_parquet(&create_rows_with_long_ids(start..start + 500)).expect_status(200);
+    }
+    let server = writer.start_peer(&["--memory-limit", "256MiB", "--standalone"]);
+    let scan_ids = || {
+        let (mut cursor, mut row_count) = (json!("start"), 0);
+        while !cursor.is_null() {
+            let request = json!({"limit": 10_000, "cursor": cursor});
+            let start_scan =
+                || server.create_request(Method::POST, "/v1/tables/t/scan").json(&request);
+            let page: vlake_api::ScanResponse = send_until_admitted(start_scan).json().unwrap();
+            for row in page.rows {
+                assert!(row.id == vlake_api::RowId::String(format_long_id(row_count).into()));
+                row_count += 1;
+            }
+            cursor = json!(page.next_cursor);
+        }
+        assert_eq!(row_count, 3000);
+    };
+    std::thread::scope(|scope| (0..3).for_each(|_| drop(scope.spawn(scan_ids))));
+    check_resident_set(&server, 256);
+}
+
 fn start_writer_with_attributes() -> Server {
     let writer = Server::start(&["--roles", "ingest"]);
     let settings = json!({"name": "t", "dimension": 4, "attributes": ["year", "text"]});

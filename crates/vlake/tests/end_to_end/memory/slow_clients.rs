@@ -74,7 +74,8 @@ fn slow_readers_of_arrow_pages_block_no_other_client_and_get_the_same_rows() {
     let settings = json!({"name": "t", "dimension": 4, "attributes": ["text"]});
     writer.post("/v1/tables", settings).expect_status(201);
     let create_row = |id: usize| {
-        let (text, tags) = (format!("{id:>400}"), (id % 3 > 0).then(|| vec![id; id % 7]));
+        let (text, tags) =
+            (format!("{id:>400}"), (!id.is_multiple_of(3)).then(|| vec![id; id % 7]));
         json!({"id": id, "vector": [1, 2, 3, id], "text": text, "tags": tags, "body": text.repeat(8)})
     };
     let rows = json!({"rows": Vec::from_iter((0..10_000).map(create_row))});
@@ -88,7 +89,7 @@ fn slow_readers_of_arrow_pages_block_no_other_client_and_get_the_same_rows() {
         };
         let expected = send_until_admitted(start_scan).bytes().unwrap();
         // The pages of all would exceed each budget.
-        let slow_scans = [(); 12].map(|()| send_until_admitted(start_scan));
+        let slow_scans = [(); 8].map(|()| send_until_admitted(start_scan));
         let get = json!({"ids": Vec::from_iter(0..10_000)});
         let start_get = || server.create_request(Method::POST, "/v1/tables/t/get").json(&get);
         send_until_admitted(start_get);

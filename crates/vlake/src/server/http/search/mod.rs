@@ -16,13 +16,14 @@ use vlake_api::{IdFormat, SearchRequest, SearchResult, SearchStats};
 use vlake_core::{Result, RowId};
 use vlake_node::Node;
 
+use super::body::attach_reservations;
 use super::extract::parse_json;
 use super::numbers;
 pub use id_formatter::IdFormatter;
 
 pub const ROUTE: &str = "POST /v1/tables/{table}/search";
 /// A result without its path and its columns is usually smaller.
-const RESULT_SIZE_BYTES: usize = 128;
+const RESULT_SIZE_BYTES: usize = 96;
 /// Of a vector's component as a number, with its comma.
 const COMPONENT_SIZE_BYTES: usize = 12;
 /// The fields before `vector` fit in this. It avoids a scan of a base64 body.
@@ -51,12 +52,14 @@ pub async fn answer_search(
     id_format: IdFormat,
 ) -> Result<Response> {
     let started_at = Instant::now();
-    let mut answer = node.search(table, request).await?;
+    let mut reservations = Vec::new();
+    let mut answer = node.search_with_reservations(table, request, &mut reservations).await?;
     answer.stats.elapsed_ms = measure_elapsed_ms(started_at);
     let formatter = IdFormatter::new(node, table, id_format).await?;
     answer.results.iter_mut().for_each(|it| formatter.format_row(&mut it.id, &mut it.columns));
     let stats = answer.stats.clone();
-    Ok(attach_stats(encode_response(answer, |answer| std::slice::from_ref(&answer.results)), stats))
+    let response = encode_response(answer, |answer| std::slice::from_ref(&answer.results));
+    Ok(attach_reservations(attach_stats(response, stats), reservations))
 }
 
 /// For the log line of a slow search.
@@ -90,7 +93,7 @@ pub fn encode_response<T: Serialize + Send + 'static>(
             + result.columns.as_ref().map_or(0, |columns| columns.get_text().len())
     };
     let size_bytes: usize = list_results(&answer).iter().flatten().map(measure_result).sum();
-    let mut content = Vec::with_capacity(size_bytes + 2 * RESULT_SIZE_BYTES);
+    let mut content = Vec::with_capacity(size_bytes + 3 * RESULT_SIZE_BYTES);
     serde_json::to_writer(&mut content, &answer).expect("a response serializes");
     let lists = list_results(&answer);
     let lacks_columns = lists.iter().flatten().next().is_some_and(|it| it.columns.is_none());
