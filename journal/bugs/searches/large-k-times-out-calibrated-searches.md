@@ -1,4 +1,4 @@
-# Conservative searches with a large `k` make calibrated ones time out (open)
+# Conservative searches with a large `k` make calibrated ones time out
 
 **Found by** the developers (models), in [the second run on 4 billion rows](../../scale-run-cell-map.md), on `3611df29`.
 
@@ -9,4 +9,11 @@ The log has 495 further calibrated searches that were slow. Their medians are 2.
 
 **Cause.** By inference from that stage and from the refusals after 5 s: a calibrated search that opens many clusters waits in `reserve_wide_state` behind the conservative ones, which run one at a time on a table of this size.
 
-**Test.** None yet. It should assert that a wide calibrated search is answered while conservative ones hold and await that memory.
+It also reserved the state for all clusters of the table, as they do, although none of its checks opens them all.
+
+**Fix.** A calibrated search reserves for four times the clusters of its round, from a budget of its own. If it exceeds them, on either path, it gives that back and reserves again.
+
+**Cost.** That budget is a quarter of the former one, so a quarter fewer conservative searches run at once on a table where several fit. The large run was not repeated.
+A wide calibrated search still shares the CPU budget of the costly ones, and gets 429 once eight of those for each thread are admitted. That takes about three times this run's rate.
+
+**Test.** `calibrated_wide_search_does_not_wait_for_conservative_ones` in `vlake-query`. It tests the budgets, and not a whole search.

@@ -221,11 +221,16 @@ impl<'a> Context<'a> {
 
     /// See [`super::wide_searches`]. The wait does not count against the deadline, because each search before this one
     /// may take longer than that. Only a search that may be shed fails, after [`MAX_WIDE_STATE_DELAY`].
-    pub async fn reserve_wide_state(&self, cluster_count: usize) -> Result<Reservation> {
+    pub async fn reserve_wide_state(
+        &self,
+        cluster_count: usize,
+        is_calibrated: bool,
+    ) -> Result<Reservation> {
         let searches = &self.resources.wide_searches;
         // An urgent measurement must not wait behind the conservative searches that it will end.
         let priority = if self.is_client_search { self.priority } else { Priority::Background };
-        let reserve = self.run_as_work(searches.reserve_state(priority, cluster_count));
+        let reserve =
+            self.run_as_work(searches.reserve_state(priority, cluster_count, is_calibrated));
         if !self.may_shed() {
             return Ok(reserve.await);
         }
@@ -496,11 +501,21 @@ mod tests {
             Resources::start(Environment::for_test(0), QueryOptions::default());
         let run_search = async |may_shed| {
             let context = Context::for_search(&resources, Deadline::start_call(), may_shed);
-            let reservation = context.reserve_wide_state(CLUSTER_COUNT).await;
+            let reservation = context.reserve_wide_state(CLUSTER_COUNT, false).await;
             tokio::time::sleep(Duration::from_secs(3)).await;
             reservation.is_ok()
         };
         let outcomes = futures::future::join_all([true, true, true, false].map(run_search)).await;
         assert_eq!(outcomes, [true, true, false, true]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn calibrated_wide_search_does_not_wait_for_conservative_ones() {
+        let (resources, _guard) =
+            Resources::start(Environment::for_test(0), QueryOptions::default());
+        let create_context = || Context::for_search(&resources, Deadline::start_call(), true);
+        let _reservation = create_context().reserve_wide_state(2_000_000, false).await.unwrap();
+        assert!(create_context().reserve_wide_state(40_000, false).await.is_err());
+        assert!(create_context().reserve_wide_state(40_000, true).await.is_ok());
     }
 }

@@ -17,8 +17,9 @@ use crate::admission::{Context, Stage};
 use crate::cache::{IndexView, TableState};
 use crate::fan_out::Peers;
 
-/// A trial has no check that opens all clusters, so it reserves the state for this times those of its first wide round.
-const TRIAL_GROWTH: usize = 4;
+/// A trial or a calibrated search has no check that opens all clusters, so it reserves the state for this times those of its
+/// round. It reserves again if it exceeds them.
+const RESERVED_CLUSTER_FACTOR: usize = 4;
 /// Calibrated searches up to this `k` are the traffic whose latency the scheduler protects.
 const MAX_TYPICAL_K: usize = 100;
 
@@ -94,7 +95,7 @@ pub(crate) async fn search_index(
         PathChoice::Trial => search.into_trial(),
     };
     context.stages.start_stage(Stage::Local);
-    let (mut wide_permit, mut costly_permit) = (None, None);
+    let (mut wide_permit, mut costly_permit, mut reserved_cluster_count) = (None, None, 0);
     let (mut used_cpu_time, mut max_cpu_time) = (Duration::ZERO, Duration::ZERO);
     for stage in iter::once(Stage::SeedRound).chain(iter::repeat(Stage::LaterRounds)) {
         let next_round;
@@ -128,10 +129,15 @@ pub(crate) async fn search_index(
             let cluster_row_count = index.snapshot.get_row_count() / cluster_count as u64;
             context
                 .expect_index_scan(cluster_row_count * (round.probes.len() * vector.len()) as u64);
-            if wide_permit.is_none() {
-                let max_count =
-                    if is_trial { TRIAL_GROWTH * round.probes.len() } else { usize::MAX };
-                let reserve = context.reserve_wide_state(cluster_count.min(max_count));
+            if reserved_cluster_count < round.probes.len().min(cluster_count) {
+                let is_calibrated = search.get_membership().is_some();
+                reserved_cluster_count = match is_trial || is_calibrated {
+                    true => cluster_count.min(RESERVED_CLUSTER_FACTOR * round.probes.len()),
+                    false => cluster_count,
+                };
+                // A search that waits holds no reservation, so two cannot wait for each other.
+                drop(wide_permit.take());
+                let reserve = context.reserve_wide_state(reserved_cluster_count, is_calibrated);
                 wide_permit = Some(Box::pin(reserve).await?);
             }
         }
