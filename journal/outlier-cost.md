@@ -44,7 +44,7 @@ So the difference lies in what a table has learned at the time of a measurement.
 | [A new concentric class took the margin from a fifth of its traffic](bugs/searches/concentric-class-makes-searches-conservative.md) | Over half of the refined rows of the first 25 s on 1M x 768. It came with abaa9357, between the two sharded runs |
 | [Searches in a margin were admitted like cheap ones](bugs/searches/margin-searches-displace-ordinary-ones.md) | Only in the code. It would explain that stored-like searches were refused |
 
-No fix lowers an effort, or admits a query without a measurement that admitted it before. The sharded table of 10M x 768 did not run again, so the share of each cause in its figures is unknown.
+No fix lowers an effort, or admits a query without a measurement that admitted it before. They were not timed one by one. The sharded table of 10M x 768 did not run again, so the share of each cause in its figures is unknown.
 
 ## Rejected options
 

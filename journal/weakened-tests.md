@@ -229,7 +229,7 @@ the main test files on recall, row changes, snapshots, backups and lake tables. 
 | --- | --- | --- |
 | `update_undoes_no_write_during_its_first_attempt` | **Weaker** than at 6ef9239c: it counts no conflicts. The old count is wrong now, because the update selects again | Measure the count for both values of `is_retired`, and assert it |
 | `burst_of_one_query_leaves_its_stratum_enabled` | **Weaker in cost,** stricter in recall. The hard query had to stay calibrated, and now 90% of the ordinary ones must. That follows the manual's rule for repeated queries | Require that the burst leaves the calibrated share of the same ordinary queries unchanged. Done since |
-| The learned mode, for the four sets in `is_expected_failure` | As strict as at 6ef9239c, but below the promise: 0.936 for 100 queries and 0.930 for 50, after a burst. Two were added after they had failed 0.95, so they are **weaker** than at b817e32d | Fix the recall and delete the list. Until then, `seed 11153` needs an expected failure at 0.95, which it has since |
+| The learned mode, for the four sets in `is_expected_failure` | As strict as at 6ef9239c, but below the promise: 0.936 for 100 queries and 0.930 for 50, after a burst. Two were added after they had failed 0.95, so they are **weaker** than at b817e32d | Fix the recall and delete the list. Until then, `seed 11153` needs an expected failure at 0.95. It and the set without normalization have since been fixed, and left the list |
 | `replacement_beside_updates_commits_within_the_deadline` | It asserts the right result, but for one seed. **Not restored:** the known issue with repeated folds has no expected failure | A scripted one, in which a fold commits during each attempt |
 | `test_python_update_widens_a_column_and_keeps_the_other_rows` | **Weaker** than at b817e32d, by an intended change. No test has replaced its list with 0.1 | Require that Python reads 0.1 and `[0.1]` back as float32 |
 | The two other tests that lost an expected-failure mark: the drop with a damaged first entry, and the backup without a cell map | Stricter: both assert the right result | |

@@ -12,4 +12,5 @@ It also changed the samples of every seeded test, and three of them failed: `cha
 `hard_query_with_many_searches_keeps_the_mean_over_all_searches` (recall 0.893) and `burst_of_one_query_leaves_its_stratum_enabled`.
 Those failures were not traced, and the change was undone. A full fix must measure the admitted samples of each request, and let them raise the effort.
 
-**Test.** `calibrate_measures_later_samples_that_a_stratum_admits` in `crates/vlake-node/tests/recall/search_paths.rs` is a strict expected failure, with a recall of 0.936.
+**Test.** `calibrate_measures_later_samples_that_a_stratum_admits` in `crates/vlake-node/tests/recall/search_paths.rs` is a strict expected failure. The mixture had a recall of 0.936, and has 0.958 to 0.968 with [a least effort](seed-round-absorbs-effort-factors.md).
+The cause remains, so the test now also requires 0.95 of the large topics alone.

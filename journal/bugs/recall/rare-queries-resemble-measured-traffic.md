@@ -11,9 +11,11 @@
 | `foreign_queries_within_a_class_keep_their_recall_under_dot` | Unmeasured queries on a table whose usual ones need little effort | 0.912 |
 | `queries_like_the_rows_within_a_class_keep_their_recall_under_dot` | On that table, new rows as queries, after samples that are stored rows with noise | 0.946 |
 
+The second is fixed by [a least effort](seed-round-absorbs-effort-factors.md), with 0.964 to 0.982 on six indexes, and is an ordinary test now. The third had 0.900 to 0.940 on them, and the fourth 0.935 to 0.963.
+
 These figures move with unrelated commits, which change the index's seed: the second and third were 0.949 and 0.907 later. So did the fourth set appear, and a fifth with 0.948 over 50 queries,
-`seed 11153, nearest rows deleted before a rebuild`. On eight indexes of that table it had 0.942 to 0.976, and two of them missed 0.95. So its expected failure,
-`queries_within_a_class_keep_their_recall_after_a_rebuild_drops_their_nearest_rows`, requires 0.95 of up to 32 indexes. The learned mode holds these sets to the bound of 6ef9239c. No fix was tried for the last two.
+`seed 11153, nearest rows deleted before a rebuild`. On eight indexes of that table it had 0.942 to 0.976, and two of them missed 0.95. With the least effort, 32 indexes had 0.956 to 0.990,
+and `queries_within_a_class_keep_their_recall_after_a_rebuild_drops_their_nearest_rows` requires 0.95 of three. The learned mode holds only the third and fourth set to the bound of 6ef9239c.
 
 Once such queries are frequent, the audits correct the stratum. Until then they lower the table's mean only by their share.
 

@@ -109,13 +109,15 @@ impl TrafficClass {
     }
 
     /// Returns `None` if `scores` are beyond the margin, or if it or a stratum that it extends has no effort for
-    /// `recall_target`.
+    /// `recall_target`. Each of them counts with at least `min_effort`.
     pub(crate) fn find_margin_effort(
         &self,
         scores: OutlierScores,
         recall_target: f64,
+        min_effort: f32,
     ) -> Option<f32> {
-        let find_effort = |stratum: &Stratum| Some(stratum.curve.find_effort(recall_target)?.0);
+        let find_effort =
+            |stratum: &Stratum| Some(stratum.curve.find_effort(recall_target)?.0.max(min_effort));
         let measured_effort = find_effort(&self.margin.stratum)?;
         self.list_surrounded_strata(scores)?.try_fold(measured_effort, |effort, stratum| {
             Some(effort.max(MIN_EFFORT_FACTOR * find_effort(stratum)?))

@@ -2,9 +2,10 @@
 
 use vlake_api::{SearchRequest, SearchResponse};
 use vlake_core::{Metric, RowId};
-use vlake_workload::ndarray::{Axis, s};
+use vlake_workload::ndarray::{Array1, Axis, s};
 use vlake_workload::{Generator, Stream, Vectors};
 
+use crate::generate_noise;
 use crate::search_path_changes::calibrate_table;
 use crate::table::TestTable;
 
@@ -33,17 +34,20 @@ async fn search_all(table: &TestTable, queries: &Vectors, exact: bool) -> Vec<Se
     responses
 }
 
+fn list_result_ids(responses: &[SearchResponse]) -> impl Iterator<Item = i64> {
+    responses.iter().flat_map(|it| &it.results).map(|result| match result.id {
+        RowId::Int64(id) => id,
+        RowId::String(_) => unreachable!("the table has int64 ids"),
+    })
+}
+
 /// Deletes the results of `queries` [`STEP_COUNT`] times. Returns the mean number of store reads of those searches.
 async fn delete_results(table: &mut TestTable, queries: &Vectors) -> f64 {
     let mut read_count = 0;
     for _ in 0..STEP_COUNT {
         let responses = search_all(table, queries, false).await;
         read_count += responses.iter().map(|it| it.stats.storage_read_count).sum::<u64>();
-        let ids = responses.iter().flat_map(|it| &it.results).map(|result| match result.id {
-            RowId::Int64(id) => id,
-            RowId::String(_) => unreachable!("the table has int64 ids"),
-        });
-        table.delete(ids).await;
+        table.delete(list_result_ids(&responses)).await;
     }
     read_count as f64 / (STEP_COUNT * QUERY_COUNT) as f64
 }
@@ -93,4 +97,34 @@ async fn searches_that_delete_their_results_scan_at_most_three_times_the_rows() 
         last.mean_scanned_row_count <= 3 * first.mean_scanned_row_count,
         "deleted results have raised the scanned rows: {first}; {last}"
     );
+}
+
+/// Few large topics, and variances that fall with the dimension's index. The seed round alone meets the target there.
+fn generate_easy_rows(seed: u64, row_count: usize) -> Vectors {
+    const TOPIC_COUNT: usize = 30;
+    let topics = Vec::from_iter((0..row_count).map(|index| index % TOPIC_COUNT));
+    let centers = generate_noise(1, (TOPIC_COUNT, DIMENSION)).select(Axis(0), &topics);
+    let deviations = Array1::from_iter((1..=DIMENSION).map(|rank| (rank as f32).powf(-0.5)));
+    (centers + 0.7 * generate_noise(seed, (row_count, DIMENSION))) * deviations
+}
+
+#[tokio::test(start_paused = true)]
+async fn searches_that_need_only_the_seed_round_scan_more_among_deleted_results() {
+    let rows = generate_easy_rows(2, ROW_COUNT);
+    let mut table = TestTable::build_with_delayed_deltas(Metric::Cosine, rows).await;
+    calibrate_table(&table, &generate_easy_rows(3, SAMPLE_QUERY_COUNT), None).await;
+    let queries = generate_easy_rows(4, 200);
+    let mut row_counts = Vec::new();
+    for step in 0..8 {
+        let measurement = table.measure_recall(&format!("step {step}"), &queries, 10).await;
+        assert!(
+            measurement.keeps_promise() && measurement.calibrated_share > 0.95,
+            "{measurement}"
+        );
+        let responses = search_all(&table, &queries, false).await;
+        table.delete(list_result_ids(&responses)).await;
+        row_counts.push(measurement.mean_scanned_row_count);
+    }
+    // Seven deleted rows for each result multiply the effort by the root of 8.
+    assert!(2 * row_counts[7] > 5 * row_counts[0], "the scanned rows were {row_counts:?}");
 }

@@ -455,6 +455,8 @@ async fn calibrate_measures_later_samples_that_a_stratum_admits() {
     let table = TestTable::build_with_default_monitor(Metric::Cosine, rows).await;
     table.node.calibrate_table("t", create_request(&samples, 10, None)).await.unwrap();
     table.check_recall("after sorted samples", &queries, 10).await;
+    let large_topic_queries = queries.slice(s![250.., ..]).to_owned();
+    table.check_recall("large topics after sorted samples", &large_topic_queries, 10).await;
 }
 
 #[tokio::test(start_paused = true)]

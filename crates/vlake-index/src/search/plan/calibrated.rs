@@ -9,6 +9,7 @@ use std::sync::Arc;
 use super::classify::{Admission, classify_query};
 use super::hidden_rows::HiddenRowRule;
 use super::parameters::StopParameters;
+use super::rank_rule::RankRule;
 use super::{Search, SearchPath};
 use crate::classes::{
     FilterRegime, MAX_CURVE_EFFORT, Membership, SearchFeatures, SearchKind, TrafficClasses,
@@ -26,6 +27,10 @@ const REMOTE_EFFORT: f32 = MAX_CURVE_EFFORT;
 /// The least effort at a skew of 1. A stratum of skewed searches may have been measured on those that a random filter
 /// gives by chance.
 const SKEWED_EFFORT: f32 = 0.5;
+/// Below [`RankRule::compute_seed_effort`], the seed round gives the measured recall and would absorb each factor for a harder
+/// search. So a stratum has at least this share of that effort, at which a usual search still needs no further round. See
+/// journal/bugs/recall/seed-round-absorbs-effort-factors.md.
+const MIN_SEED_EFFORT_SHARE: f32 = 0.8;
 
 /// What a search needs to take the calibrated path.
 #[derive(Clone)]
@@ -41,6 +46,7 @@ pub(super) struct PendingAdmission<'a> {
     path: CalibratedPath,
     vector: Arc<[f32]>,
     vector_score: f32,
+    min_stratum_effort: f32,
     conservative_effort: f32,
     conservative_parameters: &'a StopParameters,
 }
@@ -59,8 +65,10 @@ impl Search<'_> {
         if path.classes.classes[class].popular_queries.is_excluded(&vector) {
             return self;
         }
+        let rule = RankRule { parameters: &StopParameters::CALIBRATED, ..self.attempt.rule };
+        let min_stratum_effort = MIN_SEED_EFFORT_SHARE * rule.compute_seed_effort();
         if let Some(Admission { membership, effort, vector_score, needs_bounded_checks }) =
-            classify_query(&path, (class, vector_score), None, &vector)
+            classify_query(&path, min_stratum_effort, (class, vector_score), None, &vector)
         {
             let conservative_parameters =
                 std::mem::replace(&mut self.attempt.rule.parameters, &StopParameters::CALIBRATED);
@@ -68,6 +76,7 @@ impl Search<'_> {
                 path,
                 vector,
                 vector_score,
+                min_stratum_effort,
                 conservative_effort: self.base_effort,
                 conservative_parameters,
             });
@@ -112,9 +121,15 @@ impl Search<'_> {
     pub(super) fn plan_escalation(&mut self, query: &mut Query<'_>) -> Option<Round> {
         let (pending, Membership { class, .. }) =
             (self.pending_admission.take()?, self.get_membership()?);
-        let PendingAdmission { path, vector, vector_score, .. } = &pending;
-        let admission =
-            classify_query(path, (class, *vector_score), Some(&self.get_features()), vector);
+        let PendingAdmission { ref path, ref vector, vector_score, min_stratum_effort, .. } =
+            pending;
+        let admission = classify_query(
+            path,
+            min_stratum_effort,
+            (class, vector_score),
+            Some(&self.get_features()),
+            vector,
+        );
         // Deleted neighbors make many usual queries look unusual, so the features then decide only the effort, and
         // neither the path nor the stratum. A filter's features count fully.
         if self.options.filter.is_none() && self.count_hidden_rows() >= self.attempt.rule.k {

@@ -23,9 +23,10 @@ pub(super) struct Admission {
 }
 
 /// Returns `None` for the conservative path. The normalized `vector` has `vector_score` in its `class`, and only a complete
-/// search has `features`.
+/// search has `features`. Each stratum counts with at least `min_effort`, before any factor.
 pub(super) fn classify_query(
     path: &CalibratedPath,
+    min_effort: f32,
     (class, vector_score): (usize, f32),
     features: Option<&SearchFeatures>,
     vector: &[f32],
@@ -35,7 +36,7 @@ pub(super) fn classify_query(
         features: features.map_or(0.0, |it| path.classes.classes[class].score_features(it)),
     };
     let scores = score_query(class, vector_score);
-    admit_query(path, class, scores, vector).or_else(|| {
+    admit_query(path, min_effort, class, scores, vector).or_else(|| {
         // A stratum that has the query is disabled.
         if path.classes.classes[class].find_stratum(scores).is_some() {
             return None;
@@ -44,12 +45,13 @@ pub(super) fn classify_query(
             (path.classes.find_previous_class(class, vector)).filter(|&(class, _)| {
                 !path.classes.classes[class].popular_queries.is_excluded(vector)
             })?;
-        admit_query(path, class, score_query(class, vector_score), vector)
+        admit_query(path, min_effort, class, score_query(class, vector_score), vector)
     })
 }
 
 fn admit_query(
     path: &CalibratedPath,
+    min_effort: f32,
     class: usize,
     scores: OutlierScores,
     vector: &[f32],
@@ -64,7 +66,7 @@ fn admit_query(
     };
     let admit_by_stratum = |index: usize| {
         let (effort, _) = nearest.strata[index].curve.find_effort(recall_target)?;
-        Some(create_admission(Membership { class, stratum: Some(index) }, effort))
+        Some(create_admission(Membership { class, stratum: Some(index) }, effort.max(min_effort)))
     };
     let admit_as_copy = || {
         let queries = Some(&nearest.popular_queries);
@@ -73,7 +75,7 @@ fn admit_query(
         Some(create_admission(Membership { class, stratum: None }, effort))
     };
     let admit_by_margin = || {
-        let effort = nearest.find_margin_effort(scores, recall_target)?;
+        let effort = nearest.find_margin_effort(scores, recall_target, min_effort)?;
         let needs_bounded_checks = nearest.find_noiseless_stratum(scores).is_none();
         Some(Admission {
             needs_bounded_checks,

@@ -56,15 +56,11 @@ impl RankRule<'_> {
     /// The number of nodes to visit at a level where the best rows' nodes have `mean_rank`.
     pub fn compute_target(&self, level: &LevelRule, mean_rank: f32) -> f32 {
         let Self { parameters, rows, matches, .. } = *self;
-        let score = rows.out_of_distribution_score;
         let rank_exponent = self.interpolate(parameters.rank_exponent);
         let node_share = if level.counts_matching_nodes { matches.cluster_share } else { 1.0 };
         let mean_rank = mean_rank * node_share;
         let ranked_count = self.interpolate(level.multiplier) * mean_rank.powf(rank_exponent);
-        let ByDistribution(min_exponent, max_exponent) = level.size_exponent;
-        let size_exponent = min_exponent + score * (max_exponent - min_exponent);
-        let initial_count =
-            self.interpolate(level.initial) * (self.cluster_count * node_share).powf(size_exponent);
+        let initial_count = self.compute_initial_count(level, node_share);
         let hidden_factor = self.compute_hidden_factor(rows.hidden_ratio);
         let FilterRule { rank_multiple, sparse_rank_multiple, .. } = parameters.filter;
         let min_multiple =
@@ -77,6 +73,20 @@ impl RankRule<'_> {
             * self.compute_flatness_factor(level)
             * self.probe_expansion_factor
             / node_share
+    }
+
+    /// The least target of `level` at an effort of 1, if the search routes among `node_share` of the clusters.
+    fn compute_initial_count(&self, level: &LevelRule, node_share: f32) -> f32 {
+        let ByDistribution(min_exponent, max_exponent) = level.size_exponent;
+        let size_exponent =
+            min_exponent + self.rows.out_of_distribution_score * (max_exponent - min_exponent);
+        self.interpolate(level.initial) * (self.cluster_count * node_share).powf(size_exponent)
+    }
+
+    /// The effort at which the easiest search needs the cells that its seed round scans at any effort.
+    pub fn compute_seed_effort(&self) -> f32 {
+        self.interpolate(self.parameters.seed_cell_count)
+            / self.compute_initial_count(&self.parameters.cell, 1.0)
     }
 
     /// The factor on the target of `level` for the flatness of the results.
