@@ -1,6 +1,6 @@
 //! Reads every byte of a generation's objects.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use futures::stream::{self, StreamExt};
@@ -40,12 +40,17 @@ pub async fn verify_runs(
     let Some(generation) = snapshot.get_generation() else { return Ok((Vec::new(), None)) };
     let bases = (0..).zip(generation.bases.iter());
     let bases = bases.map(|(shard, base)| {
-        (RunCursor::Base(shard), &base.object, base.row_count..=base.row_count)
+        (RunCursor::Base(shard), &base.object, base.row_count..=base.row_count, 0..FileId::MAX)
     });
     let deltas = generation.deltas.iter();
     let deltas = deltas.map(|delta| {
         let min_count = if delta.omitted_files.is_empty() { delta.row_count } else { 0 };
-        (RunCursor::Delta(delta.file_ids.end - 1), &delta.object, min_count..=delta.row_count)
+        (
+            RunCursor::Delta(delta.file_ids.end - 1),
+            &delta.object,
+            min_count..=delta.row_count,
+            delta.file_ids.clone(),
+        )
     });
     let mut runs = bases.chain(deltas).skip_while(|(cursor, ..)| *cursor < start);
     // The model is read again for each part, so it must not dominate.
@@ -70,8 +75,8 @@ pub async fn verify_runs(
             let (pool, model) = (&pool, &model);
             let checks: Vec<_> = part
                 .into_iter()
-                .map(|(kind, object, row_count)| async move {
-                    (&object.path, verify_run(pool, model, kind, object, row_count).await)
+                .map(|(kind, object, row_count, file_ids)| async move {
+                    (&object.path, verify_run(pool, model, kind, object, row_count, file_ids).await)
                 })
                 .collect();
             let mut outcomes: Vec<_> =
@@ -123,6 +128,7 @@ async fn verify_run(
     kind: RunCursor,
     object: &vlake_catalog::RunObject,
     expected_counts: RangeInclusive<u64>,
+    file_ids: Range<FileId>,
 ) -> Result<()> {
     let resources = pool.reserve(object.size_bytes).await;
     let clusters = get_all_clusters(model);
@@ -130,8 +136,15 @@ async fn verify_run(
         RunCursor::Base(_) => (Some(object), &[][..]),
         RunCursor::Delta(_) => (None, std::slice::from_ref(object)),
     };
-    let entry_count =
-        Merger::open(&resources, model, base, deltas, clusters).await?.count_entries().await?;
+    let (entry_count, foreign_count) = Merger::open(&resources, model, base, deltas, clusters)
+        .await?
+        .count_entries(file_ids)
+        .await?;
+    // The checksums of another delta of the same size are valid too.
+    if foreign_count > 0 {
+        let path = &object.path;
+        return Err(Error::corrupt(format!("{path} has {foreign_count} entries of other files")));
+    }
     if !expected_counts.contains(&entry_count) {
         let (path, expected_count) = (&object.path, expected_counts.end());
         return Err(Error::corrupt(format!(

@@ -10,9 +10,9 @@ use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vlake_catalog::RowPosition;
+use vlake_catalog::{IdRun, RowPosition};
 use vlake_core::envelope::Format;
-use vlake_core::{Result, RowIdRef};
+use vlake_core::{Error, Result, RowIdRef};
 use xxhash_rust::xxh3::xxh3_64;
 
 const LEAF_FORMAT: Format = Format { name: "id run leaf", magic: *b"VLIL", version: 2 };
@@ -63,6 +63,14 @@ impl IdLeaf {
         Ok(Self(LEAF_FORMAT.decode::<Vec<_>>(bytes)?.into_iter().map(add_steps).collect()))
     }
 
+    /// Fails for a leaf of another run of the table, whose checksum is valid too. Runs share no position.
+    pub fn check_positions(&self, run: &IdRun) -> Result<()> {
+        match self.0.first().is_none_or(|entry| run.positions.contains(&entry.position)) {
+            true => Ok(()),
+            false => Err(create_foreign_node_error(run)),
+        }
+    }
+
     pub fn find_entries(&self, key: u64) -> impl Iterator<Item = IdEntry> {
         let entries = &self.0[self.0.partition_point(|entry| entry.key < key)..];
         entries.iter().copied().take_while(move |entry| entry.key == key)
@@ -84,6 +92,14 @@ impl IdBranch {
         BRANCH_FORMAT.decode(bytes).map(Self)
     }
 
+    /// Fails for the root of another run, which can lead to no leaf.
+    pub fn check_root_keys(&self, run: &IdRun) -> Result<()> {
+        match join_keys(&self.0).is_none_or(|keys| keys == run.keys) {
+            true => Ok(()),
+            false => Err(create_foreign_node_error(run)),
+        }
+    }
+
     /// Yields each child that may have one of the ascending `keys`, with those keys.
     pub fn find_children<'a>(&self, keys: &'a [u64]) -> Vec<(Range<u64>, &'a [u64])> {
         let mut children = Vec::new();
@@ -98,6 +114,10 @@ impl IdBranch {
         }
         children
     }
+}
+
+fn create_foreign_node_error(run: &IdRun) -> Error {
+    Error::corrupt(format!("{} has the entries of another run", run.object.path))
 }
 
 /// Those of the ascending `keys` that are within `bounds`.

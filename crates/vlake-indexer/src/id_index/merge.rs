@@ -171,8 +171,9 @@ impl<'a> Cursor<'a> {
                 store.get_range(&object.path, start..self.leaves[count - 1].range.end).await?;
             for leaf in self.leaves.drain(..count) {
                 let size_bytes = leaf.range.end.saturating_sub(leaf.range.start) as usize;
-                self.entries
-                    .extend(IdLeaf::decode(&content.split_to(size_bytes.min(content.len())))?.0);
+                let leaf = IdLeaf::decode(&content.split_to(size_bytes.min(content.len())))?;
+                leaf.check_positions(self.run)?;
+                self.entries.extend(leaf.0);
             }
         }
         Ok(true)

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use futures::future::{BoxFuture, FutureExt};
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use vlake_catalog::RunObject;
-use vlake_core::Result;
+use vlake_core::{FileId, Result};
 use vlake_index::{ClusterId, Model};
 
 use super::reader::{Source, open_base_run, open_block_run};
@@ -107,12 +107,19 @@ impl Merger {
         self.cursors.len()
     }
 
-    pub async fn count_entries(self) -> Result<u64> {
+    /// Returns the numbers of entries within `file_ids` and outside them.
+    pub async fn count_entries(self, file_ids: Range<FileId>) -> Result<(u64, u64)> {
         let batches = self.into_batches(usize::MAX, MIN_BATCH_SIZE_BYTES);
-        let add_batch = async |count: u64, batch: Vec<Slice>| {
-            Ok(count + batch.iter().map(|slice| slice.range.len() as u64).sum::<u64>())
+        let add_batch = move |mut counts: (u64, u64), batch: Vec<Slice>| {
+            for entry in batch.iter().flat_map(Slice::iter) {
+                match file_ids.contains(&entry.file_id) {
+                    true => counts.0 += 1,
+                    false => counts.1 += 1,
+                }
+            }
+            std::future::ready(Ok(counts))
         };
-        batches.try_fold(0, add_batch).await
+        batches.try_fold((0, 0), add_batch).await
     }
 
     /// A batch holds whole clusters. Only a cluster with more than `max_cluster_row_count` entries

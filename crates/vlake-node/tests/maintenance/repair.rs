@@ -1,6 +1,11 @@
 //! The objects that readers do without are repaired also on a table without writes.
 
+use std::collections::BTreeSet;
+
+use tokio::time::sleep;
+use vlake_api::{GetRequest, SearchRequest};
 use vlake_cluster::Role;
+use vlake_core::RowId;
 use vlake_storage::Store;
 
 use crate::support::*;
@@ -36,24 +41,76 @@ async fn lost_checkpoint_roots_are_replaced_after_verify() {
     check_repair(40, ".checkpoint").await;
 }
 
-/// An open bug: see journal/bugs/maintenance/overwritten-run-gives-wrong-answers.md.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "verify accepts the bytes of another delta")]
-async fn delta_that_is_overwritten_with_another_of_its_size_fails_verify() {
+/// Gives one of `paths` the bytes of another one of the same size.
+async fn overwrite_run(store: &TestStore, paths: &[&str]) {
+    let mut contents = store.read_objects().await;
+    contents.retain(|path, _| paths.contains(&path.as_str()));
+    let mut pairs =
+        contents.iter().flat_map(|left| contents.values().map(move |right| (left, right)));
+    let ((path, _), other_content) =
+        pairs.find(|((_, left), right)| left.len() == right.len() && left != right).unwrap();
+    store.0.put(path, other_content.clone()).await.unwrap();
+}
+
+/// The deltas have the ids 1000 and 1001.
+async fn create_overwritten_delta() -> TestNode {
     let node = TestNode::start(&Role::ALL).await;
     node.append_rows(0..1000).await;
     node.rebuild_index().await;
     for id in [1000, 1001] {
         node.append_rows(id..id + 1).await;
-        tokio::time::sleep(RETENTION / 20).await;
+        sleep(RETENTION / 20).await;
     }
-    let mut contents = node.store.read_objects().await;
-    contents.retain(|path, _| path.ends_with(".delta"));
-    let mut pairs =
-        contents.iter().flat_map(|left| contents.values().map(move |right| (left, right)));
-    let ((path, _), other_content) =
-        pairs.find(|((_, left), right)| left.len() == right.len() && left != right).unwrap();
-    node.store.0.put(path, other_content.clone()).await.unwrap();
+    let paths = node.store.list_paths(".delta").await;
+    overwrite_run(&node.store, &Vec::from_iter(paths.iter().map(String::as_str))).await;
+    node
+}
+
+#[tokio::test(start_paused = true)]
+async fn delta_that_is_overwritten_with_another_of_its_size_fails_verify() {
+    let node = create_overwritten_delta().await;
     let problems = node.node.verify_table(TABLE).await.unwrap().problems;
     assert!(!problems.is_empty(), "verify accepts the bytes of another delta");
+}
+
+/// An open bug: see journal/bugs/maintenance/overwritten-run-gives-wrong-answers.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a search misses the row of an overwritten delta")]
+async fn delta_that_is_overwritten_with_another_of_its_size_gives_no_wrong_search() {
+    let node = create_overwritten_delta().await;
+    node.node.stop().await;
+    let node = node.store.start_node(&Role::ALL, 2).await;
+    for id in [1000, 1001] {
+        match node.node.search(TABLE, SearchRequest::new(create_vector(id), 10)).await {
+            Ok(response) => assert!(
+                response.results.iter().any(|result| result.id == RowId::Int64(id)),
+                "a search misses the row of an overwritten delta"
+            ),
+            Err(error) => assert!(error.is_damage(), "{error}"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn id_run_that_is_overwritten_with_another_of_its_size_fails_verify_and_gives_no_wrong_get() {
+    // The second run has other ids, or the same ones.
+    for (second_start, is_verified) in [(5000, true), (5000, false), (1000, false)] {
+        let node = TestNode::start(&Role::ALL).await;
+        for start in [1000, second_start] {
+            node.append_rows(start..start + 2100).await;
+            sleep(RETENTION / 5).await;
+        }
+        let table = node.node.get_catalog().open_table(TABLE).await.unwrap();
+        let head = table.get_fresh_head().await.unwrap();
+        let paths = Vec::from_iter(head.get_id_runs().iter().map(|run| &*run.object.path));
+        overwrite_run(&node.store, &paths).await;
+        node.node.stop().await;
+        let node = node.store.start_node(&Role::ALL, 2).await;
+        if is_verified {
+            assert_eq!(node.node.verify_table(TABLE).await.unwrap().problems.len(), 1);
+        }
+        let ids = BTreeSet::from([1001, second_start + 1]);
+        let request = GetRequest::new(ids.into_iter().map(RowId::Int64).collect());
+        assert_eq!(node.node.get_rows(TABLE, request).await.unwrap().rows.len(), 2);
+    }
 }

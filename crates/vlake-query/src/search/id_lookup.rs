@@ -278,6 +278,7 @@ impl<'a> Lookup<'a> {
             return Ok(());
         }
         let root = self.load_node(run, run.object.get_directory_range(), IdBranch::decode).await?;
+        root.check_root_keys(run)?;
         let branches = stream::iter(root.find_children(keys)).map(|(range, keys)| async move {
             let branch = self.load_node(run, range, IdBranch::decode).await?;
             Result::<_>::Ok(stream::iter(branch.find_children(keys)).map(Ok))
@@ -285,6 +286,7 @@ impl<'a> Lookup<'a> {
         let leaves = branches.buffer_unordered(CONCURRENT_READ_COUNT).try_flatten().boxed();
         let search_leaf = |(range, keys)| async move {
             let leaf = self.load_node(run, range, IdLeaf::decode).await?;
+            leaf.check_positions(run)?;
             self.add_candidates(&leaf, keys, &run.positions).await
         };
         leaves.try_for_each_concurrent(CONCURRENT_READ_COUNT, search_leaf).await

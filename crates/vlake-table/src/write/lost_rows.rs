@@ -75,11 +75,13 @@ impl Writer {
             run.positions.contains(position) && lost_files.contains_key(&position.file_id)
         };
         let root = IdBranch::decode(&read_node(run.object.get_directory_range()).await?)?;
+        root.check_root_keys(run)?;
         for (range, keys) in root.find_children(keys) {
             let leaves = &IdBranch::decode(&read_node(range).await?)?.find_children(keys);
             let search_leaf = |index: usize| async move {
                 let (range, keys) = &leaves[index];
                 let leaf = IdLeaf::decode(&read_node(range.clone()).await?)?;
+                leaf.check_positions(run)?;
                 let entries = keys.iter().flat_map(|key| leaf.find_entries(*key));
                 Result::<_>::Ok(Vec::from_iter(entries.filter(is_selected)))
             };
