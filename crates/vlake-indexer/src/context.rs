@@ -36,6 +36,8 @@ pub struct NodeContext {
     /// Its transfers yield to a congested store.
     pub background: ResourcePool,
     pub models: ModelCache,
+    /// Held from a preload's check of the capacity of `models` until it has filled that capacity.
+    pub preload_lock: Mutex<()>,
     /// Bounds the builds that this node runs alone, each of which holds a model between its steps.
     pub local_builds: Arc<Semaphore>,
     /// The table uuid and name of each kind of work whose latest attempt failed.
@@ -77,6 +79,8 @@ pub struct Context {
     pub observations: parking_lot::Mutex<Observations>,
     /// Lets concurrent work share one read of the model.
     model_lock: Mutex<()>,
+    /// The same for the cell map.
+    cell_map_lock: Mutex<()>,
 }
 
 impl Drop for Context {
@@ -97,6 +101,7 @@ impl Context {
             built_encoder: None.into(),
             observations: Default::default(),
             model_lock: Mutex::new(()),
+            cell_map_lock: Mutex::new(()),
         }
     }
 
@@ -197,6 +202,7 @@ impl Context {
         let Some(object) = &generation.cell_map else {
             return Ok(Encoder { model, cell_map: None });
         };
+        let _guard = self.cell_map_lock.lock().await;
         if let Some(cell_map) = node.models.get_cell_map(&generation.model) {
             return Ok(Encoder { model, cell_map });
         }

@@ -26,6 +26,7 @@ mod merge;
 mod models;
 mod observer;
 mod options;
+mod preload;
 mod rebuild;
 mod resources;
 mod rows;

@@ -7,6 +7,10 @@ use parking_lot::Mutex;
 use vlake_catalog::ObjectRef;
 use vlake_index::{CellMap, Model};
 
+/// Beside an entry that fills the cache, the others may take one part in this many of the capacity. Otherwise each delta
+/// of a small table would evict the cell map of a large one.
+const SMALL_ENTRY_DIVISOR: u64 = 8;
+
 /// Evicts the least recently used, but keeps the latest one whatever its size.
 pub struct ModelCache {
     capacity_bytes: u64,
@@ -65,10 +69,21 @@ impl ModelCache {
     }
 
     fn evict_entries(&self, entries: &mut VecDeque<Entry>) {
-        let mut size_bytes: u64 = entries.iter().map(Entry::get_size_bytes).sum();
-        while size_bytes > self.capacity_bytes && entries.len() > 1 {
-            size_bytes -= entries.pop_front().map_or(0, |entry| entry.get_size_bytes());
+        while !self.fits_sizes(entries.iter().map(Entry::get_size_bytes)) {
+            entries.pop_front();
         }
+    }
+
+    fn fits_sizes(&self, sizes: impl Iterator<Item = u64>) -> bool {
+        let (sum_bytes, max_bytes) = sizes.fold((0, 0), |(sum, max), it| (sum + it, it.max(max)));
+        sum_bytes <= self.capacity_bytes.max(max_bytes + self.capacity_bytes / SMALL_ENTRY_DIVISOR)
+    }
+
+    /// Whether an entry of `size_bytes` for the table would evict no other table's.
+    pub fn has_capacity_for(&self, table_uuid: u128, size_bytes: u64) -> bool {
+        let entries = self.entries.lock();
+        let other_entries = entries.iter().filter(|entry| entry.table_uuid != table_uuid);
+        self.fits_sizes(other_entries.map(Entry::get_size_bytes).chain([size_bytes]))
     }
 
     pub fn remove_table(&self, table_uuid: u128) {
@@ -86,5 +101,24 @@ impl ModelCache {
     pub fn get_model_size_bytes(&self, table_uuid: u128) -> u64 {
         let entries = self.entries.lock();
         entries.iter().rfind(|it| it.table_uuid == table_uuid).map_or(0, Entry::get_size_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn small_entries_fit_beside_one_that_exceeds_the_capacity() {
+        let cache = ModelCache::new(800);
+        for (sizes, expected) in [
+            (&[1000][..], true),
+            (&[1000, 50, 50], true),
+            (&[1000, 101], false),
+            (&[400, 400], true),
+            (&[400, 401], false),
+        ] {
+            assert_eq!(cache.fits_sizes(sizes.iter().copied()), expected, "{sizes:?}");
+        }
     }
 }

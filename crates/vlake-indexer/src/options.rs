@@ -22,6 +22,8 @@ pub struct IndexerOptions {
 
     /// The shortest interval between the starts of two deltas, unless there is a backlog.
     pub delta_interval: Duration,
+    /// A table's leader reads a model and a cell map of at least this total size before a delta needs them.
+    pub min_preload_size_bytes: u64,
     /// Deltas are merged while a table has more than this many. The limit grows up to 16-fold with
     /// the number of files that they cover.
     pub max_delta_count: usize,
@@ -145,6 +147,7 @@ impl Default for IndexerOptions {
             retry_delay: Duration::from_millis(100),
             max_retry_delay: Duration::from_secs(10),
             delta_interval: Duration::from_millis(200),
+            min_preload_size_bytes: 32 << 20,
             max_delta_count: 12,
             max_merge_size_bytes: 8 << 30,
             max_uncovered_value_count: 16 << 20,

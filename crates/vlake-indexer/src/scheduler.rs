@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::future::RemoteHandle;
+use futures::future::{RemoteHandle, join};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
 use vlake_catalog::{Catalog, Snapshot, Table};
@@ -14,6 +14,7 @@ use vlake_storage::{Store, StoreClass};
 use crate::context::{Context, NodeContext, catch_panic};
 use crate::maintenance::{Work, run_maintenance};
 use crate::models::ModelCache;
+use crate::preload::run_preloads;
 use crate::resources::ResourcePool;
 use crate::{IndexObserver, IndexerOptions, health};
 
@@ -46,6 +47,7 @@ impl Indexer {
         let background_size_bytes = options.memory_bytes - foreground_size_bytes;
         let node = Arc::new(NodeContext {
             models: ModelCache::new(options.memory_bytes / MODEL_MEMORY_DIVISOR),
+            preload_lock: Default::default(),
             local_builds: Arc::new(Semaphore::new(
                 LOCAL_BUILDS_PER_THREAD * environment.get_compute().get_thread_count(),
             )),
@@ -118,7 +120,8 @@ async fn run_table(node: Arc<NodeContext>, table: Table) {
         let uuid = get_uuid(&head.borrow_and_update());
         let _maintenance = uuid.map(|uuid| {
             let context = Arc::new(Context::new(node.clone(), table.clone(), uuid));
-            node.environment.spawn_scoped(repeat_maintenance(context))
+            let preloads = run_preloads(context.clone());
+            node.environment.spawn_scoped(join(repeat_maintenance(context), preloads))
         });
         if head.wait_for(|head| get_uuid(head) != uuid).await.is_err() {
             return;

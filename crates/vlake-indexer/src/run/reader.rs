@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::RemoteHandle;
-use futures::stream::{self, BoxStream, StreamExt};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use vlake_catalog::{ObjectRef, RunObject};
 use vlake_core::{Environment, Priority, Result};
 use vlake_index::{
@@ -22,16 +22,36 @@ use crate::task_memory::READS_PER_SOURCE;
 const MIN_PARALLEL_READ_SIZE_BYTES: usize = 1 << 20;
 /// Such a read starts when the previous one has one part in this many of that memory left.
 const TAIL_DIVISOR: usize = 4;
+/// A larger model or cell map is read in ranges of this size.
+const RANGE_SIZE_BYTES: u64 = 4 << 20;
+const CONCURRENT_RANGE_COUNT: usize = 16;
 
 /// Yields the entries of at most one store read at a time. Each slice lies within one cluster.
 pub(super) type Source = BoxStream<'static, Result<Vec<Slice>>>;
+
+/// One request would have the rate of one connection, and each hedge or retry would transfer the whole object again.
+async fn read_whole_object(store: &dyn Store, object: &ObjectRef) -> Result<Bytes> {
+    let ObjectRef { path, size_bytes, .. } = object;
+    if *size_bytes <= RANGE_SIZE_BYTES {
+        return store.get(path).await;
+    }
+    let read_range =
+        |start| store.get_range(path, start..(start + RANGE_SIZE_BYTES).min(*size_bytes));
+    let starts = stream::iter((0..*size_bytes).step_by(RANGE_SIZE_BYTES as usize));
+    let mut reads = starts.map(read_range).buffered(CONCURRENT_RANGE_COUNT).boxed();
+    let mut content = Vec::with_capacity(*size_bytes as usize);
+    while let Some(bytes) = reads.try_next().await? {
+        content.extend_from_slice(&bytes);
+    }
+    Ok(content.into())
+}
 
 pub async fn read_model(
     environment: &Environment,
     store: &dyn Store,
     object: &ObjectRef,
 ) -> Result<Arc<Model>> {
-    let bytes = store.get(&object.path).await?;
+    let bytes = read_whole_object(store, object).await?;
     let model =
         environment.get_compute().run(Priority::Foreground, move || Model::decode(&bytes)).await;
     Ok(Arc::new(model.map_err(|error| error.with_context(&object.path))?))
@@ -43,7 +63,7 @@ pub async fn read_cell_map(
     model: &Arc<Model>,
     object: &ObjectRef,
 ) -> Result<Arc<CellMap>> {
-    let (model, bytes) = (model.clone(), store.get(&object.path).await?);
+    let (model, bytes) = (model.clone(), read_whole_object(store, object).await?);
     let decode = move || CellMap::decode(&model, bytes);
     let cell_map = environment.get_compute().run(Priority::Foreground, decode).await;
     Ok(Arc::new(cell_map.map_err(|error| error.with_context(&object.path))?))
@@ -207,5 +227,30 @@ fn split_by_cluster(entries: Entries, slices: &mut Vec<Slice>) {
             slices.push(Slice::new(&entries, start..end));
             start = end;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::time::Instant;
+    use vlake_storage::{InstrumentedStore, LatencyProfile, MemoryStore};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn large_object_is_read_faster_than_one_connection_allows() {
+        let store = InstrumentedStore::new(Arc::new(MemoryStore::new()), Environment::for_test(0));
+        let content = Bytes::from_iter((0..10_000_001_u32).flat_map(u32::to_le_bytes));
+        let mut object = ObjectRef { path: "cell-map".into(), size_bytes: content.len() as u64 };
+        store.put(&object.path, content.clone()).await.unwrap();
+        // One request takes 40 s.
+        store.set_latency(Some(LatencyProfile { bytes_per_second: 1e6, ..LatencyProfile::S3 }));
+        let started_at = Instant::now();
+        assert!(read_whole_object(&store, &object).await.unwrap() == content);
+        assert!(started_at.elapsed() < Duration::from_secs(5), "{:?}", started_at.elapsed());
+        object.size_bytes += 1;
+        assert!(read_whole_object(&store, &object).await.map(drop).unwrap_err().is_damage());
     }
 }

@@ -114,6 +114,39 @@ async fn deltas_assign_rows_by_the_cell_map_of_the_rebuild() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn restarted_leader_reads_the_cell_map_once_and_before_the_first_write() {
+    const READ_DURATION: Duration = Duration::from_secs(40);
+    for (idle_seconds, expected_lag_seconds) in [(90, 0), (30, 20)] {
+        let mut harness = Harness::new(8).await;
+        harness.append(2000).await;
+        let create_options =
+            || IndexerOptions { min_preload_size_bytes: 0, ..create_manual_options() };
+        let node = harness.start_node(create_options()).await;
+        harness.wait_for_generation(1).await;
+        node.kill();
+        let node = harness.start_node(create_options()).await;
+        let path = harness.get_generation().cell_map.as_ref().unwrap().path.clone();
+        let read_count = Arc::new(AtomicUsize::new(0));
+        let counter = read_count.clone();
+        node.store.set_fault_hook(move |request| {
+            (request.kind == RequestKind::Get && *request.path == *path).then(|| {
+                counter.fetch_add(1, Ordering::Relaxed);
+                Fault::Hold(Box::pin(sleep(READ_DURATION)))
+            })
+        });
+        sleep(Duration::from_secs(idle_seconds)).await;
+        harness.append(10).await;
+        let appended_at = Instant::now();
+        harness.wait_until(is_covered).await;
+        // The killed node can stay the leader until it leaves the view.
+        let lag = appended_at.elapsed();
+        assert!(lag < Duration::from_secs(expected_lag_seconds + 5), "{lag:?}");
+        assert_eq!(read_count.load(Ordering::Relaxed), 1);
+        harness.check_index().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn doubling_starts_a_rebuild() {
     let mut harness = Harness::new(5).await;
     harness.append(1000).await;
