@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
+use tokio::time::Instant;
 use vlake_cluster::{Address, Member, Role, View};
 use vlake_index::compute_shard_group_size;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -45,6 +46,13 @@ impl Placement {
             is_owner: local_owner.is_some(),
             is_assignee: assignees.iter().any(is_local),
         }
+    }
+
+    /// Whether this node is an owner, and another one is reachable that has not just declined the item.
+    pub fn is_shared_with_serving_replica(&self, peers: &Peers) -> bool {
+        let (now, loads) = (Instant::now(), peers.loads.lock_state());
+        let is_serving = |owner| !loads.get_status(owner, now).is_cold(self.key);
+        self.is_owner && self.get_remote_owners().iter().any(is_serving)
     }
 
     pub fn get_remote_owners(&self) -> &[Address] {
@@ -119,12 +127,32 @@ mod tests {
     const ZONE_NODE_COUNT: usize = 25;
     const NODE_SHARD_COUNT: usize = SHARD_COUNT / ZONE_NODE_COUNT;
 
-    /// The owners of each shard, by zone. The nodes before `first_node` have left.
-    fn list_owners(first_node: usize) -> Vec<Vec<Address>> {
+    fn create_cluster() -> Cluster {
         let (environment, store) = (Environment::for_test(0), Arc::new(MemoryStore::new()));
         let transport = LocalNetwork::new().create_transport(&environment, "local");
         let options = ClusterOptions::default();
-        let cluster = Cluster::new(environment, store, transport, "local", &[Role::Query], options);
+        Cluster::new(environment, store, transport, "local", &[Role::Query], options)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn replica_serves_a_shard_unless_it_is_unreachable_or_declines() {
+        let peers = Peers::new(create_cluster(), &QueryOptions::default());
+        let local = peers.cluster.get_view().members[0].clone();
+        let replica = Member { address: "replica".into(), is_reachable: true, ..local.clone() };
+        let unreachable = Member { is_reachable: false, ..replica.clone() };
+        let is_shared = |owners: &[&Member]| {
+            Placement::new(&peers, 1, owners, owners).is_shared_with_serving_replica(&peers)
+        };
+        assert!(is_shared(&[&local, &replica]));
+        assert!(!is_shared(&[&local]) && !is_shared(&[&replica]));
+        assert!(!is_shared(&[&local, &unreachable]));
+        peers.loads.start_call(&replica.address, false).record_declines([1].into_iter());
+        assert!(!is_shared(&[&local, &replica]));
+    }
+
+    /// The owners of each shard, by zone. The nodes before `first_node` have left.
+    fn list_owners(first_node: usize) -> Vec<Vec<Address>> {
+        let cluster = create_cluster();
         let create_member = |index: usize| Member {
             address: format!("node-{index:02}").into(),
             zone: Some(["a", "b"][index / ZONE_NODE_COUNT].into()),

@@ -9,7 +9,8 @@ use vlake_index::{ScanSection, SectionKind};
 
 use super::ResidencyPriority;
 use super::grants::Level;
-use super::plan::Load;
+use super::pacer::TransferKind;
+use super::plan::{Demand, Load};
 use crate::admission::Context;
 use crate::cache::loader::CONCURRENT_READ_COUNT;
 use crate::cache::remote_refines::RefineSources;
@@ -71,10 +72,20 @@ async fn find_refine_sources(
     RefineSources::find(cluster, shard, owners.placements[demand.shard].get_remote_owners()).await
 }
 
+fn classify_transfer(cache: &Cache, demand: &Demand) -> TransferKind {
+    let Demand { table, index, shard, .. } = demand;
+    let (table_uuid, shard_count) = (index.snapshot.get_uuid(), index.slots.len());
+    let owners = table.placement_cache.get_map(&cache.peers, table_uuid, shard_count);
+    let is_takeover = !index.is_pending
+        && !demand.get_slot().is_warm()
+        && owners.placements[*shard].is_shared_with_serving_replica(&cache.peers);
+    if is_takeover { TransferKind::Takeover } else { TransferKind::Other }
+}
+
 /// Waits until the node may read the sections of `kinds` of `group`, and has the memory for them and for a copy.
 async fn reserve_load(
     cache: &Cache,
-    need: ResidencyPriority,
+    demand: &Demand,
     groups: GroupLoader<'_>,
     group: &Group,
     kinds: &[SectionKind],
@@ -84,11 +95,13 @@ async fn reserve_load(
     if cache.resources.admission.activity.is_serving() {
         load_reservation = Some(cache.planner.load_budget.reserve(size_bytes as usize).await);
         // Until then, searches scan the shard from the disk or on a peer, which costs more than its load.
-        let is_urgent = (need == ResidencyPriority::Optional || groups.shard.scans.is_none())
+        let is_urgent = (demand.need == ResidencyPriority::Optional
+            || groups.shard.scans.is_none())
             && kinds.iter().all(|&kind| groups.is_on_disk(group, kind));
         if !is_urgent {
             let measure_load = || cache.peers.measure_search_load();
-            cache.planner.load_pacer.wait_for_transfer(size_bytes, measure_load).await;
+            let kind = classify_transfer(cache, demand);
+            cache.planner.load_pacer.wait_for_transfer(kind, size_bytes, measure_load).await;
         }
     }
     (load_reservation, cache.loader.reserve_buffers(groups.context.priority, 2 * size_bytes).await)
@@ -106,7 +119,7 @@ async fn store_refines(
     for group in &shard.files.groups {
         loads.push(async move {
             let _reservation =
-                reserve_load(cache, load.demand.need, groups, group, &[SectionKind::Refine]).await;
+                reserve_load(cache, &load.demand, groups, group, &[SectionKind::Refine]).await;
             groups.store_refines(group).await.inspect(|()| loader.record_progress(context.priority))
         });
     }
@@ -133,7 +146,7 @@ async fn load_sections(
     for group in &shard.files.groups {
         loads.push(async move {
             let _reservation =
-                reserve_load(cache, demand.need, groups, group, refine_use.list_kinds()).await;
+                reserve_load(cache, demand, groups, group, refine_use.list_kinds()).await;
             let (mut scans, refines) = groups.load_group(group, refine_use).await?;
             if level == Level::Heads {
                 scans = scans.iter().map(ScanSection::copy_head).collect();

@@ -23,7 +23,7 @@ use vlake_storage::{CacheKey, DiskCache};
 
 use self::grants::get_slot_id;
 pub(super) use self::grants::{Grant, Level, SlotHistory};
-use self::pacer::TransferPacer;
+use self::pacer::{TransferKind, TransferPacer};
 use self::plan::{Load, plan_loads};
 pub(super) use self::swap::Swap;
 use super::loader::{CONCURRENT_READ_COUNT, format_disk_key, split_by_size};
@@ -232,7 +232,11 @@ async fn remove_values(cache: Arc<Cache>, disk: DiskCache, values: Vec<(CacheKey
         let remove = move || batch.iter().for_each(|(key, _)| disk.remove(key));
         cache.resources.environment.get_compute().run_disk_job(remove).await;
         let measure_load = || cache.peers.measure_search_load();
-        cache.planner.removal_pacer.wait_for_transfer(size_bytes, measure_load).await;
+        cache
+            .planner
+            .removal_pacer
+            .wait_for_transfer(TransferKind::Other, size_bytes, measure_load)
+            .await;
     }
 }
 

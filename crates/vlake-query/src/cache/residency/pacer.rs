@@ -3,6 +3,7 @@
 //! Receiving a read takes CPU time and page faults at the priority of searches, and mass deletions stall the disk. The
 //! background priority of the rest of that work does not protect searches. See journal/failover.md.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tokio::sync::Mutex;
@@ -11,8 +12,10 @@ use tokio::time::{Instant, sleep};
 use crate::fan_out::SearchLoad;
 
 /// Between these utilizations, the pauses grow from zero to their full length.
-const MIN_UTILIZATION: f32 = 0.2;
-const MAX_UTILIZATION: f32 = 0.4;
+const UTILIZATION_RANGE: Range<f32> = 0.2..0.4;
+/// The same for a takeover. A search waits for the slowest of its owners, so a load delays it long before the node lacks
+/// CPU time, and no search waits for that load. See journal/bugs/searches/moved-shards-load-unpaced.md.
+const TAKEOVER_UTILIZATION_RANGE: Range<f32> = 0.02..0.1;
 /// The rates of a busy node. It keeps the lower one in any case, so that a takeover or a swap ends.
 const MIN_BYTES_PER_THREAD_SECOND: f32 = 4e6;
 const MAX_BYTES_PER_THREAD_SECOND: f32 = 12e6;
@@ -24,6 +27,13 @@ const UNSHARDED_BYTES_PER_THREAD_SECOND: f32 = 48e6;
 const MAX_SLOWDOWN: f32 = 0.2;
 /// A transfer after a pause of this length takes a new baseline.
 const BASELINE_LIFETIME: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum TransferKind {
+    /// The load of a shard that has moved to this node, and that a replica serves meanwhile.
+    Takeover,
+    Other,
+}
 
 pub(super) struct TransferPacer {
     thread_count: usize,
@@ -38,17 +48,24 @@ impl TransferPacer {
     }
 
     /// Returns when a transfer of `size_bytes` may start.
-    pub async fn wait_for_transfer(&self, size_bytes: u64, measure_load: impl Fn() -> SearchLoad) {
+    pub async fn wait_for_transfer(
+        &self,
+        kind: TransferKind,
+        size_bytes: u64,
+        measure_load: impl Fn() -> SearchLoad,
+    ) {
         let mut baseline = self.baseline.lock().await;
         let SearchLoad { utilization, recent_call_seconds, usual_call_seconds } = measure_load();
         let baseline_seconds = baseline
             .filter(|(seconds, used_at)| *seconds > 0.0 && used_at.elapsed() < BASELINE_LIFETIME)
             .map_or(usual_call_seconds, |(seconds, _)| seconds);
         *baseline = Some((baseline_seconds, Instant::now()));
-        let weight = (utilization - MIN_UTILIZATION) / (MAX_UTILIZATION - MIN_UTILIZATION);
+        let is_takeover = kind == TransferKind::Takeover;
+        let range = if is_takeover { TAKEOVER_UTILIZATION_RANGE } else { UTILIZATION_RANGE };
+        let weight = (utilization - range.start) / (range.end - range.start);
         if weight > 0.0 {
             let slowdown = recent_call_seconds / baseline_seconds.max(f32::MIN_POSITIVE) - 1.0;
-            let max_rate = match usual_call_seconds > 0.0 {
+            let max_rate = match is_takeover || usual_call_seconds > 0.0 {
                 true => MAX_BYTES_PER_THREAD_SECOND,
                 false => UNSHARDED_BYTES_PER_THREAD_SECOND,
             };
@@ -68,11 +85,36 @@ mod tests {
 
     /// The seconds that 240 MB take on two threads. The latencies are in milliseconds.
     async fn time_transfers(pacer: &TransferPacer, utilization: f32, latencies: [f32; 2]) -> f32 {
+        time_transfers_of_kind(pacer, TransferKind::Other, utilization, latencies).await
+    }
+
+    async fn time_transfers_of_kind(
+        pacer: &TransferPacer,
+        kind: TransferKind,
+        utilization: f32,
+        latencies: [f32; 2],
+    ) -> f32 {
         let [recent_call_seconds, usual_call_seconds] = latencies.map(|it| it / 1000.0);
         let load = || SearchLoad { utilization, recent_call_seconds, usual_call_seconds };
         let started_at = Instant::now();
-        join_all((0..30).map(|_| pacer.wait_for_transfer(8_000_000, load))).await;
+        join_all((0..30).map(|_| pacer.wait_for_transfer(kind, 8_000_000, load))).await;
         started_at.elapsed().as_secs_f32().round()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn takeover_is_paced_on_a_node_with_spare_cores() {
+        for (utilization, latencies, expected_seconds) in [
+            (0.01, [5.0, 5.0], 0.0),
+            (0.06, [5.0, 5.0], 5.0),
+            (0.2, [5.0, 5.0], 10.0),
+            // A node that only serves its peers has no calls of its own.
+            (0.2, [0.0, 0.0], 10.0),
+            (0.2, [9.0, 5.0], 30.0),
+        ] {
+            let (pacer, kind) = (TransferPacer::new(2), TransferKind::Takeover);
+            let seconds = time_transfers_of_kind(&pacer, kind, utilization, latencies).await;
+            assert_eq!(seconds, expected_seconds, "{utilization} {latencies:?}");
+        }
     }
 
     #[tokio::test(start_paused = true)]
