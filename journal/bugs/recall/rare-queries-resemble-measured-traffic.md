@@ -17,6 +17,9 @@ These figures move with unrelated commits, which change the index's seed: the se
 `seed 11153, nearest rows deleted before a rebuild`. On eight indexes of that table it had 0.942 to 0.976, and two of them missed 0.95. With the least effort, 32 indexes had 0.956 to 0.990,
 and `queries_within_a_class_keep_their_recall_after_a_rebuild_drops_their_nearest_rows` requires 0.95 of three. The learned mode holds only the third and fourth set to the bound of 6ef9239c.
 
+That mode sent its burst only below that bound, which is 0.936. On one index the foreign queries had 0.940 and got none. Then nothing corrected their stratum, and the same queries failed after the test's rebuild,
+with 0.922. So did they on one of six other indexes. That is this bug again. The burst now follows any recall below 0.95, so each set that misses the promise is checked after it. No limit changed.
+
 Once such queries are frequent, the audits correct the stratum. Until then they lower the table's mean only by their share.
 
 ## More work in each search

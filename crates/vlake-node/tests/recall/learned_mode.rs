@@ -62,7 +62,7 @@ impl TestTable {
     pub async fn check_default_path_after_burst(&self, label: &str, queries: &Vectors, k: usize) {
         let min_recall = MIN_RECALL - 2.0 * RECALL_DEVIATION / (queries.nrows() as f64).sqrt();
         let (label, path) = (format!("{label}, default path"), SearchPath::Auto);
-        if self.measure_path(&label, queries, k, path).await.recall < min_recall {
+        if !self.measure_path(&label, queries, k, path).await.keeps_promise() {
             let indexes = (queries.nrows()..BURST_SEARCH_COUNT).map(|it| it % queries.nrows());
             self.send_load(&queries.select(Axis(0), &Vec::from_iter(indexes)), BURST_INTERVAL)
                 .await;
