@@ -10,6 +10,8 @@ allocation for each value. A row whose columns differed from those of the previo
 **Fix.** The hash is streamed, and equals the earlier one. A row's values are one string, which replaces its raw text, and rows with the same columns share their names. So an update holds at most its text and 128 bytes a row.
 That is [reserved before it is parsed](../../request-memory.md), with the file record of each set of columns, or the update gets 413. The check of a long list reserves its 80 bytes an element from the decoding budget.
 
+With 50 columns, in 50 MB, the update succeeds and peaks at 297 MiB in place of about 545. With 220 columns, in 232 MB, it takes a node of 2 GiB from 231 to 705 MiB.
+
 **Cost.** The tester's update now gets 413 on that node, which peaks at 256 MiB: 64 MB and 100,000 rows exceed its 65 MiB for bodies. A node of 128 MiB takes about 80,000 rows of one value.
 An update with a repeated id and another invalid row now reports the invalid row first.
 

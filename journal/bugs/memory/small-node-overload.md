@@ -17,7 +17,7 @@ Each thread owns its partly used and retired pages, and the allocator's control 
 **Fix of the peak.** Near the limit, a node below 2 GiB asks its threads to collect every 100 ms. Each does so at its next allocation of 4 KiB or more, and those of the compute pools also when they are idle.
 Development builds with and without that ran side by side up to 1.72 million rows, and peaked at 216 and 266 MiB, with 58 MiB of program pages. A release build maps about 20 MiB more.
 
-**Cost.** The two runs loaded their rows at the same rate. The CPU time of the further page faults was not measured.
+**Cost.** The two runs loaded their rows at the same rate. Appends and an update of 30,000 x 1,024 rows took 31.8 s of CPU time with it and 31.9 s without, and peaked at 194 and 227 MiB, in one run each.
 
 **Open.** The latencies were not traced, because those runs shared saturated cores. The index exceeds the query engine's budget, so searches read the store, and an append can wait for a rebuild for over 30 s.
 
