@@ -15,10 +15,10 @@ Each thread owns its partly used and retired pages, and the allocator's control 
 | mimalloc's options `page_full_retain`, `page_reclaim_on_free` and `generic_collect` suffice | At 409,600 rows, 239 MiB in place of 258, in one run each |
 
 **Fix of the peak.** Near the limit, a node below 2 GiB asks its threads to collect every 100 ms. Each does so at its next allocation of 4 KiB or more, and those of the compute pools also when they are idle.
-Development builds with and without that ran side by side up to 1.72 million rows, and peaked at 216 and 266 MiB, with 58 MiB of program pages. A release build maps about 20 MiB more.
+Development builds with and without that ran side by side up to 1.72 million rows, and peaked at 216 and 266 MiB, with 58 MiB of program pages. An optimized build then loaded all 2 million rows and peaked at 232 MiB, with 59 MiB of program pages. A build with LTO had mapped 78 MiB, so it would be near the limit.
 
 **Cost.** The two runs loaded their rows at the same rate. Appends and an update of 30,000 x 1,024 rows took 31.8 s of CPU time with it and 31.9 s without, and peaked at 194 and 227 MiB, in one run each.
 
-**Open.** The latencies were not traced, because those runs shared saturated cores. The index exceeds the query engine's budget, so searches read the store, and an append can wait for a rebuild for over 30 s.
+**Open.** In that last run, 1,383 of 3,712 searches got 429, and one took 3.1 s. That was not traced, because all runs shared saturated cores. The index exceeds the query engine's budget, so searches read the store, and an append can wait for a rebuild for over 30 s.
 
 **Test.** Neither part has a strict test, because both depend on the machine's load. `test_appends_beside_searches_stay_within_the_lowest_memory_limit` in `python/tests/test_memory_limit.py` has a like workload at 128 MiB, and is an expected failure that may pass.
