@@ -46,6 +46,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [One store limiter, and hedging](store-limiter.md)
 - [MinIO's key locks](key-locks.md)
 - [Durable writes on MinIO](minio-durability.md)
+- [Confirming a flush on MinIO](minio-flush-confirmation.md)
 - [Commits on a MinIO whose writes are slow](minio-slow-writes.md)
 - [Write admission by the committer](write-admission-by-the-committer.md)
 - [Reading `columns`](column-reads.md)
@@ -121,6 +122,11 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Merging the reads of a cold search](merged-reads.md)
 - [Loading shards without a stampede](warm-up.md)
 - [Dividing the memory limit](memory-limit.md)
+- [The memory of what is parsed from a body](request-memory.md)
+- [The memory of deleted positions](deleted-positions.md)
+- [The memory of open tables](open-tables.md)
+- [The long ids and attributes of a search's candidates](long-values-of-candidates.md)
+- [An inactivity timeout for calls whose work has no fixed size](inactivity-timeout.md)
 - [Stalls below capacity](stalls.md)
 - [Disk stalls, and the failed history checks](disk-stalls.md)
 - [The history check on a congested store](congested-store.md)

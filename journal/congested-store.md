@@ -83,7 +83,7 @@ Wrong guess: that this round's changes had made the nodes slower. On the same co
 
 ## Probes on a congested store
 
-A node kept four probes of each table in flight at any latency. Now the time by which probes exceed the fastest one, beyond 75 ms, adds to their interval, so a distant store sees no change.
+A node kept four probes of each table in flight at any latency. Now the time by which probes exceed the fastest one, beyond 75 ms, adds to their interval, up to an interval of 300 ms, so a distant store sees no change.
 Behind a proxy that passed about 500 requests a second, in one run each side by side:
 
 | | Before | After |

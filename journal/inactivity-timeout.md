@@ -23,6 +23,7 @@ of GC and an activation, reports through `WaitingCalls`.
 
 **Slow or stalled.** No rule can both fail a call after 2.9 s of silence and pass one whose first read takes 4 s. So the first call fails, and the limiter repeats that read twice.
 The second repeat gives the latency: the first may only have waited for the end of a stall, which would lengthen the next timeout. Calls then wait for twice that latency, for 10 minutes.
+[That failed on cold objects](bugs/commits/counts-never-learn-that-cold-objects-are-slow.md), so the first repeat counts too if it ends within 10 s in two measurements in a row.
 
 **Wrong guesses.**
 - Inheriting the timer in every `spawn_scoped` looked simplest. But the renewal of a backup's lease is such a task, and its requests would have hidden any stall.

@@ -249,3 +249,27 @@ Five of these were then changed, by a model that had not written them.
 | Python's 0.1 and `[0.1]` | `test_python_reads_a_float_with_short_digits_back_as_float32` |
 | `injected_delay_counts_as_slow_read_time_in_the_foreground` | A read on the test's own thread must count the whole delay, less that thread's wait for a core. The read on another thread keeps its half |
 | The slow nodes without peer links | An [expected failure](bugs/commits/distant-cut-off-writers-miss-deadline.md) requires their commits |
+
+## Changes with the fixes of memory and waits
+
+An independent tester (a model) read each change from 3611df29 to 5e4907b0, and ran none. `.ci`, the history checker and the simulator's rules are unchanged.
+
+| Test | Change | Verdict | What would restore it |
+| --- | --- | --- | --- |
+| `test_idle_tables_stay_within_the_memory_limit` | Mark removed. It expects 413 before 7,000 tables, requires over 550, and adds a restart | **Weaker in workload.** It asserts the peak, but accepts a new limit on tables as the right result | Also create 7,000 tables on a node whose limit admits them, and check its peak and its restart |
+| `test_concurrent_counts_stay_within_the_memory_limit` | Mark removed. It ends after 15 s of CPU time, and not at the last answer | **Weaker.** Later growth goes unseen, and it passes without any answer. It never checked a status or a count | Run a smaller table to the end. It now requires answers, each 200 or 429 |
+| `each_operation_allocates_at_most_...` (new in this range) | No longer ignored. Its bound rose from 4 to 8 MiB after `verify` took 5.2 MB | Stricter than no test, but **the bound was widened for an untraced failure** | Trace that allocation, and return to 4 MiB |
+| `large_search_never_reads_the_store_while_its_silent_owners_...` | The owners now report progress | As strict for the new rule. Two new tests cover owners that stop. Its reports are mocked | |
+| `request_that_needs_the_memory_of_a_stalled_backup_blocks_no_smaller_one` | The large request waits exactly 2 s, and not at least 9 s | As strict: the backup now frees its memory, and the small request still passes a waiting large one | |
+| `purge_during_compaction` | Reads resume after the compaction, and not after 10 s | As strict: the order of events is now certain | |
+| `test_scan_continues_after_a_failed_page` | Reads the batches of the first page before the fault | As strict: same fault and total | |
+| `test_build_of_4096_dimensions_...` | Adds a passing case at 320 MiB | Stricter. The old limit stays a strict expected failure | |
+| `test_slow_arrow_scans_leave_the_memory_for_a_get` | Mark removed; asserts a status other than 429 | As strict, but a 500 or 503 passes too | Done: it asserts 200 |
+| `tables_are_listed_beside_a_table_with_a_read_error` | Mark removed | As strict, but it asserts only that the call succeeds | Done |
+| `minio_outages`, the mock | An `If-None-Match` other than `*` may replace an object | As strict: `*` is unchanged | |
+| `burst_of_one_query_leaves_its_stratum_enabled` | Also requires the share from before the burst | Stricter. Its added 200 searches precede the burst | |
+| `learned_mode.rs` | Two exemptions and one mark removed; six index seeds | Stricter; all assert the recall | |
+| `injected_delay_counts_as_slow_read_time_in_the_foreground`, `commit_on_cut_off_nodes_with_slow_links`, `test_annotation_that_does_not_apply_...`, `test_follower_waits_for_a_catalog_...` | More cases or assertions | Stricter | |
+| Marks removed, with unchanged bodies: `slow_loads.rs` (2), `deadlines.rs` (3), `stalled_reads.rs` (4), `attributes.rs`, `maintenance/memory.rs`, `table/memory.rs`, `large_reads.rs`, `distribution/tests.rs`, `parquet_file.rs`, `repair.rs`, `test_memory_limit.py`, `test_deletes_by_filter_...`, `test_update_of_many_values_...` | Expected failures now pass | Stricter. Each asserts the right result. Those for stalled stores accept any error kind | |
+| `json_strings.rs` (2 tests), `azure_requests.rs`, `pacer.rs`, `placement.rs`, `context.rs`, `composed.rs`, `search_path_deletes.rs` | Moved, or helpers and signatures only | As strict | |
+| `check_default_path_after_burst` (72b36528; read later, by a model that had not written it) | After a failure at 0.922, its burst follows any recall below 0.95, and not below 0.936 | **Weaker in workload.** The burst corrects the stratum before the test's rebuild, so the later check no longer meets the open bug of rare queries | Fix that bug, and remove the burst |

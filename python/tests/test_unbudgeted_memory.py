@@ -121,6 +121,10 @@ def test_concurrent_counts_stay_within_the_memory_limit(large_store):
 
         wait_until(have_counts_run, TIMEOUT_SECONDS)
         check_peak(node)
+        answered = [it for it in connections if select.select([it.sock], [], [], 0)[0]]
+        statuses = {connection.getresponse().status for connection in answered}
+        assert statuses
+        assert statuses <= {200, 429}
 
 
 def test_idle_tables_stay_within_the_memory_limit(tmp_path):
@@ -203,7 +207,7 @@ def test_slow_arrow_scans_leave_the_memory_for_a_get(tmp_path):
             for _ in range(10):
                 with contextlib.closing(start_request(url, "get", {"ids": [*range(1000)]})) as get:
                     response = get.getresponse()
-                    assert response.status != 429, response.read()
+                    assert response.status == 200, response.read()
                 for scan in scans:
                     scan.read(1 << 20)
                 time.sleep(0.25)

@@ -169,6 +169,11 @@ impl Environment {
         &self.search_activity
     }
 
+    /// For the limiter of a store that is not the node's own, whose slowness must change no call's deadline.
+    pub fn with_separate_store_time(&self) -> Self {
+        Self { slow_store_time: Arc::default(), ..self.clone() }
+    }
+
     /// The time during which the store has answered this node's small requests slowly.
     pub fn get_slow_store_time(&self) -> &Arc<WaitTime> {
         &self.slow_store_time

@@ -257,12 +257,10 @@ impl Node {
             );
             return Err(Error::new(ErrorKind::TooLarge, message));
         }
-        // An exact search holds its memory for a scan of the whole table, and waits only for others.
+        // An exact search holds its memory for a scan of the whole table, and waits only for others. So it takes
+        // none from the writes. See journal/bugs/memory/exact-batch-blocks-appends.md.
         if is_exact {
             reservations.push(budget.reserve(size_bytes - excess_bytes).await);
-            if excess_bytes > 0 {
-                reservations.extend(Box::pin(write_budget.reserve_background(excess_bytes)).await);
-            }
             return Ok(query_engine.start_call());
         }
         let deadline = query_engine.start_call();

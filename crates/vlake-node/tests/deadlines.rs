@@ -109,7 +109,22 @@ async fn query_node_gets_ready_beside_a_table_with_a_read_error() {
 async fn tables_are_listed_beside_a_table_with_a_read_error() {
     let (node, store) = start_node().await;
     store.set_fault_hook(|request| request.path.starts_with("media/log/").then_some(Fault::Fail));
-    node.list_tables().await.map_err(|error| error.kind()).expect("the list of tables has failed");
+    assert_eq!(node.list_tables().await.unwrap(), [TABLE]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn dropped_table_is_not_listed_while_reads_fail() {
+    for failing_prefix in ["", "media/log/"] {
+        let (node, store) = start_node().await;
+        node.drop_table(TABLE, None).await.unwrap();
+        store.set_fault_hook(move |request| {
+            let is_failing =
+                request.kind != RequestKind::List && request.path.starts_with(failing_prefix);
+            is_failing.then_some(Fault::Fail)
+        });
+        let result = node.list_tables().await.map_err(|error| error.kind());
+        assert_eq!(result, Err(ErrorKind::Unavailable));
+    }
 }
 
 /// The table has one live row and one deleted row.
@@ -237,6 +252,39 @@ async fn repeat_of_a_long_call_succeeds_if_each_request_exceeds_the_timeout() {
     assert_eq!(purge_table().await.unwrap_err().kind(), ErrorKind::Unavailable);
     sleep(3 * LATENCY).await;
     assert_eq!(purge_table().await.unwrap().erased_row_count, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn third_call_succeeds_if_the_first_read_of_each_object_exceeds_the_timeout() {
+    let (node, store) = start_node_with_deleted_row().await;
+    for expected in [Err(ErrorKind::Unavailable), Err(ErrorKind::Unavailable), Ok(())] {
+        let warm_up = sleep(Duration::from_secs(4)).boxed().shared();
+        store.set_fault_hook(move |request| {
+            request.path.ends_with(".parquet").then(|| Fault::Hold(warm_up.clone().boxed()))
+        });
+        let result = node.sample_rows(TABLE, Default::default()).await;
+        assert_eq!(result.map(drop).map_err(|error| error.kind()), expected);
+        sleep(Duration::from_secs(10)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_slow_store_of_the_node_itself_changes_deadlines() {
+    let (node, store) = start_node_with_deleted_row().await;
+    let delay_requests = |store: &InstrumentedStore| {
+        store.set_fault_hook(|_| Some(Fault::Hold(sleep(Duration::from_millis(400)).boxed())));
+    };
+    let destination =
+        InstrumentedStore::new(Arc::new(MemoryStore::new()), Environment::for_test(2));
+    delay_requests(&destination);
+    node.back_up_table(TABLE, Arc::new(destination), |_| Ok(())).await.unwrap();
+    let slow_time = node.get_environment().get_slow_store_time();
+    assert_eq!(slow_time.get_total(), Duration::ZERO);
+    delay_requests(&store);
+    for _ in 0..10 {
+        node.get_table_status(TABLE).await.unwrap();
+    }
+    assert!(slow_time.get_total() > Duration::from_secs(1), "{slow_time:?}");
 }
 
 #[tokio::test(start_paused = true)]

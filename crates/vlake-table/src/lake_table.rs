@@ -57,7 +57,7 @@ impl Root {
         };
         let bucket_url = bucket_url.to_owned();
         let bucket = open_store(&bucket_url, cloud_options)?;
-        let bucket = Arc::new(LimitedStore::new(bucket, environment.clone()));
+        let bucket = Arc::new(LimitedStore::new(bucket, environment.with_separate_store_time()));
         Ok(Self::Prefix { bucket_url, bucket, key_prefix: key_prefix.trim_matches('/').to_owned() })
     }
 

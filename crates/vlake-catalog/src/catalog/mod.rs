@@ -31,6 +31,9 @@ use crate::state::keys::CommitKey;
 use crate::state::paths;
 use crate::{AttributeDefinition, CatalogOptions, IdempotencyKey, Snapshot, Table, TableSettings};
 
+/// No object has this path.
+const READ_CHECK_PATH: &str = "_checks/read";
+
 /// The tables of one store. Cheap to clone.
 #[derive(Clone)]
 pub struct Catalog {
@@ -225,8 +228,11 @@ impl Catalog {
     /// neither be hidden nor hide the others.
     pub async fn list_tables(&self) -> Result<Vec<String>> {
         match self.list_logs(false).await {
-            // The error may have passed, or be one of the whole store.
-            Err(error) if error.kind() == ErrorKind::Unavailable => self.list_logs(true).await,
+            Err(error) if error.kind() == ErrorKind::Unavailable => {
+                // A store that fails all reads would make every dropped table look unreadable.
+                self.get_store().head(READ_CHECK_PATH).await?;
+                self.list_logs(true).await
+            }
             names => names,
         }
     }
@@ -240,7 +246,14 @@ impl Catalog {
         }
         let is_listed = |table: Table| async move {
             match table.refresh_head().await {
-                Err(error) if error.kind() == ErrorKind::Unavailable && !lists_unreadable_logs => {
+                // Only its log can tell whether a dropped table has been created again.
+                Err(error)
+                    if error.kind() == ErrorKind::Unavailable
+                        && (!lists_unreadable_logs
+                            || table
+                                .get_cached_head()
+                                .is_err_and(|it| it.kind() == ErrorKind::TableNotFound)) =>
+                {
                     Err(error)
                 }
                 result => Ok(result.is_err() || table.get_cached_head().is_ok()),

@@ -33,6 +33,8 @@ const MIN_USUAL_MICROSECONDS: u64 = 10_000;
 
 /// Probes that are slower than the fastest one by more than this wait in a queue of the store.
 const MAX_USUAL_JITTER: Duration = Duration::from_millis(75);
+/// Bounds what that costs a caller if the store has become slower without any queue.
+const MAX_CONGESTED_INTERVAL: Duration = Duration::from_millis(300);
 
 type Probe = BoxFuture<'static, (u64, Result<()>)>;
 
@@ -92,7 +94,8 @@ impl Prober {
         let min_duration = Duration::from_micros(self.min_microseconds.load(Ordering::Relaxed));
         let queue_time =
             usual_duration.saturating_sub(min_duration).saturating_sub(MAX_USUAL_JITTER);
-        usual_duration.min(usual_duration / 4 + queue_time)
+        let interval = usual_duration.min(usual_duration / 4 + queue_time);
+        interval.min(MAX_CONGESTED_INTERVAL).max(usual_duration / 4)
     }
 
     /// Moves the estimate a fixed step toward `duration`, so that an outlier has little effect.
@@ -255,7 +258,8 @@ impl TableReader {
 
 #[test]
 fn probes_overlap_on_a_distant_store_but_not_on_a_congested_one() {
-    for (first_millis, later_millis, expected_overlap) in [(300, 300, 4), (10, 60, 4), (10, 300, 1)]
+    for (first_millis, later_millis, expected_overlap) in
+        [(300, 300, 4), (10, 60, 4), (10, 300, 1), (10, 900, 3)]
     {
         let prober = Prober::new();
         prober.record_duration(Duration::from_millis(first_millis));

@@ -93,7 +93,7 @@ impl Node {
     pub async fn count_rows(&self, table: &str, request: CountRequest) -> Result<CountResponse> {
         let (table, snapshot) = self.open_snapshot(table, request.snapshot).await?;
         let count = async |snapshot: &Snapshot| {
-            let _permit = self.shared.selection_limits.admit_read().await?;
+            let _permit = self.shared.selection_limits.admit_read(snapshot.get_uuid()).await?;
             let selector =
                 RowSelector::new(self, &table, snapshot, &request.filter, request.snapshot).await?;
             let pieces = selector.stream_pieces(RowPosition::default(), PassOptions::WHOLE_TABLE);
@@ -191,7 +191,7 @@ impl Node {
         }
         let max_row_count = self.shared.result_budget.get_capacity_bytes() / 2 / row_size_bytes;
         let (mut positions, mut next_position) = {
-            let _permit = self.shared.selection_limits.admit_read().await?;
+            let _permit = self.shared.selection_limits.admit_read(snapshot.get_uuid()).await?;
             let selector =
                 RowSelector::new(self, table, snapshot, &request.filter, pinned_snapshot).await?;
             select_page(&selector, start, limit.min(max_row_count).max(1)).await?

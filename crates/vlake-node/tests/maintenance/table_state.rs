@@ -74,7 +74,10 @@ async fn counts_are_limited_and_a_stalled_one_blocks_no_count_of_another_table()
         }
     };
     assert_eq!(count_beside_stalls(3).await, Ok(20));
-    assert_eq!(count_beside_stalls(4).await, Err(ErrorKind::Overloaded));
+    assert_eq!(count_beside_stalls(40).await, Ok(20));
+    let stalled_counts = (0..3).map(|_| count_rows(&node, TABLE).boxed_local());
+    let first_result = future::select_all(stalled_counts).await.0;
+    assert_eq!(first_result.map_err(|error| error.kind()), Err(ErrorKind::Overloaded));
 }
 
 #[tokio::test(start_paused = true)]

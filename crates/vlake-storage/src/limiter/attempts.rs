@@ -167,7 +167,11 @@ async fn repeat_request<T, F: Future<Output = Result<T>>>(
                 result.as_ref().err().filter(|error| error.kind() == ErrorKind::Unavailable);
             limiter.record_availability(error.is_none());
             let Some(error) = error else {
-                if limiter.latencies.lock().record_completion(shape, started_at) {
+                let is_slow = limiter.latencies.lock().record_completion(shape, started_at);
+                // Other reads may be those of a distant source.
+                if is_slow
+                    && (class == StoreClass::Commit || matches!(shape.direction, Direction::Write))
+                {
                     limiter.environment.get_slow_store_time().record_wait(started_at.elapsed());
                 }
                 return result;

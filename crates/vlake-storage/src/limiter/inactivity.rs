@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
-use vlake_core::{InactivityTimer, RequestActivity, RequestRepeat, Result};
+use vlake_core::{Deadline, InactivityTimer, RequestActivity, RequestRepeat, Result};
 
 use super::StoreClass;
 use super::attempts::{Direction, RequestShape};
@@ -17,8 +17,8 @@ use crate::progress::{MIN_UPLOAD_BYTES_PER_SECOND, Progress};
 /// A request may be silent for this many times the measured latency.
 const LATENCY_FACTOR: u32 = 2;
 const LATENCY_LIFETIME: Duration = Duration::from_secs(600);
-/// The first repeat of a read may have waited for the end of a stall, so only a later one shows the latency.
-const MEASURED_REPEAT_COUNT: usize = 2;
+/// The read of a cold object, as behind a caching gateway, ends at most this long after its call's timeout.
+const MAX_COLD_REPEAT_TIME: Duration = Duration::from_secs(10);
 /// No memory is reserved for a repeat.
 const MAX_REPEATED_SIZE_BYTES: u64 = 8 << 20;
 
@@ -28,6 +28,8 @@ pub(super) struct SlowReads {
     is_measuring: AtomicBool,
     /// With the time of its measurement.
     latency: Mutex<Option<(Duration, Instant)>>,
+    /// The time of the last measurement, if its first repeat took less than [`MAX_COLD_REPEAT_TIME`].
+    cold_read_at: Mutex<Option<Instant>>,
 }
 
 impl SlowReads {
@@ -36,15 +38,27 @@ impl SlowReads {
         measurement.map_or(Duration::ZERO, |(latency, _)| latency)
     }
 
+    /// The first repeat may have waited for the end of a stall, so the second one gives the latency. But that one finds
+    /// a cold object cached, so the first one counts if it ends soon in two measurements in a row.
     async fn measure_latency(&self, repeat_read: impl Fn() -> RequestRepeat) {
-        for repeat_count in 1..=MEASURED_REPEAT_COUNT {
+        let time_repeat = async || {
             let started_at = Instant::now();
-            if timeout(InactivityTimer::LONG_TIMEOUT, repeat_read()).await.is_err() {
-                break;
-            }
-            if repeat_count == MEASURED_REPEAT_COUNT {
-                *self.latency.lock() = Some((started_at.elapsed(), Instant::now()));
-            }
+            let result = timeout(InactivityTimer::LONG_TIMEOUT, repeat_read()).await;
+            result.ok().map(|()| started_at.elapsed())
+        };
+        let call_timeout = Deadline::CALL_TIMEOUT.max(LATENCY_FACTOR * self.get_latency());
+        let first_time = time_repeat().await;
+        let cold_time = first_time.filter(|time| *time < MAX_COLD_REPEAT_TIME);
+        let previous =
+            std::mem::replace(&mut *self.cold_read_at.lock(), cold_time.map(|_| Instant::now()));
+        let cold_time =
+            cold_time.filter(|_| previous.is_some_and(|it| it.elapsed() < LATENCY_LIFETIME));
+        if first_time.is_some()
+            && let Some(latency) = time_repeat().await
+        {
+            let cold_latency = cold_time.map_or(Duration::ZERO, |time| call_timeout + time);
+            let latency = latency.max(cold_latency.min(MAX_COLD_REPEAT_TIME));
+            *self.latency.lock() = Some((latency, Instant::now()));
         }
         self.is_measuring.store(false, Ordering::Relaxed);
     }

@@ -344,14 +344,15 @@ pub async fn reserve_response(mut response: Response, budgets: &BodyBudgets) -> 
         return Ok(response);
     }
     let (size_bytes, waiter) = (size_bytes as usize, budgets.waiting_responses.try_acquire());
+    // What exceeds the budget of responses stays in the last budgets that the handler has drawn on. The rest is
+    // released before the wait, which a slow client can prolong.
+    reservations.reverse();
+    let excess_bytes = size_bytes.saturating_sub(budgets.responses.get_capacity_bytes());
+    Reservation::shrink_all(&mut reservations, excess_bytes);
     let timeout = if waiter.is_ok() { RESERVATION_TIMEOUT } else { Duration::ZERO };
     let deadline = Deadline::expire_after(timeout);
     let reservation = budgets.responses.reserve_until(deadline, size_bytes, "the response").await?;
     drop(waiter);
-    // What exceeds the budget of responses stays in the last budgets that the handler has drawn on.
-    reservations.reverse();
-    let excess_bytes = size_bytes.saturating_sub(budgets.responses.get_capacity_bytes());
-    Reservation::shrink_all(&mut reservations, excess_bytes);
     let _reservation = (reservation, reservations);
     let (parts, body) = response.into_parts();
     let content = body
