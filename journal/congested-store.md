@@ -79,6 +79,9 @@ A search also gets 429 if the node's slices and pool jobs have waited for 1 s of
 **This does not meet the promise for writes.** They succeed late where they failed, and the README lists that. CI's history checks enforce no latency limit, so they no longer fail on such a store, but would with `--latency-limit-seconds 3`.
 One run on MinIO, on 8 cores of a saturated machine, had 1,172 stalled requests and no violation. Its slowest call took 7.0 s.
 
+An independent tester (a model) showed that this hid more than I had written: on a store that was slow for other calls, a hung read got 429, which the check accepts for up to a quarter of the answers. Now a request of the call that has been silent for 2.5 s
+[gives 503 again](bugs/backup/distant-backup-hides-a-hung-store.md). A hang inside a shared load, a commit or an owner can still look like an overload while that resource is also short. In the tester's run with varying latency, the slowest update took 33 s.
+
 Wrong guess: that this round's changes had made the nodes slower. On the same cores, a development build of 6ef9239c logged 107 slow searches in the first 70 s of the check on a directory, and 3611df29 logged 157, in one run each.
 
 ## Probes on a congested store

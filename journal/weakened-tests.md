@@ -273,3 +273,6 @@ An independent tester (a model) read each change from 3611df29 to 5e4907b0, and 
 | Marks removed, with unchanged bodies: `slow_loads.rs` (2), `deadlines.rs` (3), `stalled_reads.rs` (4), `attributes.rs`, `maintenance/memory.rs`, `table/memory.rs`, `large_reads.rs`, `distribution/tests.rs`, `parquet_file.rs`, `repair.rs`, `test_memory_limit.py`, `test_deletes_by_filter_...`, `test_update_of_many_values_...` | Expected failures now pass | Stricter. Each asserts the right result. Those for stalled stores accept any error kind | |
 | `json_strings.rs` (2 tests), `azure_requests.rs`, `pacer.rs`, `placement.rs`, `context.rs`, `composed.rs`, `search_path_deletes.rs` | Moved, or helpers and signatures only | As strict | |
 | `check_default_path_after_burst` (72b36528; read later, by a model that had not written it) | After a failure at 0.922, its burst follows any recall below 0.95, and not below 0.936 | **Weaker in workload.** The burst corrects the stratum before the test's rebuild, so the later check no longer meets the open bug of rare queries | Fix that bug, and remove the burst |
+| `test_cancelled_read_of_a_scan_loses_no_row` (not read independently) | Reads all batches of the first page before the fault, as `test_scan_continues_after_a_failed_page` does | Same fault and assertions | |
+| `new_traffic_replaces_the_least_recently_used_of_16_classes` | Failed because other classes admitted 19% of the replaced kind, at a recall of 0.999. It now counts each kind's share of the expected class, with the same bounds, and checks their recall | See below | |
+| `send_hard_queries` | Selects its queries with a low recall among 5,000 candidates. The least effort had left only 8 among 2,000 | See below | |

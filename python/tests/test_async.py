@@ -87,7 +87,10 @@ def test_cancelled_read_of_a_scan_loses_no_row(tmp_path: Path, read: Any) -> Non
         table = await (await vlake.connect_async(url, timeout=3600)).create_table("media", 64)
         await table.append(ROWS)
         reader = aiter(await table.scan(include_vectors=False))
-        ids = (await anext(reader))["id"].to_pylist() if read is anext else []
+        ids: list[int] = []
+        # The first page has several batches.
+        while read is anext and len(ids) < 10_000:
+            ids += (await anext(reader))["id"].to_pylist()
         node.send_signal(signal.SIGSTOP)
         os.waitpid(node.pid, os.WUNTRACED)
         with pytest.raises(asyncio.TimeoutError):

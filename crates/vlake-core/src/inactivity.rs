@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
-use crate::{Deadline, Error, Result};
+use crate::{Deadline, Error, Result, SlowStorePolicy};
 
 /// A pending request reports at this interval.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -97,8 +97,8 @@ pub struct InactivityTimer {
     timeout: Duration,
     /// Whether a stall ends the call. Only then does the expected duration of a request extend `timeout`.
     is_final: bool,
-    started_at: Instant,
-    progressed_at: Mutex<Instant>,
+    /// The time of the last progress, and the duration of all progress.
+    progress: Mutex<(Instant, Duration)>,
     stalls: mpsc::Sender<Stall>,
 }
 
@@ -168,6 +168,7 @@ impl InactivityTimer {
                     }
                     RequestActivity::Silence { expected_duration } => {
                         silence_time += REPORT_INTERVAL;
+                        SlowStorePolicy::record_silence(silence_time);
                         Self::visit_timers(|timer| {
                             timer.check_silence(silence_time, expected_duration, &mut handle_stall)
                         });
@@ -193,8 +194,9 @@ impl InactivityTimer {
         let work = Box::pin(work);
         async move {
             let ((stalls, mut receiver), started_at) = (mpsc::channel(1), Instant::now());
-            let (mut timers, progressed_at) = (TimerSet::get_current(), Mutex::new(started_at));
-            timers.0.push(Arc::new(Self { timeout, is_final, started_at, progressed_at, stalls }));
+            let (mut timers, progress) =
+                (TimerSet::get_current(), Mutex::new((started_at, Duration::ZERO)));
+            timers.0.push(Arc::new(Self { timeout, is_final, progress, stalls }));
             let mut work = pin!(timers.attach(work));
             loop {
                 tokio::select! {
@@ -213,7 +215,12 @@ impl InactivityTimer {
     }
 
     fn record_progress() {
-        Self::visit_timers(|timer| *timer.progressed_at.lock() = Instant::now());
+        Self::visit_timers(|timer| {
+            let (progressed_at, progress_time) = &mut *timer.progress.lock();
+            // A long wait behind stalled calls is no work, and must not lengthen this call's timeout.
+            *progress_time += progressed_at.elapsed().min(timer.timeout / PROGRESS_TIME_FACTOR);
+            *progressed_at = Instant::now();
+        });
     }
 
     fn check_silence(
@@ -222,8 +229,8 @@ impl InactivityTimer {
         expected_duration: Duration,
         handle_stall: impl FnOnce(bool) -> Option<RequestRepeat>,
     ) {
-        let progressed_at = *self.progressed_at.lock();
-        let earned_timeout = PROGRESS_TIME_FACTOR * (progressed_at - self.started_at);
+        let (progressed_at, progress_time) = *self.progress.lock();
+        let earned_timeout = PROGRESS_TIME_FACTOR * progress_time;
         let mut timeout = self.timeout.max(earned_timeout.min(Self::LONG_TIMEOUT));
         if self.is_final {
             timeout = timeout.max(expected_duration);
@@ -298,5 +305,16 @@ mod tests {
         for _ in 0..2 {
             assert_eq!(measure_timeout(request.clone()).await, Some(TIMEOUT));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn wait_before_the_first_request_earns_no_time() {
+        let work = async {
+            sleep(10 * SECOND).await;
+            run_request(Duration::ZERO, Duration::ZERO).await;
+            run_request(HOUR, Duration::ZERO).await;
+        };
+        let duration = measure_timeout(work).await.unwrap();
+        assert!(duration < 11 * SECOND + TIMEOUT, "{duration:?}");
     }
 }

@@ -3,6 +3,7 @@
 //! A read has had no effect, so it is refused as an overload. A write may have an entry in flight. It gets as much more
 //! time as the store has been slow, because its outcome would otherwise be unknown, and its repeat would add load.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +13,10 @@ use crate::{Environment, Error, Resource, WaitTime};
 
 /// The most that one step of a write exceeds its deadline.
 const MAX_EXTENSION: Duration = Duration::from_secs(12);
+/// A request that is silent for this long hangs, however slowly the store answers others.
+const MIN_HUNG_TIME: Duration = Duration::from_millis(2500);
+/// A call checks that at this interval, which exceeds that of a pending request's reports.
+const CHECK_INTERVAL: Duration = Duration::from_millis(300);
 
 tokio::task_local! {
     static CURRENT_POLICY: SlowStorePolicy;
@@ -22,15 +27,33 @@ tokio::task_local! {
 pub struct SlowStorePolicy {
     slow_time: Arc<WaitTime>,
     is_read: bool,
+    /// When a request of the call was last found hung.
+    hung_at: Cell<Option<Instant>>,
 }
 
 impl SlowStorePolicy {
     pub fn new(environment: &Environment, is_read: bool) -> Self {
-        Self { slow_time: environment.get_slow_store_time().clone(), is_read }
+        Self {
+            slow_time: environment.get_slow_store_time().clone(),
+            is_read,
+            hung_at: Cell::default(),
+        }
     }
 
     pub fn attach<F: Future>(self, call: F) -> impl Future<Output = F::Output> {
         CURRENT_POLICY.scope(self, call)
+    }
+
+    /// Whether a request that the calling task awaits hangs. Those of shared loads and commits are not visible here.
+    pub fn has_hung_request() -> bool {
+        let hung_at = CURRENT_POLICY.try_with(|it| it.hung_at.get()).ok().flatten();
+        hung_at.is_some_and(|time| time.elapsed() < CHECK_INTERVAL)
+    }
+
+    pub(crate) fn record_silence(silence_time: Duration) {
+        if silence_time >= MIN_HUNG_TIME {
+            CURRENT_POLICY.try_with(|it| it.hung_at.set(Some(Instant::now()))).ok();
+        }
     }
 }
 
@@ -44,10 +67,11 @@ pub(crate) async fn wait_for_timeout(operation: &str, expiry: impl Future<Output
     if !CURRENT_POLICY.try_with(|it| it.is_read).unwrap_or(false) {
         while let end = expired_at + get_slow_time().min(MAX_EXTENSION)
             && Instant::now() < end
+            && !SlowStorePolicy::has_hung_request()
         {
-            sleep_until(end).await;
+            sleep_until(end.min(Instant::now() + CHECK_INTERVAL)).await;
         }
-    } else if get_slow_time() >= WaitTime::MIN_SHORTAGE {
+    } else if get_slow_time() >= WaitTime::MIN_SHORTAGE && !SlowStorePolicy::has_hung_request() {
         return Error::overloaded(Resource::Store, format!("{message}: the store answers slowly"));
     }
     Error::unavailable(message)
@@ -55,10 +79,12 @@ pub(crate) async fn wait_for_timeout(operation: &str, expiry: impl Future<Output
 
 #[cfg(test)]
 mod tests {
+    use std::future::pending;
+
     use tokio::time::sleep;
 
     use super::*;
-    use crate::{CallTimer, Deadline, ErrorKind};
+    use crate::{CallTimer, Deadline, ErrorKind, InactivityTimer, RequestActivity, Result};
 
     const REQUEST_TIME: Duration = Duration::from_millis(500);
 
@@ -95,5 +121,33 @@ mod tests {
         assert_eq!(run_call(false, 10, 0).await, (Some(ErrorKind::Unavailable), 2900));
         assert_eq!(run_call(false, 10, 2).await, (Some(ErrorKind::Unavailable), 3900));
         assert_eq!(run_call(false, 100, 100).await, (Some(ErrorKind::Unavailable), 14_900));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn call_with_a_hung_request_fails_at_its_deadline_on_a_slow_store() {
+        for is_read in [true, false] {
+            let (environment, started_at) = (Environment::for_test(0), Instant::now());
+            let answer_other_requests = async {
+                loop {
+                    sleep(REQUEST_TIME).await;
+                    environment.get_slow_store_time().record_wait(REQUEST_TIME);
+                }
+            };
+            let observe_activity =
+                || RequestActivity::Silence { expected_duration: Duration::ZERO };
+            let request =
+                InactivityTimer::monitor_request(pending::<Result<()>>(), observe_activity, |_| {
+                    None
+                });
+            let call = Deadline::start_call().run_operation("the call", request);
+            let error = tokio::select! {
+                result = SlowStorePolicy::new(&environment, is_read).attach(call) => result.unwrap_err(),
+                never = answer_other_requests => never,
+            };
+            assert_eq!(
+                (error.kind(), started_at.elapsed()),
+                (ErrorKind::Unavailable, Deadline::CALL_TIMEOUT)
+            );
+        }
     }
 }

@@ -18,7 +18,8 @@ const MAX_CONCURRENT_REPLAY_COUNT: usize = 16;
 /// After an inspection has held its lock for this long, it releases it before the next log entry.
 const INSPECTION_TIME_SLICE: Duration = Duration::from_millis(250);
 /// An inspection or an opening that has loaded no object for this long releases its lock, and queues again.
-const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Twice this is within the deadline of a call that waits for the lock.
+const STALL_TIMEOUT: Duration = Duration::from_millis(1200);
 
 tokio::task_local! {
     /// Of the replay that the task is running.

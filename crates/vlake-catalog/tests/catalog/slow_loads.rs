@@ -418,7 +418,7 @@ async fn stalled_opening_or_listing_delays_that_of_another_large_table_only_for_
             async |name| catalog.open_table(name).await?.list_snapshots(None, 10).await;
         let read_other_table = async {
             sleep(Duration::from_millis(100)).await;
-            timeout(Duration::from_secs(11), read_table("large")).await
+            timeout(Duration::from_millis(2900), read_table("large")).await
         };
         tokio::select! {
             result = read_table("stalled") => panic!("the stalled call returned {result:?}"),

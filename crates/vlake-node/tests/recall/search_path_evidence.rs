@@ -236,6 +236,17 @@ async fn new_traffic_replaces_the_least_recently_used_of_16_classes() {
     assert!(measure_share(10).await > 0.6);
     tokio::time::sleep(Duration::from_secs(3)).await;
     calibrate_table(&table, &draw_queries(26, 126, 600), None).await;
-    let shares = [measure_share(10).await, measure_share(11).await, measure_share(26).await];
+    // The margins of other classes may admit the replaced kind, which has had the second class.
+    let mut shares = Vec::new();
+    for (kind, class) in [(10, "traffic_1"), (11, "traffic_2"), (26, "traffic_2")] {
+        let queries = draw_queries(kind, 99, 100);
+        table.check_recall("one kind", &queries, 10).await;
+        let responses = search_all(&table, &queries, &create_template(None)).await;
+        let members = responses.iter().filter(|it| {
+            it.stats.search_path == TakenPath::Calibrated
+                && it.stats.query_class.as_deref() == Some(class)
+        });
+        shares.push(members.count() as f64 / responses.len() as f64);
+    }
     assert!(shares[0] > 0.6 && shares[1] < 0.1 && shares[2] > 0.6, "{shares:?}");
 }

@@ -106,7 +106,7 @@ impl TestNode {
 
     /// Shifts the traffic to queries with a low recall, checks that the status reports it, and returns them.
     async fn send_hard_queries(&self) -> Vectors {
-        let candidates = self.generator.generate_rows(Stream::Query, 1000..3000);
+        let candidates = self.generator.generate_rows(Stream::Query, 1000..6000);
         let recalls = self.measure_recalls(&candidates).await;
         let indexes = Vec::from_iter((0..recalls.len()).filter(|&index| recalls[index] <= 0.8));
         assert!(indexes.len() >= 10, "only {} queries have a low recall", indexes.len());

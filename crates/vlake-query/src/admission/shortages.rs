@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use vlake_core::{Resource, WaitTime};
+use vlake_core::{Resource, SlowStorePolicy, WaitTime};
 
 use super::Resources;
 
@@ -25,6 +25,9 @@ impl Shortages {
     }
 
     pub fn find_shortage(&self, resources: &Resources) -> Option<Resource> {
+        if SlowStorePolicy::has_hung_request() {
+            return None;
+        }
         let totals = read_totals(resources);
         let [lacks_store, lacks_cpu] = [0, 1]
             .map(|index| totals[index] - self.initial_totals[index] >= WaitTime::MIN_SHORTAGE);
