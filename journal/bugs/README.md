@@ -10,8 +10,10 @@
 - [A drop with `Vlake-Table-Uuid` dropped a later table of that name](aliases/drop-with-uuid-drops-later-table.md)
 - [The repeat of a keyed append committed into the table of a later alias](aliases/keyed-repeat-commits-into-alias-table.md)
 - [Python answered a read of the new table's snapshot from the alias's old table](aliases/python-snapshot-reads-old-table.md)
+- [A new node cannot replay the log of aliases](aliases/replay-rejects-a-committed-reservation.md)
 - [A restored table took over the alias of its name](aliases/restored-table-takes-over-alias.md)
 - [A retry, a later page or a later part reached another table](aliases/retry-reaches-another-table.md)
+- [Python read a dropped table's snapshot from the alias that had taken its name](aliases/snapshot-of-dropped-table-reads-alias.md)
 
 ## backup
 
@@ -37,10 +39,13 @@
 - [A table that was copied during a rebuild lost rows, and returned rows of its original](backup/copy-during-rebuild-uses-tasks-of-original.md)
 - [A store that was copied back over its original counted as active (fixed)](backup/copy-over-its-original-counts-as-active.md)
 - [`verify` passed on a backup whose record was damaged](backup/damaged-backup-record-passes-verify.md)
+- [A distant backup makes a hung store look slow](backup/distant-backup-hides-a-hung-store.md)
+- [A failed creation activated a later copy of its name](backup/failed-creation-activates-later-copy.md)
 - [Backups to a disk that hangs stopped the node](backup/hung-destination-blocks-node.md)
 - [An interrupted backup made the earlier one unreadable](backup/interrupted-backup-destroys-earlier-backup.md)
 - [The interrupted first backup of a recreated table could not be completed](backup/interrupted-backup-of-recreated-table-cannot-resume.md)
 - [A late put of the write token made an activated table read-only again](backup/late-put-of-write-token-deactivates-table.md)
+- [A long stall of a backup's uploads delays the largest appends (open)](backup/long-stall-of-uploads-delays-large-appends.md)
 - [A lost old log entry failed every backup](backup/lost-old-log-entry-fails-every-backup.md)
 - [A lost checkpoint root, id run or file index failed every backup](backup/lost-recomputable-object-fails-every-backup.md)
 - [A backup of 081f52b on which an earlier node has run is upgraded (open)](backup/old-backup-on-which-a-node-has-run-is-upgraded.md)
@@ -76,13 +81,16 @@
 - [Appends got 429 until a rebuild ended](commits/appends-refused-while-table-grows.md)
 - [A delayed attempt can commit after its keyed repeat was refused (open)](commits/attempt-commits-after-its-repeat-was-refused.md)
 - [A write on an outdated head was acknowledged with the receipt of a dropped table (fixed)](commits/cached-head-acknowledges-write-to-dropped-table.md)
-- [Some calls have no deadline (open)](commits/calls-have-no-deadline.md)
+- [Some calls had no deadline](commits/calls-have-no-deadline.md)
 - [Two kinds of commit had no time left for a direct attempt](commits/calls-miss-deadline-behind-slow-committer.md)
 - [Cold searches with `k` = 1,000 exceed 3 s (not reproduced)](commits/cold-search-with-large-k-exceeds-deadline.md)
+- [Concurrent counts outlast the inactivity timeout (open)](commits/concurrent-counts-outlast-inactivity-timeout.md)
+- [Counts never succeed on a store with slow cold objects](commits/counts-never-learn-that-cold-objects-are-slow.md)
 - [Creations of an existing table blocked its appends](commits/creation-of-existing-table-blocks-appends.md)
 - [Creations and drops get 503 on a congested store (open)](commits/creation-times-out-on-a-congested-store.md)
 - [A node that was cut off starved behind a busy committer (open again on a distant MinIO)](commits/cut-off-node-starves-behind-busy-committer.md)
 - [Deleted neighbors bypassed the classification of a search (fixed)](commits/deleted-neighbors-bypass-classification.md)
+- [Writers that are far from the store and have no peer links miss their deadline (open)](commits/distant-cut-off-writers-miss-deadline.md)
 - [An S3 key with `//` gave `data_loss` for an intact table](commits/double-slash-in-s3-key-gives-data-loss.md)
 - [A drop starved behind a busy committer](commits/drop-starves-behind-busy-committer.md)
 - [Keyed writes to a recreated table got 503 while the node read the dropped ones](commits/dropped-table-blocks-keyed-writes.md)
@@ -94,6 +102,7 @@
 - [The repeat of a keyed write committed into the next table of that name](commits/keyed-write-commits-again-after-drop.md)
 - [On MinIO, one late request failed the creation of a table](commits/late-name-record-fails-creation.md)
 - [A late request of a killed `ingest --upsert` overwrote a later load (partly open)](commits/late-upsert-batch-overwrites-later-load.md)
+- [The list of tables has dropped ones while reads fail](commits/list-returns-dropped-tables.md)
 - [A new node could not notice the loss of the newest log entries for 216 s](commits/lost-newest-entries-are-undetectable.md)
 - [A committer paused for its competitors past a write's deadline](commits/pause-for-competitors-misses-deadline.md)
 - [A write on a paused node committed to a later table of its name](commits/paused-write-commits-to-recreated-table.md)
@@ -112,6 +121,7 @@
 - [A small chunked append reserved the largest body size](commits/small-chunked-append-waits-for-large-upload.md)
 - [Tombstones of small tables blocked all deletes for good](commits/small-tables-block-deletes-for-good.md)
 - [A file that was registered from a source directory was not synced](commits/source-file-is-lost-at-power-loss.md)
+- [Searches get 429 on a store that has become slower](commits/spaced-probes-fail-searches-on-a-slower-store.md)
 - [A write of a standalone node releases another node's pending write (open)](commits/standalone-write-releases-pending-write.md)
 - [A power loss undid the rename of a directory under an acknowledged replacement](commits/swapped-directory-is-lost-at-power-loss.md)
 - [`ingest --upsert` waits for the rebuild of another load](commits/upsert-waits-for-deferred-load.md)
@@ -154,6 +164,7 @@
 - [A source whose vector column was added later could not be synced](lake-tables/added-vector-column-blocks-sync.md)
 - [`columns` `["*"]` failed on an Iceberg table with an escaped name](lake-tables/all-columns-fail-on-escaped-name.md)
 - [After one replacement, an Iceberg table that fell behind a cleanup never synced again](lake-tables/appends-refused-long-after-replacement.md)
+- [On Azure, one blob with `//` in its name failed the listing of its directory](lake-tables/azure-listing-fails-at-unrelated-blob.md)
 - [An Iceberg column that was renamed to `value` was null in older files](lake-tables/column-renamed-to-value-is-null.md)
 - [A column had no type after a sync of an empty source](lake-tables/column-type-is-lost-after-empty-version.md)
 - [A column had no type after all files of a source were rewritten](lake-tables/column-type-is-lost-after-rewrite.md)
@@ -172,6 +183,7 @@
 - [Expired credentials skipped the check for a lake table](lake-tables/expired-credentials-skip-table-check.md)
 - [A following table kept a row that was appended during its first sync](lake-tables/first-sync-keeps-concurrent-append.md)
 - [A first sync of over 100,000 files hid rows that the table and the source both had](lake-tables/first-sync-shows-partial-version.md)
+- [A follower exited at one cut response of a REST catalog](lake-tables/follower-exits-at-cut-response.md)
 - [A follower exited when a cleanup of the log ran during its listing](lake-tables/follower-exits-during-delta-log-cleanup.md)
 - [A follower exited while its source was being created again](lake-tables/follower-exits-while-source-is-absent.md)
 - [`--follow` exited if an outage came before its first answer](lake-tables/follower-exits-while-unreachable.md)
@@ -186,7 +198,7 @@
 - [An identity partition on an Iceberg UUID column could not be synced](lake-tables/iceberg-uuid-partition-blocks-sync.md)
 - [An Iceberg table of format version 1 could not be synced after a partition field was removed](lake-tables/iceberg-v1-dropped-partition-blocks-sync.md)
 - [`ignore_older` ignored a switch to another Iceberg table](lake-tables/ignore-older-ignores-other-iceberg-table.md)
-- [An annotation that does not apply to its physical type refuses a Parquet file (open)](lake-tables/inapplicable-annotation-refuses-file.md)
+- [An annotation that does not apply to its physical type refused a Parquet file](lake-tables/inapplicable-annotation-refuses-file.md)
 - [An abandoned sync undoes a later sync that changed nothing](lake-tables/interrupted-sync-commits-after-unchanged-sync.md)
 - [An Iceberg table with tens of thousands of snapshots got 413](lake-tables/large-iceberg-metadata-gets-413.md)
 - [A late answer of the catalog undid a rollback](lake-tables/late-catalog-answer-returns-deleted-row.md)
@@ -194,6 +206,7 @@
 - [A late attempt of a sync undid a later sync](lake-tables/late-sync-by-file-returns-deleted-row.md)
 - [After an Iceberg table had moved, deleted rows stayed and others appeared twice](lake-tables/moved-iceberg-table-keeps-deleted-rows.md)
 - [An old `v1.metadata.json` hid the version hint of an Iceberg table](lake-tables/numbered-metadata-file-hides-version-hint.md)
+- [Appends by ClickHouse to a table of format version 1 got `stale_metadata`](lake-tables/numbered-metadata-without-log-is-refused.md)
 - [An old version hint hid a newer `vN.metadata.json`](lake-tables/old-version-hint-hides-numbered-metadata-file.md)
 - [A column kept its old type after the source was overwritten](lake-tables/overwritten-column-keeps-old-type.md)
 - [An Iceberg `float` that was promoted to `double` returned another value](lake-tables/promoted-float-returns-other-value.md)
@@ -202,6 +215,7 @@
 - [Two renamings over imported Iceberg files were neither refused nor applied](lake-tables/rename-over-imported-files-is-missed.md)
 - [A sync whose response is lost can apply its source twice](lake-tables/repeated-sync-applies-source-twice.md)
 - [A catalog object with the content of another one returned deleted rows](lake-tables/replaced-deletion-vectors-return-deleted-rows.md)
+- [`--replace-source` abandons a commit that is in progress (open)](lake-tables/replacement-abandons-commit-in-progress.md)
 - [`--replace-source` abandoned the commits of a live Iceberg table](lake-tables/replacement-abandons-live-commits.md)
 - [A replacement that outlasted the retention reported a data loss](lake-tables/replacement-reports-collected-deletion-vectors.md)
 - [A plain sync accepted a Delta log that was restored from a backup](lake-tables/restored-delta-log-is-synced.md)
@@ -287,6 +301,7 @@
 - [Without an index node, a 410 named an expired snapshot as the oldest](maintenance/expiry-error-names-expired-snapshot.md)
 - [`verify` of a damaged table exited with 0 if its output was closed](maintenance/failed-verify-exits-with-0.md)
 - [A slow first build admitted any number of uncovered rows](maintenance/first-build-admits-unbounded-rows.md)
+- [After a restart, the first delta waited 40 s for the cell map](maintenance/first-commit-waits-for-cell-map.md)
 - [A future timestamp in `_cluster` hid the live nodes from a purge](maintenance/future-timestamp-hides-live-nodes.md)
 - [Open: a table of billions of rows has more deltas than release 0.1.0 planned](maintenance/large-deltas-are-not-merged.md)
 - [A lost creation entry stopped garbage collection, and a damaged key pointer stopped creations](maintenance/lost-creation-entry-stops-garbage-collection.md)
@@ -300,6 +315,7 @@
 - [A panic ended one of a table's index loops silently](maintenance/panic-ends-index-loop.md)
 - [Deleted rows returned when a rebuild was published](maintenance/rebuild-returns-deleted-rows-after-fold.md)
 - [Pinned searches evicted the index of another table](maintenance/replays-evict-index.md)
+- [A restarted index node abandons an old build](maintenance/restarted-node-abandons-an-old-build.md)
 - [Searches fail during a long rebuild (not reproduced)](maintenance/searches-fail-during-long-rebuild.md)
 - [A rebuild on a slow store spent much of its time between listings](maintenance/slow-builder-waits-for-its-listings.md)
 - [Slow listings kept a table from opening on MinIO](maintenance/slow-listing-keeps-table-from-opening.md)
@@ -316,7 +332,7 @@
 - [No fold began after an empty file was removed](maintenance/tombstones-stay-after-removal-of-empty-file.md)
 - [An object whose read gave an I/O error was never repaired](maintenance/unreadable-block-is-never-repaired.md)
 - [An unreadable log entry or side object before the checkpoint kept a table from opening](maintenance/unreadable-old-entry-blocks-table.md)
-- [A table with a read error kept a starting query node unready (partly open)](maintenance/unreadable-table-keeps-node-unready.md)
+- [A table with a read error kept a starting query node unready](maintenance/unreadable-table-keeps-node-unready.md)
 - [Deletes and upserts got 429 until a rebuild ended](maintenance/upserts-refused-during-long-rebuild.md)
 - [`verify` delayed the listing of another table's snapshots](maintenance/verify-delays-listing-of-other-table.md)
 - [`verify` restored a file chunk with outdated records](maintenance/verify-restores-file-chunk-with-outdated-records.md)
@@ -330,23 +346,24 @@
 - [A build's byte ranges are outside the memory budgets (no excess shown)](memory/byte-ranges-of-build-are-outside-budget.md)
 - [A sync that caught up took 372 of 256 MiB](memory/catching-up-exceeds-memory-limit.md)
 - [The check of a replacement's skipped files exceeded the memory limit](memory/check-of-skipped-files-exceeds-memory-limit.md)
-- [A batch of a crafted checkpoint can exceed the memory limit (open)](memory/checkpoint-batch-exceeds-memory-limit.md)
+- [A batch of a crafted checkpoint could exceed the memory limit](memory/checkpoint-batch-exceeds-memory-limit.md)
 - [Index searches that returned attributes of tens of kilobytes exceeded the memory limit](memory/cold-searches-with-attributes-exceed-memory-limit.md)
-- [Concurrent counts exceed the memory limit (open)](memory/concurrent-counts-exceed-memory-limit.md)
+- [Concurrent counts exceeded the memory limit](memory/concurrent-counts-exceed-memory-limit.md)
 - [Concurrent replays of earlier snapshots exceeded the memory limit](memory/concurrent-replays-exceed-memory-limit.md)
 - [Concurrent samples exceeded the memory limit](memory/concurrent-samples-exceed-memory-limit.md)
 - [Searches of many earlier snapshots exceeded the memory limit](memory/earlier-snapshots-exceed-memory-limit.md)
+- [A large exact batch blocks appends, or exceeds its budget (open)](memory/exact-batch-blocks-appends.md)
 - [Concurrent exact searches that returned attributes exceeded the memory limit](memory/exact-searches-with-attributes-exceed-memory-limit.md)
 - [One filter with a long literal exceeded the memory limit](memory/filter-literal-exceeds-memory-limit.md)
 - [A `get` of an id with many rows exceeded the memory limit](memory/get-of-repeated-ids-exceeds-memory-limit.md)
 - [A `get` waited for memory that it held itself](memory/get-waits-for-its-own-memory.md)
-- [Thousands of idle tables exceed the memory limit (open)](memory/idle-tables-exceed-memory-limit.md)
+- [Thousands of idle tables exceeded the memory limit](memory/idle-tables-exceed-memory-limit.md)
 - [One invalid search took 20 times its size](memory/invalid-search-body-exceeds-memory-limit.md)
 - [After large deletes, `snapshots` and `verify` exceeded the memory limit](memory/large-deletes-make-tools-exceed-memory-limit.md)
 - [Searches exceeded the memory limit after a first generation with many delta rows](memory/large-deltas-exceed-memory-limit.md)
 - [One large `get` exceeded the memory limit](memory/large-get-exceeds-memory-limit.md)
 - [A model of over a third of a small node's memory exceeds its limit (open)](memory/large-model-exceeds-memory-limit.md)
-- [One update of many small values exceeds the memory limit (open)](memory/large-update-exceeds-memory-limit.md)
+- [One update of many small values exceeded the memory limit](memory/large-update-exceeds-memory-limit.md)
 - [A listing of files with large footers exceeded the memory limit](memory/listing-of-large-footers-exceeds-memory-limit.md)
 - [A replay of large deletes exceeded the memory limit](memory/log-replay-exceeds-memory-limit.md)
 - [A batch whose results had long ids exceeded the memory limit](memory/long-ids-of-results-exceed-memory-limit.md)
@@ -357,19 +374,24 @@
 - [A purge exceeded the memory limit on a file with compressed text columns](memory/purge-exceeds-memory-limit.md)
 - [Learning classes of many dimensions exceeds the memory limit (fixed)](memory/query-classes-exceed-memory-limit.md)
 - [Earlier snapshots of several tables exceeded the memory limit](memory/replays-of-many-tables-exceed-memory-limit.md)
+- [Large searches and parsed bodies took more than they had reserved](memory/reservations-are-cut-to-the-budget.md)
 - [A node that started on many small uncovered files exceeded its memory limit](memory/restart-with-many-uncovered-files-exceeds-memory-limit.md)
 - [Sampled filters with a long literal exceeded the memory limit](memory/sampled-filters-exceed-memory-limit.md)
-- [Two slow Arrow scans make an idle node refuse batches and gets (open)](memory/slow-arrow-scans-refuse-other-reads.md)
+- [A scan held its long ids in no budget](memory/scan-of-long-ids-exceeds-memory-limit.md)
+- [Two slow Arrow scans made an idle node refuse batches and gets](memory/slow-arrow-scans-refuse-other-reads.md)
 - [Slow uploads took more memory than their received bytes](memory/slow-uploads-exceed-memory-limit.md)
 - [Searches beside a load overload a node of 256 MiB (open)](memory/small-node-overload.md)
-- [Deletes by filter take every node above its memory limit (open)](memory/snapshots-copy-deleted-positions.md)
-- [A node that opens many tables after large deletes exceeds its memory limit (open)](memory/start-with-large-deletes-exceeds-memory-limit.md)
+- [Deletes by filter took every node above its memory limit](memory/snapshots-copy-deleted-positions.md)
+- [Stalled counts of one table refuse those of others](memory/stalled-counts-refuse-other-tables.md)
+- [A stalled table delays the opening of others](memory/stalled-table-blocks-opening-of-others.md)
+- [A node that opened many tables after large deletes exceeded its memory limit](memory/start-with-large-deletes-exceeds-memory-limit.md)
 - [Reads of long ids exceeded the memory limit](memory/tombstone-resolution-exceeds-memory-limit.md)
 - [The upgrade's survey of old files exceeded the memory limit](memory/upgrade-survey-exceeds-memory-limit.md)
-- [Concurrent verifications of a backup exceed the memory limit (open)](memory/verifies-of-backup-exceed-memory-limit.md)
+- [Concurrent verifications of a backup exceeded the memory limit](memory/verifies-of-backup-exceed-memory-limit.md)
 - [`verify` exceeded the memory limit on files that were not indexed yet](memory/verify-exceeds-memory-limit.md)
-- [Large appends that wait for a stalled backup make others fail (open)](memory/waiting-appends-keep-body-memory.md)
-- [Builds of 4,096 dimensions exceed the memory limit of a small index node (open)](memory/wide-build-exceeds-memory-limit.md)
+- [Large appends that wait for a stalled backup made others fail](memory/waiting-appends-keep-body-memory.md)
+- [A response that waits for a slow reader refuses other searches](memory/waiting-response-refuses-other-searches.md)
+- [Builds of 4,096 dimensions exceed the memory limit of the smallest index node (open)](memory/wide-build-exceeds-memory-limit.md)
 
 ## purge
 
@@ -413,6 +435,7 @@
 
 ## python
 
+- [An append from an old table object added a null column `vector`](python/append-to-recreated-table-adds-null-column.md)
 - [Asyncio calls queued behind a paused node, and some blocked the event loop](python/async-calls-queue-behind-paused-node.md)
 - [A Python write failed while another thread imported pandas](python/concurrent-pandas-import-fails-write.md)
 - [A column of an Arrow extension type came back as its storage](python/extension-column-returns-storage-values.md)
@@ -422,6 +445,7 @@
 - [LangChain dropped metadata and ignored arguments](python/langchain-drops-metadata-and-arguments.md)
 - [LangChain's filters and deletes missed the documents from before a key became an attribute](python/langchain-filter-misses-earlier-documents.md)
 - [A LangChain filter with backticks or comments missed earlier documents](python/langchain-filter-with-backticks-misses-documents.md)
+- [LangChain's `group_by` omitted the documents from before a key became an attribute](python/langchain-group-by-misses-earlier-documents.md)
 - [LangChain's `add_documents` refused `current_time`](python/langchain-refuses-current-time.md)
 - [The LangChain store lost metadata, and gave two documents one id](python/langchain-store-changes-metadata-and-ids.md)
 - [An attribute of pandas periods was returned as ordinals in an upgraded table, or if its files disagreed](python/period-attribute-returns-ordinals.md)
@@ -455,6 +479,7 @@
 - [A scan ended without an error after a cancelled or failed read](python/scan-ends-silently-after-a-cancelled-read.md)
 - [A slice of a nested Polars column was stored with other rows' values](python/sliced-polars-array-stores-wrong-values.md)
 - [A write's snapshot read the alias's new table in a newly opened `Table`](python/snapshot-of-write-reads-another-table.md)
+- [A write of a result stored its fields as columns](python/written-result-overwrites-columns.md)
 
 ## recall
 
@@ -488,6 +513,7 @@
 - [A read-only table cannot correct its effort (open)](recall/read-only-table-cannot-correct-its-effort.md)
 - [Repeated queries are audited only once (fixed)](recall/repeated-queries-are-not-audited.md)
 - [A search for a row's own vector sometimes omitted the row](recall/search-omits-row-of-its-own-vector.md)
+- [The seed round absorbs the factors on a low effort](recall/seed-round-absorbs-effort-factors.md)
 - [Cross-modal queries missed a few short rows under l2](recall/short-rows-are-missed-under-l2.md)
 - [Under dot, rows that were 4% longer were missed beside a large offset](recall/slightly-longer-appended-rows-are-missed-under-dot.md)
 - [Stale samples lowered the effort](recall/stale-samples-lower-the-effort.md)
@@ -551,6 +577,7 @@
 - [A backup took an unreadable object of a degraded MinIO for absent](s3-servers/backup-trusts-miss-on-degraded-minio.md)
 - [A creation takes over 3 s on a distant MinIO (open)](s3-servers/creation-misses-deadline-on-distant-minio.md)
 - [One failed part repeated a whole put of 8 to 32 MiB on MinIO](s3-servers/failed-part-repeats-whole-put.md)
+- [A flush succeeded for an object that MinIO's power loss had removed](s3-servers/flush-succeeds-for-lost-object.md)
 - [A GC round got 503 on a MinIO that throttled](s3-servers/gc-fails-on-throttled-minio.md)
 - [A hedged part failed a large put on MinIO](s3-servers/hedged-part-fails-large-put-on-minio.md)
 - [A hedged put destroyed an acknowledged file on MinIO](s3-servers/hedged-put-destroys-acknowledged-file-on-minio.md)
@@ -581,27 +608,35 @@
 
 ## searches
 
+- [A new concentric class makes searches conservative](searches/concentric-class-makes-searches-conservative.md)
 - [Concurrent searches of different earlier snapshots got 503](searches/concurrent-earlier-snapshots-get-503.md)
 - [Cross-modal searches get 429 on a node that cannot cache the index (open)](searches/cross-modal-searches-get-429-without-cache.md)
 - [A cursor ended while rows within `max_distance` remained](searches/cursor-ends-within-max-distance.md)
 - [Deleted results of popular queries overload a large table (open)](searches/deleted-results-overload-a-large-table.md)
+- [A disabled margin never returns](searches/disabled-margin-never-returns.md)
 - [Without an index node, reads of an earlier snapshot failed on a full store](searches/earlier-snapshot-fails-on-full-store.md)
 - [Searches of earlier snapshots got 503 on a congested store](searches/earlier-snapshots-time-out-on-a-congested-store.md)
 - [Open: reads of delta entries grow with the number of deltas](searches/entry-reads-grow-with-delta-count.md)
 - [Searches with `exact` got other searches refused](searches/exact-searches-take-all-permits.md)
-- [Grouped searches take up to 10 s in an overload (open)](searches/grouped-searches-exceed-deadline-in-overload.md)
+- [Grouped searches took up to 10 s in an overload](searches/grouped-searches-exceed-deadline-in-overload.md)
 - [A grouped answer depended on the node's free memory](searches/groups-depend-on-free-memory.md)
-- [A large search fails if its only reachable owner hangs (open)](searches/large-search-fails-beside-hung-owner.md)
+- [Conservative searches with a large `k` make calibrated ones time out](searches/large-k-times-out-calibrated-searches.md)
+- [A large search failed if its only reachable owner hung](searches/large-search-fails-beside-hung-owner.md)
+- [Searches in a margin displace the ordinary ones](searches/margin-searches-displace-ordinary-ones.md)
 - [A float16 returned another value if the files disagreed on the column's type](searches/mixed-float16-returns-other-value.md)
+- [Nodes with spare cores loaded moved shards without a pause](searches/moved-shards-load-unpaced.md)
 - [The node refused its own cursor above 512 KiB](searches/node-refuses-its-own-cursor.md)
 - [Nodes recover slowly after a swap (open)](searches/nodes-recover-slowly-after-a-swap.md)
 - [Under dot, one row with a norm of 1e13 made searches take seconds](searches/one-large-row-makes-searches-take-seconds.md)
+- [Searches time out while overlays wait for the disk cache](searches/overlay-loads-wait-for-tiny-cache-files.md)
 - [Pages and groups ended early near `max_distance`](searches/pages-end-early-near-max-distance.md)
 - [Pinned searches of several tables got 503 on a node with free memory (partly open)](searches/pinned-searches-of-several-tables-fail.md)
+- [Popular outliers wait for all strata](searches/popular-outliers-wait-for-all-strata.md)
 - [Costly calls that waited on their owner made the coordinator read the store](searches/queued-costly-calls-read-the-store.md)
 - [A restarted table of 768 dimensions refuses searches (open)](searches/restarted-768-table-refuses-searches.md)
 - [One snapshot had different results on a node that could not hold an uncovered file](searches/results-depend-on-file-cache.md)
 - [A sample ignored most files of a table with over 1,000 files](searches/sample-omits-large-file.md)
+- [A saturated node stops the learning that would relieve it](searches/saturated-node-stops-learning.md)
 - [A search by id got 413 because of rows that it does not use](searches/search-by-id-refused-for-repeated-ids.md)
 - [A search with large finite values never ended](searches/search-with-large-vector-freezes-node.md)
 - [Searches stay conservative after deletes and a rebuild (open)](searches/searches-stay-conservative-after-deletes-and-a-rebuild.md)
@@ -610,10 +645,11 @@
 - [A sharded table of 768 dimensions refuses a fifth of its searches (open)](searches/sharded-768-table-refuses-searches.md)
 - [A slow reader of a large `get` blocked other clients](searches/slow-reader-of-rows-blocks-other-clients.md)
 - [Searches exceed 3 s when nodes restart at a publication (not reproduced)](searches/slow-searches-after-restart-at-publication.md)
-- [Samples and listings of a stalled table have no deadline, and block reads of other tables (open)](searches/stalled-samples-refuse-reads-of-other-tables.md)
+- [Samples and listings of a stalled table had no deadline, and blocked reads of other tables](searches/stalled-samples-refuse-reads-of-other-tables.md)
 - [`columns` with `*` and another name got a confusing error](searches/star-beside-other-columns-has-confusing-error.md)
 - [A swap on a billion rows refused searches (open)](searches/swap-on-a-billion-rows-refuses-searches.md)
-- [The shares of a zone's nodes differ by a factor of two (open)](searches/zone-shares-differ-by-a-factor-of-two.md)
+- [A search of 8,192 clusters or more can take over 3 s (open)](searches/wide-search-exceeds-deadline.md)
+- [The shares of a zone's nodes differ by a factor of two](searches/zone-shares-differ-by-a-factor-of-two.md)
 
 ## server
 
@@ -626,6 +662,7 @@
 - [An invalid token file put a token in the log](server/invalid-token-file-logs-token.md)
 - [One old failure made a later load visible without an index](server/old-merge-failure-releases-healthy-load.md)
 - [A panic ended a background task for good](server/panic-ends-task-for-good.md)
+- [A panic of one table's committer aborted each node](server/panic-of-a-committer-aborts-each-node.md)
 - [A read through an alias got 404 if the old table was dropped just after a switch](server/read-through-alias-gets-404-after-switch.md)
 - [A refused drop named an alias that the token could not list](server/refused-drop-names-foreign-alias.md)
 - [A renewed TLS certificate was not served](server/renewed-certificate-is-not-served.md)
@@ -648,6 +685,7 @@
 - [One conflict blocked the updates of all other rows](updates/row-lock-convoy.md)
 - [An update of rows in many small files got 413, or read them one at a time](updates/update-of-many-files-gets-413.md)
 - [An update reversed the rows of one id](updates/update-reverses-rows-of-one-id.md)
+- [An updated row outlives its removed file (open)](updates/updated-row-outlives-its-file.md)
 
 ## upgrade
 
@@ -660,6 +698,7 @@
 - [A keyed `.npy` upsert with one more file overwrote a row on a node of 081f52b](upgrade/keyed-npy-upsert-overwrites-row-on-old-node.md)
 - [An outage of the store upgraded the tables under running old nodes](upgrade/outage-upgrades-tables-under-old-nodes.md)
 - [After a failed upgrade, a restore was activated during its copy and lost a write](upgrade/restore-after-failed-upgrade-loses-writes.md)
+- [The documented way back to 0.4.0-dev broke aliases and creations](upgrade/rollback-breaks-aliases-and-creations.md)
 - [Ready nodes refuse searches during the rolling upgrade from 0.2.0-dev (open)](upgrade/rolling-upgrade-refuses-searches.md)
 - [An upgrade counted as the first sync of an Iceberg source](upgrade/staged-source-is-refused-after-upgrade.md)
 - [A stale response keeps an upgraded table on the dropped source, even after a current one](upgrade/stale-response-after-upgrade-and-current-response-keeps-dropped-source.md)
@@ -699,5 +738,6 @@
 - [An update changed a column's type, also for other rows](values/update-changes-type-of-column.md)
 - [An update fixed the type of a Hive partition](values/update-fixes-type-of-partition.md)
 - [An update of a date with midnight in UTC was refused](values/update-refuses-utc-midnight.md)
+- [An update rounded a float if its rows were in files with different columns](values/update-rounds-float-in-one-of-two-files.md)
 - [An update rounded numbers](values/update-rounds-numbers.md)
 - [An update shifted or truncated times](values/update-shifts-or-truncates-times.md)

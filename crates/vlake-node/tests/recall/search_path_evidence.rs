@@ -243,7 +243,7 @@ async fn new_traffic_replaces_the_least_recently_used_of_16_classes() {
         table.check_recall("one kind", &queries, 10).await;
         let responses = search_all(&table, &queries, &create_template(None)).await;
         let members = responses.iter().filter(|it| {
-            it.stats.search_path == TakenPath::Calibrated
+            it.stats.search_path == vlake_api::TakenPath::Calibrated
                 && it.stats.query_class.as_deref() == Some(class)
         });
         shares.push(members.count() as f64 / responses.len() as f64);
