@@ -14,7 +14,7 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from conftest import BINARY, fetch_json, run_node
+from conftest import BINARY, fetch_json, run_node, wait_until
 
 import vlake
 
@@ -313,7 +313,8 @@ def test_json_append_keeps_the_digits_that_the_usual_type_lacks(node):
 
 def write_annotated_file(path, values, annotation):
     """Append the Thrift fields `annotation` to the schema element of the column `at`."""
-    rows = pa.table({"id": [1], "vector": [[1.0, 0.0]], "at": values, "title": ["a"]})
+    ids, titles = range(1, len(values) + 1), ["a"] * len(values)
+    rows = pa.table({"id": ids, "vector": [[1.0, 0.0]] * len(ids), "at": values, "title": titles})
     buffer = io.BytesIO()
     pq.write_table(rows, buffer, store_schema=False)
     name_field, annotation = b"\x18\x02at", bytes.fromhex(annotation)
@@ -344,6 +345,22 @@ def test_annotation_that_does_not_apply_to_its_physical_type_is_ignored(
         for rows in [table.get([1], columns=["*"]), table.scan(columns=["*"]).read_all()]:
             assert (rows["at"].to_pylist(), rows["title"][0].as_py()) == (values.to_pylist(), title)
         table.update([{"id": 1, "title": "b"}])
+
+
+@pytest.mark.parametrize("interface", ["append", "ingest"])
+def test_file_with_an_ignored_annotation_is_purged(create_table, url, tmp_path, interface):
+    table, path = create_table(2, retention_seconds=1), tmp_path / "annotated.parquet"
+    write_annotated_file(path, pa.array([7, 8, 9]), "250c")
+    if interface == "ingest":
+        subprocess.run([BINARY, "ingest", table.name, path, "--url", url], check=True)
+    else:
+        headers = {"Content-Type": PARQUET_TYPE}
+        urlopen(Request(f"{url}/v1/tables/{table.name}/append", path.read_bytes(), headers)).close()
+    old_paths = set(table.get([1])["file"].to_pylist())
+    table.delete([2])
+    table.purge()
+    wait_until(lambda: old_paths.isdisjoint(table.get([1])["file"].to_pylist()), 60)
+    assert table.get([1, 2, 3], columns=["at"])["at"].to_pylist() == [7, 9]
 
 
 # DECIMAL(30, 2), and the converted type TIME_MICROS beside the logical type TIMESTAMP.

@@ -18,7 +18,7 @@ use parquet::data_type::{
 use parquet::errors::{ParquetError, Result as ParquetResult};
 use parquet::file::metadata::{FileMetaData, ParquetMetaData};
 use parquet::file::properties::WriterPropertiesPtr;
-use parquet::file::reader::{ChunkReader, FileReader, SerializedFileReader};
+use parquet::file::reader::{ChunkReader, SerializedPageReader};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 use vlake_core::{Error, IdType, Result};
@@ -50,7 +50,8 @@ enum AddedColumn {
 pub struct ParquetSplitter<R: ChunkReader> {
     rules: InputRules,
     size_bytes: usize,
-    reader: SerializedFileReader<R>,
+    file: Arc<R>,
+    metadata: ParquetMetaData,
     footer: Range<u64>,
     unchanged_content: Option<Bytes>,
     output_schema: SchemaDescriptor,
@@ -99,12 +100,12 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
 
     /// Fails if the file is a concatenation of files, which the validation of its pieces cannot detect.
     pub fn reject_concatenation(&self) -> Result<()> {
-        reject_concatenation(self.reader.metadata(), &self.footer)
+        reject_concatenation(&self.metadata, &self.footer)
     }
 
     /// Fails if all columns of the file have field ids. A piece can have further columns.
     pub fn reject_field_ids(&self) -> Result<()> {
-        reject_field_ids(self.reader.metadata().file_metadata().schema_descr())
+        reject_field_ids(self.metadata.file_metadata().schema_descr())
     }
 
     /// Leaves out the rows at `positions`, which ascend. Call it before the first piece.
@@ -118,7 +119,7 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
     }
 
     pub(super) fn get_metadata(&self) -> &ParquetMetaData {
-        self.reader.metadata()
+        &self.metadata
     }
 
     fn open(
@@ -179,8 +180,8 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
                 .map(create_buffer)
                 .collect(),
             next_row_group: if is_unchanged { metadata.num_row_groups() } else { 0 },
-            #[expect(clippy::disallowed_methods, reason = "decode_footer has accepted the footer")]
-            reader: SerializedFileReader::new(file).map_err(convert_error)?,
+            file: Arc::new(file),
+            metadata,
             footer,
             unchanged_content,
             output_schema,
@@ -198,21 +199,26 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
         let (mut positions, mut size_bytes, mut step_row_count) = (Vec::new(), 0, 1);
         while size_bytes < self.size_bytes {
             if self.unread_row_count == 0 {
-                if self.next_row_group == self.reader.num_row_groups() {
+                if self.next_row_group == self.metadata.num_row_groups() {
                     break;
                 }
                 let group_index = self.next_row_group;
-                let row_group = self.reader.get_row_group(group_index)?;
-                (self.next_row_group, self.unread_row_count) =
-                    (self.next_row_group + 1, row_group.metadata().num_rows().try_into()?);
+                let row_group = self.metadata.row_group(group_index);
+                let row_count = row_group.num_rows().try_into()?;
+                let open_chunk = |index| {
+                    let column = row_group.column(index);
+                    SerializedPageReader::new(self.file.clone(), column, row_count, None)
+                        .map(Box::new)
+                };
+                (self.next_row_group, self.unread_row_count) = (self.next_row_group + 1, row_count);
                 for (index, buffer) in
                     self.buffers.iter_mut().enumerate().filter(|_| self.unread_row_count > 0)
                 {
-                    buffer.start_chunk(row_group.get_column_page_reader(index)?);
+                    buffer.start_chunk(open_chunk(index)?);
                     if let Some(&max_size_bytes) = self.recoded_chunks.get(&(group_index, index))
                         && !buffer.recode_chunk(self.unread_row_count, max_size_bytes)?
                     {
-                        buffer.start_chunk(row_group.get_column_page_reader(index)?);
+                        buffer.start_chunk(open_chunk(index)?);
                     }
                 }
                 continue;
