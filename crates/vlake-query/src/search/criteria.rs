@@ -127,7 +127,7 @@ impl Criteria {
         snapshot.get_attributes().iter().filter(is_requested).map(|it| it.id).collect()
     }
 
-    /// The size of the longest of `encoded_rows` that has omitted a value of `columns`.
+    /// The limit that keeps the values of `columns` that `encoded_rows` have omitted, if there are any.
     pub fn measure_omitted_rows<'a>(
         &self,
         snapshot: &Snapshot,

@@ -131,9 +131,10 @@ impl IdMemory {
                 max_value_bytes = needed_bytes;
             } else {
                 criteria.omits_attributes.store(true, Ordering::Relaxed);
-                if criteria.value_limit.is_key_needed() {
-                    memory.reserve_group_keys(measure_candidates(needed_bytes)).await?;
-                    max_value_bytes = needed_bytes;
+                let key_bytes = criteria.value_limit.get_needed_key_bytes();
+                if key_bytes > max_value_bytes {
+                    memory.reserve_group_keys(measure_candidates(key_bytes)).await?;
+                    max_value_bytes = key_bytes;
                 }
             }
         } else if grouping.is_some() || criteria.returns_attributes(snapshot) {

@@ -4,7 +4,7 @@
 //! The ids of the final results are read from the data files. For an attribute or a group's key, the request
 //! starts again with a higher limit, and with the memory for that.
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use vlake_api::SearchResult;
 use vlake_catalog::{DataFile, Snapshot};
@@ -25,8 +25,8 @@ pub(super) struct ValueLimit {
     reserved_bytes: AtomicUsize,
     /// The longest omitted value that a search has needed.
     needed_bytes: AtomicUsize,
-    /// Whether one was the key of a group. Unlike `columns`, those cannot come from the data files.
-    is_key_needed: AtomicBool,
+    /// The same for the keys of groups alone. Unlike `columns`, those cannot come from the data files.
+    needed_key_bytes: AtomicUsize,
 }
 
 impl ValueLimit {
@@ -51,18 +51,18 @@ impl ValueLimit {
         self.needed_bytes.load(Ordering::Relaxed)
     }
 
-    pub fn is_key_needed(&self) -> bool {
-        self.is_key_needed.load(Ordering::Relaxed)
+    pub fn get_needed_key_bytes(&self) -> usize {
+        self.needed_key_bytes.load(Ordering::Relaxed)
     }
 
     /// Grows with each change that lets another attempt get further.
     pub fn get_version(&self) -> usize {
-        self.get_needed_bytes() + usize::from(self.is_key_needed())
+        self.get_needed_bytes() + self.get_needed_key_bytes()
     }
 
     /// As [`Self::record_need`], for the key of a group.
     pub fn record_key_need(&self, size_bytes: usize) -> Error {
-        self.is_key_needed.store(true, Ordering::Relaxed);
+        self.needed_key_bytes.fetch_max(size_bytes.next_power_of_two(), Ordering::Relaxed);
         self.record_need(size_bytes)
     }
 
