@@ -381,6 +381,16 @@ def test_update_that_widens_a_column_rounds_no_value_in_another_file(create_tabl
     assert get_json_values(url, table, [0, 1], ["rating"]) == expected
 
 
+@pytest.mark.parametrize("skipped_id", [2, 3])
+def test_value_of_a_skipped_id_widens_no_column(create_table, url, skipped_id):
+    table = create_table(2)
+    table.append(create_rows([0, 1, 2], rating=pa.array([1.1] * 3, pa.float32())))
+    table.delete([2])
+    rows = [{"id": skipped_id, "rating": 10 / 3}, {"id": 0, "rating": 2.7}]
+    send_request(url, table, "update", {"rows": rows})
+    assert get_json_values(url, table, [0, 1], ["rating"]) == [{"rating": 2.7}, {"rating": 1.1}]
+
+
 @pytest.mark.parametrize("attributes", [[], ["tags"]])
 def test_type_of_a_field_without_values_does_not_count(create_table, attributes):
     table = create_table(2, attributes=attributes)

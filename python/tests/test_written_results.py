@@ -1,7 +1,10 @@
 """A write of the result of a read stores the rows that were read, or is refused."""
 
+import json
 import subprocess
 from pathlib import Path
+from urllib.error import HTTPError
+from urllib.request import Request, urlopen
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -67,11 +70,57 @@ def test_result_without_its_metadata_overwrites_no_column(create_table: CreateTa
                 write(form)
 
 
+def test_update_with_a_search_result_keeps_columns_that_it_did_not_request(
+    create_table: CreateTable,
+) -> None:
+    table = create_table(2)
+    table.append({"id": [0, 1], "vector": VECTORS, "query_index": [7, 8]} | OWN_COLUMNS)
+    expected = read_rows(table)
+    assert table.update(table.search([[1, 0]], columns=["title"])).row_count == 2
+    assert read_rows(table) == expected
+
+
+@pytest.mark.parametrize("form", ["arrow", "pandas", "dicts"])
+@pytest.mark.parametrize("call", ["upsert", "update"])
+@pytest.mark.parametrize("id_column", ["id", "key"])
+def test_result_without_its_position_keeps_the_columns(
+    create_table: CreateTable, form: str, call: str, id_column: str
+) -> None:
+    table = create_table(2, id_column=id_column)
+    table.append({"id": [0, 1], id_column: [0, 1], "vector": VECTORS} | OWN_COLUMNS)
+    expected = read_rows(table)
+    for columns in [["*"], ["id", id_column, *OWN_COLUMNS]]:
+        result = table.get([0, 1], columns=columns, include_vectors=call == "upsert")
+        result = result.drop_columns(["file", "row"])
+        rows = {"arrow": result, "pandas": result.to_pandas(), "dicts": result.to_pylist()}[form]
+        assert getattr(table, call)(rows).row_count == 2
+        assert read_rows(table) == expected
+
+
+def test_json_update_with_the_rows_of_a_scan_is_refused(
+    create_table: CreateTable, url: str
+) -> None:
+    table = create_table(2)
+    table.append({"id": [0, 1], "vector": VECTORS} | OWN_COLUMNS)
+
+    def create_request(call: str, body: object) -> Request:
+        headers = {"Content-Type": "application/json"}
+        return Request(f"{url}/v1/tables/{table.name}/{call}", json.dumps(body).encode(), headers)
+
+    with urlopen(create_request("scan", {"columns": ["title"], "include_vectors": False})) as scan:
+        rows = json.load(scan)["rows"]
+    with pytest.raises(HTTPError, match="400") as error:
+        urlopen(create_request("update", {"rows": rows}))
+    with error.value as response:
+        assert b"rows are those of a scan" in response.read()
+    assert table.update([{"id": 0, "file": "part-0.parquet", "row": 3}]).row_count == 1
+
+
 def test_ingest_of_an_export_is_refused_with_its_conversion(
     create_table: CreateTable, url: str, tmp_path: Path
 ) -> None:
     source, copy, path = create_table(2), create_table(2), tmp_path / "export.jsonl"
-    source.append({"id": [0, 1], "vector": VECTORS, "title": ["a", "b"]})
+    source.append({"id": [2**60 + 1, 2**60 + 2], "vector": VECTORS, "title": ["a", "b"]})
     scan = [BINARY, "scan", source.name, "--columns", "*", "--include-vectors", "--json"]
     path.write_bytes(subprocess.check_output([*scan, "--url", url]))
     ingest = [BINARY, "ingest", copy.name, path, "--url", url]

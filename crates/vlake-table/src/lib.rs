@@ -65,5 +65,5 @@ pub use write::{
     AddedFile, AssignedValues, Assignment, AttributeColumns, ColumnTypes, CommitPermit, FileChange,
     NewValues, ParquetSplitter, PurgedFile, RowCounts, StagedCopy, ValidationPeers,
     ValidationRequest, Write, WriteGate, WriteObserver, WriteOptions, Writer, convert_rows,
-    parse_new_values, validate_rows,
+    is_result_row, parse_new_values, validate_rows,
 };

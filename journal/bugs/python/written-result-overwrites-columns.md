@@ -9,7 +9,7 @@
 
 **Fix.** Python marks a result's fields with Arrow metadata. A write leaves out the marked `file` and `row`, gives the id and the vector the table's names, and removes the prefix `columns.`.
 pandas, Polars and dicts lose the mark, so `file` and `row` beside `columns.file` or `columns.row` are refused.
-A JSON write is refused if its rows have only a response's fields, with a Parquet file in `file` and an object in `columns`. The message has the `jq` command that converts them.
+A JSON write is refused if its rows have only a response's fields, with a Parquet file in `file` and an object in `columns`. The message has the command that converts them.
 
 **Rejected.**
 

@@ -11,6 +11,6 @@ Rows that set different columns, the batches of a large update, and a new column
 
 **Rejected.** Selecting the type for each batch, or for each set of columns: an update has several of both, and stages further rows after a conflict.
 
-**Cost.** The values of columns with a narrow float are converted once more. A value for an id without a live row counts too, so it can widen the column.
+**Cost.** The values of columns with a narrow float are converted once more. At first, [the value of a skipped id counted too](skipped-id-widens-float32-column.md).
 
 **Test.** `test_update_that_widens_a_column_rounds_no_value_in_another_file` in `python/tests/test_value_round_trips.py`.

@@ -1,6 +1,7 @@
 """Lets a write take the result of a read, whose own fields are no columns of its rows."""
 
-from collections.abc import Iterable
+import itertools
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 import pyarrow as pa
@@ -10,6 +11,11 @@ from vlake._errors import InvalidArgumentError
 # Its value is the field's name. A column that the caller renames or replaces is no longer a field.
 _FIELD_KEY = b"vlake:field"
 _POSITION_FIELDS = ("file", "row")
+# By the name that a result gives a row's own column if a field has its name.
+_STORED_NAMES = {
+    f"columns.{name}": name
+    for name in ("id", "vector", "distance", "query_index", *_POSITION_FIELDS)
+}
 
 
 def mark_fields(schema: pa.Schema, names: Iterable[str]) -> pa.Schema:
@@ -22,21 +28,44 @@ def mark_fields(schema: pa.Schema, names: Iterable[str]) -> pa.Schema:
 
 def restore_columns(rows: pa.Table, id_column: str, vector_column: str) -> pa.Table:
     """Return `rows` with the columns that they have in a table, if they are a result."""
-    for name in [field.name for field in rows.schema if _is_field(field)]:
+    field_names = [field.name for field in rows.schema if _is_field(field)]
+    for name in field_names:
         stored_name = {"id": id_column, "vector": vector_column}.get(name)
-        has_own_column = f"columns.{name}" in rows.column_names
         if stored_name is None:
-            # A distance is a value that the caller may want to store.
-            if name in _POSITION_FIELDS or has_own_column:
-                rows = rows.drop_columns(name)
+            rows = rows.drop_columns(name)
         elif stored_name not in rows.column_names:
             rows = _rename_column(rows, name, stored_name)
         elif stored_name != name and _has_equal_values(rows[name], rows[stored_name]):
             rows = rows.drop_columns(name)
-        if has_own_column and name not in rows.column_names:
-            rows = _rename_column(rows, f"columns.{name}", name)
+    id_copy = _find_id_copy(rows.column_names, id_column)
+    if id_copy is not None and _has_equal_values(rows[id_column], rows[id_copy]):
+        rows = rows.drop_columns(id_copy)
+    for name, stored_name in _STORED_NAMES.items():
+        if name in rows.column_names and stored_name not in rows.column_names:
+            rows = _rename_column(rows, name, stored_name)
     reject_unmarked_fields(rows.column_names)
     return rows
+
+
+def restore_keys(rows: Sequence[Mapping[str, Any]], id_column: str) -> Sequence[Mapping[str, Any]]:
+    """As `restore_columns`, for dicts, whose fields have no metadata."""
+    names = set(itertools.chain.from_iterable(rows))
+    reject_unmarked_fields(names)
+    if names.isdisjoint(_STORED_NAMES):
+        return rows
+    id_copy = _find_id_copy(names, id_column)
+    if id_copy is not None and all(row.get(id_copy) == row.get(id_column) for row in rows):
+        rows = [{name: value for name, value in row.items() if name != id_copy} for row in rows]
+        names.remove(id_copy)
+    new_names = {name: stored for name, stored in _STORED_NAMES.items() if stored not in names}
+    return [{new_names.get(name, name): value for name, value in row.items()} for row in rows]
+
+
+def _find_id_copy(names: Iterable[str], id_column: str) -> str | None:
+    """Return the name under which a result with `names` repeats the values of `id_column`."""
+    if not {"id", "columns.id", id_column}.issubset(names):
+        return None
+    return "columns.id" if id_column == "id" else "id"
 
 
 def reject_unmarked_fields(names: Iterable[object]) -> None:

@@ -28,6 +28,7 @@ def convert_results(
     rows: Sequence[dict[str, Any]],
     field_types: Mapping[str, pa.DataType],
     *,
+    id_column: str = "id",
     columns: Sequence[str],
     responses: Sequence[Mapping[str, Any]],
     row_counts: Sequence[int] | None = None,
@@ -36,7 +37,12 @@ def convert_results(
     if len(rows) > _MAX_EVENT_LOOP_ROW_COUNT and is_on_event_loop():
         return run_blocking(
             lambda: convert_results(
-                rows, field_types, columns=columns, responses=responses, row_counts=row_counts
+                rows,
+                field_types,
+                id_column=id_column,
+                columns=columns,
+                responses=responses,
+                row_counts=row_counts,
             )
         )
     arrays: dict[str, Any] = {}
@@ -54,7 +60,9 @@ def convert_results(
     field_names = list(arrays)
     if list(columns) == ["*"]:
         names = rows[0]["columns"] if rows else responses[0].get("column_types", {})
-        has_other_ids = any(row["columns"].get("id") != row["id"] for row in rows)
+        has_other_ids = id_column != "id" or any(
+            row["columns"].get("id") != row["id"] for row in rows
+        )
         columns = [name for name in names if name != "id" or has_other_ids]
     for name in dict.fromkeys(columns):
         values = [row["columns"][name] for row in rows]

@@ -464,7 +464,12 @@ class Table:
             rows, row_counts = [row for rows in results for row in rows], list(map(len, results))
         field_types = self._get_field_types(["distance", "file", "row"], include_vectors)
         return convert_results(
-            rows, field_types, columns=columns, responses=responses, row_counts=row_counts
+            rows,
+            field_types,
+            id_column=self._identity.id_column,
+            columns=columns,
+            responses=responses,
+            row_counts=row_counts,
         )
 
     @_on_one_table
@@ -510,6 +515,7 @@ class Table:
         return convert_results(
             [row for response in responses for row in response["rows"]],
             field_types,
+            id_column=self._identity.id_column,
             columns=columns,
             responses=responses,
         )

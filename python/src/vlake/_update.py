@@ -16,7 +16,7 @@ import pyarrow as pa
 
 from vlake._arrow import Rows, convert_rows
 from vlake._errors import InvalidArgumentError
-from vlake._result_fields import reject_unmarked_fields
+from vlake._result_fields import restore_keys
 from vlake._transport import encode_json
 from vlake._values import convert_values, is_missing
 
@@ -38,8 +38,7 @@ def encode_update(
     request: dict[str, Any] = {"filter": filter, "values": _convert_value(values)}
     types = _infer_types([values] if isinstance(values, Mapping) else [])
     if isinstance(rows, Sequence) and all(isinstance(row, Mapping) for row in rows):
-        reject_unmarked_fields(itertools.chain.from_iterable(rows))
-        dicts = [_decode_id(row, id_column) for row in rows]
+        dicts = [_decode_id(row, id_column) for row in restore_keys(rows, id_column)]
         request["rows"], types = _convert_value(dicts), _infer_types(dicts)
     elif rows is not None:
         table = convert_rows(rows, id_column, vector_column)

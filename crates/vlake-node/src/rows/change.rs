@@ -16,7 +16,7 @@ use vlake_catalog::{
     PendingWrite, Receipt, Replacement, RowChange, RowChangeSummary, RowLocker, Snapshot, Table,
 };
 use vlake_core::{Deadline, Error, ErrorKind, Priority, Result};
-use vlake_table::{Assignment, CommitPermit, StagedCopy, WriteGate};
+use vlake_table::{Assignment, ColumnTypes, CommitPermit, StagedCopy, WriteGate};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::selection::{RowSelector, Selection};
@@ -48,6 +48,8 @@ struct Attempts<'a> {
     /// The rows that the last attempt has selected.
     rows: DeletionVectors,
     copies: Vec<StagedCopy>,
+    /// Those with which `copies` were staged.
+    column_types: ColumnTypes,
 }
 
 enum Outcome {
@@ -116,6 +118,7 @@ impl Node {
             selection: None,
             rows: DeletionVectors::new(),
             copies: Vec::new(),
+            column_types: ColumnTypes::default(),
         };
         if options.is_dry_run {
             let summary = Box::pin(attempts.count_selected_rows(head)).await?;
@@ -306,8 +309,10 @@ impl Attempts<'_> {
         }
     }
 
-    /// Removes the copies that cannot be committed after `head`.
-    async fn discard_invalid_copies(&mut self, head: &Snapshot) {
+    /// Removes the copies that cannot be committed after `head`, or beside new ones with `column_types`.
+    async fn discard_invalid_copies(&mut self, head: &Snapshot, column_types: ColumnTypes) {
+        let has_other_types = !self.column_types.has_same_widened_columns(&column_types);
+        self.column_types = column_types;
         let mut copies = std::mem::take(&mut self.copies);
         copies.retain(|it| {
             find_outdated_rows(it, &self.rows).len() < it.file.row_count.into()
@@ -316,7 +321,8 @@ impl Attempts<'_> {
         // A purge may have erased a row of a removed file, or an outdated row.
         let is_invalid = |copy: &StagedCopy| {
             let staging_snapshot = head.find_staging_snapshot(&copy.file.path);
-            has_removed_source(copy, head)
+            has_other_types
+                || has_removed_source(copy, head)
                 || staging_snapshot < Some(head.get_purge_start_snapshot())
                     && !find_outdated_rows(copy, &self.rows).is_empty()
         };
@@ -336,7 +342,8 @@ impl Attempts<'_> {
         if let Some(head) = self.wait_for_rows(head, &previous_rows).await? {
             return Ok(Outcome::Outdated(head));
         }
-        self.discard_invalid_copies(head).await;
+        let column_types = groups.first().map(|(assignment, _)| assignment.column_types.clone());
+        self.discard_invalid_copies(head, column_types.unwrap_or_default()).await;
         let copied_row_count = if self.target.is_update() { count_rows(&self.rows) } else { 0 };
         let permit = match copied_row_count {
             0 => Some(CommitPermit::default()),

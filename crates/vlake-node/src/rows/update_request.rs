@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
+use roaring::RoaringBitmap;
 use vlake_api::{ColumnValues, GetRequest, MAX_COLUMN_COUNT, MAX_UPDATE_ROW_COUNT, UpdateRequest};
 use vlake_catalog::{DeletionVectors, FileSet, RowPosition, Snapshot};
 use vlake_core::{Deadline, Error, ErrorKind, Reservation, Result, RowId, RowIdRef};
 use vlake_table::{
-    AssignedValues, Assignment, ColumnTypes, NewValues, convert_ids, parse_new_values,
+    AssignedValues, Assignment, ColumnTypes, NewValues, convert_ids, is_result_row,
+    parse_new_values,
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -85,6 +87,7 @@ impl Node {
 impl RowTarget {
     /// The caller has reserved [`ColumnTypes::estimate_check_bytes`].
     pub fn from_update(head: &Snapshot, request: UpdateRequest) -> Result<Self> {
+        reject_results(request.rows.as_deref().unwrap_or_default())?;
         let mut column_types = ColumnTypes::parse(request.column_types.as_ref())?;
         column_types.check_values(head, &request)?;
         match request {
@@ -150,6 +153,7 @@ impl UpdatesById {
         head: &Snapshot,
     ) -> Result<Vec<(Arc<Assignment>, DeletionVectors)>> {
         let mut groups = BTreeMap::<_, (Vec<_>, DeletionVectors)>::new();
+        let mut found_indexes = RoaringBitmap::new();
         let (mut remaining_updates, mut batch_size) = (&self.updates[..], self.get_batch_size());
         while !remaining_updates.is_empty() {
             let (updates, later_updates) =
@@ -168,15 +172,17 @@ impl UpdatesById {
             for (found_row, &(file_id, row)) in response.rows.iter().zip(found.get_positions()) {
                 let index = updates.binary_search_by_key(&&found_row.id, |update| &update.id);
                 let update = &updates[index.expect("a found row has a requested id")];
+                found_indexes.insert(update.index as u32);
                 let (values, rows) = groups.entry(update.columns.clone()).or_default();
                 values.push((RowPosition { file_id, row }, update.values.clone()));
                 rows.entry(file_id).or_default().insert(row);
             }
             remaining_updates = later_updates;
         }
+        let column_types = self.column_types.select_rows(&found_indexes);
         let create_group = |(columns, (mut values, rows)): (_, (Vec<(RowPosition, _)>, _))| {
             values.sort_unstable_by_key(|it| it.0);
-            let (column_types, values) = (self.column_types.clone(), AssignedValues::ByRow(values));
+            let (column_types, values) = (column_types.clone(), AssignedValues::ByRow(values));
             (Arc::new(Assignment { columns, column_types, values }), rows)
         };
         Ok(groups.into_iter().map(create_group).collect())
@@ -216,6 +222,17 @@ impl UpdatesById {
         let mean_size_bytes = id_sizes.sum::<usize>() / self.updates.len().max(1);
         LOOKUP_ID_COUNT.min(LOOKUP_SIZE_BYTES / mean_size_bytes.max(1))
     }
+}
+
+fn reject_results(rows: &[ColumnValues]) -> Result<()> {
+    let is_result = |row| parse_new_values(row).is_some_and(|members| is_result_row(&members));
+    if rows.is_empty() || !rows.iter().all(is_result) {
+        return Ok(());
+    }
+    Err(Error::invalid_argument(
+        "rows are those of a scan, a get or a search, so the update would set the columns \"file\", \
+         \"row\" and \"columns\". Send the id of each row with the members of its \"columns\"",
+    ))
 }
 
 fn list_ids(updates: &[RowUpdate]) -> Vec<RowId> {

@@ -1,11 +1,12 @@
 //! The `column_types` of an update, and the check of its values before any row is read.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::mem::take;
 use std::sync::Arc;
 
 use arrow_schema::{Field, Schema};
 use parquet::arrow::ArrowSchemaConverter;
+use roaring::RoaringBitmap;
 use serde_json::{Value, json};
 use vlake_api::{ColumnValues, MAX_COLUMN_COUNT, UpdateRequest};
 use vlake_catalog::Snapshot;
@@ -40,8 +41,8 @@ pub(super) struct RequestedType {
 #[derive(Clone, Default)]
 pub struct ColumnTypes {
     requested_types: Arc<HashMap<String, RequestedType>>,
-    /// The columns with a narrow float whose type does not hold all values of the update.
-    widened_columns: Arc<BTreeSet<String>>,
+    /// By column with a narrow float, the indexes of the request's rows whose value its type does not hold.
+    widening_rows: Arc<BTreeMap<String, RoaringBitmap>>,
 }
 
 impl ColumnTypes {
@@ -72,8 +73,19 @@ impl ColumnTypes {
         Ok(Self { requested_types: Arc::new(types), ..Self::default() })
     }
 
+    /// The types for the request's rows with `indexes`. The value of another row widens no column.
+    pub fn select_rows(&self, indexes: &RoaringBitmap) -> Self {
+        let mut widening_rows = BTreeMap::clone(&self.widening_rows);
+        widening_rows.retain(|_, rows| !rows.is_disjoint(indexes));
+        Self { requested_types: self.requested_types.clone(), widening_rows: widening_rows.into() }
+    }
+
+    pub fn has_same_widened_columns(&self, other: &Self) -> bool {
+        self.widening_rows.keys().eq(other.widening_rows.keys())
+    }
+
     pub(super) fn create_column<'a>(&'a self, head: &'a Snapshot, name: &'a str) -> NewColumn<'a> {
-        let is_widened = self.widened_columns.contains(name);
+        let is_widened = self.widening_rows.contains_key(name);
         NewColumn::new(head, name, self.requested_types.get(name), is_widened)
     }
 
@@ -134,8 +146,10 @@ impl ColumnTypes {
             if head.get_columns().has_column(&name) {
                 column.check_values(&cells)?;
             }
-            if column.is_widened_by(&cells) {
-                Arc::make_mut(&mut self.widened_columns).insert(name);
+            let rows = column.find_widening_rows(&cells);
+            if !rows.is_empty() {
+                let indexes = Arc::make_mut(&mut self.widening_rows).entry(name).or_default();
+                indexes.extend(rows.into_iter().map(|row| row as u32));
             }
         }
         Ok(())

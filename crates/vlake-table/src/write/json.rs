@@ -37,6 +37,24 @@ const MAX_QUOTED_SIZE_BYTES: usize = 256;
 /// The memory of a sparse column's cell and of its parsed value.
 const CELL_SIZE_BYTES: u16 = 48;
 
+type TextPredicate = fn(&[u8]) -> bool;
+
+/// The members that identify a row of a response, each with the form of its JSON text.
+const RESULT_FIELDS: [(&str, TextPredicate); 3] = [
+    ("columns", |text| text.starts_with(b"{")),
+    ("file", |text| text.ends_with(b".parquet\"")),
+    ("row", |text| text.iter().all(u8::is_ascii_digit)),
+];
+
+/// Whether the object with `members` is a row of a scan, a get or a search.
+pub fn is_result_row(members: &[(String, Option<&str>)]) -> bool {
+    RESULT_FIELDS.iter().all(|(field, is_match)| {
+        members
+            .iter()
+            .any(|(name, text)| name == field && text.is_some_and(|it| is_match(it.as_bytes())))
+    })
+}
+
 /// The text of a column's values that are not null, each with its row.
 pub(super) type Cells<'a> = [(usize, &'a str)];
 
@@ -108,7 +126,7 @@ impl JsonRows {
 
     /// The rows of a response have their values in the object `columns`, beside their position in a data file.
     fn reject_results(&self, settings: &TableSettings) -> Result<()> {
-        let is_in_all_rows = |name: &str, is_match: fn(&[u8]) -> bool| {
+        let is_in_all_rows = |name: &str, is_match: TextPredicate| {
             self.columns.get(name).is_some_and(|cells| {
                 cells.len() == self.row_count
                     && cells.iter().all(|(_, range)| is_match(&self.content[range.clone()]))
@@ -116,16 +134,15 @@ impl JsonRows {
         };
         let fields = [&*settings.id_column, "id", "vector", "distance", "file", "row", "columns"];
         if self.columns.keys().all(|name| fields.contains(&name.as_str()))
-            && is_in_all_rows("columns", |text| text.starts_with(b"{"))
-            && is_in_all_rows("file", |text| text.ends_with(b".parquet\""))
-            && is_in_all_rows("row", |text| text.iter().all(u8::is_ascii_digit))
+            && RESULT_FIELDS.iter().all(|&(name, is_match)| is_in_all_rows(name, is_match))
         {
             let [id_name, vector_name] = [&settings.id_column, &settings.vector_column]
                 .map(|name| serde_json::Value::from(&**name));
             return Err(Error::invalid_argument(format!(
                 "the rows are those of a scan, a get or a search, so the table would get the columns \
-                 \"file\", \"row\" and \"columns\". Convert each row with: jq -c '.columns + \
-                 {{{id_name}: .id, {vector_name}: .vector}}'"
+                 \"file\", \"row\" and \"columns\". Convert each line with: python3 -c 'import json, \
+                 sys; [print(json.dumps({{**row[\"columns\"], {id_name}: row[\"id\"], {vector_name}: \
+                 row[\"vector\"]}})) for row in map(json.loads, sys.stdin)]'"
             )));
         }
         Ok(())

@@ -63,6 +63,7 @@ pub use file_change::{AddedFile, FileChange};
 use gate::OpenGate;
 pub use gate::{CommitPermit, WriteGate};
 pub use input::{RowCounts, convert_rows, validate_rows};
+pub use json::is_result_row;
 use part_order::PartOrder;
 use prepare::{PreparedRows, PreparedWrite};
 pub use rewrite::PurgedFile;

@@ -93,16 +93,22 @@ impl<'a> NewColumn<'a> {
         Self { name, summary, attribute_type, description, requested, float_rule }
     }
 
-    /// Whether the column's type, or else the requested one, has a narrow float and does not hold `cells`.
-    pub fn is_widened_by(&self, cells: &Cells<'_>) -> bool {
+    /// The rows of `cells` that the column's type, or else the requested one, does not hold, if it has a
+    /// narrow float.
+    pub fn find_widening_rows(&self, cells: &Cells<'_>) -> Vec<usize> {
         let own_field = self.description.as_ref().and_then(|it| parse_field(self.name, it));
         let field = own_field.or_else(|| Some(self.requested?.field.clone()));
         let is_narrow =
             |it: &Field| matches!(it.data_type(), DataType::Float16 | DataType::Float32);
-        field.filter(|it| has_leaf(it, &is_narrow)).is_some_and(|field| {
+        let Some(field) = field.filter(|it| has_leaf(it, &is_narrow)) else { return Vec::new() };
+        let is_widened_by = |cells: &Cells<'_>| {
             let values = Vec::from_iter(cells.iter().map(|(_, text)| Some(*text)));
-            self.build_values(field, FloatRule::ShortestDigits, &values).is_none()
-        })
+            self.build_values(field.clone(), FloatRule::ShortestDigits, &values).is_none()
+        };
+        if !is_widened_by(cells) {
+            return Vec::new();
+        }
+        cells.iter().filter(|&&cell| is_widened_by(&[cell])).map(|(row, _)| *row).collect()
     }
 
     /// `stored` is from [`StoredColumns::find_column`].
