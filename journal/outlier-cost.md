@@ -12,7 +12,7 @@ Two measurements of 4a95eb4a looked like regressions.
 A throwaway patch logged each search of `vlake-bench live`: the rank of its query, its stratum, its efforts, and its hidden, scanned and refined rows. The machine had a load of 100 to 200 on 32 cores, so these are
 counts from single runs, on smaller tables. That load also starved the background threads, as a saturated node does.
 
-## The plans have not regressed
+## The plans have not regressed on a calibrated table of 5M rows
 
 **Wrong guess:** that the [new effort among deleted rows](deleted-neighbors.md), or the [stricter curves](representative-recall.md), had made each search longer. These are the mean scanned rows on 5M x 64 after `calibrate`, with seed 71531,
 the same searches and deletes, 300 searches a second, and no rebuild.
@@ -23,7 +23,7 @@ the same searches and deletes, 300 searches a second, and no rebuild.
 | 037abcbd | 40,500 | 38,400 | 42,900 |
 | 3611df29 | 32,600 | 40,000 | 39,400 |
 
-So the difference lies in what a table has learned at the time of a measurement. A search outside the strata costs 30 to 300 times one inside, and a fraction of a percent of them decides the mean.
+So I looked for the difference in what a table has learned at the time of a measurement. A search outside the strata costs 30 to 300 times one inside, and a fraction of a percent of them decides the mean.
 
 | A new table of 9M x 64, on 3611df29 | Scanned rows |
 | --- | --- |
@@ -55,6 +55,23 @@ No fix lowers an effort, or admits a query without a measurement that admitted i
 | Commit a concentric class only with its margin | Four fifths of its traffic would stay at three times the effort for two more measurements |
 | Popular queries always first | A long tail of them would delay the measurements that raise an effort |
 | A margin without the bounded checks | It [loses recall](class-margin.md#options) |
+
+## Result
+
+**The main job's regression is not fixed.** These are [three alternating runs](../docs/search-paths.md#measured-speed) of each commit on an idle machine, with seed 71531 and without LTO.
+
+| Commit | Peak | Answered a second over 30 s | Scanned rows | Calibrated answers, % | Unanswered in the first minute |
+| --- | --- | --- | --- | --- | --- |
+| 6ef9239c | 13,500; 13,000; 10,000 | 13,470; 10,930; 9,900 | 26,500; 38,000; 48,600 | 100.00; 99.99; 99.97 | 1,177; 2,007; 888 |
+| 72b36528, with these fixes and [a least effort](bugs/recall/seed-round-absorbs-effort-factors.md) | 7,750; 7,750; 7,000 | 7,760; 7,760; 6,410 | 46,400; 54,800; 84,200 | 100.00; 99.96; 99.76 | 249; 208; 158 |
+
+The first run of 6ef9239c had a cross-modal recall of 0.938, so a part of its speed is recall that it lacks.
+
+4a95eb4a had peaks of 11,500 to 12,000 and answered 8,200 to 8,800, on another machine and with LTO. It did not run here, so **these fixes may have lowered the peak.** Each trial of 72b36528 at 8,000 a second refused 15 to 17%.
+Two of the fixes could do that: a refusal starts urgent learning sooner, and costly searches in a margin are refused first. In two runs that was the only failed trial, and the next ones had a falling p99, down to 6 and 10 ms at 7,750.
+So it may also be a state that passes, after which the search for the peak tries no higher rate. But their 30 s took 1.0 ms a search too.
+
+The next step is the log of each search, as above, on an idle machine and at this size, with each of those two fixes turned off in turn. The third run's 0.6% of conservative searches are not explained either.
 
 ## What remains
 
