@@ -246,6 +246,7 @@
 
 ## loads
 
+- [The advised conversion of an export rounded large ids](loads/advised-conversion-rounds-ids.md)
 - [A delete from concatenated ids files missed a row](loads/concatenated-ids-files-miss-delete.md)
 - [Concatenated Parquet files were accepted with the rows of one](loads/concatenated-parquet-files-lose-rows.md)
 - [Two runs of `ingest` that started together both committed all rows](loads/concurrent-ingests-repeat-rows.md)
@@ -367,6 +368,7 @@
 - [A listing of files with large footers exceeded the memory limit](memory/listing-of-large-footers-exceeds-memory-limit.md)
 - [A replay of large deletes exceeded the memory limit](memory/log-replay-exceeds-memory-limit.md)
 - [A batch whose results had long ids exceeded the memory limit](memory/long-ids-of-results-exceed-memory-limit.md)
+- [One long attribute refused searches that group by another](memory/long-row-refuses-grouped-searches.md)
 - [Long string ids exceeded the memory limit](memory/long-string-ids-exceed-memory-limit.md)
 - [Long attribute values that only a few files have exceeded the memory limit](memory/long-values-of-few-files-exceed-memory-limit.md)
 - [A pause of MinIO made a node exceed its memory limit](memory/paused-minio-exceeds-memory-limit.md)
@@ -400,6 +402,7 @@
 - [A finished purge left a deleted row in the copy of a concurrent update](purge/copy-of-concurrent-update-keeps-purged-row.md)
 - [A put that the store applies after a purge stores an erased row (open)](purge/delayed-put-stores-purged-row.md)
 - [A file with an empty page blocked every purge](purge/empty-page-blocks-purge-and-ingest.md)
+- [A file with an ignored annotation made every purge of its table fail](purge/ignored-annotation-blocks-purge.md)
 - [A node that is paused past its lease keeps erased rows in its caches (open)](purge/paused-node-keeps-cache-after-purge.md)
 - [A paused node stored erased rows after the purge's sweep](purge/paused-node-stores-rows-after-sweep.md)
 - [With one purge in each retention period, none ended](purge/periodic-purges-never-end.md)
@@ -479,7 +482,9 @@
 - [A scan ended without an error after a cancelled or failed read](python/scan-ends-silently-after-a-cancelled-read.md)
 - [A slice of a nested Polars column was stored with other rows' values](python/sliced-polars-array-stores-wrong-values.md)
 - [A write's snapshot read the alias's new table in a newly opened `Table`](python/snapshot-of-write-reads-another-table.md)
+- [An upsert of a result set the row's own `file` or `id` to null](python/written-result-loses-own-columns.md)
 - [A write of a result stored its fields as columns](python/written-result-overwrites-columns.md)
+- [A write of a search's result overwrote the column `distance`](python/written-result-overwrites-distance.md)
 
 ## recall
 
@@ -685,6 +690,7 @@
 - [One conflict blocked the updates of all other rows](updates/row-lock-convoy.md)
 - [An update of rows in many small files got 413, or read them one at a time](updates/update-of-many-files-gets-413.md)
 - [An update reversed the rows of one id](updates/update-reverses-rows-of-one-id.md)
+- [A JSON update with the rows of a scan overwrote the column `file`](updates/update-with-scanned-rows-overwrites-file.md)
 - [An updated row outlives its removed file (open)](updates/updated-row-outlives-its-file.md)
 
 ## upgrade
@@ -734,6 +740,7 @@
 - [A read added quotation marks to text](values/reads-add-quotation-marks.md)
 - [An Arrow scan of an earlier release's files fails on a later page (open)](values/scan-of-earlier-files-fails-on-later-page.md)
 - [A search of all columns panicked if an append added a column](values/search-of-all-columns-panics.md)
+- [The value of a skipped id widened a float32 column](values/skipped-id-widens-float32-column.md)
 - [An update of `Regions` added a column beside the attribute `regions`](values/update-adds-column-in-another-case.md)
 - [An update changed a column's type, also for other rows](values/update-changes-type-of-column.md)
 - [An update fixed the type of a Hive partition](values/update-fixes-type-of-partition.md)
