@@ -86,7 +86,8 @@ Wrong guess: that this round's changes had made the nodes slower. On the same co
 
 ## Probes on a congested store
 
-A node kept four probes of each table in flight at any latency. Now the time by which probes exceed the fastest one, beyond 75 ms, adds to their interval, up to an interval of 300 ms, so a distant store sees no change.
+**Built, and undone.** A node keeps four probes of each table in flight at any latency. In 9a7dea03, the time by which probes exceeded the fastest one, beyond 75 ms, added to their interval.
+That [failed searches on a store that had only become slower](bugs/commits/spaced-probes-fail-searches-on-a-slower-store.md), and its gain was small.
 Behind a proxy that passed about 500 requests a second, in one run each side by side:
 
 | | Before | After |

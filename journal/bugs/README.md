@@ -102,7 +102,7 @@
 - [The repeat of a keyed write committed into the next table of that name](commits/keyed-write-commits-again-after-drop.md)
 - [On MinIO, one late request failed the creation of a table](commits/late-name-record-fails-creation.md)
 - [A late request of a killed `ingest --upsert` overwrote a later load (partly open)](commits/late-upsert-batch-overwrites-later-load.md)
-- [The list of tables has dropped ones while reads fail](commits/list-returns-dropped-tables.md)
+- [The list of tables has dropped ones while reads fail (open)](commits/list-returns-dropped-tables.md)
 - [A new node could not notice the loss of the newest log entries for 216 s](commits/lost-newest-entries-are-undetectable.md)
 - [A committer paused for its competitors past a write's deadline](commits/pause-for-competitors-misses-deadline.md)
 - [A write on a paused node committed to a later table of its name](commits/paused-write-commits-to-recreated-table.md)
@@ -384,7 +384,7 @@
 - [Slow uploads took more memory than their received bytes](memory/slow-uploads-exceed-memory-limit.md)
 - [Searches beside a load overload a node of 256 MiB (open)](memory/small-node-overload.md)
 - [Deletes by filter took every node above its memory limit](memory/snapshots-copy-deleted-positions.md)
-- [Stalled counts of one table refuse those of others](memory/stalled-counts-refuse-other-tables.md)
+- [Stalled counts of one table refuse those of others (open)](memory/stalled-counts-refuse-other-tables.md)
 - [A stalled table delays the opening of others](memory/stalled-table-blocks-opening-of-others.md)
 - [A node that opened many tables after large deletes exceeded its memory limit](memory/start-with-large-deletes-exceeds-memory-limit.md)
 - [Reads of long ids exceeded the memory limit](memory/tombstone-resolution-exceeds-memory-limit.md)
@@ -482,6 +482,7 @@
 - [A scan ended without an error after a cancelled or failed read](python/scan-ends-silently-after-a-cancelled-read.md)
 - [A slice of a nested Polars column was stored with other rows' values](python/sliced-polars-array-stores-wrong-values.md)
 - [A write's snapshot read the alias's new table in a newly opened `Table`](python/snapshot-of-write-reads-another-table.md)
+- [A written result overwrites the table's own `id` (open)](python/written-dicts-overwrite-own-id.md)
 - [An upsert of a result set the row's own `file` or `id` to null](python/written-result-loses-own-columns.md)
 - [A write of a result stored its fields as columns](python/written-result-overwrites-columns.md)
 - [A write of a search's result overwrote the column `distance`](python/written-result-overwrites-distance.md)

@@ -150,3 +150,25 @@ def test_updated_row_follows_the_removal_of_its_file(
     table.update([{"id": 0, "title": "a"}])
     table.add_files([new_name] if has_new_vectors else [], remove=[old_name])
     assert table.get([0, 1])["vector"].to_pylist() == (new_vectors if has_new_vectors else [])
+
+
+def test_result_with_new_keys_stores_no_old_key(create_table: CreateTable) -> None:
+    table = create_table(2, id_column="key")
+    table.append({"key": [0, 1], "id": [70, 71], "vector": VECTORS})
+    rows = table.get([0, 1], columns=["*"])
+    rows = rows.drop_columns("key").append_column("key", pa.array([2, 3]))
+    with pytest.raises(vlake.InvalidArgumentError, match="drop one of them"):
+        table.append(rows)
+    table.append(rows.drop_columns("id"))
+    assert table.get([2, 3], columns=["id"])["columns.id"].to_pylist() == [70, 71]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see written-dicts-overwrite-own-id.md"
+)
+def test_update_with_the_dicts_of_a_read_keeps_the_own_id(create_table: CreateTable) -> None:
+    table = create_table(2, id_column="key")
+    table.append({"key": [0, 1], "id": [70, 71], "vector": VECTORS, "title": ["a", "b"]})
+    rows = table.get([0, 1], columns=["key", "title"], include_vectors=False)
+    table.update(rows.drop_columns(["file", "row"]).to_pylist())
+    assert table.get([0, 1], columns=["id"])["columns.id"].to_pylist() == [70, 71]

@@ -7,7 +7,7 @@ use futures::{FutureExt, future};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 use vlake_api::{PurgeRequest, RowFormat};
-use vlake_catalog::Operation;
+use vlake_catalog::{Catalog, Operation};
 use vlake_cluster::{LocalNetwork, Role};
 use vlake_core::{Environment, ErrorKind, RowId};
 use vlake_node::{Node, NodeOptions};
@@ -125,6 +125,18 @@ async fn dropped_table_is_not_listed_while_reads_fail() {
         let result = node.list_tables().await.map_err(|error| error.kind());
         assert_eq!(result, Err(ErrorKind::Unavailable));
     }
+}
+
+/// An open bug: see journal/bugs/commits/list-returns-dropped-tables.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the list has a dropped table")]
+async fn new_node_lists_no_dropped_table_whose_log_is_unreadable() {
+    let (node, store) = start_node().await;
+    node.drop_table(TABLE, None).await.unwrap();
+    store.set_fault_hook(|request| request.path.starts_with("media/log/").then_some(Fault::Fail));
+    let catalog = Catalog::new(Environment::for_test(2), Arc::new(store), None, Default::default());
+    let names = catalog.list_tables().await.unwrap_or_default();
+    assert!(names.is_empty(), "the list has a dropped table");
 }
 
 /// The table has one live row and one deleted row.

@@ -6,6 +6,6 @@
 
 **Cause.** [The spacing of probes](../../congested-store.md#probes-on-a-congested-store) took every rise for a queue, so a search waited for up to two whole probes.
 
-**Fix.** That spacing is at most 300 ms. An expiry of the fastest probe would also have ended it on a store that stays congested.
+**Fix.** The spacing is undone. A bound of 300 ms came first, and passed the tester's script. But `appends_keep_their_goodput_when_they_overload_the_store` then had a refusal 1.7 s after the overload, against 0.13 s without any spacing.
 
-**Test.** `probes_overlap_on_a_distant_store_but_not_on_a_congested_one`.
+**Test.** None, because the code is gone.

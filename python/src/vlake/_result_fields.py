@@ -35,7 +35,12 @@ def restore_columns(rows: pa.Table, id_column: str, vector_column: str) -> pa.Ta
             rows = rows.drop_columns(name)
         elif stored_name not in rows.column_names:
             rows = _rename_column(rows, name, stored_name)
-        elif stored_name != name and _has_equal_values(rows[name], rows[stored_name]):
+        elif stored_name != name:
+            if not _has_equal_values(rows[name], rows[stored_name]):
+                raise InvalidArgumentError(
+                    f"the result field {name!r} differs from the column {stored_name!r}: "
+                    "drop one of them"
+                )
             rows = rows.drop_columns(name)
     id_copy = _find_id_copy(rows.column_names, id_column)
     if id_copy is not None and _has_equal_values(rows[id_column], rows[id_copy]):

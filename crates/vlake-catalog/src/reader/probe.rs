@@ -31,11 +31,6 @@ const MAX_HEDGE_BACKOFF: Duration = Duration::from_millis(500);
 /// A store that is faster than this changes no interval or timeout.
 const MIN_USUAL_MICROSECONDS: u64 = 10_000;
 
-/// Probes that are slower than the fastest one by more than this wait in a queue of the store.
-const MAX_USUAL_JITTER: Duration = Duration::from_millis(75);
-/// Bounds what that costs a caller if the store has become slower without any queue.
-const MAX_CONGESTED_INTERVAL: Duration = Duration::from_millis(300);
-
 type Probe = BoxFuture<'static, (u64, Result<()>)>;
 
 #[derive(Default)]
@@ -65,7 +60,6 @@ pub(crate) struct Prober {
     immediate_number: AtomicU64,
     /// An estimate of the median duration of a probe.
     usual_microseconds: AtomicU64,
-    min_microseconds: AtomicU64,
     probe_count: Counter,
     waiting_calls: WaitingCalls,
 }
@@ -78,7 +72,6 @@ impl Prober {
             completion: watch::Sender::new(Completion { number: 0, result: Ok(()) }),
             immediate_number: AtomicU64::new(0),
             usual_microseconds: MIN_USUAL_MICROSECONDS.into(),
-            min_microseconds: u64::MAX.into(),
             probe_count: metrics::counter!("vlake_catalog_probes_total"),
             waiting_calls: WaitingCalls::default(),
         }
@@ -88,21 +81,8 @@ impl Prober {
         Duration::from_micros(self.usual_microseconds.load(Ordering::Relaxed))
     }
 
-    /// Overlapping probes shorten a caller's wait on a distant store, but only lengthen the queue of a congested one.
-    fn get_min_interval(&self) -> Duration {
-        let usual_duration = self.get_usual_duration();
-        let min_duration = Duration::from_micros(self.min_microseconds.load(Ordering::Relaxed));
-        let queue_time =
-            usual_duration.saturating_sub(min_duration).saturating_sub(MAX_USUAL_JITTER);
-        let interval = usual_duration.min(usual_duration / 4 + queue_time);
-        interval.min(MAX_CONGESTED_INTERVAL).max(usual_duration / 4)
-    }
-
     /// Moves the estimate a fixed step toward `duration`, so that an outlier has little effect.
     fn record_duration(&self, duration: Duration) {
-        if duration.as_micros() < self.min_microseconds.load(Ordering::Relaxed).into() {
-            self.min_microseconds.store(duration.as_micros() as u64, Ordering::Relaxed);
-        }
         let usual = self.usual_microseconds.load(Ordering::Relaxed);
         let is_slower = duration > Duration::from_micros(usual);
         let next =
@@ -212,7 +192,7 @@ impl TableReader {
             let completed = prober.completion.borrow().number;
             // On a store that is slow or throttling, probes are spaced further apart.
             let usual_duration = prober.get_usual_duration();
-            let probe_interval = options.probe_interval.max(prober.get_min_interval());
+            let probe_interval = options.probe_interval.max(usual_duration / 4);
             let backoff = last_start.saturating_duration_since(last_success).min(MAX_HEDGE_BACKOFF);
             let hedge_delay = options.probe_hedge_delay.max(usual_duration).max(backoff);
             let next_start = {
@@ -253,18 +233,5 @@ impl TableReader {
                 () = sleep_until(next_start.unwrap_or(last_start)), if next_start.is_some() => {}
             }
         }
-    }
-}
-
-#[test]
-fn probes_overlap_on_a_distant_store_but_not_on_a_congested_one() {
-    for (first_millis, later_millis, expected_overlap) in
-        [(300, 300, 4), (10, 60, 4), (10, 300, 1), (10, 900, 3)]
-    {
-        let prober = Prober::new();
-        prober.record_duration(Duration::from_millis(first_millis));
-        (0..100).for_each(|_| prober.record_duration(Duration::from_millis(later_millis)));
-        let overlap = prober.get_usual_duration().div_duration_f64(prober.get_min_interval());
-        assert_eq!(overlap.round(), f64::from(expected_overlap), "{later_millis} ms");
     }
 }

@@ -80,6 +80,33 @@ async fn counts_are_limited_and_a_stalled_one_blocks_no_count_of_another_table()
     assert_eq!(first_result.map_err(|error| error.kind()), Err(ErrorKind::Overloaded));
 }
 
+/// An open bug: see journal/bugs/memory/stalled-counts-refuse-other-tables.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "Err(Overloaded)")]
+async fn stalled_counts_of_two_tables_block_no_count_of_a_third() {
+    let node = start_small_node(&TestStore::new(), &[Role::Ingest], 2).await;
+    for name in ["stalled1", "stalled2", "healthy"] {
+        let request = serde_json::from_value(json!({"name": name, "dimension": 2})).unwrap();
+        node.node.create_table(request, None).await.unwrap();
+        let rows = json!({"rows": [{"id": 1, "vector": [1, 2]}]}).to_string();
+        node.node.append(name, vlake_api::RowFormat::Json, rows.into(), None).await.unwrap();
+    }
+    node.store.0.set_fault_hook(|request| {
+        let is_stalled = request.path.starts_with("stalled") && request.path.ends_with(".parquet");
+        is_stalled.then(|| Fault::Hold(future::pending().boxed()))
+    });
+    let names = ["stalled1", "stalled1", "stalled2", "stalled2"];
+    let count_healthy_table = async {
+        sleep(Duration::from_millis(100)).await;
+        count_rows(&node, "healthy").await.map_err(|error| error.kind())
+    };
+    let stalled_counts = future::join_all(names.map(|name| count_rows(&node, name)));
+    tokio::select! {
+        results = stalled_counts => panic!("the stalled counts returned {results:?}"),
+        result = count_healthy_table => assert_eq!(result, Ok(1)),
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn creation_above_the_limit_of_tables_is_refused_until_one_is_dropped() {
     let node = start_small_node(&TestStore::new(), &[Role::Ingest], 2).await;

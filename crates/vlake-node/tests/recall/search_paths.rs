@@ -437,7 +437,7 @@ async fn rare_queries_that_resemble_measured_traffic_keep_their_recall() {
 /// The samples are 3,000 queries of small topics and then 3,000 of large ones.
 /// See journal/bugs/recall/calibrate-ignores-later-samples.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "after sorted samples")]
+#[should_panic(expected = "large topics after sorted samples")]
 async fn calibrate_measures_later_samples_that_a_stratum_admits() {
     const TOPIC_COUNT: usize = 3000;
     let (centers, mut rng) =
