@@ -71,7 +71,10 @@ The first run of 6ef9239c had a cross-modal recall of 0.938, so a part of its sp
 Two of the fixes could do that: a refusal starts urgent learning sooner, and costly searches in a margin are refused first. In two runs that was the only failed trial, and the next ones had a falling p99, down to 6 and 10 ms at 7,750.
 So it may also be a state that passes, after which the search for the peak tries no higher rate. But their 30 s took 1.0 ms a search too.
 
-The next step is the log of each search, as above, on an idle machine and at this size, with each of those two fixes turned off in turn. The third run's 0.6% of conservative searches are not explained either.
+**That guess was wrong, or the effect is small.** With both fixes turned off, three alternating runs had peaks of 7,750, 7,500 and 8,000, against 10,000, 7,750 and 8,000 for 959e405e. The host was contended, by up to 300 s of waits a run.
+Both scanned 43,000 to 70,000 rows a search, and the highest peak had the fewest.
+
+The next step is the log of each search, as above, on an idle machine and at this size. The third run's 0.6% of conservative searches are not explained either.
 
 ## What remains
 

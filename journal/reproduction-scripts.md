@@ -44,3 +44,5 @@ The programs of 9d0efc9, 081f52b and c75ed3f were built from their commits. Each
 After the kills, the store and the backup passed `verify`, four snapshots of each table had exactly their ids, vectors and values, and the last key had its receipt. All that held after an upsert and a rebuild too.
 
 The only code that was left for old programs [continued their stopped loads](loads.md#stopped-loads-of-c75ed3f), and is deleted. The other `legacy` modules read stored data. A node still reads the heartbeats of earlier nodes, because the upgrade must wait for them.
+
+On an optimized build of d7b751ce without LTO, the testers' 105 scripts of design, record, connectors, public, specs, operator and durability passed, and so did the 11 of limits. The script of many tables passes with 3,685 of its 7,000, because the others get 413. Those of answers and the older ones did not run.
