@@ -27,11 +27,13 @@ use crate::reader::age::Ages;
 use crate::state::Watermarks;
 use crate::state::command::Change;
 use crate::state::paths::{BUCKET_SNAPSHOT_COUNT, Namespace, Scope, find_file_object_kind};
-use crate::{ObjectKind, Snapshot, TableWriter};
+use crate::{Load, ObjectKind, Snapshot, TableWriter};
 use tokio::sync::Mutex;
 
 /// A round that overlaps with another node's can find its checkpoint deleted.
 const MAX_ATTEMPT_COUNT: usize = 3;
+/// The least number of rounds in the time after which an idle load expires.
+const LOAD_CHECK_COUNT: u32 = 24;
 const DELETION_PAGE_SIZE: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,6 +113,9 @@ impl TableWriter {
             if head.get_oldest_snapshot() < head.get_state().last_operation_snapshot {
                 idle_time = self.estimate_time_until_expiry(&ages, &head).await?;
             }
+            if head.iterate_loads().any(|(_, load)| !head.is_load_inactive(load)) {
+                idle_time = idle_time.min(self.get_options().key_retention / LOAD_CHECK_COUNT);
+            }
         }
         // After the sweep, so that the loss of an old entry does not stop that.
         self.find_dropped_tables(&mut collector, &head).await?;
@@ -142,9 +147,16 @@ impl TableWriter {
         let mut fence = fence.min(max_fence).max(old.fence);
         // What was staged up to a purge's publication must go with its snapshots, however young it is.
         fence = fence.max(head.get_state().find_expired_purge(oldest_snapshot).unwrap_or(0));
+        // A load that made the head expires only by a later round, because a watermark precedes its commit.
+        let is_idle =
+            |load: &Load| !head.is_load_inactive(load) && load.last_snapshot <= oldest_key_snapshot;
+        let has_idle_load = oldest_key_snapshot > old.oldest_key_snapshot
+            && head.iterate_loads().any(|(_, load)| is_idle(load));
         // This commit is a snapshot that the fence will pass too. If that alone caused another, an
         // idle table would get a commit in every round.
-        if oldest_snapshot == old.oldest_snapshot && fence < old.fence + options.checkpoint_interval
+        if oldest_snapshot == old.oldest_snapshot
+            && fence < old.fence + options.checkpoint_interval
+            && !has_idle_load
         {
             return Ok(head.clone());
         }

@@ -160,6 +160,31 @@ async fn idle_loads_expire_with_their_keys_and_free_their_capacity() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn idle_load_expires_before_any_snapshot_does() {
+    let options = CatalogOptions { key_retention: RETENTION, ..CatalogOptions::default() };
+    for later_append_count in [0, 1] {
+        let fixture = Fixture::with_options(0, options.clone(), 100 * RETENTION).await;
+        let node = fixture.start_node().await;
+        let epoch = begin_load(&node, "stopped", 2).await;
+        assert_eq!(append_part(&node, epoch, 0, &[1]).await, None);
+        for id in 0..later_append_count {
+            node.append(&[id]).await;
+        }
+        let begin_upsert = async || node.commit(create_begin("next", 1, true)).await;
+        assert_eq!(get_error_kind(begin_upsert().await), Some(LoadConflict));
+
+        // A load that made the head needs two periods.
+        for _ in later_append_count..2 {
+            node.expire_history().await;
+        }
+        let expired_id = node.get_head().await.get_id();
+        node.expire_history().await;
+        assert_eq!(node.get_head().await.get_id(), expired_id, "an idle table gets commits");
+        begin_upsert().await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn load_with_rows_is_forgotten_only_by_an_abort() {
     let node = Fixture::new().await.start_node().await;
     for index in 0..MAX_OPEN_LOAD_COUNT {
