@@ -263,7 +263,8 @@ impl Reader {
                 (None, Some(batch))
             };
             let mut results = Vec::with_capacity(query_count);
-            // By row. The pass has reserved the memory of one copy, whatever `query_count` is.
+            // By row and limit. The pass has reserved the memory of one copy, whatever `query_count` is, and a
+            // search that of the values within its limit.
             let mut encoded_attributes = FxHashMap::default();
             for FileSearch { queries, k, is_hidden, selection } in &searches {
                 let Some(is_match) =
@@ -281,7 +282,8 @@ impl Reader {
                     let mut neighbors = search.finish().neighbors;
                     for neighbor in neighbors.iter_mut().filter(|_| selection.returns_attributes())
                     {
-                        let encoded = encoded_attributes.entry(neighbor.row).or_insert_with(|| {
+                        let key = (neighbor.row, selection.get_max_value_bytes());
+                        let encoded = encoded_attributes.entry(key).or_insert_with(|| {
                             selection.attach_attributes(neighbor, &attributes, rows.start);
                             neighbor.attributes.take()
                         });

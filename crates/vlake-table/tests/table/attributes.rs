@@ -243,6 +243,32 @@ async fn searches_of_one_pass_share_the_attributes_of_a_row() {
 }
 
 #[tokio::test]
+async fn limit_of_one_search_omits_no_value_of_another_in_its_pass() {
+    let fixture = Fixture::new(TableSettings::new(3)).await;
+    let content = encode_parquet(&create_rows(), WriterProperties::builder());
+    let write = Write::Append { format: RowFormat::Parquet, content };
+    let options = WriteOptions { skips_null_vectors: true, ..Default::default() };
+    fixture.writer.write(&fixture.table, write, options).await.unwrap();
+    let attributes = create_attributes(&[("tags", AttributeType::StringList)]);
+    let reader = fixture.reader.clone().with_attributes(&attributes);
+    let create_search = |max_value_bytes| FileSearch {
+        queries: Arc::new(vec![vec![1.0; 3]]),
+        k: 5,
+        is_hidden: Arc::new(|_, _| false),
+        selection: Selection::new(None, true).with_max_value_bytes(max_value_bytes),
+    };
+    let file = fixture.get_last_file().await;
+    let read_attributes = async |limits: &[Option<usize>]| {
+        let searches = limits.iter().copied().map(create_search).collect();
+        let neighbors = reader.search_file(0, &file, searches).await.unwrap().concat();
+        Vec::from_iter(neighbors.into_iter().map(|it| it.attributes))
+    };
+    let (limited, whole) = (read_attributes(&[Some(1)]).await, read_attributes(&[None]).await);
+    assert_ne!(limited, whole);
+    assert_eq!(read_attributes(&[Some(1), None]).await, [limited, whole].concat());
+}
+
+#[tokio::test]
 async fn files_with_one_path_have_their_own_attributes() {
     let fixture = Fixture::new(TableSettings::new(3)).await;
     let attributes = create_attributes(&[("rank", AttributeType::Integer)]);
