@@ -31,3 +31,19 @@ def test_long_attribute_of_one_row_does_not_refuse_groups_by_another(
             assert results["id"].to_pylist() == 8 * expected_ids
             for name in columns:
                 assert results[name].to_pylist() == 8 * [rows[name][it] for it in expected_ids]
+
+
+def test_grouped_search_does_not_wait_for_its_own_reservation(tmp_path: Path) -> None:
+    ids = range(1200)
+    keys = [str(row_id // 2).ljust(20_000 if row_id // 2 % 3 == 0 else 0, "x") for row_id in ids]
+    with run_node(tmp_path, "--memory-limit", "256MiB") as (_, url), vlake.connect(url) as lake:
+        table = lake.create_table("t", 2, metric="l2", attributes=["key"])
+        for start in range(0, len(ids), 200):
+            table.append(
+                [
+                    {"id": it, "vector": [it, 0.0], "key": keys[it]}
+                    for it in ids[start : start + 200]
+                ]
+            )
+        results = table.search([0.0, 0.0], 3, group_by="key", exact=True)
+        assert results["id"].to_pylist() == [0, 2, 4]

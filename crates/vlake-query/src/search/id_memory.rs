@@ -147,7 +147,10 @@ impl IdMemory {
         Ok(memory)
     }
 
+    /// Replaces the reservation for attributes, which the request now omits, and must not wait for.
     async fn reserve_group_keys(&mut self, size_bytes: usize) -> Result<()> {
+        Reservation::shrink_all(&mut self.reservations, self.reserved_bytes);
+        self.reserved_attribute_bytes = 0;
         let capacity_bytes = self.get_capacity_bytes().saturating_sub(self.reserved_bytes);
         if size_bytes > capacity_bytes {
             let message = format!(
