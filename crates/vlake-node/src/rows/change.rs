@@ -105,8 +105,22 @@ impl Node {
         let (table, head) = self.open_snapshot(name, None).await?;
         let job_head = head.clone();
         let compute = self.get_environment().get_compute();
-        let target = compute.run(Priority::Foreground, move || create_target(&job_head)).await?;
+        let target = compute.run(Priority::Foreground, move || create_target(&job_head)).await;
         let key = options.idempotency_key.map(|key| IdempotencyKey { key, content_hash });
+        let acknowledge = async |receipt| {
+            let gate = &self.shared.index_gate;
+            gate.wait_for_acknowledgement(&table, receipt, false, arrived_at).await
+        };
+        let target = match (target, &key) {
+            // The columns that refuse the values may have changed since the first call.
+            (Err(error), Some(key)) if !options.is_dry_run => {
+                let receipt = run_call("write", table.find_receipt(&head, key)).await?;
+                let receipt = receipt.ok_or(error)?;
+                let summary = table.read_row_change_summary(&head, key, receipt).await?;
+                return Ok((acknowledge(receipt).await?.snapshot, summary));
+            }
+            (target, _) => target?,
+        };
         let mut attempts = Attempts {
             node: self,
             table: &table,
@@ -136,8 +150,7 @@ impl Node {
         if let Some(key) = &attempts.key {
             summary = Some(table.read_row_change_summary(&head, key, receipt).await?);
         }
-        let gate = &self.shared.index_gate;
-        let receipt = gate.wait_for_acknowledgement(&table, receipt, false, arrived_at).await?;
+        let receipt = acknowledge(receipt).await?;
         Ok((receipt.snapshot, summary.expect("a call without a key has committed itself")))
     }
 }
