@@ -219,6 +219,37 @@ def test_metadata_key_id_does_not_select_another_document(create_table: CreateTa
     assert list_ids(store.similarity_search("1 0", filter="id = 2")) == ["2"]
 
 
+@pytest.mark.parametrize("key", ["id", "doc_id", "text", "Source"])
+def test_dict_filter_compares_no_other_column_than_that_of_its_key(
+    create_table: CreateTable, key: str
+) -> None:
+    table = create_table(2, id_type="string", id_column="doc_id", attributes=["text", "source"])
+    store = VlakeVectorStore(table, LiteralEmbeddings())
+    store.add_texts(["1 0"], [{key: "other", "source": "1 0"}], ids=["1 0"])
+    with pytest.raises(vlake.InvalidArgumentError, match=f"metadata key '{key}'"):
+        store.delete(filter={key: "1 0"})
+    assert table.count_rows() == 1
+
+
+@pytest.mark.parametrize("is_indexed", [False, True])
+def test_filter_is_checked_again_after_its_attribute_has_returned(
+    create_table: CreateTable, is_indexed: bool
+) -> None:
+    table = create_table(2, attributes=["tenant"])
+    reader, writer = (VlakeVectorStore(table, LiteralEmbeddings()) for _ in range(2))
+    writer.add_texts(["1 0"], [{"tenant": "a"}])
+    if is_indexed:
+        table.request_rebuild(wait=True)
+    assert len(reader.similarity_search("1 0", filter={"tenant": "a"})) == 1
+    table.set_attributes([])
+    writer.add_texts(["0 1"], [{"tenant": "a"}])
+    table.set_attributes(["tenant"])
+    if is_indexed:
+        table.wait_until_indexed()
+    with pytest.raises(vlake.InvalidArgumentError, match="fill_attributes"):
+        reader.similarity_search("1 0", filter={"tenant": "a"})
+
+
 def test_delete_finds_the_keys_of_a_map_of_metadata(create_table: CreateTable) -> None:
     table, map_type = create_table(2), pa.map_(pa.string(), pa.string())
     metadatas = pa.array([[("tenant", "a")], [("tenant", "b")]], map_type)

@@ -62,8 +62,8 @@ class VlakeVectorStore(VectorStore):
         self._embedding = embedding
         self._text_column = text_column
         self._metadata_column = metadata_column
-        # The table and the name of each attribute that no document has in `metadata_column`.
-        self._checked_attributes: set[tuple[object, str]] = set()
+        # The attributes that no document has in `metadata_column`, with their `_get_version`.
+        self._checked_attributes: dict[str, object] = {}
 
     @property
     def embeddings(self) -> Embeddings:
@@ -114,7 +114,7 @@ class VlakeVectorStore(VectorStore):
             )
         if not texts:
             return []
-        status, rows = self._read_status(), {}
+        status, rows = self.table.get_status(), {}
         row_ids = [
             _generate_id(status.id_type, idempotency_key, index, text)
             if document_id is None
@@ -125,7 +125,7 @@ class VlakeVectorStore(VectorStore):
         batches = (texts[start : start + batch_size] for start in range(0, len(texts), batch_size))
         vectors = [vector for batch in batches for vector in self._embedding.embed_documents(batch)]
         # A key may have become an attribute while the texts were embedded.
-        attributes = self._list_attributes(self._read_status())
+        attributes = self._list_attributes(self.table.get_status())
         for row_id, text, metadata, vector in zip(row_ids, texts, metadatas, vectors, strict=True):
             columns = {key: metadata[key] for key in attributes if metadata.get(key) is not None}
             others = {key: value for key, value in metadata.items() if key not in columns}
@@ -145,7 +145,7 @@ class VlakeVectorStore(VectorStore):
         No other writer may change the metadata of those documents meanwhile. If rows with one id
         differ in such a key, they stay unchanged, and the call raises at its end.
         """
-        status, column = self._read_status(), self._metadata_column
+        status, column = self.table.get_status(), self._metadata_column
         skipped_keys = []
         for name in self._list_attributes(status):
             ids = scan_unmoved_ids(self.table, status, column, name)
@@ -232,11 +232,13 @@ class VlakeVectorStore(VectorStore):
         search = self._similarity_search_with_relevance_scores
         return await run_in_executor(None, search, query, k, **kwargs)
 
-    def _read_status(self) -> TableStatus:
-        status = self.table.get_status()
-        # Documents get a key in their JSON while it is no attribute.
-        self._checked_attributes &= {(self.table._identity, name) for name in status.attributes}
-        return status
+    def _get_version(self, status: TableStatus, attribute: str) -> object:
+        """Return a value that changes if `attribute` is removed and added again.
+
+        Documents get its key in their JSON meanwhile. It is then pending until the next generation.
+        """
+        is_indexed = status.generation is not None and attribute not in status.pending_attributes
+        return self.table._identity, status.generation, None if is_indexed else status.snapshot
 
     def _list_attributes(self, status: TableStatus) -> list[str]:
         columns = (self._text_column, self._metadata_column)
@@ -249,27 +251,29 @@ class VlakeVectorStore(VectorStore):
         condition = format_filter(filter)
         if not isinstance(condition, str) and not isinstance(group_by, str):
             return condition
-        status = self._read_status()
+        status = self.table.get_status()
+        attributes = self._list_attributes(status)
         for name in filter if isinstance(filter, Mapping) else ():
-            if name not in status.attributes and name.casefold() == status.id_column.casefold():
+            if name not in attributes:
                 raise InvalidArgumentError(
-                    f"filter would compare the document's id, and not its metadata key {name!r}, "
-                    "which cannot be an attribute: to select by id, pass a SQL condition"
+                    f"filter has the metadata key {name!r}, which is none of the attributes "
+                    f"{attributes}: to select by the id or the text, pass a SQL condition"
                 )
-        for name in self._list_attributes(status):
-            key = (self.table._identity, name)
+        for name in attributes:
+            version = self._get_version(status, name)
             is_filtered = isinstance(condition, str) and contains_name(condition, name)
             is_grouped = isinstance(group_by, str) and group_by.casefold() == name.casefold()
-            if (uses_cache and key in self._checked_attributes) or not (is_filtered or is_grouped):
+            is_checked = uses_cache and self._checked_attributes.get(name) == version
+            if is_checked or not (is_filtered or is_grouped):
                 continue
             for row_id in scan_unmoved_ids(self.table, status, self._metadata_column, name):
-                self._checked_attributes.discard(key)
+                self._checked_attributes.pop(name, None)
                 raise InvalidArgumentError(
                     f"{'filter' if is_filtered else 'group_by'} would miss document {row_id!r}, "
                     f"which was added before its metadata key {name!r} became an attribute: call "
                     "fill_attributes() of this store"
                 )
-            self._checked_attributes.add(key)
+            self._checked_attributes[name] = version
         return condition
 
     def _search_documents(
