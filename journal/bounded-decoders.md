@@ -26,8 +26,22 @@ allocation, because a sync needs none. A block is decompressed under a growing r
 The first draft limited only bytes. But `null` and an empty record take none, and 20 named records of 10 fields each describe 10^20 values. So a file also has a budget of
 values, and a kept record a limit of memory. A limit on the whole record was rejected: untruncated column bounds make large records that are valid.
 
-The library stays as the reference writer of the tests. The decoder's speed was not measured, and it was not fuzzed beyond single-byte changes of one file for each codec.
+The library stays as the reference writer of the tests. The decoder's speed was not measured.
 
 ## Peers
 
 A frame got the memory that its header declared, up to 4 GiB. It now gets at most 16 MiB in advance, and doubles that as bytes arrive.
+
+## Fuzzing
+
+Each target ran for 15 minutes on c8e1f6e6, with a memory cap of 2 GiB, on a busy machine and at optimization level 1. None had a crash, a caught panic, a timeout or an error of the wrong kind.
+
+| Target | Inputs | Peak memory, MiB |
+| --- | --- | --- |
+| `request_body` | 6,350,233 | 69 |
+| `update_body` | 656,200 | 239 |
+| `lake_metadata` | 47,702 | 238 |
+| `stored_object` | 45,857 | 239 |
+
+The last two start a node for each input, so they tried only a few changed bytes each, and their coverage was still rising. `lake_metadata` changes bytes in place, in one Delta and two Iceberg tables. It cannot deepen a type,
+most changes of a compressed Avro block end in the decompressor, and those tables have no Delta checkpoint or Iceberg delete file.
