@@ -63,16 +63,27 @@ pub struct Import<'a> {
     placeholder: Placeholder,
     bundle: Bundle,
     bundle_size_bytes: usize,
+    /// The content of entry `placeholder.record.snapshot`.
+    last_entry: Bytes,
 }
 
 impl<'a> Import<'a> {
     pub(crate) fn new(log: &'a Log, record: BackupRecord) -> Self {
         let nonce = log.objects.environment.generate_u64();
         let placeholder = Placeholder { record, nonce, bundle_count: 0, entry: Bytes::new() };
-        Self { log, placeholder, bundle: Bundle::new(), bundle_size_bytes: 0 }
+        Self {
+            log,
+            placeholder,
+            bundle: Bundle::new(),
+            bundle_size_bytes: 0,
+            last_entry: Bytes::new(),
+        }
     }
 
     pub async fn add_entry(&mut self, id: SnapshotId, content: Bytes) -> Result<()> {
+        if id == self.placeholder.record.snapshot {
+            self.last_entry = content.clone();
+        }
         if id == self.placeholder.record.placeholder_id {
             self.placeholder.entry = content;
             return Ok(());
@@ -102,10 +113,12 @@ impl<'a> Import<'a> {
             check.await?;
             let (path, content) =
                 (log.get_path(placeholder_id), PLACEHOLDER_FORMAT.encode(&self.placeholder));
-            if log.objects.store.put_if_absent(&path, content).await? == PutOutcome::Created {
+            if log.objects.store.put_if_absent(&path, content).await? == PutOutcome::Created
+                || log.read_rejected_entry(&path).await? == self.placeholder.entry
+                    && self.is_imported().await?
+            {
                 return log.write_bundled_entries(self.placeholder).await;
             }
-            log.read_rejected_entry(&path).await?;
         }
         // The winner may be a repeat of this put, which needs the bundles.
         if log.read_if_present(placeholder_id).await?.is_some() {
@@ -114,6 +127,15 @@ impl<'a> Import<'a> {
         Err(Error::conflict(format!(
             "another writer has created entry {placeholder_id} of the copy"
         )))
+    }
+
+    /// A reader can replace the placeholder before its put has returned, which then reports a rejection. Each
+    /// entry has the nonce of its predecessor, so the last one identifies the history.
+    async fn is_imported(&self) -> Result<bool> {
+        let (log, record) = (self.log, self.placeholder.record);
+        let path = log.get_path(record.snapshot);
+        Ok(log.objects.store.get_if_present(&path).await?.is_some_and(|it| it == self.last_entry)
+            && log.read_backup_record().await? == Some(record))
     }
 }
 

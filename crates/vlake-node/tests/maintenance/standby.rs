@@ -7,6 +7,7 @@ use tokio::time::sleep;
 use vlake_api::{PurgeRequest, RowFormat, SearchRequest};
 use vlake_cluster::Role;
 use vlake_core::ErrorKind;
+use vlake_core::envelope::TRAILER_SIZE_BYTES;
 use vlake_storage::{Fault, RequestKind, Store};
 
 use crate::support::*;
@@ -297,4 +298,36 @@ async fn backup_syncs_its_destination_before_its_commit_and_after_its_deletions(
     assert!(find_first(RequestKind::Sync) < commit_index, "{changes:?}");
     assert!(find_first(RequestKind::Delete) > commit_index, "{changes:?}");
     assert_eq!(changes.last().unwrap().0, RequestKind::Sync, "{changes:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_succeeds_if_a_standby_replaces_its_placeholder_before_the_put_returns() {
+    let (source, copy) = (create_indexed_table().await, TestStore::new());
+    source.back_up(&copy).await.unwrap();
+    let standby = copy.start_node(&[Role::Query], 4).await;
+    source.append_rows(200..201).await;
+    source.append_rows(201..202).await;
+    let (sender, mut puts) = tokio::sync::mpsc::unbounded_channel();
+    copy.0.set_fault_hook(move |request| {
+        let content = request.content.filter(|_| request.kind == RequestKind::PutIfAbsent)?;
+        content.last_chunk::<TRAILER_SIZE_BYTES>().filter(|it| it.starts_with(b"VLPH"))?;
+        let (release, is_released) = tokio::sync::oneshot::channel::<()>();
+        sender.send((request.path.to_owned(), content.clone(), release)).unwrap();
+        Some(Fault::Hold(Box::pin(async { drop(is_released.await) })))
+    });
+    let resolve_placeholders = async {
+        for id in 300.. {
+            let (path, content, _release) = puts.recv().await.unwrap();
+            copy.0.put(&path, content).await.unwrap();
+            standby.get_status().await;
+            source.append_rows(id..id + 1).await;
+        }
+    };
+    tokio::select! {
+        report = source.back_up(&copy) => {
+            assert_eq!(report.unwrap().snapshot, standby.get_status().await.snapshot);
+        }
+        () = resolve_placeholders => unreachable!(),
+    }
+    standby.read_history().await.unwrap();
 }
