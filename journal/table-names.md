@@ -34,8 +34,7 @@ creates tables constantly. So each `Reserve` leaves a record among the recent ke
   machine, three times each, alternating with the release build of 6ef9239c (the new one was a dev build). The median of five creations rose from 0.26 to 0.29 s to 0.36 to 0.39 s, and a store's first from
   0.23 to 0.42 s to 0.57 to 0.77 s. The median of five drops was 0.22 to 0.58 s, and is 0.35 to 0.48 s.
 - A creation that got 503 can appear when someone later uses its name in `set-alias` or `drop-table`.
-- In a copy of a store, `_aliases` is read-only until it is activated. No alias can change then, so creations and drops go on without a reservation. Refusing them would have added a step to each restore.
-  A creation that is in flight during both that activation and a later `set-alias` of its name is not ordered against it.
+- In a copy of a store, `_aliases` is read-only until it is activated. No alias can change then, so creations and drops [record their intent in an object](bugs/aliases/alias-and-table-share-a-name-in-a-copy.md) in place of a reservation.
 - `Node::create_table` and `Node::drop_table` take no reservation, and the simulator uses those. `names.rs` in the tests of `vlake-node` races the others under store faults.
 
 ## A call keeps its table

@@ -1,4 +1,4 @@
-# A partial copy that has its activation took commits (open for a table of an earlier release)
+# A partial copy that has its activation took commits; one of an earlier release still can (open)
 
 **Found by** an independent tester of the upgrade (a model), from the limits in [the design](../../activation.md).
 

@@ -107,6 +107,12 @@ impl Catalog {
                 return Ok(());
             }
             if let Some(table) = table {
+                if names.0.is_some() {
+                    self.insert_table(ALIAS_LOG_NAME).ensure_writable().await?;
+                    let settle_intents =
+                        |name| Box::pin(self.settle_recorded_intents(name, deadline));
+                    future::try_join(settle_intents(alias), settle_intents(table)).await?;
+                }
                 let (table_check, name_check) = future::join(
                     self.check_alias_table(&names, table, deadline),
                     self.check_alias_name(&names, alias),

@@ -1,6 +1,7 @@
 //! The tables of one store.
 
 mod aliases;
+mod intent_records;
 mod memory;
 mod reservations;
 mod services;

@@ -58,6 +58,8 @@ struct ReservationGuard<'a> {
     position: Option<LifecyclePosition>,
     /// The commit of the reservation for `position`.
     snapshot: Option<SnapshotId>,
+    /// The record that stands for that reservation while the log of aliases is inactive.
+    record_path: Option<String>,
 }
 
 impl LifecycleGuard for ReservationGuard<'_> {
@@ -85,6 +87,7 @@ impl<'a> ReservationGuard<'a> {
             names: Some(names),
             position: None,
             snapshot: None,
+            record_path: None,
         }
     }
 
@@ -104,12 +107,17 @@ impl<'a> ReservationGuard<'a> {
                 LifecycleIntent::Drop
             }
         };
-        let action = NameAction::Reserve(intent);
+        let action = NameAction::Reserve(intent.clone());
         let commit = self.catalog.commit_name_change(&names, name, action, None, self.deadline);
         self.snapshot = match commit.await {
             Ok(None) => return Ok(()),
-            // In a copy of a store, no alias changes until their log is activated.
-            Err(error) if error.kind() == ErrorKind::TableInactive => None,
+            Err(error) if error.kind() == ErrorKind::TableInactive => {
+                self.record_path = Some(self.catalog.record_intent(name, &intent).await?);
+                if self.catalog.insert_table(ALIAS_LOG_NAME).is_active().await? {
+                    return Ok(());
+                }
+                None
+            }
             result => result?,
         };
         self.position = Some(LifecyclePosition::from_head(head));
@@ -120,6 +128,10 @@ impl<'a> ReservationGuard<'a> {
     async fn release_name(&self) {
         let lifecycle_snapshot = self.table.inner.head.get().get_lifecycle_snapshot();
         let is_settled = self.position.is_some_and(|it| it.lifecycle_snapshot < lifecycle_snapshot);
+        if let Some(path) = self.record_path.clone().filter(|_| is_settled) {
+            let store = self.table.get_store().clone();
+            self.table.get_environment().spawn(async move { drop(store.delete(&path).await) });
+        }
         let Some(checked_snapshot) = self.snapshot.filter(|_| is_settled) else { return };
         let (name, action) = (self.table.get_name().to_owned(), NameAction::Release);
         let operation = Operation::ChangeName(NameChange { name, checked_snapshot, action });
@@ -174,6 +186,9 @@ impl Catalog {
         let drop_table = async {
             // A creation that has failed must not take effect after this call.
             self.complete_creation(&names, name).await?;
+            if !self.is_table_name(name) {
+                Box::pin(self.complete_recorded_creations(name)).await?;
+            }
             let table = self.open_log(name).await?;
             let request = Request::Drop(is_visible);
             let mut guard = ReservationGuard::new((self, &table), request, names, deadline);
@@ -190,8 +205,16 @@ impl Catalog {
 
     /// Writes the entry of the creation that has reserved `name` in `names`, unless the log has one there.
     pub(super) async fn complete_creation(&self, names: &NameSnapshot, name: &str) -> Result<()> {
-        let Some(LifecycleIntent::Create { previous_id, creation }) = names.find_intent(name)
-        else {
+        self.complete_intent(name, names.find_intent(name)).await
+    }
+
+    /// Does nothing unless `intent` is a creation.
+    pub(super) async fn complete_intent(
+        &self,
+        name: &str,
+        intent: Option<&LifecycleIntent>,
+    ) -> Result<()> {
+        let Some(LifecycleIntent::Create { previous_id, creation }) = intent else {
             return Ok(());
         };
         let (table, mut guard) = (self.insert_table(name), PositionGuard(*previous_id));

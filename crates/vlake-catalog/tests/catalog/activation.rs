@@ -506,3 +506,95 @@ async fn reserved_creation_is_not_completed_in_a_copy_that_has_no_entry_yet() {
     assert_eq!(get_error_kind(change), Some(ErrorKind::InvalidArgument));
     assert!(copy.store.list_all("new/log").await.unwrap().is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+async fn creation_is_refused_once_a_copy_has_brought_any_object_that_the_table_manages() {
+    let (original, writer) = create_original().await;
+    writer.rebuild().await;
+    sleep(Duration::from_secs(1)).await;
+    for path in original.list_paths("").await.into_iter().filter(|it| !it.ends_with("/write-token"))
+    {
+        let copy = Fixture::with_options(77, original.options.clone(), RETENTION).await;
+        for path in copy.list_paths("").await {
+            copy.store.delete(&path).await.unwrap();
+        }
+        copy_objects(&original, &copy, [path.clone()]).await;
+        let catalog = copy.create_catalog();
+        let settings = create_settings(RETENTION);
+        let creation = catalog.commit_reserved_creation(TABLE, settings, &[], None, Deadline::NONE);
+        assert!(creation.await.is_err(), "a table is created beside {path}");
+        assert_eq!(copy.list_paths("").await, [path]);
+    }
+}
+
+/// An open bug: see journal/bugs/backup/replica-or-overwritten-table-takes-writes.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the copy has replaced an acknowledged entry")]
+async fn table_that_is_created_before_a_copy_over_it_keeps_its_writes() {
+    let (original, _) = create_original().await;
+    let copy = Fixture::with_options(77, original.options.clone(), RETENTION).await;
+    copy_objects(&original, &copy, original.list_paths("/data/").await).await;
+    if commit_delete(&copy.start_node().await).await.is_none() {
+        let expected = copy.store.get(&format_entry_path(2)).await.unwrap();
+        copy_objects(&original, &copy, original.list_paths("").await).await;
+        let entry = copy.store.get(&format_entry_path(2)).await.unwrap();
+        assert!(entry == expected, "the copy has replaced an acknowledged entry");
+    }
+}
+
+/// An open bug: see journal/bugs/backup/replica-or-overwritten-table-takes-writes.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the node commits to a partial copy")]
+async fn replica_that_keeps_all_metadata_and_lacks_the_last_entry_takes_no_commit() {
+    let (replica, writer) = create_original().await;
+    sleep(Duration::from_secs(1)).await;
+    let replicated_paths = replica.list_paths("").await;
+    writer.delete(&[2]).await;
+    writer.store.set_fault_hook(|_| Some(Fault::Fail));
+    for path in replica.list_paths("").await.iter().filter(|it| !replicated_paths.contains(it)) {
+        replica.store.delete(path).await.unwrap();
+    }
+    assert_commits_refused(&replica.start_node().await, Duration::ZERO).await;
+}
+
+/// Returns a store whose log of aliases is inactive, and a node whose entries for `table` wait for two seconds.
+async fn create_store_with_copied_aliases(table: &'static str) -> (Fixture, Node) {
+    let fixture = Fixture::new().await;
+    let catalog = fixture.create_catalog();
+    for target in [Some(TABLE), None] {
+        catalog.change_alias("alias", target, None, &|_| Ok(())).await.unwrap();
+    }
+    fixture.store.delete("_aliases/write-token").await.unwrap();
+    let node = fixture.start_node().await;
+    node.store.set_fault_hook(move |request| {
+        (is_log_put(&request) && request.path.starts_with(table))
+            .then(|| Fault::Hold(Box::pin(sleep(Duration::from_secs(2)))))
+    });
+    (fixture, node)
+}
+
+async fn activate_and_set_alias(fixture: &Fixture, alias: &str) -> Option<ErrorKind> {
+    sleep(Duration::from_secs(1)).await;
+    let catalog = fixture.create_catalog();
+    catalog.open_log("_aliases").await.unwrap().activate(false).await.unwrap();
+    get_error_kind(catalog.change_alias(alias, Some(TABLE), None, &|_| Ok(())).await)
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_creation_in_a_copied_store_is_ordered_against_a_new_alias() {
+    let (fixture, node) = create_store_with_copied_aliases("new").await;
+    let settings = create_settings(RETENTION);
+    let creation =
+        node.catalog.commit_reserved_creation("new", settings, &[], None, Deadline::NONE);
+    let (creation, change) = tokio::join!(creation, activate_and_set_alias(&fixture, "new"));
+    assert_eq!([get_error_kind(creation), change], [None, Some(ErrorKind::TableExists)]);
+    assert!(fixture.store.list_all("_active/_intents").await.unwrap().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_drop_in_a_copied_store_is_ordered_against_a_new_alias() {
+    let (fixture, node) = create_store_with_copied_aliases(TABLE).await;
+    let drop = node.catalog.commit_reserved_drop(TABLE, None, &|_| true, Deadline::NONE);
+    let (drop, change) = tokio::join!(drop, activate_and_set_alias(&fixture, "alias"));
+    assert_eq!([get_error_kind(drop), change], [Some(ErrorKind::InvalidArgument), None]);
+}
