@@ -22,7 +22,7 @@ a check and the read. The options were compared by reasoning; only the last was 
 Two holes of the first draft: with the paths `a` and `a/b`, the owner of `a` can make `a/b` a link, so only the outermost directories count. And a directory that contains the store
 must not give access to it through a link, because it gives none by name.
 
-Metadata is not read atomically with its check: whoever wins the race can learn a foreign file's size, and a backup can read from a foreign directory.
+At first only content was read that way. [Sizes, and the reads of a backup](bugs/server/swapped-link-shows-foreign-file.md), now are too.
 
 **Cost.** For a limited token on a file system, each read takes a few system calls for each segment and bypasses the store's limiter, and peers do not share the validation. Not measured.
 Full tokens and buckets are unaffected.

@@ -93,7 +93,7 @@ impl Node {
         for (AddedFile { path, .. }, prefix, _) in directories {
             let (mut objects, next_after) = self.list_directory(&prefix, None).await?;
             if let Some(scope) = &change.scope {
-                objects = scope.check_listing(objects, |it| &it.path).await?;
+                objects = scope.check_listing(objects, |it| (&it.path, &mut it.size_bytes)).await?;
             }
             if next_after.is_some() {
                 let message = format!("directory {path:?} has more than {MAX_PATH_COUNT} files");

@@ -18,8 +18,8 @@ use tempfile::NamedTempFile;
 use tokio::sync::Mutex;
 use vlake_core::{Error, Result};
 
-use self::root::{Root, STAGING_DIRECTORY, describe_object, open_file};
-pub(crate) use self::root::{ignore_absence, open_file_with_flags, read_range};
+use self::root::{Root, STAGING_DIRECTORY};
+pub(crate) use self::root::{describe_object, ignore_absence, open_file_with_flags, read_range};
 use crate::active_writes::ActiveWrites;
 use crate::progress::Progress;
 use crate::store::{
@@ -121,15 +121,17 @@ impl Store for DirectoryStore {
         if self.root.is_cached_as_absent(path) {
             return Ok(None);
         }
-        self.run(path, |_, path| {
-            open_file(path)?.map(|(file, size_bytes)| read_range(&file, 0..size_bytes)).transpose()
+        self.run(path, |root, path| {
+            root.open_file(path)?
+                .map(|(file, size_bytes)| read_range(&file, 0..size_bytes))
+                .transpose()
         })
         .await
     }
 
     async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
         let (object_path, Range { start, end }) = (path.to_owned(), range);
-        self.run(path, move |_, path| match open_file(path)? {
+        self.run(path, move |root, path| match root.open_file(path)? {
             None => Ok(Err(create_not_found_error(&object_path))),
             Some((_, size_bytes)) if start > end || end > size_bytes => {
                 Ok(Err(create_range_error(&object_path, &(start..end))))
@@ -144,15 +146,19 @@ impl Store for DirectoryStore {
         if self.root.is_cached_as_absent(path) {
             return Ok(None);
         }
-        let metadata = self.run(path, |_, path| ignore_absence(fs::metadata(path))).await?;
+        let metadata = self.run(path, Root::read_metadata).await?;
         Ok(metadata.filter(fs::Metadata::is_file).map(|metadata| describe_object(path, &metadata)))
     }
 
     /// Other systems than Linux let a program set the time of a file's creation.
     #[cfg(target_os = "linux")]
     async fn read_creation_time(&self, path: &str) -> Result<Option<std::time::Duration>> {
-        self.run(path, |_, path| {
-            let read_time = |path| fs::metadata(path).map(|it| it.created().ok());
+        self.run(path, |root, path| {
+            let read_time = |path| {
+                io::Result::Ok(
+                    root.read_metadata(path)?.ok_or(IoErrorKind::NotFound)?.created().ok(),
+                )
+            };
             let times = read_time(path)?.zip(read_time(path.parent().unwrap_or(path))?);
             Ok(times.and_then(|it| it.0.max(it.1).duration_since(std::time::UNIX_EPOCH).ok()))
         })
@@ -202,11 +208,11 @@ impl Store for DirectoryStore {
             let (store, prefix) = (store.clone(), prefix.clone());
             async move {
                 let Some(mut objects) = objects else { return Ok(None) };
-                let read_page = store.run_below(&prefix, move |_, _| {
+                let read_page = store.run_below(&prefix, move |root, _| {
                     let page: Vec<_> =
                         objects.by_ref().take(LIST_PAGE_SIZE).collect::<io::Result<_>>()?;
                     let remainder = (page.len() == LIST_PAGE_SIZE).then_some(objects);
-                    Ok(Some((stream::iter(page).map(Ok), remainder)))
+                    Ok(Some((stream::iter(root.confine_listing(page)?).map(Ok), remainder)))
                 });
                 read_page.await
             }

@@ -130,6 +130,27 @@ impl Root {
         self.scope.iter().try_for_each(|scope| scope.resolve_path(path).map(drop))
     }
 
+    /// As [`open_file`], within the scope.
+    pub fn open_file(&self, path: &Path) -> io::Result<Option<(File, u64)>> {
+        self.scope.as_ref().map_or_else(|| open_file(path), |scope| scope.open_file(path))
+    }
+
+    pub fn read_metadata(&self, path: &Path) -> io::Result<Option<fs::Metadata>> {
+        match &self.scope {
+            Some(scope) => scope.read_metadata(path),
+            None => ignore_absence(fs::metadata(path)),
+        }
+    }
+
+    /// See [`PathScope::confine_listed_object`].
+    pub fn confine_listing(&self, page: Vec<ObjectMetadata>) -> io::Result<Vec<ObjectMetadata>> {
+        let Some(scope) = &self.scope else { return Ok(page) };
+        let confine_object = |object: ObjectMetadata| {
+            scope.confine_listed_object(&self.path.join(&object.path), object).transpose()
+        };
+        page.into_iter().filter_map(confine_object).collect()
+    }
+
     fn pin_path(&self, path: &Path, creates_parents: bool) -> io::Result<PinnedPath> {
         match &self.scope {
             Some(scope) => scope.pin_path(path, creates_parents),
@@ -158,7 +179,8 @@ impl Root {
             openat2(CWD, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty(), resolve)
         };
         let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        matches!(open(&self.path.join(path)), Err(rustix::io::Errno::NOENT))
+        self.scope.is_none()
+            && matches!(open(&self.path.join(path)), Err(rustix::io::Errno::NOENT))
             && open(&self.staging_path)
                 .and_then(|handle| statx(handle, "", flags, StatxFlags::INO))
                 .map(|status| (makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino))
@@ -208,7 +230,7 @@ impl Root {
         for entry in fs::read_dir(&self.pinned_staging_path)? {
             let entry = entry?;
             if entry.file_name().to_str().is_some_and(is_staging_file_name)
-                && let Ok(Some((file, 1..))) = open_file(&entry.path())
+                && let Ok(Some((file, 1..))) = open_file_with_flags(&entry.path(), OFlags::NOFOLLOW)
                 && file.try_lock_shared().is_ok()
             {
                 ignore_absence(fs::remove_file(entry.path()))?;
@@ -258,7 +280,7 @@ impl Root {
 
     /// Returns whether the object exists.
     pub fn sync(&self, path: &Path) -> io::Result<bool> {
-        let Some((file, _)) = open_file(path)? else { return Ok(false) };
+        let Some((file, _)) = self.open_file(path)? else { return Ok(false) };
         // A file that is registered in place was not written by this store.
         if let Err(error) = sync_file(&file) {
             if self.is_sync_inapplicable(&error) {
@@ -287,7 +309,7 @@ impl Root {
         // A new descriptor, because an old one also reports the earlier failures of unrelated files.
         let Err(error) = sync_file_system(&File::open(&self.path)?) else { return Ok(()) };
         for object in walk_objects(&self.path, "", None).map_while(Result::ok) {
-            if let Ok(Some((file, _))) = open_file(&self.path.join(object.path)) {
+            if let Ok(Some((file, _))) = self.open_file(&self.path.join(object.path)) {
                 drop_cached_pages(&file);
             }
         }

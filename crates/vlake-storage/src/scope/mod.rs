@@ -7,7 +7,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
@@ -18,9 +18,11 @@ use rustix::io::Errno;
 use vlake_core::{Error, ErrorKind, Result};
 
 use self::store::ScopedStore;
-use crate::directory::{DirectoryStore, convert_error, ignore_absence, open_file_with_flags};
+use crate::directory::{
+    DirectoryStore, convert_error, describe_object, ignore_absence, open_file_with_flags,
+};
 use crate::open::{Location, resolve_links};
-use crate::{CloudOptions, Store, open_store, run_blocking, split_bucket_url};
+use crate::{CloudOptions, ObjectMetadata, Store, open_store, run_blocking, split_bucket_url};
 
 /// On Linux, it needs no permission to list the directory.
 #[cfg(target_os = "linux")]
@@ -99,21 +101,22 @@ impl PathScope {
         run_blocking(move || paths.into_iter().try_for_each(check_path)).await
     }
 
-    /// Fails if one of `files`, which a listing has found, is outside. Drops those that have vanished,
-    /// because the listing may have found them through a link that is gone.
+    /// Fails if one of `files`, which a listing has found, is outside. Reads their sizes again and drops those
+    /// that have vanished, because the listing may have found them through a link that is gone.
     pub async fn check_listing<T: Send + 'static>(
         &self,
         files: Vec<T>,
-        get_path: fn(&T) -> &str,
+        get_path_and_size: fn(&mut T) -> (&str, &mut u64),
     ) -> Result<Vec<T>> {
         let scope = self.clone();
-        let check_file = move |file: T| {
-            let Some(path) = scope.0.locate(get_path(&file)) else { return Some(Ok(file)) };
-            let entry = scope.resolve_path(&path).and_then(|it| pin_resolved_path(&it, false));
-            match ignore_absence(entry.and_then(|it| it.path.symlink_metadata())) {
-                Ok(metadata) => metadata.filter(|it| it.is_file()).map(|_| Ok(file)),
-                Err(error) => Some(Err(convert_error("a listed file", error))),
+        let check_file = move |mut file: T| {
+            let (path, size_bytes) = get_path_and_size(&mut file);
+            let Some(path) = scope.0.locate(path) else { return Some(Ok(file)) };
+            match scope.read_metadata(&path) {
+                Ok(metadata) => *size_bytes = metadata.filter(Metadata::is_file)?.len(),
+                Err(error) => return Some(Err(convert_error("a listed file", error))),
             }
+            Some(Ok(file))
         };
         run_blocking(move || files.into_iter().filter_map(check_file).collect()).await
     }
@@ -132,9 +135,33 @@ impl PathScope {
     }
 
     /// Returns the regular file at `path` and its size.
-    fn open_file(&self, path: &Path) -> io::Result<Option<(File, u64)>> {
+    pub(crate) fn open_file(&self, path: &Path) -> io::Result<Option<(File, u64)>> {
         let entry = ignore_absence(pin_resolved_path(&self.resolve_path(path)?, false))?;
         entry.map_or(Ok(None), |entry| open_file_with_flags(&entry.path, OFlags::NOFOLLOW))
+    }
+
+    pub(crate) fn read_metadata(&self, path: &Path) -> io::Result<Option<Metadata>> {
+        let entry = self.resolve_path(path).and_then(|it| pin_resolved_path(&it, false));
+        ignore_absence(entry.and_then(|it| it.path.symlink_metadata()))
+    }
+
+    /// Describes `object` again, which a listing has found at `path`. One that is outside keeps only its
+    /// name, so that an unrelated link fails no listing. Its read is refused.
+    pub(crate) fn confine_listed_object(
+        &self,
+        path: &Path,
+        object: ObjectMetadata,
+    ) -> io::Result<Option<ObjectMetadata>> {
+        match self.read_metadata(path) {
+            Ok(metadata) => {
+                Ok(metadata.filter(Metadata::is_file).map(|it| describe_object(&object.path, &it)))
+            }
+            Err(error) if error.get_ref().is_some_and(|it| it.is::<Error>()) => {
+                let modified_at = Default::default();
+                Ok(Some(ObjectMetadata { size_bytes: 0, modified_at, version_tag: 0, ..object }))
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// For a call that does not follow a link at the last segment, such as `rename`.

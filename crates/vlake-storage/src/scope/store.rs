@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{StreamExt, TryFutureExt};
+use futures::{StreamExt, TryFutureExt, stream};
 use vlake_core::{Error, Result};
 
 use super::PathScope;
-use crate::directory::{convert_error, read_range};
-use crate::store::{create_not_found_error, create_range_error};
+use crate::directory::{convert_error, describe_object, read_range};
+use crate::store::{LIST_PAGE_SIZE, create_not_found_error, create_range_error};
 use crate::{Listing, Multipart, ObjectMetadata, PutOutcome, Store, StoreClass, run_blocking};
 
 #[derive(Clone)]
@@ -22,6 +22,19 @@ pub(super) struct ScopedStore {
 impl ScopedStore {
     async fn check_path(&self, path: &str) -> Result<()> {
         self.scope.check_paths([&path.to_owned()]).await
+    }
+
+    async fn confine_page(self, page: Vec<Result<ObjectMetadata>>) -> Vec<Result<ObjectMetadata>> {
+        let confine_object = move |object: Result<ObjectMetadata>| {
+            let object = object?;
+            let Some(path) = self.scope.0.locate(&object.path) else { return Ok(Some(object)) };
+            let object = self.scope.confine_listed_object(&path, object);
+            object.map_err(|error| convert_error("a listed file", error))
+        };
+        run_blocking(|| {
+            page.into_iter().map(confine_object).filter_map(Result::transpose).collect()
+        })
+        .await
     }
 }
 
@@ -53,7 +66,13 @@ impl Store for ScopedStore {
 
     async fn head(&self, path: &str) -> Result<Option<ObjectMetadata>> {
         self.check_path(path).await?;
-        self.store.head(path).await
+        let object = self.store.head(path).await?;
+        let Some(file_path) = self.scope.0.locate(path) else { return Ok(object) };
+        // The store may have followed a link that has appeared since the check.
+        let scope = self.scope.clone();
+        let metadata = run_blocking(move || scope.read_metadata(&file_path)).await;
+        let metadata = metadata.map_err(|error| convert_error(path, error))?;
+        Ok(object.and(metadata).filter(|it| it.is_file()).map(|it| describe_object(path, &it)))
     }
 
     async fn sync(&self, path: &str) -> Result<()> {
@@ -64,7 +83,9 @@ impl Store for ScopedStore {
         let (view, prefix, after) = (self.clone(), prefix.to_owned(), after.map(String::from));
         let start_listing = async move {
             view.check_path(&prefix).await?;
-            Ok(view.store.list_after(&prefix, after.as_deref()))
+            let pages =
+                view.store.list_after(&prefix, after.as_deref()).ready_chunks(LIST_PAGE_SIZE);
+            Ok(pages.then(move |page| view.clone().confine_page(page)).flat_map(stream::iter))
         };
         start_listing.try_flatten_stream().boxed()
     }

@@ -51,7 +51,13 @@ async fn list_store_files(
     let may_commit = grant.access >= Access::Write;
     let mut list = services.node.list_store_files(request, may_commit).await?;
     if let Some(scope) = scope {
-        list.files = scope.check_listing(list.files, |file| &file.path).await?;
+        let listed_count = list.files.len();
+        list.files = scope.check_listing(list.files, |it| (&it.path, &mut it.size_bytes)).await?;
+        // The last listed name may be that of a file behind a link.
+        if list.next_after.is_some() && list.files.len() < listed_count {
+            let create_error = || vlake_core::Error::unavailable("the listed files have vanished");
+            list.next_after = Some(list.files.last().ok_or_else(create_error)?.path.clone());
+        }
     }
     Ok(Json(list))
 }
