@@ -50,5 +50,4 @@ In a tester's script with a distant MinIO, the median append rose from 0.27 s in
 **At 120 ms, a node that is cut off from its busy peer got 503 for 6 of 11 appends, and with 6ef9239c for none.** That is [open again](bugs/commits/cut-off-node-starves-behind-busy-committer.md). The fix stays, because a lost commit is worse.
 The median's rise is more than two round trips explain. The listing of competing uploads probably finds the new request's own upload, and aborts it too. [Creations](bugs/s3-servers/creation-misses-deadline-on-distant-minio.md) suffer most.
 
-`Store::sync_all` cannot name the keys that others have written or deleted, so it starts 64 uploads with fixed keys. If the hash is uniform, that misses one of 8 erasure sets once in 600 calls,
-and one of 16 once in 4. On such a deployment only `dirsync` makes a copy or a deletion durable at once.
+`Store::sync_all` cannot name the keys that others have written or deleted, so it starts uploads with keys that [reach every erasure set](bugs/s3-servers/sync-misses-erasure-sets.md).

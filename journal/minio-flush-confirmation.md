@@ -48,6 +48,6 @@ so the loss is checked after the rules of `apply`, whose error lets the writer s
 
 ## Limits
 
-- A server that is back within a second of a power loss is not noticed.
+- A server that is back within a second of a power loss [is noticed only by a purge and a backup](bugs/s3-servers/instant-restart-loses-a-write.md).
 - A reader's sync counts from its own start, and compares no content. A node that has read an entry before the power loss is still [outside the assumptions](../docs/guarantees.md#assumptions).
 - `Store::sync_all` has no object to confirm. `activate` therefore also syncs before its checks on MinIO. A power loss between a backup's deletions and its last sync brings those objects back until the next backup. That was not reproduced.

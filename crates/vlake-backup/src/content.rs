@@ -4,7 +4,7 @@ use bytes::Bytes;
 use crc32fast::Hasher;
 use vlake_catalog::Table;
 use vlake_catalog::copy::{ContentCheck, CreateFileCheck, RetainedObject};
-use vlake_core::envelope::TRAILER_SIZE_BYTES;
+use vlake_core::envelope::{PathTag, TRAILER_SIZE_BYTES};
 use vlake_core::{Error, ErrorKind, Priority, Result};
 use vlake_storage::{Store, Upload, is_damaged_or_unreadable};
 
@@ -79,6 +79,9 @@ async fn read_object(
         offset += part.len() as u64;
         let (is_last, content) =
             (object.get_size_bytes().is_none_or(|it| it == offset), part.clone());
+        if is_last && object.file.is_none() {
+            PathTag::check_read(path, &part)?;
+        }
         let check_part = move || check.check_part(&content, is_last).map(|()| check);
         let checked = table.get_environment().get_compute().run(Priority::Background, check_part);
         check = checked.await.map_err(|error| error.with_context(path))?;

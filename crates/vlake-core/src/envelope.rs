@@ -5,7 +5,7 @@
 //! ```
 //!
 //! Integers are little-endian. The frame is a trailer so that the payload keeps the alignment of
-//! its buffer.
+//! its buffer. The high 24 bits of the version can hold a [`PathTag`].
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -14,6 +14,65 @@ use serde::de::DeserializeOwned;
 use crate::{Error, Result, record_cpu_work, tagged};
 
 pub const TRAILER_SIZE_BYTES: usize = 12;
+
+/// Is set in a version field that has a tag.
+const TAG_FLAG: u32 = 1 << 31;
+const TAGGED_VERSION_MASK: u32 = 0xff;
+
+/// 23 bits of the hash of an object's path. In each trailer of the object, they distinguish its parts from
+/// those of another object, whose checksums are valid too. The default adds no tag.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PathTag(u32);
+
+impl PathTag {
+    pub fn from_path(path: &str) -> Self {
+        Self(TAG_FLAG | crc32fast::hash(path.as_bytes()) & !TAGGED_VERSION_MASK)
+    }
+
+    /// Sets the tag of the last trailer of `sealed`, and reads no other bytes.
+    pub fn bind_envelope(self, sealed: Bytes) -> Bytes {
+        let mut sealed = Vec::from(sealed);
+        let trailer =
+            sealed.last_chunk_mut::<TRAILER_SIZE_BYTES>().expect("sealed ends with a trailer");
+        let fields = trailer.as_chunks_mut::<4>().0;
+        let version = (remove_tag(u32::from_le_bytes(fields[1])) | self.0).to_le_bytes();
+        // CRC-32 is affine, and the version is the last field that it covers.
+        let change = crc32fast::hash(&fields[1]) ^ crc32fast::hash(&version);
+        (fields[1], fields[2]) = (version, (u32::from_le_bytes(fields[2]) ^ change).to_le_bytes());
+        sealed.into()
+    }
+
+    /// Sets the tag of each envelope of `object`, which is a sequence of them. For tests that copy an object.
+    pub fn bind_object(self, object: &[u8]) -> Bytes {
+        let (mut output, mut start) = (Vec::new(), 0);
+        for (offset, trailer) in object.array_windows::<TRAILER_SIZE_BYTES>().enumerate() {
+            let end = offset + TRAILER_SIZE_BYTES;
+            if offset >= start
+                && trailer.starts_with(b"VL")
+                && trailer.ends_with(&crc32fast::hash(&object[start..end - 4]).to_le_bytes())
+            {
+                output.extend(self.bind_envelope(Bytes::copy_from_slice(&object[start..end])));
+                start = end;
+            }
+        }
+        assert_eq!(start, object.len(), "object does not end with an envelope");
+        output.into()
+    }
+
+    /// `bytes` is the result of one read of `path`, which ends with an envelope. Fails with `Corrupt` if
+    /// that has the tag of another path. One without a tag passes, because earlier releases wrote none.
+    pub fn check_read(path: &str, bytes: &[u8]) -> Result<()> {
+        let field = read_version_field(bytes).unwrap_or(0);
+        if field & TAG_FLAG == 0 || field & !TAGGED_VERSION_MASK == Self::from_path(path).0 {
+            return Ok(());
+        }
+        Err(Error::corrupt(format!("{path} is damaged, or has the content of another object")))
+    }
+}
+
+fn remove_tag(version_field: u32) -> u32 {
+    if version_field & TAG_FLAG == 0 { version_field } else { version_field & TAGGED_VERSION_MASK }
+}
 
 /// One kind of stored object.
 #[derive(Clone, Copy, Debug)]
@@ -60,7 +119,7 @@ impl Format {
         if magic != self.magic {
             return Err(Error::corrupt(format!("{name} has magic \"{}\"", magic.escape_ascii())));
         }
-        let version = u32::from_le_bytes(version);
+        let version = remove_tag(u32::from_le_bytes(version));
         if !(1..=self.version).contains(&version) {
             return Err(self.create_version_error(version));
         }
@@ -120,6 +179,10 @@ impl Format {
 
 /// The format version in the trailer of `sealed`, which is not verified.
 pub fn read_version(sealed: &[u8]) -> Option<u32> {
+    read_version_field(sealed).map(remove_tag)
+}
+
+fn read_version_field(sealed: &[u8]) -> Option<u32> {
     Some(u32::from_le_bytes(sealed.last_chunk::<TRAILER_SIZE_BYTES>()?.as_chunks().0[1]))
 }
 
@@ -139,6 +202,24 @@ mod tests {
             damaged[bit / 8] ^= 1 << (bit % 8);
             assert_eq!(FORMAT.open(&damaged).unwrap_err().kind(), ErrorKind::Corrupt);
             assert_eq!(FORMAT.open(&sealed[..bit / 8]).unwrap_err().kind(), ErrorKind::Corrupt);
+        }
+    }
+
+    #[test]
+    fn tagged_envelope_opens_and_passes_only_for_its_path() {
+        let mut sealed = FORMAT.seal(vec![7; 100]);
+        PathTag::check_read("any", &sealed).unwrap();
+        for path in ["first", "second"] {
+            sealed = PathTag::from_path(path).bind_envelope(sealed);
+            assert_eq!(
+                (FORMAT.open(&sealed).unwrap(), read_version(&sealed)),
+                (&[7; 100][..], Some(1))
+            );
+            PathTag::check_read(path, &sealed).unwrap();
+            assert_eq!(
+                PathTag::check_read("other", &sealed).unwrap_err().kind(),
+                ErrorKind::Corrupt
+            );
         }
     }
 

@@ -341,7 +341,7 @@ impl Resources {
         let cost_bytes = (range.end.saturating_sub(range.start) as usize).max(MIN_READ_COST_BYTES);
         self.environment.spawn_scoped(async move {
             let _turn = budget.reserve(cost_bytes).await;
-            store.get_range(&path, range).await
+            vlake_storage::read_envelopes(&*store, &path, range).await
         })
     }
 

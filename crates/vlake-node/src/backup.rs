@@ -28,7 +28,8 @@ impl Node {
         let back_up = async move |node: &Node| {
             let Shared { environment, write_budget, .. } = &*node.shared;
             let destination =
-                LimitedStore::new(destination, environment.with_separate_store_time());
+                LimitedStore::new(destination, environment.with_separate_store_time())
+                    .with_confirmed_flushes();
             let destination = Arc::new(destination.with_inactivity_timeout(DESTINATION_TIMEOUT))
                 .with_class(StoreClass::Write);
             check_put_if_absent(&*destination, environment).await?;

@@ -352,6 +352,10 @@ impl Store for InstrumentedStore {
             .await
     }
 
+    async fn list_flush_paths(&self) -> Result<Vec<String>> {
+        self.shared.inner.list_flush_paths().await
+    }
+
     async fn sync_all(&self) -> Result<()> {
         self.run_plain(RequestKind::Sync, "", self.shared.inner.sync_all(), |()| transfer(0)).await
     }

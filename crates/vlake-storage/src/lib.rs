@@ -40,8 +40,8 @@ pub use sources::{add_sources, split_source_path};
 pub use stall::StallMonitor;
 pub use store::{
     Listing, Multipart, NewObject, ObjectFactory, ObjectMetadata, Part, PathFactory, PutCompletion,
-    PutOutcome, Store, SyncCaller, is_damaged_or_unreadable, reject_failed_writeback,
-    validate_path,
+    PutOutcome, Store, SyncCaller, is_damaged_or_unreadable, read_envelopes,
+    reject_failed_writeback, validate_path,
 };
 pub use upload::Upload;
 pub use upload_tag::is_listed_as_upload;

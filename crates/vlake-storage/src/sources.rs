@@ -208,6 +208,10 @@ impl Store for SourcedStore {
         self.store.has_blocking_reads()
     }
 
+    async fn list_flush_paths(&self) -> Result<Vec<String>> {
+        self.store.list_flush_paths().await
+    }
+
     async fn sync_all(&self) -> Result<()> {
         self.store.sync_all().await
     }

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, TryStreamExt};
+use vlake_core::envelope::PathTag;
 use vlake_core::{Error, ErrorKind, Result};
 
 use crate::{StoreClass, StorePermit};
@@ -195,6 +196,16 @@ pub trait Store: Send + Sync + 'static {
     /// Makes all visible objects and all completed deletions durable, also those of other programs.
     /// On a directory, it waits for all unwritten data of the file system, so no call with a deadline may use it.
     async fn sync_all(&self) -> Result<()>;
+
+    /// Paths that together reach all drives of a MinIO. No object has one of them.
+    async fn list_flush_paths(&self) -> Result<Vec<String>> {
+        Ok(crate::s3::erasure_sets::list_default_paths())
+    }
+
+    /// As [`Store::put`], for an object that replaces durable data. On MinIO it takes one more read.
+    async fn put_and_confirm(&self, path: &str, content: Bytes) -> Result<()> {
+        self.put(path, content).await
+    }
 
     /// Succeeds if the object is absent, too. A power failure may undo it until [`Store::sync_all`].
     async fn delete(&self, path: &str) -> Result<()>;
@@ -384,4 +395,10 @@ pub fn reject_failed_writeback(error: Error) -> Error {
 /// only [`Error::is_damage`] is one to give up its content.
 pub fn is_damaged_or_unreadable(error: &Error) -> bool {
     error.is_damage() || error.get_source::<UnreadableObject>().is_some()
+}
+
+/// Reads `range`, which ends with an envelope. Fails with `Corrupt` if that was written to another path.
+pub async fn read_envelopes(store: &dyn Store, path: &str, range: Range<u64>) -> Result<Bytes> {
+    let bytes = store.get_range(path, range).await?;
+    PathTag::check_read(path, &bytes).map(|()| bytes)
 }

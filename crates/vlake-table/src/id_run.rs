@@ -11,7 +11,7 @@ use std::ops::{Range, RangeInclusive};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vlake_catalog::{IdRun, RowPosition};
-use vlake_core::envelope::Format;
+use vlake_core::envelope::{Format, PathTag};
 use vlake_core::{Error, Result, RowIdRef};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -130,6 +130,7 @@ pub fn select_keys<'a>(keys: &'a [u64], bounds: &RangeInclusive<u64>) -> &'a [u6
 pub struct IdRunEncoder {
     /// The most entries of a leaf, and children of a branch.
     fan_out: usize,
+    path_tag: PathTag,
     entries: Vec<IdEntry>,
     leaves: Vec<IdChild>,
     branches: Vec<IdChild>,
@@ -147,9 +148,10 @@ pub struct IdRunSummary {
 }
 
 impl IdRunEncoder {
-    pub fn new(fan_out: usize) -> Self {
+    pub fn new(fan_out: usize, path: &str) -> Self {
+        let path_tag = PathTag::from_path(path);
         let (entries, leaves, branches, output) = Default::default();
-        Self { fan_out, entries, leaves, branches, output, size_bytes: 0, entry_count: 0 }
+        Self { fan_out, path_tag, entries, leaves, branches, output, size_bytes: 0, entry_count: 0 }
     }
 
     pub fn push(&mut self, entry: IdEntry) {
@@ -172,7 +174,7 @@ impl IdRunEncoder {
         self.finish_leaf();
         self.finish_branch();
         let keys = join_keys(&self.branches).unwrap_or(0..=0);
-        let root = self.write_node(&BRANCH_FORMAT.encode(&self.branches));
+        let root = self.write_node(BRANCH_FORMAT.encode(&self.branches));
         let (size_bytes, root_size_bytes) = (root.end, root.end - root.start);
         let summary =
             IdRunSummary { size_bytes, root_size_bytes, entry_count: self.entry_count, keys };
@@ -184,7 +186,7 @@ impl IdRunEncoder {
         let keys = first.key..=last.key;
         let previous = self.leaves.last().or(self.branches.last());
         assert!(self.entries.is_sorted() && previous.is_none_or(|it| *it.keys.end() <= first.key));
-        let range = self.write_node(&IdLeaf::encode(&self.entries));
+        let range = self.write_node(IdLeaf::encode(&self.entries));
         self.leaves.push(IdChild { keys, range });
         self.entry_count += self.entries.len() as u64;
         self.entries.clear();
@@ -192,13 +194,14 @@ impl IdRunEncoder {
 
     fn finish_branch(&mut self) {
         let Some(keys) = join_keys(&self.leaves) else { return };
-        let range = self.write_node(&BRANCH_FORMAT.encode(&self.leaves));
+        let range = self.write_node(BRANCH_FORMAT.encode(&self.leaves));
         self.branches.push(IdChild { keys, range });
         self.leaves.clear();
     }
 
-    fn write_node(&mut self, node: &[u8]) -> Range<u64> {
-        self.output.extend_from_slice(node);
+    fn write_node(&mut self, node: Bytes) -> Range<u64> {
+        let node = self.path_tag.bind_envelope(node);
+        self.output.extend_from_slice(&node);
         self.size_bytes += node.len() as u64;
         self.size_bytes - node.len() as u64..self.size_bytes
     }
@@ -219,7 +222,7 @@ mod tests {
             position: RowPosition { file_id: index, row: u32::MAX * (index % 2) },
         };
         let entries: Vec<_> = (0..1_000).map(create_entry).collect();
-        let mut encoder = IdRunEncoder::new(4);
+        let mut encoder = IdRunEncoder::new(4, "run");
         entries.iter().for_each(|&entry| encoder.push(entry));
         let (summary, object) = encoder.finish();
         assert_eq!((summary.entry_count, summary.keys), (1_000, entries[0].key..=entries[999].key));

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
@@ -548,4 +548,24 @@ async fn minio_that_gets_a_second_pool_is_refused_by_a_running_node() {
         let error = outcome.expect_err("the store accepts a put-if-absent");
         assert!(error.to_string().contains("several server pools"), "{error}");
     }
+}
+
+#[tokio::test]
+#[ignore = "needs the minio that .ci/run installs"]
+async fn minio_sync_of_all_objects_writes_to_each_of_37_erasure_sets() {
+    // 37 is prime, so each set has two drives.
+    let server = Server::start(&["drive{1...74}"]);
+    let options = CloudOptions::for_s3_endpoint(&server.endpoint, "testkey", "testsecret");
+    let store = open_store("s3://lake/prefix", &options).unwrap();
+    let store = LimitedStore::new(store, Environment::for_system(1));
+    store.check_atomicity().await.unwrap();
+    let open_uploads = |number| {
+        std::fs::File::open(server.get_drive(number).join(".minio.sys/multipart")).unwrap()
+    };
+    (1..=74).for_each(|number| open_uploads(number).set_modified(UNIX_EPOCH).unwrap());
+    store.sync_all().await.unwrap();
+    let is_unwritten = |number: &usize| {
+        open_uploads(*number).metadata().unwrap().modified().unwrap() == UNIX_EPOCH
+    };
+    assert_eq!(Vec::from_iter((1..=74).filter(is_unwritten)), [0; 0]);
 }

@@ -1,4 +1,4 @@
-# A catalog object with the content of another one returned deleted rows
+# A catalog object with the content of another one returned deleted rows; one of an earlier release still can (open)
 
 **Found by** an independent tester of the operator's tools (a model).
 

@@ -1,4 +1,4 @@
-# A rolling restart of MinIO lost acknowledged writes (open in one case)
+# A rolling restart of MinIO lost acknowledged writes, and still can within a second (open)
 
 **Found by** an independent tester of histories (a model).
 

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
+use vlake_core::envelope::{Format, PathTag, TRAILER_SIZE_BYTES};
 use vlake_core::{Error, Result};
 
 use crate::ClusterId;
@@ -36,16 +36,16 @@ pub struct BlockDirectory {
 }
 
 impl BlockDirectory {
-    pub(super) fn encode(blocks: &[BlockInfo]) -> Bytes {
+    pub(super) fn encode(blocks: &[BlockInfo], path_tag: PathTag) -> Bytes {
         let page_block_count = blocks.len().div_ceil(MAX_PAGE_COUNT).max(MIN_PAGE_BLOCK_COUNT);
         if blocks.len() <= page_block_count {
-            return PAGE_FORMAT.encode(blocks);
+            return path_tag.bind_envelope(PAGE_FORMAT.encode(blocks));
         }
         let directory_start = blocks[blocks.len() - 1].range.end;
         let (mut bytes, mut pages) = (Vec::new(), Vec::new());
         for page in blocks.chunks(page_block_count) {
             let start = directory_start + bytes.len() as u64;
-            bytes.extend_from_slice(&PAGE_FORMAT.encode(page));
+            bytes.extend_from_slice(&path_tag.bind_envelope(PAGE_FORMAT.encode(page)));
             pages.push(BlockInfo {
                 first_cluster: page[0].first_cluster,
                 last_cluster: page[page.len() - 1].last_cluster,
@@ -56,7 +56,7 @@ impl BlockDirectory {
         let mut root = Vec::from(ROOT_FORMAT.encode(&pages));
         root.truncate(root.len() - TRAILER_SIZE_BYTES);
         root.resize(ROOT_SIZE_BYTES - TRAILER_SIZE_BYTES, 0);
-        bytes.extend_from_slice(&ROOT_FORMAT.seal(root));
+        bytes.extend_from_slice(&path_tag.bind_envelope(ROOT_FORMAT.seal(root)));
         bytes.into()
     }
 
@@ -190,7 +190,8 @@ mod tests {
         for block_count in [0, 1024, 1025, 300_000] {
             let blocks = create_blocks(block_count);
             let start = u64::from(block_count) * BLOCK_SIZE_BYTES;
-            let (paged, unpaged) = (BlockDirectory::encode(&blocks), PAGE_FORMAT.encode(&blocks));
+            let (paged, unpaged) =
+                (BlockDirectory::encode(&blocks, PathTag::default()), PAGE_FORMAT.encode(&blocks));
             let whole = BlockDirectory::decode(&paged).unwrap();
             assert_eq!(whole.blocks, blocks);
             // The second interval starts in the last block of a page.
@@ -207,7 +208,7 @@ mod tests {
 
     #[test]
     fn damage_to_a_page_or_the_root_is_detected() {
-        let directory = BlockDirectory::encode(&create_blocks(3000));
+        let directory = BlockDirectory::encode(&create_blocks(3000), PathTag::default());
         for position in
             (0..directory.len()).step_by(97).chain(directory.len() - 12..directory.len())
         {

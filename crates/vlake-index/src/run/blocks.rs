@@ -3,7 +3,7 @@
 use std::mem;
 
 use bytes::Bytes;
-use vlake_core::envelope::{Format, TRAILER_SIZE_BYTES};
+use vlake_core::envelope::{Format, PathTag, TRAILER_SIZE_BYTES};
 use vlake_core::{Error, Result};
 
 use crate::{BlockDirectory, BlockInfo, ClusterId, Entries, Entry, Model};
@@ -17,11 +17,12 @@ pub struct BlockWriter {
     payload: Vec<u8>,
     /// The first cluster after the shard of the open block.
     shard_end: ClusterId,
+    path_tag: PathTag,
 }
 
 impl BlockWriter {
-    pub fn new(block_size_bytes: usize) -> Self {
-        Self { block_size_bytes, blocks: Vec::new(), payload: Vec::new(), shard_end: 0 }
+    pub fn new(block_size_bytes: usize, path_tag: PathTag) -> Self {
+        Self { block_size_bytes, blocks: Vec::new(), payload: Vec::new(), shard_end: 0, path_tag }
     }
 
     /// Entries must come in (cluster, file_id, row) order. Returns the next bytes of the object when
@@ -54,13 +55,13 @@ impl BlockWriter {
     /// Returns the rest of the object, and the size of the directory at its end.
     pub fn finish(mut self) -> (Bytes, u64) {
         let last_block = self.seal_block().unwrap_or_default();
-        let directory = BlockDirectory::encode(&self.blocks);
+        let directory = BlockDirectory::encode(&self.blocks, self.path_tag);
         ([&last_block[..], &directory[..]].concat().into(), directory.len() as u64)
     }
 
     fn seal_block(&mut self) -> Option<Bytes> {
         let block = self.blocks.last_mut()?;
-        let sealed = BLOCK_FORMAT.seal(mem::take(&mut self.payload));
+        let sealed = self.path_tag.bind_envelope(BLOCK_FORMAT.seal(mem::take(&mut self.payload)));
         block.range.end += sealed.len() as u64;
         Some(sealed)
     }

@@ -25,7 +25,7 @@ fn describe_entry(entry: Entry<'_>) -> (u32, u32, u32, RowId, Vec<u8>) {
 
 /// Returns the object's blocks and its directory.
 fn write_blocks(model: &Model, entries: &Entries) -> (Bytes, Bytes) {
-    let mut writer = BlockWriter::new(5000);
+    let mut writer = BlockWriter::new(5000, Default::default());
     let mut parts: Vec<Bytes> =
         entries.iter().filter_map(|entry| writer.push(model, entry)).collect();
     let (tail, directory_size) = writer.finish();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::future;
 use vlake_catalog::{DeletionVectors, IdRun, Operation, Snapshot};
 use vlake_core::{Error, FileId, Result};
-use vlake_storage::{Store, is_damaged_or_unreadable};
+use vlake_storage::{Store, is_damaged_or_unreadable, read_envelopes};
 use vlake_table::{IdBranch, IdChild, IdEntry, IdLeaf};
 
 use super::RunWriter;
@@ -150,7 +150,8 @@ impl<'a> Cursor<'a> {
     async fn read_leaves(&mut self) -> Result<bool> {
         let (store, object) = (self.store, &self.run.object);
         let read_branch = async |range| {
-            IdBranch::decode(&store.get_range(&object.path, range).await?).map(|it| it.0.into())
+            IdBranch::decode(&read_envelopes(store, &object.path, range).await?)
+                .map(|it| it.0.into())
         };
         while self.entries.is_empty() {
             let Some(first) = self.leaves.front() else {
@@ -168,7 +169,8 @@ impl<'a> Cursor<'a> {
                 .partition_point(|it| it.range.end <= start + self.read_size_bytes)
                 .max(1);
             let mut content =
-                store.get_range(&object.path, start..self.leaves[count - 1].range.end).await?;
+                read_envelopes(store, &object.path, start..self.leaves[count - 1].range.end)
+                    .await?;
             for leaf in self.leaves.drain(..count) {
                 let size_bytes = leaf.range.end.saturating_sub(leaf.range.start) as usize;
                 let leaf = IdLeaf::decode(&content.split_to(size_bytes.min(content.len())))?;

@@ -34,7 +34,7 @@ impl RunWriter {
         let path = head.create_staged_path(ObjectKind::IdRun);
         Ok(Self {
             resources: resources.clone(),
-            encoder: IdRunEncoder::new(context.node.options.id_run_fan_out),
+            encoder: IdRunEncoder::new(context.node.options.id_run_fan_out, &path),
             upload: resources.create_upload(&resources.store, &path),
             _lease: context.table.hold_fence(&head),
         })

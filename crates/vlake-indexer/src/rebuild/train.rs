@@ -21,6 +21,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use vlake_catalog::{ObjectKind, ObjectRef};
 use vlake_core::Result;
+use vlake_core::envelope::PathTag;
 use vlake_index::{Branch, IndexOptions, Model, Transform};
 use vlake_vector::{assign_points, train_kmeans};
 use xxhash_rust::xxh3::xxh3_64;
@@ -329,6 +330,7 @@ impl Rebuild {
     ) -> Result<ObjectRef> {
         let path = self.create_output_path(ObjectKind::Model);
         let bytes = resources.compute_long(move || model.encode()).await;
+        let bytes = PathTag::from_path(&path).bind_envelope(bytes);
         resources.write_object(path, [bytes]).await
     }
 }

@@ -7,12 +7,13 @@ use bytes::Bytes;
 use futures::future::RemoteHandle;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use vlake_catalog::{ObjectRef, RunObject};
+use vlake_core::envelope::PathTag;
 use vlake_core::{Environment, Priority, Result};
 use vlake_index::{
     BlockDirectory, CellMap, ClusterId, Entries, IndexedColumn, Model, RefineSection, ScanSection,
     SegmentDirectory, SegmentInfo,
 };
-use vlake_storage::Store;
+use vlake_storage::{Store, read_envelopes};
 
 use super::{BlockRun, Slice};
 use crate::resources::Resources;
@@ -52,6 +53,7 @@ pub async fn read_model(
     object: &ObjectRef,
 ) -> Result<Arc<Model>> {
     let bytes = read_whole_object(store, object).await?;
+    PathTag::check_read(&object.path, &bytes)?;
     let model =
         environment.get_compute().run(Priority::Foreground, move || Model::decode(&bytes)).await;
     Ok(Arc::new(model.map_err(|error| error.with_context(&object.path))?))
@@ -73,7 +75,7 @@ pub async fn read_segment_directory(
     store: &dyn Store,
     run: &RunObject,
 ) -> Result<SegmentDirectory> {
-    let bytes = store.get_range(&run.path, get_directory_range(run)).await?;
+    let bytes = read_envelopes(store, &run.path, get_directory_range(run)).await?;
     SegmentDirectory::decode(&bytes).map_err(|error| error.with_context(&run.path))
 }
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use vlake_catalog::{DeletionVectors, RunObject, Snapshot};
+use vlake_core::envelope::PathTag;
 use vlake_core::{FileId, Reservation, Result};
 use vlake_index::{
     BlockDirectory, BlockWriter, CellMapPart, Entries, Model, Segment, SegmentDirectory,
@@ -48,8 +49,10 @@ impl RunUpload {
         self.upload.write(content).await
     }
 
-    /// Joins small parts into writes of up to [`WRITE_SIZE_BYTES`].
+    /// Joins small parts into writes of up to [`WRITE_SIZE_BYTES`]. `content` ends with an envelope, which
+    /// gets the tag of the path.
     async fn write_buffered(&mut self, content: Bytes) -> Result<()> {
+        let content = PathTag::from_path(&self.path).bind_envelope(content);
         if self.buffer.len() + content.len() > WRITE_SIZE_BYTES {
             self.flush_buffer().await?;
         }
@@ -84,7 +87,7 @@ pub(super) async fn write_block_run(
     block_size_bytes: usize,
 ) -> Result<BlockRun> {
     let mut upload = RunUpload::new(resources.create_upload(&resources.spill_store, &path));
-    let mut writer = BlockWriter::new(block_size_bytes);
+    let mut writer = BlockWriter::new(block_size_bytes, PathTag::from_path(&path));
     let mut batches = pin!(batches);
     let mut content = Bytes::new();
     while let Some(batch) = batches.try_next().await? {

@@ -6,6 +6,7 @@ use tokio::time::sleep;
 use vlake_api::{GetRequest, SearchRequest};
 use vlake_cluster::Role;
 use vlake_core::RowId;
+use vlake_core::envelope::PathTag;
 use vlake_storage::Store;
 
 use crate::support::*;
@@ -73,11 +74,49 @@ async fn delta_that_is_overwritten_with_another_of_its_size_fails_verify() {
     assert!(!problems.is_empty(), "verify accepts the bytes of another delta");
 }
 
+#[tokio::test(start_paused = true)]
+async fn delta_that_is_overwritten_with_another_of_its_size_gives_no_wrong_search() {
+    check_searches_of_deltas(create_overwritten_delta().await).await;
+}
+
 /// An open bug: see journal/bugs/maintenance/overwritten-run-gives-wrong-answers.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a search misses the row of an overwritten delta")]
-async fn delta_that_is_overwritten_with_another_of_its_size_gives_no_wrong_search() {
+async fn delta_that_is_overwritten_with_one_of_an_earlier_release_gives_no_wrong_search() {
     let node = create_overwritten_delta().await;
+    for path in node.store.list_paths(".delta").await {
+        let content = PathTag::default().bind_object(&node.store.0.get(&path).await.unwrap());
+        node.store.0.put(&path, content).await.unwrap();
+    }
+    check_searches_of_deltas(node).await;
+}
+
+/// The two tables have the same ids, files and row counts.
+#[tokio::test(start_paused = true)]
+async fn index_object_that_is_overwritten_with_that_of_another_table_is_damaged() {
+    for extension in [".base", ".model", ".ids"] {
+        let node = TestNode::start(&Role::ALL).await;
+        node.append_rows(0..4200).await;
+        node.rebuild_index().await;
+        sleep(RETENTION / 5).await;
+        let paths = node.store.list_paths(extension).await;
+        assert_ne!(paths, [""; 0], "{extension}");
+        for path in paths {
+            let other_tag = PathTag::from_path(&path.replacen(TABLE, "other", 1));
+            let content = other_tag.bind_object(&node.store.0.get(&path).await.unwrap());
+            node.store.0.put(&path, content).await.unwrap();
+        }
+        node.node.stop().await;
+        let node = node.store.start_node(&[Role::Query], 2).await;
+        if extension != ".ids" {
+            let search = node.node.search(TABLE, SearchRequest::new(create_vector(1), 10)).await;
+            assert!(search.is_err_and(|error| error.is_damage()), "{extension}");
+        }
+        assert_ne!(node.node.verify_table(TABLE).await.unwrap().problems, [""; 0], "{extension}");
+    }
+}
+
+async fn check_searches_of_deltas(node: TestNode) {
     node.node.stop().await;
     let node = node.store.start_node(&Role::ALL, 2).await;
     for id in [1000, 1001] {

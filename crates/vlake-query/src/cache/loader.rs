@@ -8,9 +8,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use vlake_catalog::{ObjectRef, RunObject};
+use vlake_core::envelope::PathTag;
 use vlake_core::{ErrorKind, Priority, Result};
 use vlake_index::{Model, RefineSection, ScanSection, SegmentInfo};
-use vlake_storage::{CacheKey, DiskCache, Store, StoreClass, StorePermit};
+use vlake_storage::{CacheKey, DiskCache, Store, StoreClass, StorePermit, read_envelopes};
 
 use super::budgets::Budgets;
 use super::disk_segment::MissShare;
@@ -164,7 +165,7 @@ impl Loader {
         }
     }
 
-    /// While foreground reads wait for a congested store, new cold searches queue and are shed.
+    /// `range` ends with an envelope. While foreground reads wait for a congested store, new cold searches queue and are shed.
     pub(super) async fn read_range(
         &self,
         context: &Context<'_>,
@@ -172,7 +173,7 @@ impl Loader {
         range: Range<u64>,
     ) -> Result<Bytes> {
         if context.priority == Priority::Background {
-            return self.background_store.get_range(path, range).await;
+            return read_envelopes(&*self.background_store, path, range).await;
         }
         let size_bytes = get_range_size(&range) as usize;
         let acquire_permit = || {
@@ -182,7 +183,8 @@ impl Loader {
                 .count_backlog(context.is_costly(), self.store.reserve_capacity(size_bytes))
         };
         let read_span = |span| self.store.get_range(path, span);
-        self.merged_reads.read_range(path, range, acquire_permit, read_span).await
+        let bytes = self.merged_reads.read_range(path, range, acquire_permit, read_span).await?;
+        PathTag::check_read(path, &bytes).map(|()| bytes)
     }
 
     /// Reads `range` from the store and decodes it.
@@ -219,6 +221,7 @@ impl Loader {
                 content.extend_from_slice(&part);
                 self.record_progress(context.priority);
             }
+            PathTag::check_read(path, &content)?;
             decode(content).await
         };
         retry_after_damage(path, read).await

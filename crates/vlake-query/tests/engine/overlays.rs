@@ -9,6 +9,7 @@ use serde_json::json;
 use tokio::time::{sleep, timeout};
 use vlake_api::{CreateTableRequest, PurgeRequest, RowFormat, SearchRequest};
 use vlake_cluster::Role;
+use vlake_core::envelope::PathTag;
 use vlake_node::NodeOptions;
 use vlake_storage::{DiskCache, Fault, Store};
 use vlake_table::FileChange;
@@ -259,7 +260,7 @@ async fn loaded_fold_follows_the_deltas_until_it_is_published() {
     for (shard, base) in head.get_generation().unwrap().bases.iter().enumerate() {
         let path = format!("{}.copy", base.object.path);
         let content = cluster.store.get(&base.object.path).await.unwrap();
-        cluster.store.put(&path, content).await.unwrap();
+        cluster.store.put(&path, PathTag::from_path(&path).bind_object(&content)).await.unwrap();
         let mut base = base.clone();
         base.object.path = path.into();
         cluster.writer.node.get_query_engine().warm_base(&head, shard, &base).await;

@@ -11,6 +11,7 @@ use vlake_catalog::{
     QueryClass, RunObject, Snapshot,
 };
 use vlake_cluster::Role;
+use vlake_core::envelope::PathTag;
 use vlake_core::{Metric, RowId};
 use vlake_index::StopParameters;
 use vlake_node::NodeOptions;
@@ -92,6 +93,7 @@ pub async fn publish_index_that_lacks_rows(cluster: &mut TestCluster) {
     let copy_object = async |path: &Arc<str>, kind| {
         let (bytes, path) =
             (cluster.store.get(path).await.unwrap(), head.create_build_path(build_id, kind));
+        let bytes = PathTag::from_path(&path).bind_object(&bytes);
         cluster.store.put(&path, bytes.clone()).await.unwrap();
         ObjectRef { path, size_bytes: bytes.len() as u64 }
     };

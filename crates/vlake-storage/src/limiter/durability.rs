@@ -6,7 +6,8 @@
 //!
 //! That *flush* also succeeds if a power loss has removed the object since its write. So it counts only if it
 //! ends within [`MIN_RESTART_DURATION`] of a time at which the object existed, or if a later read finds the
-//! object. See journal/minio-flush-confirmation.md.
+//! object. Only that read is a proof, so it follows each write whose loss would destroy earlier data. See
+//! journal/minio-flush-confirmation.md.
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -21,11 +22,9 @@ use tokio::time::{Instant, sleep};
 use vlake_core::{Error, Result};
 
 use super::{LimitedStore, LostUpload, describe_write};
-use crate::{CHECK_PREFIX, Store, SyncCaller};
+use crate::{Store, SyncCaller};
 
-/// A hash assigns each key to one erasure set. So many keys miss one of 8 sets once in 600 calls, and one of 4 almost never.
-const FLUSHED_KEY_COUNT: usize = 64;
-const FLUSH_CONCURRENCY: usize = 8;
+const FLUSH_CONCURRENCY: usize = 12;
 /// A lower bound of the time in which a machine boots after a power loss, and starts MinIO.
 const MIN_RESTART_DURATION: Duration = Duration::from_secs(1);
 /// A flush that starts later than this after the write has a concurrent read, so that none has to follow it.
@@ -143,11 +142,15 @@ impl LimitedStore {
         if !self.has_blocking_reads() {
             return Ok(ObjectState::Intact);
         }
+        let confirms_each_flush = self.confirms_each_flush;
         let attempt = move |store: Arc<dyn Store>, path: Arc<str>| {
             let expected = expected.clone();
             async move {
                 let read_state = || expected.read_state(&*store, &path);
                 let flush = request.send_request(&*store, &path).map_ok(|()| Instant::now());
+                if confirms_each_flush {
+                    return flush.and_then(|_| read_state()).await;
+                }
                 let (existed_at, (flushed_at, state)) =
                     match written_at.filter(|time| time.elapsed() < MAX_WRITE_AGE) {
                         Some(time) => (time, (flush.await, Ok(ObjectState::Intact))),
@@ -194,13 +197,9 @@ impl LimitedStore {
         if !self.has_blocking_reads() {
             return Ok(());
         }
-        let flush = |index| async move {
-            self.start_upload(&format!("{CHECK_PREFIX}flush-{index}")).await.map(drop)
-        };
-        stream::iter(0..FLUSHED_KEY_COUNT)
-            .map(flush)
-            .buffer_unordered(FLUSH_CONCURRENCY)
-            .try_collect()
-            .await
+        let list_paths = |store: Arc<dyn Store>, _| async move { store.list_flush_paths().await };
+        let paths = self.run_on_path("", describe_write(0), list_paths).await?;
+        let flush = |path: String| async move { self.start_upload(&path).await.map(drop) };
+        stream::iter(paths).map(flush).buffer_unordered(FLUSH_CONCURRENCY).try_collect().await
     }
 }

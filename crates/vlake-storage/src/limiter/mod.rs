@@ -73,6 +73,7 @@ pub struct LimitedStore {
     class: StoreClass,
     fence: Arc<WriteFence>,
     min_timeout: Duration,
+    confirms_each_flush: bool,
     recent_puts: Arc<RecentPuts>,
     _controller: Arc<RemoteHandle<()>>,
 }
@@ -89,6 +90,7 @@ impl LimitedStore {
             class,
             fence,
             min_timeout: Duration::ZERO,
+            confirms_each_flush: false,
             recent_puts: Arc::default(),
             _controller: Arc::new(controller),
         }
@@ -99,6 +101,12 @@ impl LimitedStore {
     #[must_use]
     pub fn with_inactivity_timeout(self, min_timeout: Duration) -> Self {
         Self { min_timeout, ..self }
+    }
+
+    /// On MinIO, a read follows each flush, however prompt. See [`durability`].
+    #[must_use]
+    pub fn with_confirmed_flushes(self) -> Self {
+        Self { confirms_each_flush: true, ..self }
     }
 
     /// Whether every request has failed for a while, as after the expiry of the credentials.
@@ -246,6 +254,10 @@ impl Store for LimitedStore {
             async move { fence.run_attempt(&path, store.put(&path, content)).await.map(drop) }
         })
         .await
+    }
+
+    async fn put_and_confirm(&self, path: &str, content: Bytes) -> Result<()> {
+        self.clone().with_confirmed_flushes().put(path, content).await
     }
 
     async fn restore(&self, path: &str, content: Bytes) -> Result<()> {

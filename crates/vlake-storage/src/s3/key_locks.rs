@@ -187,7 +187,7 @@ impl S3Store {
     }
 
     /// Aborts it in the background.
-    async fn start_empty_upload(&self, key: &Path) -> object_store::Result<MultipartId> {
+    pub(super) async fn start_empty_upload(&self, key: &Path) -> object_store::Result<MultipartId> {
         let id = self.client.create_multipart(key).await?;
         let (client, key, aborted_id) = (self.client.clone(), key.clone(), id.clone());
         let abort = async move { client.abort_multipart(&key, &aborted_id).await };

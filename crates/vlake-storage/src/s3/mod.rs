@@ -5,6 +5,7 @@
 
 mod atomicity;
 pub(crate) mod credentials;
+pub(crate) mod erasure_sets;
 pub(crate) mod errors;
 pub(crate) mod http;
 mod key_locks;
@@ -339,6 +340,10 @@ impl Store for S3Store {
 
     async fn sync(&self, path: &str) -> Result<()> {
         if self.has_blocking_reads() { self.flush_drives(path).await } else { validate_path(path) }
+    }
+
+    async fn list_flush_paths(&self) -> Result<Vec<String>> {
+        self.select_flush_paths().await
     }
 
     async fn sync_all(&self) -> Result<()> {

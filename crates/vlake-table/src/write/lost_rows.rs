@@ -70,7 +70,9 @@ impl Writer {
         if keys.is_empty() || lost_files.range(file_ids).next().is_none() {
             return Ok(entries);
         }
-        let read_node = |range: Range<u64>| self.store.get_range(&run.object.path, range);
+        let read_node = |range: Range<u64>| {
+            vlake_storage::read_envelopes(&*self.store, &run.object.path, range)
+        };
         let is_selected = |IdEntry { position, .. }: &IdEntry| {
             run.positions.contains(position) && lost_files.contains_key(&position.file_id)
         };

@@ -240,7 +240,7 @@ impl Writer {
         // The caller's reservation covers this, and a second one could wait for the first.
         let budget = MemoryBudget::new(self.memory_budget.get_capacity_bytes());
         let file = validation.run(&mut MemoryShare::new(&budget)).await?;
-        self.store.put(&file.path, content).await?;
+        self.store.put_and_confirm(&file.path, content).await?;
         Ok(remove_known_columns(file, &mut head.get_columns().clone()))
     }
 }

@@ -41,6 +41,8 @@ struct MockMinio {
     unsynced_keys: BTreeSet<String>,
     /// The power fails before the next flush of an unsynced key that ends with this.
     power_loss_suffix: Option<&'static str>,
+    /// The server is back at once after that power loss.
+    is_restart_instant: bool,
     /// What the power loss leaves at that key.
     restored_content: Option<Bytes>,
     /// Of the reads of objects below `media/`.
@@ -402,4 +404,18 @@ async fn entry_that_a_delayed_put_replaces_is_reported_if_it_has_a_successor() {
     let read_head = async { catalog.open_table("media").await?.get_fresh_head().await };
     let error = read_head.await.expect_err("a new node answers without the delete");
     assert_eq!(error.kind(), ErrorKind::Corrupt, "{error}");
+}
+
+/// An open bug: see journal/bugs/s3-servers/failed-drives-deny-an-entry.md.
+#[tokio::test]
+#[should_panic(expected = "the head lacks an acknowledged commit")]
+async fn read_is_not_stale_while_the_drives_deny_the_last_entry() {
+    let (server, store) = start_server().await;
+    let (writer, reader) = open_two_writers(&store).await;
+    let expected = delete_row(&writer, 1).await.unwrap().snapshot;
+    server.lock().await.unreadable_key = Some(ENTRY_PATH.into());
+    server.lock().await.is_outage_unnoticed = true;
+    if let Ok(head) = reader.get_fresh_head().await {
+        assert_eq!(head.get_id(), expected, "the head lacks an acknowledged commit");
+    }
 }

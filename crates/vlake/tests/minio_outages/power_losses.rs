@@ -8,7 +8,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 use vlake_catalog::{Catalog, CatalogOptions, TableSettings};
 use vlake_core::{Environment, ErrorKind, MemoryBudget, RowFormat};
-use vlake_storage::{Part, PutOutcome, Store};
+use vlake_storage::{LimitedStore, Part, PutOutcome, Store};
 use vlake_table::{TableOptions, Write, Writer};
 
 use crate::{ENTRY_PATH, MockMinio, delete_row, limit_store, open_two_writers, start_server};
@@ -27,7 +27,9 @@ pub async fn interrupt_flush(server: &Mutex<MockMinio>, key: &str) {
         Some(content) => server.objects.insert(key.into(), content),
         None => server.objects.remove(key),
     };
-    sleep(RESTART_DURATION).await;
+    if !server.is_restart_instant {
+        sleep(RESTART_DURATION).await;
+    }
 }
 
 /// The server loses the first write of the key `object`, and then has `restored_content` there.
@@ -154,5 +156,36 @@ async fn write_whose_object_a_power_loss_removes_is_refused_and_blocks_no_other_
             "{error}"
         );
         assert_eq!(delete.unwrap().snapshot, 2);
+    }
+}
+
+#[tokio::test]
+async fn confirmed_write_is_repeated_after_an_instant_restart() {
+    let (server, store) = start_failing_server(None).await;
+    server.lock().await.is_restart_instant = true;
+    store.put_and_confirm("object", CONTENT).await.unwrap();
+    assert_durable(&server, "object").await;
+
+    let (server, store) = start_server().await;
+    let store = LimitedStore::new(store, Environment::for_system(1)).with_confirmed_flushes();
+    server.lock().await.is_restart_instant = true;
+    server.lock().await.power_loss_suffix = Some("object");
+    assert_eq!(store.put_if_absent("object", CONTENT).await.unwrap(), PutOutcome::Created);
+    assert_durable(&server, "object").await;
+}
+
+/// An open bug: see journal/bugs/s3-servers/instant-restart-loses-a-write.md.
+#[tokio::test]
+#[should_panic(expected = "an acknowledged entry is lost")]
+async fn entry_is_put_again_after_an_instant_restart() {
+    // A stall of the test process makes a flush late, which a read then follows.
+    for _ in 0..10 {
+        let (server, store) = start_server().await;
+        let (writer, _) = open_two_writers(&store).await;
+        server.lock().await.is_restart_instant = true;
+        server.lock().await.power_loss_suffix = Some(ENTRY_PATH);
+        delete_row(&writer, 1).await.unwrap();
+        let is_stored = server.lock().await.objects.contains_key(ENTRY_PATH);
+        assert!(is_stored, "an acknowledged entry is lost");
     }
 }
