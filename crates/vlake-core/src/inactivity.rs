@@ -2,7 +2,9 @@
 //!
 //! A call runs under an [`InactivityTimer`], which is a task-local value. Each request that the call awaits reports
 //! its progress or its silence to that timer. Waits for the CPU, for memory or for the index report nothing, so they
-//! never end a call.
+//! never end a call, except in the queue of a [`RequestGroup`].
+
+mod request_group;
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -15,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
+pub use self::request_group::RequestGroup;
 use crate::{Deadline, Error, Result, SlowStorePolicy};
 
 /// A pending request reports at this interval.
@@ -79,6 +82,11 @@ pub enum RequestActivity {
     Progress,
     /// With the time that the request may need without showing any progress.
     Silence {
+        expected_duration: Duration,
+    },
+    /// It waits for its turn. That counts as progress if the queue has advanced, and otherwise as silence.
+    Queued {
+        has_advanced: bool,
         expected_duration: Duration,
     },
 }
@@ -162,16 +170,25 @@ impl InactivityTimer {
                 due_at = (due_at + REPORT_INTERVAL).max(Instant::now() + REPORT_INTERVAL / 2);
                 sleep_until(due_at).await;
                 match observe_activity() {
-                    RequestActivity::Progress => {
+                    // The queue also advances when the stalled requests of the group are cancelled.
+                    RequestActivity::Queued { .. } if RequestGroup::report_current_silence() => {
+                        silence_time = Duration::ZERO;
+                    }
+                    RequestActivity::Progress
+                    | RequestActivity::Queued { has_advanced: true, .. } => {
                         silence_time = Duration::ZERO;
                         Self::record_progress();
                     }
-                    RequestActivity::Silence { expected_duration } => {
+                    activity @ (RequestActivity::Silence { expected_duration }
+                    | RequestActivity::Queued { expected_duration, .. }) => {
                         silence_time += REPORT_INTERVAL;
                         SlowStorePolicy::record_silence(silence_time);
                         Self::visit_timers(|timer| {
                             timer.check_silence(silence_time, expected_duration, &mut handle_stall)
                         });
+                        if matches!(activity, RequestActivity::Silence { .. }) {
+                            RequestGroup::record_silence(expected_duration, &mut handle_stall);
+                        }
                     }
                 }
             }
@@ -215,6 +232,7 @@ impl InactivityTimer {
     }
 
     fn record_progress() {
+        RequestGroup::record_progress();
         Self::visit_timers(|timer| {
             let (progressed_at, progress_time) = &mut *timer.progress.lock();
             // A long wait behind stalled calls is no work, and must not lengthen this call's timeout.

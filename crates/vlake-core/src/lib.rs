@@ -31,7 +31,7 @@ pub use deadline::Deadline;
 pub use environment::{Environment, Host};
 pub use error::{Error, ErrorKind, Resource, Result};
 pub use inactivity::{
-    InactivityTimer, RequestActivity, RequestRepeat, Stall, TimerSet, WaitingCalls,
+    InactivityTimer, RequestActivity, RequestGroup, RequestRepeat, Stall, TimerSet, WaitingCalls,
 };
 pub use memory::{MemoryBudget, Reservation};
 pub use outlying_clusters::OutlyingClusters;

@@ -130,11 +130,13 @@ impl Node {
             options.catalog,
         );
         let result_budget = create_request_budget(options.result_memory_bytes);
+        let background_bytes = options.write_memory_bytes / backup::MEMORY_DIVISOR;
         let write_budget = create_request_budget(options.write_memory_bytes)
-            .with_background_share(options.write_memory_bytes / backup::MEMORY_DIVISOR);
+            .with_background_share(background_bytes);
         let column_budgets =
             ColumnBudgets { results: result_budget.clone(), overflow: write_budget.clone() };
-        let selection_limits = rows::SelectionLimits::new(options.query.max_concurrent_query_count);
+        let selection_limits =
+            rows::SelectionLimits::new(options.query.max_concurrent_query_count, background_bytes);
         let boost = PriorityBoost::default();
         let query_engine = QueryEngine::start(
             environment.with_boost(&boost),

@@ -4,6 +4,7 @@ mod change;
 mod limits;
 mod scan;
 mod selection;
+mod table_share;
 mod update_request;
 
 pub use change::ChangeOptions;

@@ -15,6 +15,7 @@ use vlake_filter::{Attribute, AttributeBatch, ID_ATTRIBUTE, Predicate};
 use vlake_query::AttributeCache;
 use vlake_table::{Reader, RowFilter};
 
+use super::limits::TableLimits;
 use crate::Node;
 use crate::legacy::FilterCheck;
 use crate::search::{MAX_MEMORY_WAIT, estimate_filter_bytes};
@@ -64,6 +65,7 @@ pub(super) struct RowSelector {
     node: Node,
     snapshot: Snapshot,
     cache: AttributeCache,
+    limits: Arc<TableLimits>,
     filter: Option<Arc<Predicate>>,
     /// Those that `filter` names.
     attributes: Vec<Attribute>,
@@ -98,6 +100,7 @@ impl RowSelector {
         let (node, has_tombstones) = (node.clone(), snapshot.get_tombstone_count() > 0);
         Ok(Self {
             cache: node.shared.query_engine.open_attribute_cache(table, snapshot),
+            limits: node.shared.selection_limits.get_table_limits(snapshot.get_uuid()),
             node,
             snapshot: snapshot.clone(),
             filter,
@@ -213,7 +216,8 @@ impl RowSelector {
             async move {
                 let permit = permit.await;
                 // A finished piece keeps its permit for as long as it waits for an earlier one.
-                Ok(async move { Ok((self.select_piece(file, rows).await?, permit)) })
+                let selection = self.limits.requests.attach(self.select_piece(file, rows));
+                Ok(async move { Ok((selection.await?, permit)) })
             }
         };
         let selections = pieces.and_then(start_piece).try_buffered(options.concurrent_piece_count);
@@ -271,7 +275,7 @@ impl RowSelector {
                     &self.attributes,
                     piece.len() as u32,
                 );
-            self.node.shared.write_budget.reserve_background(size_bytes)
+            self.limits.reserve_buffers(&self.node.shared.write_budget, size_bytes)
         };
         if let Some(attributes) = cached_attributes {
             let piece = AttributeCache::find_piece(record, piece.start);

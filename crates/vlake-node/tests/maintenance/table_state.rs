@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use futures::{FutureExt, future};
 use serde_json::json;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use vlake_cluster::Role;
-use vlake_core::{ErrorKind, Result};
+use vlake_core::{ErrorKind, InactivityTimer, Result};
 use vlake_node::ChangeOptions;
 use vlake_storage::Fault;
 
 use crate::support::*;
 
+const SECOND: Duration = Duration::from_secs(1);
 const MINUTE: Duration = Duration::from_secs(60);
 
 async fn start_small_node(store: &TestStore, roles: &[Role], seed: u64) -> TestNode {
@@ -80,21 +81,75 @@ async fn counts_are_limited_and_a_stalled_one_blocks_no_count_of_another_table()
     assert_eq!(first_result.map_err(|error| error.kind()), Err(ErrorKind::Overloaded));
 }
 
-/// An open bug: see journal/bugs/memory/stalled-counts-refuse-other-tables.md.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "Err(Overloaded)")]
-async fn stalled_counts_of_two_tables_block_no_count_of_a_third() {
-    let node = start_small_node(&TestStore::new(), &[Role::Ingest], 2).await;
+async fn create_counted_tables(node: &TestNode) {
     for name in ["stalled1", "stalled2", "healthy"] {
         let request = serde_json::from_value(json!({"name": name, "dimension": 2})).unwrap();
         node.node.create_table(request, None).await.unwrap();
-        let rows = json!({"rows": [{"id": 1, "vector": [1, 2]}]}).to_string();
+        let rows = Vec::from_iter((-199..1).map(|id| json!({"id": id, "vector": [1, 2]})));
+        let rows = json!({"rows": rows}).to_string();
         node.node.append(name, vlake_api::RowFormat::Json, rows.into(), None).await.unwrap();
     }
+}
+
+fn stall_data_files(node: &TestNode) {
     node.store.0.set_fault_hook(|request| {
         let is_stalled = request.path.starts_with("stalled") && request.path.ends_with(".parquet");
         is_stalled.then(|| Fault::Hold(future::pending().boxed()))
     });
+}
+
+/// Checks that each of 60 stalled counts ends after one timeout. Returns the time of a healthy count beside them.
+async fn run_stalled_counts(write_memory_bytes: usize, healthy_delay: Duration) -> Duration {
+    let store = TestStore::new();
+    create_counted_tables(&start_small_node(&store, &[Role::Ingest], 2).await).await;
+    let mut options = create_options("node-3:1", &[Role::Ingest]);
+    (options.write_memory_bytes, options.query.max_concurrent_query_count) =
+        (write_memory_bytes, 200);
+    let node = store.start_node_with_options(options, 3).await;
+    stall_data_files(&node);
+    let run_count = async |name, delay| {
+        sleep(delay).await;
+        let started_at = Instant::now();
+        let result = InactivityTimer::run_call("the count", count_rows(&node, name)).await;
+        (result.map_err(|error| error.kind()), started_at.elapsed())
+    };
+    let stalled_counts = (0..60).map(|index| run_count("stalled1", index * SECOND / 60));
+    let (stalled_outcomes, (healthy_result, healthy_duration)) =
+        future::join(future::join_all(stalled_counts), run_count("healthy", healthy_delay)).await;
+    for (result, duration) in stalled_outcomes {
+        assert_eq!(result, Err(ErrorKind::Unavailable));
+        assert!(duration < 7 * SECOND / 2, "a stalled count took {duration:?}");
+    }
+    assert_eq!(healthy_result, Ok(1));
+    healthy_duration
+}
+
+#[tokio::test(start_paused = true)]
+async fn counts_that_wait_for_the_memory_of_stalled_ones_end_within_their_own_timeout() {
+    // The store's limiter has not noticed the stall yet, so only the memory could delay the healthy count.
+    let healthy_duration = run_stalled_counts(256 << 10, SECOND * 2 / 5).await;
+    assert!(healthy_duration < SECOND, "{healthy_duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn counts_whose_reads_queue_behind_stalled_ones_end_within_their_own_timeout() {
+    let healthy_duration = run_stalled_counts(64 << 20, SECOND).await;
+    assert!(healthy_duration < 7 * SECOND / 2, "{healthy_duration:?}");
+}
+
+/// An open bug: see journal/bugs/commits/concurrent-counts-outlast-inactivity-timeout.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the healthy count took")]
+async fn stalled_reads_of_one_table_delay_no_count_of_another() {
+    let healthy_duration = run_stalled_counts(64 << 20, SECOND).await;
+    assert!(healthy_duration < SECOND, "the healthy count took {healthy_duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_counts_of_two_tables_block_no_count_of_a_third() {
+    let node = start_small_node(&TestStore::new(), &[Role::Ingest], 2).await;
+    create_counted_tables(&node).await;
+    stall_data_files(&node);
     let names = ["stalled1", "stalled1", "stalled2", "stalled2"];
     let count_healthy_table = async {
         sleep(Duration::from_millis(100)).await;
@@ -122,4 +177,19 @@ async fn creation_above_the_limit_of_tables_is_refused_until_one_is_dropped() {
     assert_eq!(create_table(0).await, Err(ErrorKind::TableExists));
     node.node.get_catalog().drop_table("table0", None).await.unwrap();
     assert_eq!(create_table(256).await, Ok(()));
+}
+
+/// An open bug: see journal/bugs/memory/dropped-tables-keep-memory.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the dropped tables take")]
+async fn dropped_tables_stay_within_the_memory_for_tables() {
+    let node = start_small_node(&TestStore::new(), &[Role::Ingest], 2).await;
+    for name in (0..300).map(|index| format!("table{index}")) {
+        let request = serde_json::from_value(json!({"name": name, "dimension": 2})).unwrap();
+        node.node.create_table(request, None).await.unwrap();
+        node.node.drop_table(&name, None).await.unwrap();
+    }
+    sleep(MINUTE / 6).await;
+    let size_bytes = node.node.get_catalog().measure_table_bytes();
+    assert!(size_bytes <= 2000, "the dropped tables take {size_bytes} bytes");
 }

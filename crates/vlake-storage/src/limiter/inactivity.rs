@@ -99,7 +99,8 @@ impl RequestMonitor<'_> {
         } else {
             progress.get_recorded_time()
         };
-        if progressed_at > Some(observed_at) {
+        let has_advanced = progressed_at > Some(observed_at);
+        if has_advanced && !is_queued {
             return RequestActivity::Progress;
         }
         // An upload and a call of the local file system show no progress before their end.
@@ -113,7 +114,11 @@ impl RequestMonitor<'_> {
         if is_write || is_local && shape.lists_objects || is_queued {
             expected_duration = expected_duration.max(InactivityTimer::LONG_TIMEOUT);
         }
-        RequestActivity::Silence { expected_duration: expected_duration.max(*min_timeout) }
+        let expected_duration = expected_duration.max(*min_timeout);
+        match is_queued {
+            true => RequestActivity::Queued { has_advanced, expected_duration },
+            false => RequestActivity::Silence { expected_duration },
+        }
     }
 
     /// Returns a repeat of the request, if that is safe.
