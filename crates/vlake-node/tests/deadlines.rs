@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, future};
 use serde_json::json;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use vlake_api::{PurgeRequest, RowFormat};
 use vlake_catalog::{Catalog, Operation};
 use vlake_cluster::{LocalNetwork, Role};
@@ -103,6 +103,54 @@ async fn query_node_gets_ready_beside_a_table_with_a_read_error() {
     timeout(Duration::from_secs(120), node.wait_until_ready())
         .await
         .expect("the node is not ready");
+}
+
+/// Starts a query node on a table with one file that is not indexed. Returns the time until it is ready, up to a minute.
+async fn measure_readiness_delay(inject_faults: impl FnOnce(&InstrumentedStore)) -> Duration {
+    let (writer, store) = start_node().await;
+    let rows = json!({"rows": [{"id": 1, "vector": [1, 2, 3, 4]}]}).to_string();
+    writer.append(TABLE, RowFormat::Json, rows.into(), None).await.unwrap();
+    writer.stop().await;
+    let (environment, started_at) = (Environment::for_test(2), Instant::now());
+    inject_faults(&store);
+    let transport = LocalNetwork::new().create_transport(&environment, "node:2");
+    let options = NodeOptions::new("node:2", &[Role::Query], 1 << 30);
+    let node = Node::start(environment, Arc::new(store), transport, options).await.unwrap();
+    timeout(Duration::from_secs(60), node.wait_until_ready()).await.ok();
+    started_at.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn object_that_fails_or_hangs_delays_readiness_by_seconds() {
+    let hang = || Fault::Hold(future::pending().boxed());
+    let faults: [(_, fn() -> Fault); 3] =
+        [("fails", || Fault::Fail), ("is throttled", || Fault::Throttle), ("hangs", hang)];
+    let mut late_cases = Vec::new();
+    for suffix in ["/log/0/000/1", "/log/0/000/2", ".parquet"] {
+        for (fault_name, create_fault) in faults {
+            let delay = measure_readiness_delay(|store| {
+                store.set_fault_hook(move |it| it.path.ends_with(suffix).then(create_fault));
+            });
+            let delay = delay.await;
+            if delay > Duration::from_secs(30) {
+                late_cases.push(format!("{suffix} {fault_name}: {delay:?}"));
+            }
+        }
+    }
+    assert!(late_cases.is_empty(), "{late_cases:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_is_not_ready_while_the_store_fails_all_reads() {
+    let (outage_time, started_at) = (Duration::from_secs(20), Instant::now());
+    let delay = measure_readiness_delay(|store| {
+        store.set_fault_hook(move |request| {
+            let is_checked = request.path.starts_with(TABLE) || request.path == "_checks/read";
+            (is_checked && started_at.elapsed() < outage_time).then_some(Fault::Fail)
+        });
+    });
+    let delay = delay.await;
+    assert!((outage_time..2 * outage_time).contains(&delay), "{delay:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -6,7 +6,7 @@ answered their calls.
 **Cause.** A query node was ready once it had opened all tables. It skipped a damaged one, but took every other error for a passing fault of the store.
 An error for a first entry also ended the listing of the tables, for the indexer too.
 
-**Fix.** The listing for background work goes on after errors for [any number of names](nine-unreadable-tables-keep-node-unready.md). A node stops waiting for a table 45 s after the first failure, and opens it later.
+**Fix.** The listing for background work goes on after errors for [any number of names](nine-unreadable-tables-keep-node-unready.md). A node stops waiting for a table 45 s after the first failure, [or earlier](unreadable-object-delays-readiness.md), and opens it later.
 
 **Cost.** A node can take over such a table's shards cold, also if its head only takes that long to load.
 

@@ -17,7 +17,7 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use tokio::time::{sleep, timeout};
 use vlake_cluster::Cluster;
-use vlake_core::{Environment, Error, ErrorKind, Result};
+use vlake_core::{Environment, Error, ErrorKind, InactivityTimer, Result};
 use vlake_storage::{Store, StoreClass};
 
 pub use self::memory::TombstoneUsage;
@@ -231,16 +231,21 @@ impl Catalog {
         match self.list_logs(false).await {
             Err(error) if error.kind() == ErrorKind::Unavailable => {
                 // A store that fails all reads would make every dropped table look unreadable.
-                self.get_store().head(READ_CHECK_PATH).await?;
+                self.check_store_reads().await?;
                 self.list_logs(true).await
             }
             names => names,
         }
     }
 
+    /// Fails if the store answers no read, which tells an outage from a fault of one table.
+    pub async fn check_store_reads(&self) -> Result<()> {
+        self.get_store().head(READ_CHECK_PATH).await.map(drop)
+    }
+
     async fn list_logs(&self, lists_unreadable_logs: bool) -> Result<Vec<String>> {
         let mut names = Vec::new();
-        if let Err(error) = self.open_all_logs(&mut names).await
+        if let Err(error) = self.open_all_logs(&mut names, false).await
             && (names.is_empty() || !lists_unreadable_logs)
         {
             return Err(error);
@@ -320,12 +325,17 @@ impl Catalog {
         }
     }
 
-    /// After an error for one name, adds it to `failed_names`, opens the others and then fails.
-    async fn open_all_logs(&self, failed_names: &mut Vec<String>) -> Result<()> {
+    /// After an error for one name, adds it to `failed_names`, opens the others and then fails. With
+    /// `has_timeout`, a stalled read is such an error.
+    async fn open_all_logs(&self, failed_names: &mut Vec<String>, has_timeout: bool) -> Result<()> {
         let (names, recorded_names) = list_root_names(self.get_store()).await?;
         let recorded_names = &recorded_names;
         let open = |name: String| async move {
-            match self.open_log(&name).await {
+            let result = match has_timeout {
+                true => InactivityTimer::run_call("opening the log", self.open_log(&name)).await,
+                false => self.open_log(&name).await,
+            };
+            match result {
                 Ok(_) if !recorded_names.contains(&name) => self.record_name(&name).await,
                 Err(error) if error.kind() != ErrorKind::TableNotFound => {
                     return Some((name, error));
@@ -351,7 +361,7 @@ impl Catalog {
     async fn poll_logs(&self) -> Result<Vec<String>> {
         let CatalogInner { objects, cluster, poll_schedule, .. } = &*self.inner;
         let mut failed_names = Vec::new();
-        let poll = self.open_all_logs(&mut failed_names);
+        let poll = self.open_all_logs(&mut failed_names, true);
         match poll_schedule.run_if_due(cluster.as_ref(), &objects.options, poll).await {
             Err(error) if failed_names.is_empty() => Err(error),
             _ => Ok(failed_names),

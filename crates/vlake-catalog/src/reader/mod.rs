@@ -100,7 +100,7 @@ impl TableReader {
         &self.inner.log.objects.environment
     }
 
-    pub(crate) fn get_options(&self) -> &CatalogOptions {
+    pub fn get_options(&self) -> &CatalogOptions {
         &self.inner.log.objects.options
     }
 

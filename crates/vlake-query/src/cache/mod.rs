@@ -23,18 +23,16 @@ mod shared_loads;
 mod table;
 pub(crate) mod uncovered_files;
 mod value_index;
+mod warm_up;
 mod weak_map;
 
-use std::cmp::Reverse;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use rustc_hash::FxHashMap;
-use tokio::time::{Instant, sleep};
 use vlake_catalog::Catalog;
-use vlake_core::{ErrorKind, FileId, Result};
+use vlake_core::{FileId, Result};
 use vlake_storage::{DiskCache, Store};
 
 pub use self::attribute_cache::AttributeCache;
@@ -52,13 +50,13 @@ use self::shard::ShardSlot;
 pub(crate) use self::shard::{FilePart, Overlays, Shard, estimate_column_load_time};
 pub(crate) use self::table::{TableState, View};
 use self::uncovered_files::FileSlot;
+use self::warm_up::OpenFailures;
 pub(crate) use self::weak_map::{ObjectKey, WeakMap};
 use crate::admission::Resources;
 use crate::fan_out::Peers;
 
 pub(crate) struct Cache {
-    /// When warming first met a table that did not open.
-    first_open_failure_at: OnceLock<Instant>,
+    open_failures: OpenFailures,
     /// Whether the disk cache has lost the unused objects of an earlier process.
     is_disk_swept: AtomicBool,
     pub resources: Arc<Resources>,
@@ -85,7 +83,7 @@ impl Cache {
         let options = &resources.options;
         let cache = Arc::new(Self {
             loader: Arc::new(Loader::new(store, disk_cache, options)),
-            first_open_failure_at: OnceLock::new(),
+            open_failures: OpenFailures::default(),
             is_disk_swept: AtomicBool::new(false),
             tables: ArcSwap::default(),
             models: WeakMap::default(),
@@ -142,70 +140,5 @@ impl Cache {
 
     pub fn list_open_tables(&self) -> Vec<Arc<TableState>> {
         self.tables.load().values().cloned().collect()
-    }
-
-    pub async fn wait_until_warm(self: &Arc<Self>, need: ResidencyPriority) {
-        self.wait_for_tables(self.planner.wait_until_loaded(need)).await;
-    }
-
-    pub async fn wait_until_serving(self: &Arc<Self>, need: ResidencyPriority) {
-        self.wait_for_tables(self.planner.wait_until_serving(need)).await;
-    }
-
-    /// Opens all tables, awaits `shard_loads`, and loads what the heads have added.
-    async fn wait_for_tables(self: &Arc<Self>, shard_loads: impl Future<Output = ()>) {
-        if !self.peers.is_query_node {
-            return;
-        }
-        /// After this, a table that does not open is left to the periodic discovery.
-        const OPEN_TIMEOUT: Duration = Duration::from_secs(45);
-        let has_timed_out =
-            || self.first_open_failure_at.get_or_init(Instant::now).elapsed() >= OPEN_TIMEOUT;
-        loop {
-            match self.open_all_tables(has_timed_out).await {
-                Ok(is_complete) if is_complete || has_timed_out() => break,
-                Ok(_) => {}
-                Err(error) => tracing::warn!(%error, "could not list the tables to warm"),
-            }
-            sleep(self.resources.options.retry_interval).await;
-        }
-        shard_loads.await;
-        for table in self.list_open_tables() {
-            table.load_head(self).await;
-        }
-    }
-
-    async fn run_table_discovery(self: Arc<Self>) {
-        loop {
-            sleep(self.resources.options.table_discovery_interval).await;
-            if let Err(error) = self.open_all_tables(|| false).await {
-                tracing::warn!(%error, "could not list the tables");
-            }
-        }
-    }
-
-    /// Returns false if a table is unavailable. Fails if the listing does. After each unavailable table,
-    /// `should_stop` decides whether to skip the remaining ones.
-    async fn open_all_tables(self: &Arc<Self>, should_stop: impl Fn() -> bool) -> Result<bool> {
-        let mut is_complete = true;
-        let mut names = self.catalog.list_known_tables().await?;
-        // First those whose head the listing has read, and last those whose log it could not open.
-        names.sort_by_cached_key(|name| {
-            Reverse(self.catalog.find_open_table(name).map(|table| table.get_cached_head().is_ok()))
-        });
-        for name in names {
-            // One table that is damaged or was dropped meanwhile must not keep the others cold.
-            if let Err(error) = self.follow_table(&name).await {
-                tracing::warn!(table = name, %error, "could not open a table");
-                if error.kind() == ErrorKind::Unavailable {
-                    is_complete = false;
-                    if should_stop() {
-                        break;
-                    }
-                }
-            }
-        }
-        self.planner.record_table_listing(is_complete);
-        Ok(is_complete)
     }
 }

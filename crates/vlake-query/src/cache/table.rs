@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 use vlake_catalog::{Operation, Snapshot, Table};
-use vlake_core::{Error, Priority, Result, SnapshotId};
+use vlake_core::{Error, InactivityTimer, Priority, Result, SnapshotId, WaitingCalls};
 use vlake_storage::is_damaged_or_unreadable;
 use vlake_table::Reader;
 
@@ -66,6 +66,7 @@ pub(crate) struct TableState {
     is_repair_in_progress: AtomicBool,
     /// Whether the table was searched since the last plan.
     is_used: AtomicBool,
+    head_load_calls: WaitingCalls,
 }
 
 #[derive(Default)]
@@ -115,6 +116,7 @@ impl TableState {
             placement_cache: PlacementCache::default(),
             is_repair_in_progress: AtomicBool::new(false),
             is_used: AtomicBool::new(false),
+            head_load_calls: WaitingCalls::default(),
         }
     }
 
@@ -365,6 +367,18 @@ impl TableState {
         }
     }
 
+    /// Returns when [`Self::load_head`] has ended or stalled. [`follow_head`] then goes on with it.
+    pub(super) async fn wait_for_head_load(self: &Arc<Self>, cache: &Cache) {
+        let load = async {
+            let _caller = self.head_load_calls.add_caller();
+            self.load_head(cache).await;
+            Ok(())
+        };
+        if let Err(error) = InactivityTimer::run_call("the load of the head", load).await {
+            tracing::warn!(table = self.handle.get_name(), %error, "a table is still cold");
+        }
+    }
+
     /// Loads what a commit has added: uncovered files, and the deltas of resident overlays.
     pub async fn load_head(self: &Arc<Self>, cache: &Cache) {
         let Some(view) = self.get_head_view(cache).filter(|_| cache.peers.is_query_node) else {
@@ -472,7 +486,7 @@ pub(crate) async fn follow_head(cache: Arc<Cache>, table: Arc<TableState>) {
             planned_generation = generation;
         }
         // An idle table keeps only a small future.
-        Box::pin(table.load_head(&cache)).await;
+        table.head_load_calls.run_task(Box::pin(table.load_head(&cache))).await;
         table.release_unused(&cache);
         if heads.changed().await.is_err() {
             break;
