@@ -111,8 +111,14 @@ def test_purge_of_large_compressed_pages_stays_within_the_memory_limit(tmp_path)
     assert measure_purge_peak_mib(tmp_path, [repeated, *[texts] * 8, lists], 2) < 128
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it holds a page of every column")
 def test_purge_of_large_incompressible_pages_stays_within_the_memory_limit(tmp_path):
     rng = np.random.default_rng(0)
     values = pa.array(rng.bytes(4000) for _ in range(2000))
     assert measure_purge_peak_mib(tmp_path, [values] * 18, 1) < 128
+
+
+def test_purge_in_windows_keeps_the_nulls_and_lists_of_each_row_group(tmp_path: Path) -> None:
+    rng = np.random.default_rng(0)
+    values = pa.array(None if row % 7 == 0 else rng.bytes(3000) for row in range(2002))
+    lists = pa.array([rng.bytes(2000) for _ in range(row % 4)] for row in range(2002))
+    assert measure_purge_peak_mib(tmp_path, [values, lists] * 6, 2) < 128

@@ -1,4 +1,4 @@
-# A purge exceeded the memory limit on a file with compressed text columns
+# A purge exceeded the memory limit on a file with compressed text columns (open)
 
 **Found by** an independent tester of the operator's tools (a model). 081f52b has it too.
 
@@ -11,9 +11,11 @@ stored size is first compressed again in memory, in pages of 64 KiB, one chunk a
 
 **Cost.** Such a chunk is decoded twice. A streamed file takes one more request for each page, and a file with large pages is fetched twice.
 
-**Open.** Pages that do not compress are still held for all columns at once, and the reservation ends at the node's memory for writes. So a file that
-a larger node has accepted can exceed the limit: 18 such pages of 8 MB took a node of 128 MiB to 205 MiB. A refusal would break the promise that any node can
-purge the file, and a copy column by column needs to spill its output.
+**Pages that do not compress** were still held for all columns at once: 18 such pages of 8 MB took a node of 128 MiB to 205 MiB. A refusal would break the promise that any node can purge the file, and a copy
+column by column needs to spill its output. So if a row group needs more than the node's memory for writes, its large chunks are recoded in 2 to 32 *windows* of rows, the fewest that fit.
+Each window reads those chunks again from their start, so such a row group is read up to 32 times. A row group that fits is read as before. That case now peaks at 99 MiB.
+
+**Open.** The limit on the windows keeps the time linear. So a row group of over 32 times the memory for writes can still exceed the limit, as can a single huge page, and the repair of a large file index, which is encoded in memory. Those have no test.
 
 **Tests.** `test_purge_of_large_compressed_pages_stays_within_the_memory_limit` in `python/tests/test_purge.py`, which peaks at 95 MiB in place of 211 MiB.
-`test_purge_of_large_incompressible_pages_stays_within_the_memory_limit` is an expected failure.
+`test_purge_of_large_incompressible_pages_stays_within_the_memory_limit` and `test_purge_in_windows_keeps_the_nulls_and_lists_of_each_row_group` cover the windows.

@@ -45,7 +45,7 @@ pub(super) fn write_chunk<T: DataType>(
 pub(super) trait LeafBuffer: Send {
     fn start_chunk(&mut self, pages: Box<dyn PageReader>);
 
-    /// Replaces the started chunk, which has `row_count` rows, by small compressed pages in memory. Returns
+    /// Replaces the started chunk by its next `row_count` rows, as small compressed pages in memory. Returns
     /// `false` if those would exceed `max_size_bytes`. The caller must then start the chunk again.
     fn recode_chunk(&mut self, row_count: usize, max_size_bytes: usize) -> ParquetResult<bool>;
 

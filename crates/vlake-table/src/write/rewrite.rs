@@ -172,8 +172,14 @@ impl Writer {
             let (rules, reader) = (rules.clone(), stored_file.clone());
             let open = move || {
                 let splitter = ParquetSplitter::new(&rules, reader.clone(), &[], copy_size_bytes)?;
-                let read_plan =
-                    || PagePlan::read(&reader, splitter.get_metadata(), copy_size_bytes);
+                let read_plan = || {
+                    PagePlan::read(
+                        &reader,
+                        splitter.get_metadata(),
+                        copy_size_bytes,
+                        capacity_bytes,
+                    )
+                };
                 Ok((known_plan.map_or_else(|| catch_decoder_panic(read_plan), Ok)?, splitter))
             };
             let opened = self.run_splitter(is_streamed, open).await?;
@@ -182,7 +188,7 @@ impl Writer {
             })?;
             let needed_bytes = compute_memory_bytes(plan.memory_bytes);
             if needed_bytes <= memory_bytes {
-                break (splitter.recode_chunks(plan.recoded_chunks), stored_file, reservations);
+                break (splitter.recode_chunks(plan.recodings), stored_file, reservations);
             }
             (memory_bytes, known_plan) = (needed_bytes, Some(plan));
         };

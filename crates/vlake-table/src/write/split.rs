@@ -45,6 +45,14 @@ enum AddedColumn {
     },
 }
 
+/// The chunks of a row group that are compressed again in small pages, so that their own pages are not all held at once.
+pub(super) struct Recoding {
+    /// By column, the `max_size_bytes` of [`LeafBuffer::recode_chunk`].
+    pub max_sizes: BTreeMap<usize, usize>,
+    /// They are recoded in this many ranges of rows, one at a time.
+    pub window_count: usize,
+}
+
 /// Yields Parquet files, each with the position of its first row. A file that is small and needs no
 /// further column is yielded as it is.
 pub struct ParquetSplitter<R: ChunkReader> {
@@ -64,8 +72,10 @@ pub struct ParquetSplitter<R: ChunkReader> {
     next_position: u64,
     /// Ascending.
     omitted_positions: VecDeque<u32>,
-    /// By row group and column, the `max_size_bytes` of [`LeafBuffer::recode_chunk`].
-    recoded_chunks: BTreeMap<(usize, usize), usize>,
+    /// By the index of the row group.
+    recodings: BTreeMap<usize, Recoding>,
+    /// The value of `unread_row_count` at the end of the current window.
+    window_end_count: usize,
 }
 
 impl<R: ChunkReader + 'static> ParquetSplitter<R> {
@@ -114,8 +124,8 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
         Self { omitted_positions, unchanged_content: None, next_row_group: 0, ..self }
     }
 
-    pub(super) fn recode_chunks(self, recoded_chunks: BTreeMap<(usize, usize), usize>) -> Self {
-        Self { recoded_chunks, ..self }
+    pub(super) fn recode_chunks(self, recodings: BTreeMap<usize, Recoding>) -> Self {
+        Self { recodings, ..self }
     }
 
     pub(super) fn get_metadata(&self) -> &ParquetMetaData {
@@ -190,8 +200,42 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
             unread_row_count: 0,
             next_position: 0,
             omitted_positions: VecDeque::new(),
-            recoded_chunks: BTreeMap::new(),
+            recodings: BTreeMap::new(),
+            window_end_count: 0,
         })
+    }
+
+    /// Starts the next window of the current row group, or the first one if no row of that is read yet.
+    fn start_window(&mut self) -> ParquetResult<()> {
+        let group_index = self.next_row_group - 1;
+        let (row_group, recoding) =
+            (self.metadata.row_group(group_index), self.recodings.get(&group_index));
+        let row_count: usize = row_group.num_rows().try_into()?;
+        let read_count = row_count - self.unread_row_count;
+        let window_row_count =
+            row_count.div_ceil(recoding.map_or(1, |it| it.window_count)).min(self.unread_row_count);
+        self.window_end_count = self.unread_row_count - window_row_count;
+        for (index, buffer) in self.buffers.iter_mut().enumerate() {
+            let open_chunk = |buffer: &mut dyn LeafBuffer| {
+                let (file, column) = (self.file.clone(), row_group.column(index));
+                buffer.start_chunk(Box::new(SerializedPageReader::new(
+                    file, column, row_count, None,
+                )?));
+                (0..read_count).step_by(MAX_STEP_ROW_COUNT).try_for_each(|start| {
+                    buffer.discard_rows(MAX_STEP_ROW_COUNT.min(read_count - start))
+                })
+            };
+            let max_size_bytes = recoding.and_then(|it| it.max_sizes.get(&index));
+            if read_count == 0 || max_size_bytes.is_some() {
+                open_chunk(&mut **buffer)?;
+            }
+            if let Some(&max_size_bytes) = max_size_bytes
+                && !buffer.recode_chunk(window_row_count, max_size_bytes)?
+            {
+                open_chunk(&mut **buffer)?;
+            }
+        }
+        Ok(())
     }
 
     /// Fills the buffers, and returns the positions of their rows.
@@ -202,26 +246,14 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
                 if self.next_row_group == self.metadata.num_row_groups() {
                     break;
                 }
-                let group_index = self.next_row_group;
-                let row_group = self.metadata.row_group(group_index);
-                let row_count = row_group.num_rows().try_into()?;
-                let open_chunk = |index| {
-                    let column = row_group.column(index);
-                    SerializedPageReader::new(self.file.clone(), column, row_count, None)
-                        .map(Box::new)
-                };
-                (self.next_row_group, self.unread_row_count) = (self.next_row_group + 1, row_count);
-                for (index, buffer) in
-                    self.buffers.iter_mut().enumerate().filter(|_| self.unread_row_count > 0)
-                {
-                    buffer.start_chunk(open_chunk(index)?);
-                    if let Some(&max_size_bytes) = self.recoded_chunks.get(&(group_index, index))
-                        && !buffer.recode_chunk(self.unread_row_count, max_size_bytes)?
-                    {
-                        buffer.start_chunk(open_chunk(index)?);
-                    }
-                }
+                self.unread_row_count =
+                    self.metadata.row_group(self.next_row_group).num_rows().try_into()?;
+                self.window_end_count = self.unread_row_count;
+                self.next_row_group += 1;
                 continue;
+            }
+            if self.unread_row_count == self.window_end_count {
+                self.start_window()?;
             }
             let omitted_position =
                 self.omitted_positions.front().map_or(u64::MAX, |it| (*it).into());
@@ -233,7 +265,8 @@ impl<R: ChunkReader + 'static> ParquetSplitter<R> {
                 continue;
             }
             let kept_count = (omitted_position - self.next_position) as usize;
-            let count = self.unread_row_count.min(step_row_count).min(kept_count);
+            let window_row_count = self.unread_row_count - self.window_end_count;
+            let count = window_row_count.min(step_row_count).min(kept_count);
             let step_bytes = self.buffers.iter_mut().map(|buffer| buffer.read_rows(count));
             let step_bytes = step_bytes.sum::<ParquetResult<usize>>()?.max(count);
             self.unread_row_count -= count;

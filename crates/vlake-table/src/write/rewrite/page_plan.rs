@@ -11,25 +11,29 @@ use super::stored_file::StoredFile;
 use crate::inspect::get_chunk_range;
 use crate::page::{PageHeader, PageKind};
 use crate::write::leaf_buffer::RECODED_PAGE_SIZE_BYTES;
+use crate::write::split::Recoding;
 
 /// A page header is longer only if its statistics have long values.
 const USUAL_HEADER_SIZE_BYTES: u64 = 256;
+/// Each window reads its recoded chunks again from their start, so the last count bounds the time of a copy.
+const WINDOW_COUNTS: [usize; 5] = [2, 4, 8, 16, 32];
 
 #[derive(Default)]
 pub(super) struct PagePlan {
-    /// By row group and column, the chunks that take less memory when they are compressed again in small
-    /// pages, each with the memory that it takes otherwise.
-    pub recoded_chunks: BTreeMap<(usize, usize), usize>,
+    /// By the index of the row group.
+    pub recodings: BTreeMap<usize, Recoding>,
     /// Of the row group that needs the most. 0 if none exceeds `allowance_bytes`.
     pub memory_bytes: usize,
 }
 
 impl PagePlan {
-    /// Reads the page headers of the row groups whose decompressed size exceeds `allowance_bytes`.
+    /// Reads the page headers of the row groups whose decompressed size exceeds `allowance_bytes`. Only a row group
+    /// that needs over `capacity_bytes` gets several windows.
     pub fn read(
         file: &StoredFile,
         metadata: &ParquetMetaData,
         allowance_bytes: usize,
+        capacity_bytes: usize,
     ) -> Result<Self> {
         let mut plan = Self::default();
         for (group_index, row_group) in metadata.row_groups().iter().enumerate() {
@@ -43,24 +47,50 @@ impl PagePlan {
                 .iter()
                 .map(|chunk| measure_open_pages(file, chunk))
                 .collect::<Result<_>>()?;
-            let mut held_bytes: usize = page_sizes.iter().sum();
-            if held_bytes <= allowance_bytes {
+            if page_sizes.iter().sum::<usize>() <= allowance_bytes {
                 continue;
             }
-            // The chunks are recoded one at a time.
-            let mut transient_bytes = 0;
-            for (column_index, (chunk, page_bytes)) in chunks.iter().zip(page_sizes).enumerate() {
-                let recoded_bytes = chunk.compressed_size() as usize + RECODED_PAGE_SIZE_BYTES;
-                if recoded_bytes < page_bytes / 2 {
-                    plan.recoded_chunks.insert((group_index, column_index), page_bytes);
-                    held_bytes -= page_bytes - recoded_bytes;
-                    transient_bytes = page_bytes.max(transient_bytes);
+            let (mut recoding, mut memory_bytes) = plan_recoding(chunks, &page_sizes, 1);
+            // Windows that exceed the capacity too are worth their reads only if they halve the memory.
+            let mut max_bytes = capacity_bytes.max(memory_bytes / 2);
+            for window_count in WINDOW_COUNTS {
+                if memory_bytes <= capacity_bytes {
+                    break;
+                }
+                let candidate = plan_recoding(chunks, &page_sizes, window_count);
+                if candidate.1 <= max_bytes {
+                    (recoding, memory_bytes) = candidate;
+                    max_bytes = capacity_bytes.max(memory_bytes / 4 * 3);
                 }
             }
-            plan.memory_bytes = plan.memory_bytes.max(held_bytes + transient_bytes);
+            plan.recodings.insert(group_index, recoding);
+            plan.memory_bytes = plan.memory_bytes.max(memory_bytes);
         }
         Ok(plan)
     }
+}
+
+/// Selects the chunks whose windows take less memory than their pages, and returns the row group's memory with that.
+fn plan_recoding(
+    chunks: &[ColumnChunkMetaData],
+    page_sizes: &[usize],
+    window_count: usize,
+) -> (Recoding, usize) {
+    let mut max_sizes = BTreeMap::new();
+    // The chunks are recoded one at a time.
+    let (mut held_bytes, mut transient_bytes) = (0, 0);
+    for (column_index, (chunk, &page_bytes)) in chunks.iter().zip(page_sizes).enumerate() {
+        let recoded_bytes =
+            chunk.compressed_size() as usize / window_count + RECODED_PAGE_SIZE_BYTES;
+        if recoded_bytes < page_bytes / 2 {
+            max_sizes.insert(column_index, page_bytes);
+            held_bytes += recoded_bytes;
+            transient_bytes = page_bytes.max(transient_bytes);
+        } else {
+            held_bytes += page_bytes;
+        }
+    }
+    (Recoding { max_sizes, window_count }, held_bytes + transient_bytes)
 }
 
 /// The decompressed size of the dictionary and of the largest data page of `chunk`.
