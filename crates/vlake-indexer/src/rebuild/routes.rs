@@ -5,12 +5,13 @@
 use std::sync::Arc;
 
 use vlake_core::Result;
+use vlake_core::envelope::TRAILER_SIZE_BYTES;
 use vlake_index::{Model, Routes};
 
 use super::Rebuild;
 use crate::resources::Resources;
 use crate::rows::RowRange;
-use crate::run::RouteUse;
+use crate::run::{RouteUse, read_bounded_object};
 
 /// The path of the routes of one range, if they were kept.
 pub(super) type RoutesPath = Option<Arc<str>>;
@@ -31,7 +32,10 @@ pub(super) async fn read_routes(
     let Some(path) = path.filter(|_| has_room_for_routes(resources, range)) else {
         return Ok(RouteUse::Discard);
     };
-    let (model, bytes) = (model.clone(), resources.spill_store.get(&path).await?);
+    // Deleted rows and null vectors have no route.
+    let max_size_bytes = range.row_count as usize * Routes::ROW_SIZE_BYTES + TRAILER_SIZE_BYTES;
+    let bytes = read_bounded_object(&*resources.spill_store, &path, max_size_bytes as u64).await?;
+    let model = model.clone();
     let routes = resources.compute(move || Routes::decode(&model, bytes)).await;
     Ok(RouteUse::Reuse(Arc::new(routes.map_err(|error| error.with_context(&path))?)))
 }

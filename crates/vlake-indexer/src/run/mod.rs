@@ -18,6 +18,7 @@ use std::sync::Arc;
 pub use block_run::{BlockIndex, BlockRun};
 pub use encoder::{EncodedRows, Encoder, EntryUse, RouteUse, encode_rows};
 pub use merger::{Merger, get_all_clusters, merge_block_runs};
+pub(crate) use reader::read_bounded_object;
 pub use reader::{read_cell_map, read_model, read_segment_directory};
 use vlake_index::{ClusterId, Entries, Entry};
 pub use writer::{train_cell_map_part, write_base_run};

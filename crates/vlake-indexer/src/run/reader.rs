@@ -23,7 +23,7 @@ use crate::task_memory::READS_PER_SOURCE;
 const MIN_PARALLEL_READ_SIZE_BYTES: usize = 1 << 20;
 /// Such a read starts when the previous one has one part in this many of that memory left.
 const TAIL_DIVISOR: usize = 4;
-/// A larger model or cell map is read in ranges of this size.
+/// A larger object is read in ranges of this size.
 const RANGE_SIZE_BYTES: u64 = 4 << 20;
 const CONCURRENT_RANGE_COUNT: usize = 16;
 
@@ -45,6 +45,21 @@ async fn read_whole_object(store: &dyn Store, object: &ObjectRef) -> Result<Byte
         content.extend_from_slice(&bytes);
     }
     Ok(content.into())
+}
+
+/// For an object whose size is only known to be at most `max_size_bytes`.
+pub(crate) async fn read_bounded_object(
+    store: &dyn Store,
+    path: &Arc<str>,
+    max_size_bytes: u64,
+) -> Result<Bytes> {
+    if max_size_bytes > RANGE_SIZE_BYTES
+        && let Some(metadata) = store.head(path).await?
+    {
+        let object = ObjectRef { path: path.clone(), size_bytes: metadata.size_bytes };
+        return read_whole_object(store, &object).await;
+    }
+    store.get(path).await
 }
 
 pub async fn read_model(
@@ -251,6 +266,11 @@ mod tests {
         store.set_latency(Some(LatencyProfile { bytes_per_second: 1e6, ..LatencyProfile::S3 }));
         let started_at = Instant::now();
         assert!(read_whole_object(&store, &object).await.unwrap() == content);
+        assert!(started_at.elapsed() < Duration::from_secs(5), "{:?}", started_at.elapsed());
+        let (started_at, max_size_bytes) = (Instant::now(), 2 * object.size_bytes);
+        assert!(
+            read_bounded_object(&store, &object.path, max_size_bytes).await.unwrap() == content
+        );
         assert!(started_at.elapsed() < Duration::from_secs(5), "{:?}", started_at.elapsed());
         object.size_bytes += 1;
         assert!(read_whole_object(&store, &object).await.map(drop).unwrap_err().is_damage());
