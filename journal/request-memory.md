@@ -16,6 +16,8 @@ comes from the decoding budget until the body is parsed. If the parsed form alon
 
 Bodies of up to 8 KiB, and searches of up to 128 KiB, skip that pass. The limits on connections and on running searches bound them.
 
-**Test.** `each_operation_allocates_at_most_its_reservations_and_a_constant` runs a node under a counting allocator. At each allocation it subtracts what the budgets of requests have reserved, and the peak of that must stay below 8 MiB. With 4 MiB, `verify` failed one run of two at 5.2 MB, which was not traced.
+**Test.** `each_operation_allocates_at_most_its_reservations_and_a_constant` runs a node under a counting allocator. At each allocation it subtracts what the budgets of requests have reserved, and the peak of that must stay below 4 MiB.
+That bound was 8 MiB for a while, because `verify` seemed to exceed it at 5.3 MB. Those were its reads of data files, which have a budget of their own that the test did not subtract. That budget is half of that of decoding, and lies in the memory that the plan leaves free.
+The wider bound hid [an exact batch](bugs/memory/exact-batch-blocks-appends.md). The largest excess now is 3.2 MB for a batch, presumably the unused capacity of its response's buffer.
 It sends large valid requests, and for each field of each operation in the OpenAPI document six large values of the wrong kinds. So it covers a new operation without a change. It does not cover indexes, syncs, backups or registrations of real files, or concurrent requests.
 Its first run found [the ids of scans](bugs/memory/scan-of-long-ids-exceeds-memory-limit.md) and [four estimates that were too low](bugs/memory/reservations-are-cut-to-the-budget.md).

@@ -256,9 +256,9 @@ An independent tester (a model) read each change from 3611df29 to 5e4907b0, and 
 
 | Test | Change | Verdict | What would restore it |
 | --- | --- | --- | --- |
-| `test_idle_tables_stay_within_the_memory_limit` | Mark removed. It expects 413 before 7,000 tables, requires over 550, and adds a restart | **Weaker in workload.** It asserts the peak, but accepts a new limit on tables as the right result | Also create 7,000 tables on a node whose limit admits them, and check its peak and its restart |
-| `test_concurrent_counts_stay_within_the_memory_limit` | Mark removed. It ends after 15 s of CPU time, and not at the last answer | **Weaker.** Later growth goes unseen, and it passes without any answer. It never checked a status or a count | Run a smaller table to the end. It now requires answers, each 200 or 429 |
-| `each_operation_allocates_at_most_...` (new in this range) | No longer ignored. Its bound rose from 4 to 8 MiB after `verify` took 5.2 MB | Stricter than no test, but **the bound was widened for an untraced failure** | Trace that allocation, and return to 4 MiB |
+| `test_idle_tables_stay_within_the_memory_limit` | Mark removed. It expects 413 before 7,000 tables, requires over 550, and adds a restart | **Weaker in workload.** It asserts the peak, but accepts a new limit on tables as the right result | Done: `test_7000_idle_tables_stay_within_their_budget` |
+| `test_concurrent_counts_stay_within_the_memory_limit` | Mark removed. It ends after 15 s of CPU time, and not at the last answer | **Weaker.** Later growth goes unseen, and it passes without any answer. It never checked a status or a count | Done: one count runs to its end, and `test_concurrent_counts_end_within_the_memory_limit` runs all on a smaller table. Both check the counts, and require a 200 |
+| `each_operation_allocates_at_most_...` (new in this range) | No longer ignored. Its bound rose from 4 to 8 MiB after `verify` took 5.2 MB | Stricter than no test, but **the bound was widened for an untraced failure** | Done: it is [traced](request-memory.md), and the bound is 4 MiB |
 | `large_search_never_reads_the_store_while_its_silent_owners_...` | The owners now report progress | As strict for the new rule. Two new tests cover owners that stop. Its reports are mocked | |
 | `request_that_needs_the_memory_of_a_stalled_backup_blocks_no_smaller_one` | The large request waits exactly 2 s, and not at least 9 s | As strict: the backup now frees its memory, and the small request still passes a waiting large one | |
 | `purge_during_compaction` | Reads resume after the compaction, and not after 10 s | As strict: the order of events is now certain | |

@@ -10,7 +10,9 @@ import os
 import select
 import signal
 import string
+import subprocess
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPConnection
 from pathlib import Path
@@ -67,15 +69,14 @@ def create_vectors(values):
     return pa.FixedSizeListArray.from_arrays(values.ravel(), values.shape[1])
 
 
-@pytest.fixture(scope="module")
-def large_store(tmp_path_factory):
+@contextlib.contextmanager
+def create_tenant_table(store: Path, row_count: int) -> Iterator[vlake.Table]:
     """Every tenth row is deleted, so the bitmap of those has a bit for each row."""
-    store = tmp_path_factory.mktemp("large")
     (store / "input").mkdir()
     rows = {
-        "id": np.arange(LARGE_ROW_COUNT),
-        "vector": create_vectors(np.ones((LARGE_ROW_COUNT, 1), np.float32)),
-        "tenant": np.tile(np.arange(10, dtype=np.int32), LARGE_ROW_COUNT // 10),
+        "id": np.arange(row_count),
+        "vector": create_vectors(np.ones((row_count, 1), np.float32)),
+        "tenant": np.tile(np.arange(10, dtype=np.int32), row_count // 10),
     }
     pq.write_table(
         pa.table(rows),
@@ -87,7 +88,37 @@ def large_store(tmp_path_factory):
         table = connect_to_node(url).create_table("media", 1, metric="l2", attributes=["tenant"])
         table.add_files(["input/rows.parquet"])
         table.delete(filter="tenant = 0")
+        yield table
+
+
+@pytest.fixture(scope="module")
+def large_store(tmp_path_factory):
+    store = tmp_path_factory.mktemp("large")
+    with create_tenant_table(store, LARGE_ROW_COUNT) as table:
         yield store, table
+
+
+@contextlib.contextmanager
+def start_counts(store: Path) -> Iterator[tuple["subprocess.Popen[str]", list[HTTPConnection]]]:
+    """Start a small node, which finds 100 counts of a tenth of the rows at once."""
+    with (
+        run_node(store, *SMALL_NODE_ARGUMENTS, "--roles", "ingest") as (node, url),
+        contextlib.ExitStack() as stack,
+    ):
+        connect_to_node(url).open_table("media")
+        node.send_signal(signal.SIGSTOP)
+        connections = [start_request(url, "count", {"filter": "tenant = 2"}) for _ in range(100)]
+        for connection in connections:
+            stack.callback(connection.close)
+        node.send_signal(signal.SIGCONT)
+        yield node, connections
+
+
+def check_counts(connections: list[HTTPConnection], expected_count: int) -> None:
+    """Each response is the expected count or a refusal, and at least one is the count."""
+    responses = [connection.getresponse() for connection in connections]
+    assert {response.status for response in responses} <= {200, 429}
+    assert {json.load(it)["row_count"] for it in responses if it.status == 200} == {expected_count}
 
 
 def test_deletes_by_filter_keep_other_nodes_within_the_memory_limit(large_store):
@@ -102,16 +133,8 @@ def test_deletes_by_filter_keep_other_nodes_within_the_memory_limit(large_store)
 
 def test_concurrent_counts_stay_within_the_memory_limit(large_store):
     """See concurrent-counts-exceed-memory-limit.md."""
-    with (
-        run_node(large_store[0], *SMALL_NODE_ARGUMENTS, "--roles", "ingest") as (node, url),
-        contextlib.ExitStack() as stack,
-    ):
-        connect_to_node(url).open_table("media")
-        # The node finds all requests at once.
-        node.send_signal(signal.SIGSTOP)
-        connections = [start_request(url, "count", {"filter": "tenant = 1"}) for _ in range(100)]
-        sockets = [stack.enter_context(contextlib.closing(it)).sock for it in connections]
-        node.send_signal(signal.SIGCONT)
+    with start_counts(large_store[0]) as (node, connections):
+        sockets = [connection.sock for connection in connections]
 
         # All counts together take minutes, and each holds the same memory from its first piece on.
         def have_counts_run():
@@ -120,11 +143,19 @@ def test_concurrent_counts_stay_within_the_memory_limit(large_store):
             return answered_count == len(sockets) or read_cpu_seconds(node.pid) > 15
 
         wait_until(have_counts_run, TIMEOUT_SECONDS)
+        running = [it for it in connections if not select.select([it.sock], [], [], 0)[0]]
+        for connection in running[1:]:
+            connection.close()
+        check_counts([it for it in connections if it not in running[1:]], LARGE_ROW_COUNT // 10)
         check_peak(node)
-        answered = [it for it in connections if select.select([it.sock], [], [], 0)[0]]
-        statuses = {connection.getresponse().status for connection in answered}
-        assert statuses
-        assert statuses <= {200, 429}
+
+
+def test_concurrent_counts_end_within_the_memory_limit(tmp_path: Path) -> None:
+    """See concurrent-counts-exceed-memory-limit.md."""
+    row_count = 2_000_000
+    with create_tenant_table(tmp_path, row_count), start_counts(tmp_path) as (node, connections):
+        check_counts(connections, row_count // 10)
+        check_peak(node)
 
 
 def test_idle_tables_stay_within_the_memory_limit(tmp_path):
@@ -141,6 +172,19 @@ def test_idle_tables_stay_within_the_memory_limit(tmp_path):
     with run_node(tmp_path, *SMALL_NODE_ARGUMENTS) as (node, url):
         assert len(connect_to_node(url).list_tables()) > 550
         check_peak(node)
+
+
+def test_7000_idle_tables_stay_within_their_budget(tmp_path: Path) -> None:
+    """See idle-tables-exceed-memory-limit.md. Each table may add 32 KiB to the smallest node."""
+    names = sorted(f"table{index}" for index in range(7000))
+    arguments, max_peak_mib = ["--memory-limit", "1GiB"], LIMIT_MIB + len(names) * 32 // 1024
+    with run_node(tmp_path, *arguments) as (node, url), ThreadPoolExecutor(8) as pool:
+        connection = connect_to_node(url)
+        list(pool.map(lambda name: connection.create_table(name, 2), names))
+        check_peak(node, max_peak_mib)
+    with run_node(tmp_path, *arguments) as (node, url):
+        assert connect_to_node(url).list_tables() == names
+        check_peak(node, max_peak_mib)
 
 
 def test_update_of_many_values_stays_within_the_memory_limit(tmp_path):

@@ -18,6 +18,9 @@ const MIB: usize = 1 << 20;
 const MEMORY_PER_SEARCH_BYTES: usize = 2 * MIB;
 const MAX_CONCURRENT_SEARCH_COUNT: usize = 16_384;
 
+/// The results of the largest batch. From 2 GiB on, the budget of `exact` searches holds them.
+const MAX_BATCH_SIZE_BYTES: usize = 34 * MIB;
+
 /// The size of table for which [`NodeOptions::with_small_thresholds`] is made.
 const SMALL_TABLE_ROW_COUNT: u64 = 16_000;
 const SMALL_TABLE_DIMENSION: usize = 32;
@@ -146,7 +149,8 @@ impl MemoryPlan {
             search_body_bytes: minor_bytes,
             write_bytes: (usable_bytes / write_divisor).min(512 * MIB + usable_bytes / 32),
             result_bytes: (usable_bytes / 32).min(512 * MIB),
-            exact_result_bytes: minor_bytes,
+            exact_result_bytes: minor_bytes
+                .max((usable_bytes.saturating_sub(1024 * MIB) / 16).min(MAX_BATCH_SIZE_BYTES)),
             response_bytes: minor_bytes,
             catalog_bytes: usable_bytes / 32,
             indexer_bytes: 0,

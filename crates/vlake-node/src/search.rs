@@ -184,11 +184,12 @@ impl Node {
         self.shared.result_budget.has_waiter() || self.shared.write_budget.has_waiter()
     }
 
-    /// What requests hold of the budgets of decoding, of results and of reads.
+    /// What requests hold of the budgets of decoding, of results, of `verify` and of reads.
     pub fn get_reserved_request_bytes(&self) -> usize {
         let Shared { write_budget, result_budget, exact_result_budget, query_engine, .. } =
             &*self.shared;
-        let budgets = [write_budget, result_budget, exact_result_budget];
+        let budgets =
+            [write_budget, result_budget, exact_result_budget, &self.shared.verify_budget];
         let size_bytes: usize = budgets.iter().map(|budget| budget.get_reserved_bytes()).sum();
         size_bytes + query_engine.get_reserved_read_bytes()
     }

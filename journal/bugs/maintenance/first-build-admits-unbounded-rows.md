@@ -1,4 +1,4 @@
-# A slow first build admitted any number of uncovered rows
+# A slow first build admitted any number of uncovered rows (open)
 
 **Found by** an independent tester of the fixes to indexing and limits (a model). The fix of
 [the appends that got 429 during a rebuild](../commits/appends-refused-while-table-grows.md) caused it.
@@ -18,3 +18,4 @@
 **Limits.** Writes within the reserved rate are never refused, so they are not bounded. Nor are the rows that arrive during the rebuild for a bulk
 backlog, which remains when no index node ran: no delta can pass the backlog, and a rebuild must not make a write fail.
 That is open: `slow_rebuild_for_a_backlog_bounds_the_further_uncovered_rows` is an expected failure. A fix needs coverage that is not one prefix of the files.
+That changes the format, and the rule by which a search reaches each row once, and was not built. The only other bound is to refuse writes during a rebuild, which [was itself a bug](../commits/appends-refused-while-table-grows.md).

@@ -1,4 +1,4 @@
-# A lost or rewritten file blocked deletes during a rebuild
+# A lost or rewritten file blocked deletes during a rebuild (open)
 
 **Found by** an independent tester of the fixes to indexing and limits (a model).
 
@@ -17,3 +17,4 @@ positions of the rows that it drops. The leader commits those. The id index was 
 **Limits.** If the file is uncovered or pending, nothing else has the ids of its rows. The tombstones then stay until it is restored or removed, as
 they do without a build.
 That is open: `tombstones_retire_although_an_uncovered_file_is_lost` is an expected failure. Retiring them would bring back deleted rows when the file is restored.
+So while the file is lost, a node must keep each deleted id that the file might have. A fix would have to move those ids from the head into stored objects, which is a change of the format, and was not built.

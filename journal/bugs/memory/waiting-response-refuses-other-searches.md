@@ -8,4 +8,4 @@
 
 **Fix.** It keeps only what exceeds that budget. The few responses that may wait are in no budget meanwhile, as in 0.4.0-dev.
 
-**Test.** None in the suites. The tester's script checks it.
+**Test.** `response_that_waits_for_a_slow_reader_releases_the_memory_of_its_handler` in `vlake`.

@@ -436,6 +436,23 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
+    async fn response_that_waits_for_a_slow_reader_releases_the_memory_of_its_handler() {
+        let plan = MemoryPlan::new(&vlake_cluster::Role::ALL, 512 << 20);
+        let (budgets, results) = (BodyBudgets::new(&plan), MemoryBudget::new(plan.result_bytes));
+        let create_response = async || {
+            let response = Response::new(vec![0_u8; plan.response_bytes].into());
+            let reservations = vec![results.reserve(plan.result_bytes).await];
+            reserve_response(attach_reservations(response, reservations), &budgets).await
+        };
+        let unread_response = create_response().await.unwrap();
+        let mut waiting_response = std::pin::pin!(create_response());
+        assert!(futures::poll!(&mut waiting_response).is_pending());
+        assert_eq!(results.get_reserved_bytes(), 0);
+        drop(unread_response);
+        waiting_response.await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn stalled_body_gets_a_retryable_error() {
         let (mut client, server) = duplex(1024);
         client.write_all(b"POST / HTTP/1.1\r\ncontent-length: 2\r\n\r\n{").await.unwrap();

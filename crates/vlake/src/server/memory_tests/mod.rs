@@ -16,28 +16,43 @@ use self::allocator::{get_reserved_bytes, measure_unreserved_bytes, start_counti
 use self::requests::{Request, list_generated_bodies, list_valid_requests};
 use super::*;
 
-const MAX_UNRESERVED_BYTES: usize = 8 << 20;
-/// Is set in the process that runs the test alone.
+const MAX_UNRESERVED_BYTES: usize = 4 << 20;
+/// Is set in the process that runs a scenario alone.
 const CHILD_VARIABLE: &str = "VLAKE_TEST_COUNTS_ALLOCATIONS";
 
 #[test]
 fn each_operation_allocates_at_most_its_reservations_and_a_constant() {
-    if std::env::var_os(CHILD_VARIABLE).is_none() {
-        let test_name = std::thread::current().name().unwrap().to_owned();
-        let mut command = Command::new(std::env::current_exe().unwrap());
-        let output =
-            command.args([&test_name, "--exact"]).env(CHILD_VARIABLE, "1").output().unwrap();
-        let text = String::from_utf8_lossy(&output.stdout);
-        assert!(output.status.success() && text.contains("1 passed"), "{text}");
-        return;
+    match std::env::var(CHILD_VARIABLE).as_deref() {
+        Err(_) => run_in_child_process("all operations"),
+        Ok("all operations") => check_allocations("2GiB", list_all_requests),
+        Ok(_) => check_allocations("256MiB", |_| list_exact_batch_requests()),
     }
-    let store = tempfile::tempdir().unwrap();
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
-    let runtime = runtime.unwrap();
-    let (address, gauge) = runtime.block_on(start_server(store.path().to_str().unwrap()));
-    start_counting(gauge);
+}
 
+/// An open bug: see journal/bugs/memory/exact-batch-blocks-appends.md.
+#[test]
+#[should_panic(expected = "unreserved bytes, status 200: POST /v1/tables/t/search-batch")]
+fn exact_batch_on_a_small_node_allocates_at_most_its_reservations_and_a_constant() {
+    run_in_child_process("exact batch");
+}
+
+fn run_in_child_process(scenario: &str) {
+    let test_name = "::each_operation_allocates_at_most_its_reservations_and_a_constant";
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    let output = command.arg(test_name).env(CHILD_VARIABLE, scenario).output().unwrap();
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && text.contains("1 passed"), "{text}");
+}
+
+fn list_exact_batch_requests() -> Vec<Request> {
+    let is_needed = |it: &Request| {
+        matches!(&*it.path, "/v1/tables" | "/v1/tables/t/append")
+            || it.body.ends_with(r#""exact":true}"#)
+    };
+    list_valid_requests().into_iter().filter(is_needed).collect()
+}
+
+fn list_all_requests(address: SocketAddr) -> Vec<Request> {
     let (_, document) = send_request(address, &Request::new("GET", "/openapi.json", ""));
     let document: Value = serde_json::from_slice(&document).unwrap();
     // The deletions come last, because other calls need the table, and would replay its tombstones.
@@ -53,8 +68,20 @@ fn each_operation_allocates_at_most_its_reservations_and_a_constant() {
         }
     }
     requests.sort_by_key(|it| (is_deletion(it), it.method == "DELETE"));
+    requests
+}
+
+fn check_allocations(memory_limit: &str, list_requests: fn(SocketAddr) -> Vec<Request>) {
+    let store = tempfile::tempdir().unwrap();
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
+    let runtime = runtime.unwrap();
+    let (address, gauge) =
+        runtime.block_on(start_server(store.path().to_str().unwrap(), memory_limit));
+    start_counting(gauge);
+
     let mut failures = Vec::new();
-    for request in &requests {
+    for request in &list_requests(address) {
         let mut response = (0, Vec::new());
         let unreserved_bytes = measure_unreserved_bytes(|| {
             response = send_request(address, request);
@@ -70,11 +97,13 @@ fn each_operation_allocates_at_most_its_reservations_and_a_constant() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
-async fn start_server(store: &str) -> (SocketAddr, allocator::ReservationGauge) {
-    let flags =
-        "vlake serve --listen 127.0.0.1:0 --roles ingest --threads 2 --memory-limit 2GiB --store";
+async fn start_server(
+    store: &str,
+    memory_limit: &str,
+) -> (SocketAddr, allocator::ReservationGauge) {
+    let flags = "vlake serve --listen 127.0.0.1:0 --roles ingest --threads 2 --store";
     let crate::Command::Serve(arguments) =
-        crate::Command::parse_from(flags.split(' ').chain([store]))
+        crate::Command::parse_from(flags.split(' ').chain([store, "--memory-limit", memory_limit]))
     else {
         unreachable!("the command is serve");
     };
