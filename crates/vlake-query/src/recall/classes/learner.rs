@@ -86,10 +86,12 @@ impl Learner {
     }
 
     /// The rejected queries of `reports`, and the admitted ones that a measurement needs.
-    pub fn select_needed_queries(&self, reports: Vec<TrafficReport>) -> Vec<LiveQuery> {
+    pub fn select_needed_queries(&self, reports: Vec<TrafficReport>) -> Vec<Sample> {
         let (mut queries, measured_filters) = (Vec::new(), self.measured.list_measured_filters());
-        for TrafficReport { rejected_queries, admitted_queries, .. } in reports {
-            queries.extend(rejected_queries);
+        for TrafficReport { rejected_queries, admitted_queries, is_overloaded, .. } in reports {
+            // An overloaded node also reports the ordinary searches that it has refused.
+            let create_sample = if is_overloaded { Sample::new } else { Sample::for_outlier };
+            queries.extend(rejected_queries.into_iter().map(create_sample));
             for (membership, (_, admitted)) in admitted_queries {
                 let has_new_frequent_filter = |query: &&LiveQuery| {
                     let same_filter = admitted.iter().filter(|other| other.filter == query.filter);
@@ -99,12 +101,13 @@ impl Learner {
                     })
                 };
                 if membership.is_margin() {
-                    queries.extend(admitted);
+                    queries.extend(admitted.into_iter().map(Sample::for_outlier));
                 } else if self.measured.find_curve(membership).is_some() {
                     match self.measured.count_needed_samples(membership) {
-                        Some(_) => queries.extend(admitted),
+                        Some(_) => queries.extend(admitted.into_iter().map(Sample::new)),
                         None => {
-                            queries.extend(admitted.iter().filter(has_new_frequent_filter).cloned())
+                            let selected = admitted.iter().filter(has_new_frequent_filter);
+                            queries.extend(selected.cloned().map(Sample::new))
                         }
                     }
                 }
@@ -159,11 +162,14 @@ impl Learner {
         measurer: &Measurer,
         queries: Vec<LiveQuery>,
     ) -> Result<()> {
-        if queries.is_empty() {
+        self.add_samples(measurer, queries.into_iter().map(Sample::new).collect()).await
+    }
+
+    pub async fn add_samples(&mut self, measurer: &Measurer, samples: Vec<Sample>) -> Result<()> {
+        if samples.is_empty() {
             return Ok(());
         }
-        let entries =
-            measurer.observe_samples(queries.into_iter().map(Sample::new).collect()).await?;
+        let entries = measurer.observe_samples(samples).await?;
         let memory_bytes = measurer.searcher.resources.options.memory_bytes / POOL_MEMORY_DIVISOR;
         let max_count = (memory_bytes
             / (measurer.view.snapshot.get_settings().dimension * size_of::<f32>()))
@@ -377,14 +383,17 @@ impl Learner {
             find_unmeasured_outlier_class(entry).is_some_and(|class| {
                 let is_complete = self.measured.classes.classes[class].strata.len() > 1
                     && outlier_counts[class] < FULL_CURVE_QUERY_COUNT;
-                entry.sample.search_count >= POPULAR_SEARCH_COUNTS[usize::from(is_complete)]
+                let is_beyond_strata = entry.membership.is_some_and(Membership::is_outlier);
+                entry.count_outlier_searches()
+                    >= POPULAR_SEARCH_COUNTS[usize::from(is_complete && is_beyond_strata)]
             })
         };
         let mut indexes = Vec::from_iter(
             (0..self.pool.entries.len()).filter(|&index| is_popular(&self.pool.entries[index])),
         );
         if is_short {
-            indexes.sort_by_key(|&index| Reverse(self.pool.entries[index].sample.search_count));
+            indexes
+                .sort_by_key(|&index| Reverse(self.pool.entries[index].count_outlier_searches()));
         }
         indexes.truncate(MAX_POPULAR_QUERIES_PER_STEP[usize::from(is_short)]);
         if indexes.is_empty() {
@@ -455,7 +464,7 @@ impl Learner {
             current.clear_stratum(membership);
             for measurement in measure_samples(membership).await? {
                 let effort = class.popular_queries.find_effort(&measurement.0.truth.vector);
-                current.add_popular_query(index, measurement, effort.unwrap_or(0.0));
+                current.update_popular_query(index, measurement, effort.unwrap_or(0.0));
             }
         }
         Ok(current)
@@ -464,13 +473,12 @@ impl Learner {
 
 /// Returns the class of an `entry` that can be measured as a popular query, and has not been.
 fn find_unmeasured_outlier_class(entry: &PoolEntry) -> Option<usize> {
-    // A client's search can be beyond the margin although its observation, which has no checks, is within it.
-    let membership = entry.membership.filter(|it| it.is_outlier())?;
+    let membership = entry.membership?;
     // Copies of a vector have different results under different filters.
     (entry.sample.filter.is_none() && !entry.is_measured_alone).then_some(membership.class)
 }
 
 fn is_frequent_outlier(entry: &PoolEntry) -> bool {
-    entry.sample.search_count >= POPULAR_SEARCH_COUNTS[0]
+    entry.count_outlier_searches() >= POPULAR_SEARCH_COUNTS[0]
         && find_unmeasured_outlier_class(entry).is_some()
 }

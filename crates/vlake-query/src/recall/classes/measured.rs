@@ -1,6 +1,6 @@
 //! A table's classes with their samples, and the rules by which measurements become efforts. It does no I/O.
 //!
-//! An effort falls only in [`MeasuredClasses::set_stratum`], which takes new live queries. All other changes raise it.
+//! A stratum's effort falls only in [`MeasuredClasses::set_stratum`], which takes new live queries. All other changes raise it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,6 +21,8 @@ const MIN_FILTER_SAMPLE_COUNT: usize = FULL_CURVE_QUERY_COUNT / 8;
 const MAX_SAMPLE_COUNT: usize = 2 * FULL_CURVE_QUERY_COUNT;
 /// A measurement is no evidence for an effort if its settled neighbors are fewer than those of this many queries.
 const MIN_SETTLED_QUERY_COUNT: f64 = MIN_CURVE_QUERY_COUNT as f64 / 2.0;
+/// That of a popular query is no evidence if a lower share of its neighbors is settled.
+const MIN_SETTLED_SHARE: f64 = 0.8;
 /// Of one class. The oldest make room for new ones. Each search is compared with all excluded queries.
 const MAX_POPULAR_QUERY_COUNT: usize = 512;
 const MAX_EXCLUDED_QUERY_COUNT: usize = 32;
@@ -31,6 +33,10 @@ const COPY_DISTANCE_FACTOR: f32 = 2.0;
 /// A query is excluded if it misses the target at all efforts, and has these many searches and this share of its stratum's.
 const MIN_EXCLUDED_SEARCH_COUNT: usize = 4;
 const MIN_EXCLUDED_SEARCH_SHARE: f64 = 0.02;
+/// Ordinary queries also miss one of ten neighbors at all efforts by chance, and an exclusion is permanent. So those with this
+/// recall are retained, as long as together they lower the mean over the stratum's searches by at most the second value.
+const MIN_RETAINED_RECALL: f64 = 0.89;
+const MAX_RETAINED_MISS_RATE: f64 = (1.0 - TARGET_RECALL) / 3.0;
 
 pub(super) type Measurement = (Sample, QueryRecalls);
 
@@ -203,6 +209,22 @@ impl MeasuredClasses {
         samples.drain(..samples.len().saturating_sub(MAX_POPULAR_QUERY_COUNT));
     }
 
+    /// Takes the `measurement` of a popular query on a changed index. That sample still is the traffic, so it keeps its
+    /// `previous_effort` only if the measurement is no evidence.
+    pub fn update_popular_query(
+        &mut self,
+        class: usize,
+        measurement: Measurement,
+        previous_effort: f32,
+    ) {
+        let has_evidence = measurement.1.settled_share >= MIN_SETTLED_SHARE;
+        self.add_popular_query(
+            class,
+            measurement,
+            if has_evidence { 0.0 } else { previous_effort },
+        );
+    }
+
     /// Makes the copies of `vector` conservative. The known ones lie within the squared `copy_distance`.
     pub fn exclude_query(&mut self, class: usize, vector: Arc<[f32]>, copy_distance: f32) {
         tracing::warn!(
@@ -217,15 +239,24 @@ impl MeasuredClasses {
         regions.drain(..regions.len().saturating_sub(MAX_EXCLUDED_QUERY_COUNT));
     }
 
-    /// One frequent query whose neighbors no effort finds would otherwise make its whole stratum conservative.
+    /// One frequent query whose neighbors no effort finds would otherwise make its whole stratum conservative. A query
+    /// that is not excluded keeps its weight in the curve.
     fn exclude_unreachable_queries(&mut self, class: usize, measurements: &mut [Measurement]) {
         let total_count: usize = measurements.iter().map(|(sample, _)| sample.search_count).sum();
         let min_count = (MIN_EXCLUDED_SEARCH_SHARE * total_count as f64) as usize;
+        let mut free_miss_rate = MAX_RETAINED_MISS_RATE;
         for (sample, recalls) in measurements {
-            if sample.search_count >= min_count.max(MIN_EXCLUDED_SEARCH_COUNT)
-                && sample.filter.is_none()
-                && recalls.all.iter().all(|&recall| recall < TARGET_RECALL)
+            if sample.search_count < min_count.max(MIN_EXCLUDED_SEARCH_COUNT)
+                || sample.filter.is_some()
+                || recalls.all.iter().any(|&recall| recall >= TARGET_RECALL)
             {
+                continue;
+            }
+            let recall = recalls.all[CURVE_EFFORTS.len() - 1];
+            let miss_rate = (1.0 - recall) * sample.search_count as f64 / total_count as f64;
+            if recall >= MIN_RETAINED_RECALL && miss_rate <= free_miss_rate {
+                free_miss_rate -= miss_rate;
+            } else {
                 self.exclude_query(class, sample.truth.vector.clone(), sample.copy_distance);
                 sample.search_count = 1;
             }

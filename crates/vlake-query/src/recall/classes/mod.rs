@@ -18,6 +18,8 @@ mod pool;
 mod sample;
 mod schedule;
 mod stored;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -272,7 +274,7 @@ impl RecallMonitor {
             return Ok(false);
         };
         let has_changed = learner.measure_changed_index(&measurer).await?;
-        learner.add_queries(&measurer, queries).await?;
+        learner.add_samples(&measurer, queries).await?;
         Ok(has_changed || learner.run_step(&measurer, QuerySource::LiveSearches).await?)
     }
 

@@ -34,6 +34,15 @@ impl PoolEntry {
         }
     }
 
+    /// The searches that no stratum but the margin has served. The observation has one copy of the query and one effort, so
+    /// it can be in a stratum although the clients' searches often are not.
+    pub fn count_outlier_searches(&self) -> usize {
+        match self.membership.is_some_and(Membership::is_outlier) {
+            true => self.sample.search_count,
+            false => self.sample.outlier_search_count,
+        }
+    }
+
     /// Returns `None` unless `other` repeats this search.
     fn measure_copy_distance(&self, other: &Self, classes: &TrafficClasses) -> Option<f32> {
         let is_comparable = self.observation.kind == other.observation.kind;
@@ -60,6 +69,7 @@ impl Pool {
             match copy {
                 Some((distance, sample)) => {
                     sample.search_count += 1;
+                    sample.outlier_search_count += entry.sample.outlier_search_count;
                     sample.copy_distance = sample.copy_distance.max(distance);
                 }
                 None => self.entries.push(entry),
@@ -71,13 +81,25 @@ impl Pool {
     /// Assigns the entries from `start` on to the classes, and drops those that their strata do not need.
     pub fn classify_entries(&mut self, measured: &MeasuredClasses, start: usize) {
         for entry in &mut self.entries[start..] {
-            entry.membership = measured.classes.classify_observation(&entry.observation);
+            let membership = measured.classes.classify_observation(&entry.observation);
+            if entry.membership.is_some() && entry.membership != membership {
+                entry.sample.outlier_search_count = 0;
+            }
+            entry.membership = membership;
+        }
+        for entry in &mut self.entries {
+            // A stratum without a curve rejects all of its queries.
+            let curve = entry.membership.and_then(|membership| measured.find_curve(membership));
+            if curve.is_none() || entry.sample.filter.is_some() {
+                entry.sample.outlier_search_count = 0;
+            }
         }
         let filters = measured.list_measured_filters();
         self.entries.retain(|entry| {
             entry.membership.filter(|it| !it.is_outlier()).is_none_or(|membership| {
                 let filter = entry.sample.filter.as_deref();
                 measured.count_needed_samples(membership).is_some()
+                    || entry.sample.outlier_search_count > 0
                     || filter.is_some_and(|text| !filters.contains(&(membership, text)))
             })
         });

@@ -69,7 +69,10 @@ pub(super) struct Sample {
     pub wide_miss_rate: Option<f64>,
     /// The reported searches for this query and for its copies.
     pub search_count: usize,
-    /// The highest squared distance of those copies.
+    /// Those of them that were conservative or in a margin, while the pool had the query in its present stratum.
+    #[serde(skip)]
+    pub outlier_search_count: usize,
+    /// The highest squared distance of the copies.
     pub copy_distance: f32,
     /// See [`LiveQuery::file_id_end`].
     file_id_end: FileId,
@@ -87,10 +90,16 @@ impl Sample {
             is_validated: false,
             wide_miss_rate: None,
             search_count: 1,
+            outlier_search_count: 0,
             copy_distance: 0.0,
             file_id_end,
             source_row: None,
         }
+    }
+
+    /// For a search that was conservative or in a margin.
+    pub fn for_outlier(query: LiveQuery) -> Self {
+        Self { outlier_search_count: 1, ..Self::new(query) }
     }
 
     /// Returns a sample of the same search for another `vector`, without neighbors.
