@@ -72,7 +72,7 @@ These were decided by reasoning, and have no measurements.
 
 ## What remains
 
-- [Rare queries](bugs/recall/rare-queries-resemble-measured-traffic.md) and [read-only tables](bugs/recall/read-only-table-cannot-correct-its-effort.md) are open bugs.
+- [Rare queries](bugs/recall/rare-queries-resemble-measured-traffic.md) and [the repeatable searches of read-only tables](bugs/recall/read-only-table-cannot-correct-its-effort.md) are open bugs.
 - While the store refuses commits, a correction waits, because an answer depends only on its snapshot.
 - A starved audit gets cores, but raises no effort by itself. The status shows the age of the last one.
 - A drift of the traffic within a stratum, on an unchanged index, is found only by the audits.

@@ -290,3 +290,11 @@ A second independent tester (a model) read the changes from 5e4907b0 to d7b751ce
 | `test_concurrent_counts_stay_within_the_memory_limit` | Requires an answer, and 200 or 429 for each | Stricter. It still checks no count, and passes if all answers are 429 |
 | `test_ingest_of_an_export_is_refused_with_its_conversion` | Its ids exceed 2^53 | Stricter |
 | `write_annotated_file` | Writes one row for each value | As strict: the file of one value is the same |
+
+The two recall tests among those were then changed, by a model that had not written them.
+
+| Test | State |
+| --- | --- |
+| `check_default_path_after_burst` | With its old condition, the foreign queries had 0.937 after the rebuild. [That bug is fixed](bugs/recall/unmeasured-queries-lose-recall-under-dot.md), and the function and the exempt sets are deleted: each set needs 0.95 from its first query |
+| `new_traffic_replaces_the_least_recently_used_of_16_classes` | Margins admit 0.19 of the replaced kind, as they should. A second run has kinds that lie twice as far apart, and requires a calibrated share below 0.1 again |
+| `read_only_table_keeps_its_recall_when_its_traffic_shifts` | Its mark is removed. It required a status below 0.93, and now one of 0.95. The expected failure for a named snapshot keeps the old assertions |

@@ -341,7 +341,8 @@ pub struct SearchStats {
     #[serde(default)]
     pub elapsed_ms: f64,
     /// Present only if the answer was computed on this earlier snapshot, and then checked against `snapshot`. It is a valid
-    /// answer for `snapshot`, but a repeat on `snapshot` may return other approximate results.
+    /// answer for `snapshot`, but a repeat on `snapshot` may return other approximate results. It equals `snapshot` if the
+    /// search had more effort than a read-only table could commit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub searched_snapshot: Option<u64>,
     /// The time in each of [`SEARCH_STAGE_NAMES`], for the server's log. Only a single search of the newest snapshot

@@ -40,7 +40,8 @@ pub use search::{
     CalibratedPath, Calibration, Estimate, MAX_AMBIGUOUS_ROW_COUNT, MIN_EFFORT, Matches,
     MissingSections, PROMISED_K, PROMISED_RECALL, Part, Probe, Query, Refine, Round, RoundFilter,
     RoundResult, RowOptions, Rows, Search, Selection, StopParameters, TARGET_RECALL, Trial,
-    WorkCounts, compute_max_uncovered_distance, compute_min_effort, list_unresolved_rows,
+    WorkCounts, compute_max_uncovered_distance, compute_min_effort, compute_min_stratum_effort,
+    list_unresolved_rows,
 };
 
 pub type ClusterId = u32;

@@ -15,10 +15,10 @@ The second is fixed by [a least effort](seed-round-absorbs-effort-factors.md), w
 
 These figures move with unrelated commits, which change the index's seed: the second and third were 0.949 and 0.907 later. So did the fourth set appear, and a fifth with 0.948 over 50 queries,
 `seed 11153, nearest rows deleted before a rebuild`. On eight indexes of that table it had 0.942 to 0.976, and two of them missed 0.95. With the least effort, 32 indexes had 0.956 to 0.990,
-and `queries_within_a_class_keep_their_recall_after_a_rebuild_drops_their_nearest_rows` requires 0.95 of three. The learned mode holds only the third and fourth set to the bound of 6ef9239c.
+and `queries_within_a_class_keep_their_recall_after_a_rebuild_drops_their_nearest_rows` requires 0.95 of three. The third and fourth are fixed by [a check of the last result](unmeasured-queries-lose-recall-under-dot.md), so only the first is an expected failure now.
 
-That mode sent its burst only below that bound, which is 0.936. On one index the foreign queries had 0.940 and got none. Then nothing corrected their stratum, and the same queries failed after the test's rebuild,
-with 0.922. So did they on one of six other indexes. That is this bug again. The burst now follows any recall below 0.95, so each set that misses the promise is checked after it. No limit changed.
+Before that, the learned mode sent a burst of those two sets if they were below 0.936, the bound of 6ef9239c. On one index the foreign queries had 0.940 and got none. Then nothing corrected their stratum, and the same queries failed after the test's rebuild,
+with 0.922. So did they on one of six other indexes. That is this bug again. The mode now has no burst and no exempt set.
 
 Once such queries are frequent, the audits correct the stratum. Until then they lower the table's mean only by their share.
 
@@ -38,6 +38,25 @@ These ran in the product, on the three tests. Each entry has the recall and the 
 
 The check of the cells was my candidate for a sublinear fix. But it finds the planted rows only by scanning four fifths of the table, as more effort does, and it still fails the third test.
 Twice the effort passes two tests, at twice the scanned rows of every search. I did not keep it: it is a wider margin, and the next distribution can exceed that too.
+
+## A constant factor, and a rule that follows the results
+
+These ran in the product on the planted rows, with 300 queries of each kind. The second design spends its work only where a result lies in a late cell: it scans a multiple of the highest rank among the results' cells,
+up to four times the usual target. Each entry has the recall of the rare queries, their scanned rows, and those of ordinary cross-modal queries.
+
+| Calibrated path | 100,000 rows | 1,000,000 rows |
+| --- | --- | --- |
+| As it is | 0.814 / 13,800 / 11,400 | 0.841 / 42,900 / 29,300 |
+| Twice the effort | 0.911 / 33,300 / 24,800 | 0.905 / 115,600 / 71,200 |
+| Four times | 0.974 / 74,700 / 50,000 | 0.959 / 305,000 / 157,000 |
+| Twice the highest rank | 0.860 / 28,400 / 13,700 | 0.869 / 92,900 / 37,000 |
+| Four times | 0.943 / 70,400 / 26,600 | 0.907 / 187,400 / 72,900 |
+| Eight times | 0.975 / 86,300 / 43,500 | 0.928 / 241,200 / 124,300 |
+| Eight times, without the limit | 0.981 / 101,200 / 49,800 | 0.934 / 299,100 / 148,200 |
+| The conservative path | 0.997 / 85,800 | 0.996 / 640,400 |
+
+The rule on the rank passes the test's table, and fails at ten times its size: the rows that a search has found do not show how late the others lie. Four times the effort passes both, but its recall falls with the size,
+it scans 30% of the larger table for a rare query, and each ordinary search pays a factor of 5.4. I kept neither. A run on 5 million rows ended without a result, on a machine that was short of memory.
 
 ## A second cell, or an index of outliers
 

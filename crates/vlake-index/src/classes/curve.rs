@@ -57,6 +57,21 @@ impl RecallCurve {
         }
     }
 
+    /// Whether the mean of `query_recalls` at the effort for the promised recall lies over `error_count` standard errors
+    /// below the target.
+    pub fn is_refuted_by<'a>(
+        &self,
+        query_recalls: impl Iterator<Item = &'a EffortRecalls> + Clone,
+        error_count: f64,
+    ) -> bool {
+        let Some((effort, _)) = self.find_effort(PROMISED_RECALL) else { return false };
+        let mut upper_bound = Self { recalls: vec![1.0; CURVE_EFFORTS.len()], ..Self::default() };
+        upper_bound.limit_to_mean(query_recalls.map(|recalls| (1.0, recalls)), -error_count);
+        upper_bound
+            .find_effort(PROMISED_RECALL)
+            .is_none_or(|(needed_effort, _)| needed_effort > effort)
+    }
+
     pub fn is_measured(&self) -> bool {
         !self.recalls.is_empty()
     }

@@ -49,6 +49,9 @@ const MIN_GROUP_SIZE: usize = 24;
 const SPLIT_ITERATION_COUNT: usize = 4;
 /// Groups are topics of one modality if their median distance ratios differ by at most this factor.
 const MAX_TOPIC_RATIO_FACTOR: f32 = 1.25;
+/// Lower ratios count as this one. Results that lie within a cell's radius are those of a query like the rows, and with few
+/// effective dimensions their ratio varies widely.
+const MIN_TOPIC_RATIO: f32 = 1.0;
 
 /// A query, and what a search on the calibrated path has measured about it.
 #[derive(Clone)]
@@ -126,7 +129,8 @@ impl Group {
         let (min_ratio, max_ratio) = (ratios.clone().reduce(f32::min)?, ratios.reduce(f32::max)?);
         let mut members = Vec::from_iter(groups.iter().flat_map(|it| it.members.iter().copied()));
         members.sort_unstable();
-        (max_ratio <= MAX_TOPIC_RATIO_FACTOR * min_ratio).then(|| Self::new(observations, members))
+        (max_ratio <= MAX_TOPIC_RATIO_FACTOR * min_ratio.max(MIN_TOPIC_RATIO))
+            .then(|| Self::new(observations, members))
     }
 }
 

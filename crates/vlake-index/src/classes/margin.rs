@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::fit::MAX_STRATUM_COUNT;
 use super::{Membership, OutlierScores, Stratum, TrafficClass};
+use crate::PROMISED_RECALL;
 
 /// The margin's index in a [`Membership`]. No other stratum has it.
 pub(super) const MARGIN_INDEX: usize = MAX_STRATUM_COUNT;
@@ -106,6 +107,17 @@ impl TrafficClass {
     /// No stratum has `scores`. Returns whether the margin does, and is measured.
     pub(super) fn is_in_margin(&self, scores: OutlierScores) -> bool {
         self.margin.stratum.curve.is_measured() && self.list_surrounded_strata(scores).is_some()
+    }
+
+    /// The effort that a search of `membership` has for the promised recall, whatever its own curve says. Each stratum
+    /// counts with at least `min_effort`.
+    pub fn find_least_effort(&self, membership: Membership, min_effort: f32) -> f32 {
+        if !membership.is_margin() {
+            return min_effort;
+        }
+        let attached = self.strata.iter().filter(|stratum| stratum.is_attached());
+        let efforts = attached.filter_map(|stratum| stratum.curve.find_effort(PROMISED_RECALL));
+        MIN_EFFORT_FACTOR * efforts.map(|(effort, _)| effort).fold(min_effort, f32::max)
     }
 
     /// Returns `None` if `scores` are beyond the margin, or if it or a stratum that it extends has no effort for

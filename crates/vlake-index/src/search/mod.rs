@@ -28,7 +28,7 @@ pub use self::calibration::{
     Calibration, MIN_EFFORT, PROMISED_K, PROMISED_RECALL, TARGET_RECALL, Trial, compute_min_effort,
 };
 pub use self::execute::{Matches, MissingSections, Part, Refine, Rows, Selection};
-pub use self::plan::{CalibratedPath, Search, StopParameters};
+pub use self::plan::{CalibratedPath, Search, StopParameters, compute_min_stratum_effort};
 pub use self::query::Query;
 pub use self::rescore::{Estimate, compute_max_uncovered_distance, list_unresolved_rows};
 pub use self::round::{MAX_AMBIGUOUS_ROW_COUNT, Probe, Round, RoundResult, WorkCounts};

@@ -2,8 +2,6 @@
 //! its strata. Each measurement then checks the default path too: the queries must keep the promise from the first one
 //! on. A test's own assertions apply to the conservative path, which they were written for.
 
-use std::time::Duration;
-
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use vlake_api::SearchPath;
@@ -14,25 +12,14 @@ use vlake_workload::ndarray::{Axis, concatenate};
 use crate::composed::{create_sampler, measure_table_classes};
 use crate::distribution::Distribution;
 use crate::search_paths::create_request;
-use crate::table::{MIN_RECALL, TestTable};
+use crate::table::TestTable;
 use crate::{Data, QUERY_COUNT, ROW_COUNT, generate_noise};
 
 /// Of each kind. They suffice for two strata at any dimension.
 const SAMPLE_QUERY_COUNT: usize = 2400;
-const BURST_SEARCH_COUNT: usize = 500;
-const BURST_INTERVAL: Duration = Duration::from_millis(50);
-/// The standard deviation of one query's recall at a mean of 0.95, if its results are missed independently.
-const RECALL_DEVIATION: f64 = 0.069;
 
 pub fn is_enabled() -> bool {
     std::env::var_os("VLAKE_RECALL_LEARNED").is_some()
-}
-
-/// Whether a test of this file checks the default path for the queries with `label`, as an expected failure. See
-/// journal/bugs/recall/rare-queries-resemble-measured-traffic.md.
-pub fn is_expected_failure(label: &str, metric: Metric) -> bool {
-    [("seed 9450, foreign", Metric::Dot), ("seed 9450, like the rows", Metric::Dot)]
-        .contains(&(label, metric))
 }
 
 /// Queries near `rows`, followed by queries with more noise and a common offset.
@@ -54,21 +41,6 @@ impl TestTable {
         if let Err(error) = self.node.calibrate_table("t", create_request(queries, 10, None)).await
         {
             assert_eq!(error.kind(), ErrorKind::InvalidArgument, "{error}");
-        }
-    }
-
-    /// For the queries of an expected failure, which must keep the promise at the latest after a burst of them.
-    /// Allows for the sampling error of few `queries`.
-    pub async fn check_default_path_after_burst(&self, label: &str, queries: &Vectors, k: usize) {
-        let min_recall = MIN_RECALL - 2.0 * RECALL_DEVIATION / (queries.nrows() as f64).sqrt();
-        let (label, path) = (format!("{label}, default path"), SearchPath::Auto);
-        if !self.measure_path(&label, queries, k, path).await.keeps_promise() {
-            let indexes = (queries.nrows()..BURST_SEARCH_COUNT).map(|it| it % queries.nrows());
-            self.send_load(&queries.select(Axis(0), &Vec::from_iter(indexes)), BURST_INTERVAL)
-                .await;
-            let label = format!("{label}, after a burst");
-            let measurement = self.measure_path(&label, queries, k, path).await;
-            assert!(measurement.recall >= min_recall, "{measurement}");
         }
     }
 
@@ -97,7 +69,6 @@ async fn cross_modal_queries_within_a_wide_class_keep_their_recall() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "unmeasured queries, default path")]
 async fn foreign_queries_within_a_class_keep_their_recall_under_dot() {
     const SEED: u64 = 9450;
     let distribution = Distribution::draw(SEED);
@@ -110,7 +81,6 @@ async fn foreign_queries_within_a_class_keep_their_recall_under_dot() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "unmeasured queries, default path")]
 async fn queries_like_the_rows_within_a_class_keep_their_recall_under_dot() {
     const SEED: u64 = 9450;
     let distribution = Distribution::draw(SEED);

@@ -1,13 +1,13 @@
 //! The cost of calibrated searches whose results are deleted again and again.
 
-use vlake_api::{SearchRequest, SearchResponse};
+use vlake_api::{SearchPath, SearchRequest, SearchResponse};
 use vlake_core::{Metric, RowId};
 use vlake_workload::ndarray::{Array1, Axis, s};
 use vlake_workload::{Generator, Stream, Vectors};
 
-use crate::generate_noise;
-use crate::search_path_changes::calibrate_table;
+use crate::search_path_changes::{append_without_rebuild, calibrate_table};
 use crate::table::TestTable;
+use crate::{generate_bursts, generate_noise};
 
 const DIMENSION: usize = 64;
 const ROW_COUNT: usize = 200_000;
@@ -127,4 +127,22 @@ async fn searches_that_need_only_the_seed_round_scan_more_among_deleted_results(
     }
     // Seven deleted rows for each result multiply the effort by the root of 8.
     assert!(2 * row_counts[7] > 5 * row_counts[0], "the scanned rows were {row_counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn measurement_without_evidence_keeps_the_work_of_a_changed_index() {
+    let samples = generate_easy_rows(3, 600);
+    let mut table = TestTable::build_once(Metric::Cosine, generate_easy_rows(2, ROW_COUNT)).await;
+    calibrate_table(&table, &samples, None).await;
+    // All neighbors of the samples are new, so they say nothing about other queries.
+    append_without_rebuild(&mut table, &generate_bursts(5, &samples, 40, 0.01)).await;
+    let queries = generate_easy_rows(4, 200);
+    let before = table.measure_path("unmeasured change", &queries, 10, SearchPath::Auto).await;
+    calibrate_table(&table, &generate_easy_rows(6, 1), None).await;
+    let after = table.measure_path("measured change", &queries, 10, SearchPath::Auto).await;
+    assert!(after.keeps_promise() && after.calibrated_share > 0.7, "{after}");
+    assert!(
+        100 * after.mean_scanned_row_count >= 95 * before.mean_scanned_row_count,
+        "{before}; {after}"
+    );
 }

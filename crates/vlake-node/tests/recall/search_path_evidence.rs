@@ -220,10 +220,18 @@ async fn one_kind_of_traffic_is_learned_although_a_direction_divides_it() {
 
 #[tokio::test(start_paused = true)]
 async fn new_traffic_replaces_the_least_recently_used_of_16_classes() {
+    check_class_replacement(1.0).await;
+    // At this distance, no margin of another class has the replaced kind.
+    let replaced_share = check_class_replacement(2.0).await;
+    assert!(replaced_share < 0.1, "{replaced_share} of the replaced kind are calibrated");
+}
+
+/// The values of each kind's mean have `mean_deviation`. Returns the calibrated share of the replaced kind.
+async fn check_class_replacement(mean_deviation: f32) -> f64 {
     let table =
         TestTable::build_with_default_monitor(Metric::L2, generate_noise(1, (5000, 16))).await;
     let draw_queries = |kind: u64, seed: u64, count| {
-        generate_noise(seed, (count, 16)) * 0.5 + generate_noise(kind, (1, 16))
+        generate_noise(seed, (count, 16)) * 0.5 + generate_noise(kind, (1, 16)) * mean_deviation
     };
     let measure_share = async |kind| {
         table.measure_recall("one kind", &draw_queries(kind, 99, 100), 10).await.calibrated_share
@@ -249,4 +257,5 @@ async fn new_traffic_replaces_the_least_recently_used_of_16_classes() {
         shares.push(members.count() as f64 / responses.len() as f64);
     }
     assert!(shares[0] > 0.6 && shares[1] < 0.1 && shares[2] > 0.6, "{shares:?}");
+    measure_share(11).await
 }

@@ -434,11 +434,18 @@ async fn rare_queries_that_resemble_measured_traffic_keep_their_recall() {
     table.check_recall("before any audit", &queries, 10).await;
 }
 
-/// The samples are 3,000 queries of small topics and then 3,000 of large ones.
-/// See journal/bugs/recall/calibrate-ignores-later-samples.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "large topics after sorted samples")]
 async fn calibrate_measures_later_samples_that_a_stratum_admits() {
+    check_sorted_samples(6000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn calibrate_measures_the_samples_of_later_small_calls() {
+    check_sorted_samples(60).await;
+}
+
+/// The samples are 3,000 queries of small topics and then 3,000 of large ones, in calls of `call_size`.
+async fn check_sorted_samples(call_size: usize) {
     const TOPIC_COUNT: usize = 3000;
     let (centers, mut rng) =
         (generate_noise(61, (TOPIC_COUNT, DIMENSION)), Xoshiro256PlusPlus::seed_from_u64(62));
@@ -453,10 +460,31 @@ async fn calibrate_measures_later_samples_that_a_stratum_admits() {
         concatenate![Axis(0), draw_vectors(count, 30..TOPIC_COUNT), draw_vectors(count, 0..30)]
     });
     let table = TestTable::build_with_default_monitor(Metric::Cosine, rows).await;
-    table.node.calibrate_table("t", create_request(&samples, 10, None)).await.unwrap();
+    for samples in samples.axis_chunks_iter(Axis(0), call_size) {
+        table
+            .node
+            .calibrate_table("t", create_request(&samples.to_owned(), 10, None))
+            .await
+            .unwrap();
+    }
     table.check_recall("after sorted samples", &queries, 10).await;
     let large_topic_queries = queries.slice(s![250.., ..]).to_owned();
     table.check_recall("large topics after sorted samples", &large_topic_queries, 10).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn calibrate_teaches_queries_of_few_effective_dimensions() {
+    for (seed, rank) in [(70, 2), (74, 3), (78, 6)] {
+        let basis = generate_noise(seed, (rank, DIMENSION));
+        let draw_vectors = |seed, count| generate_noise(seed, (count, rank)).dot(&basis);
+        let table =
+            TestTable::build_with_default_monitor(Metric::L2, draw_vectors(seed + 1, 50_000)).await;
+        let request = create_request(&draw_vectors(seed + 2, 1000), 10, None);
+        table.node.calibrate_table("t", request).await.unwrap();
+        let measurement =
+            table.measure_recall(&format!("rank {rank}"), &draw_vectors(seed + 3, 400), 10).await;
+        assert!(measurement.keeps_promise() && measurement.calibrated_share > 0.8, "{measurement}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

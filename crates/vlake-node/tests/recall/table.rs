@@ -255,9 +255,7 @@ impl TestTable {
     }
 
     pub async fn measure_recall(&self, label: &str, queries: &Vectors, k: usize) -> Measurement {
-        if self.is_in_learned_mode && learned_mode::is_expected_failure(label, self.metric) {
-            self.check_default_path_after_burst(label, queries, k).await;
-        } else if self.is_in_learned_mode {
+        if self.is_in_learned_mode {
             self.check_default_path(label, queries, k).await;
         }
         self.measure_path(label, queries, k, self.get_tested_path()).await

@@ -37,7 +37,18 @@ impl ModelSlot {
 }
 
 /// Shared by all views that have the same classes.
-pub(crate) type ClassesSlot = OnceLock<Arc<TrafficClasses>>;
+#[derive(Default)]
+pub(crate) struct ClassesSlot {
+    committed: OnceLock<Arc<TrafficClasses>>,
+    corrected: ArcSwapOption<CorrectedClasses>,
+}
+
+/// The committed classes with the corrections that a read-only table could not commit.
+pub(crate) struct CorrectedClasses {
+    pub classes: Arc<TrafficClasses>,
+    /// Of their encoding.
+    pub hash: u64,
+}
 
 /// For each shard, a version that has resident scan sections or heads, and covers the view.
 pub(crate) type ResolvedShards = Vec<OnceLock<Arc<Shard>>>;
@@ -165,12 +176,21 @@ impl IndexView {
         else {
             return Ok(None);
         };
-        match slot.get() {
+        match slot.committed.get() {
             Some(classes) => Ok(Some(classes.clone())),
             None => Box::pin(self.read_classes(context, slot.clone(), stored.classes.clone()))
                 .await
                 .map(Some),
         }
+    }
+
+    /// Once it has returned a value, it never returns `None` for a view with the same classes while this one exists.
+    pub fn get_corrected_classes(&self) -> Option<Arc<CorrectedClasses>> {
+        self.classes.as_ref()?.corrected.load_full()
+    }
+
+    pub fn set_corrected_classes(&self, corrected: CorrectedClasses) {
+        self.classes.as_ref().inspect(|slot| slot.corrected.store(Some(Arc::new(corrected))));
     }
 
     async fn read_classes(
@@ -194,7 +214,7 @@ impl IndexView {
                     }
                     result => result?,
                 };
-                Ok(slot.get_or_init(|| Arc::new(classes)).clone())
+                Ok(slot.committed.get_or_init(|| Arc::new(classes)).clone())
             }
             .boxed()
         });

@@ -37,6 +37,7 @@ use vlake_storage::{DiskCache, Store};
 
 pub use self::attribute_cache::AttributeCache;
 pub(crate) use self::disk_segment::{DiskAccess, DiskSegment};
+pub(crate) use self::index_view::CorrectedClasses;
 use self::index_view::{ClassesSlot, ModelSlot};
 pub(crate) use self::index_view::{IndexView, ResolvedShards};
 pub(crate) use self::loader::{Loader, get_range_size, split_by_size};

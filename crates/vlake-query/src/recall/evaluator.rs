@@ -112,7 +112,8 @@ impl Evaluator<'_> {
 
     /// Whether a client's search for `query` takes the calibrated path.
     pub async fn is_calibrated(&self, query: &TestQuery) -> Result<bool> {
-        let path = load_calibrated_path(self.context, self.index, Some(PROMISED_RECALL)).await?;
+        let path =
+            load_calibrated_path(self.context, self.index, Some(PROMISED_RECALL), false).await?;
         let Some(path) = path else { return Ok(false) };
         let effort = select_effort(&self.index.generation);
         let plan = (effort, &StopParameters::FITTED, PathChoice::Auto(path));

@@ -51,14 +51,19 @@ impl UnmeasuredChange {
     }
 }
 
-/// Returns `None` if the search has no `recall_target`, or `index` has no classes.
+/// Returns `None` if the search has no `recall_target`, or `index` has no classes. Only a search that
+/// `allows_local_correction` uses efforts that are not committed.
 pub(crate) async fn load_calibrated_path(
     context: &Context<'_>,
     index: &IndexView,
     recall_target: Option<f64>,
+    allows_local_correction: bool,
 ) -> Result<Option<CalibratedPath>> {
     let Some(recall_target) = recall_target else { return Ok(None) };
     let effort_factor = index.unmeasured_change.effort_factor;
-    let classes = index.load_classes(context).await?;
+    let classes = match index.get_corrected_classes().filter(|_| allows_local_correction) {
+        Some(corrected) => Some(corrected.classes.clone()),
+        None => index.load_classes(context).await?,
+    };
     Ok(classes.map(|classes| CalibratedPath { classes, recall_target, effort_factor }))
 }

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, TryStreamExt};
 use vlake_api::{
-    BatchSearchRequest, BatchSearchResponse, MAX_BATCH_VECTOR_COUNT, MAX_K, SearchRequest,
-    SearchResponse, SearchStats,
+    BatchSearchRequest, BatchSearchResponse, MAX_BATCH_VECTOR_COUNT, MAX_K, SearchPath,
+    SearchRequest, SearchResponse, SearchStats,
 };
 use vlake_catalog::Snapshot;
 use vlake_core::{Deadline, Error, ErrorKind, Reservation, Result, RowId, SnapshotId};
@@ -93,6 +93,8 @@ pub(crate) async fn search(
         (include_vectors, vector_encoding),
     )?;
     let snapshot = cursor.as_ref().and_then(Cursor::get_snapshot).or(snapshot);
+    criteria.allows_local_correction =
+        snapshot.is_none() && cursor.is_none() && !exact && search_path == SearchPath::Auto;
     let is_single_pass = cursor.is_none() && criteria.options.grouping.is_none();
     let (parameters, vector) = (Parameters { criteria, snapshot, rescore, cursor }, vector.values);
     if vector.is_empty() == id.is_none() {
@@ -181,7 +183,7 @@ async fn search_newest_snapshot(
             reservations.extend(id_memory.into_iter().flat_map(IdMemory::into_id_reservations));
             let stats = SearchStats {
                 storage_read_count: context.get_read_count(),
-                searched_snapshot,
+                searched_snapshot: searched_snapshot.or(stats.searched_snapshot),
                 stage_microseconds: context.stages.get_microseconds(),
                 ..stats
             };

@@ -59,7 +59,9 @@ pub(super) async fn search_covered_files(
     };
     // The results beyond `spec.k` replace imprecise rows that turn out to be none.
     let (mut extra_count, mut needs_rescoring) = (0, false);
-    let calibrated_path = load_calibrated_path(context, index, spec.recall_target).await?;
+    let calibrated_path =
+        load_calibrated_path(context, index, spec.recall_target, spec.allows_local_correction)
+            .await?;
     let mut path = calibrated_path.clone().map_or(PathChoice::Conservative, PathChoice::Auto);
     loop {
         // No class has measured a search that must start again.

@@ -33,6 +33,9 @@ pub(crate) struct SearchSpec {
     pub recall_target: Option<f64>,
     #[serde(skip)]
     pub filter_text: Option<Arc<str>>,
+    /// See [`Criteria::allows_local_correction`].
+    #[serde(skip)]
+    pub allows_local_correction: bool,
 }
 
 pub(super) struct Criteria {
@@ -42,6 +45,8 @@ pub(super) struct Criteria {
     /// See [`SearchSpec::recall_target`].
     recall_target: Option<f64>,
     filter_text: Option<Arc<str>>,
+    /// Whether the answer need not be repeatable, so that it can have an effort that the table could not commit.
+    pub allows_local_correction: bool,
     pub columns: Vec<String>,
     /// Brute force reads attributes from the data files, and so has those that the index lacks.
     pub is_exact: bool,
@@ -81,6 +86,7 @@ impl Criteria {
             filter_size_bytes,
             recall_target,
             filter_text,
+            allows_local_correction: false,
             columns,
             is_exact,
             omits_attributes: false.into(),
@@ -97,6 +103,7 @@ impl Criteria {
             selection,
             recall_target: self.recall_target,
             filter_text: self.filter_text.clone(),
+            allows_local_correction: self.allows_local_correction,
         };
         Ok(self.value_limit.limit_spec(spec, 1))
     }

@@ -142,7 +142,10 @@ pub(super) async fn complete_answer(
         None => TakenPath::Conservative,
     };
     let query_class = membership.map(|it| ClassSummary::format_name(it.class));
+    let is_locally_corrected = parameters.criteria.allows_local_correction
+        && view.index.as_ref().is_some_and(|index| index.get_corrected_classes().is_some());
     let stats = SearchStats {
+        searched_snapshot: is_locally_corrected.then(|| snapshot.get_id()),
         probed_cluster_count,
         scanned_row_count,
         search_path,

@@ -67,8 +67,13 @@ impl QuerySearch<'_> {
             let selection =
                 spec.selection.clone().with_excluded_rows(ExcludedRows::new(excluded_rows.clone()));
             // No class has measured such searches.
-            let next_spec =
-                SearchSpec { k: searched_count, selection, recall_target: None, filter_text: None };
+            let next_spec = SearchSpec {
+                k: searched_count,
+                selection,
+                recall_target: None,
+                filter_text: None,
+                allows_local_correction: false,
+            };
             let is_exact = self.is_exact
                 || excluded_rows.len() - returned_rows.len() > MAX_UNDECIDED_ROW_COUNT;
             let mut next = Box::pin(Self { is_exact, ..*self }.search_again(next_spec)).await?;

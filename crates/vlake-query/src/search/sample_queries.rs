@@ -30,7 +30,13 @@ pub(crate) fn parse_sample_queries(
         }
     }
     let selection = bind_filter_text(snapshot, filter.as_deref())?;
-    let spec = SearchSpec { k, selection, recall_target: None, filter_text: filter.map(Arc::from) };
+    let spec = SearchSpec {
+        k,
+        selection,
+        recall_target: None,
+        filter_text: filter.map(Arc::from),
+        allows_local_correction: false,
+    };
     let create_query = |(index, vector): (usize, vlake_api::Vector)| {
         validate_vector(snapshot.get_settings(), &vector.values)
             .map_err(|it| it.with_context(format!("vectors[{index}]")))?;

@@ -44,7 +44,7 @@ const MAX_ADMITTED_QUERY_COUNT: usize = 32;
 const REPORT_MEMORY_DIVISOR: usize = 256;
 
 /// A search, in a form that any node can repeat on any snapshot.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct LiveQuery {
     /// Normalized.
     pub vector: Arc<[f32]>,
@@ -53,6 +53,8 @@ pub(crate) struct LiveQuery {
     /// The snapshot that was searched, and the end of its file ids.
     pub snapshot: SnapshotId,
     pub file_id_end: FileId,
+    /// See [`Criteria::allows_local_correction`].
+    pub allows_local_correction: bool,
 }
 
 /// A pseudo-random number below `count`, which depends only on `seed`.
@@ -72,7 +74,8 @@ impl LiveQuery {
         let filter = predicate.map_or(Some(None), |_| spec.filter_text.clone().map(Some))?;
         let vector = normalize_query(snapshot.get_settings().metric, vector);
         let (snapshot, file_id_end) = (snapshot.get_id(), snapshot.get_next_file_id());
-        Some(Self { vector, k: spec.k, filter, snapshot, file_id_end })
+        let SearchSpec { k, allows_local_correction, .. } = *spec;
+        Some(Self { vector, k, filter, snapshot, file_id_end, allows_local_correction })
     }
 }
 
@@ -85,6 +88,8 @@ pub(crate) struct TrafficReport {
     pub is_urgent: bool,
     /// Whether it is urgent, and the node has refused a search.
     pub is_overloaded: bool,
+    /// That of the corrected classes of its node, if the table is read-only and has any.
+    pub correction_hash: Option<u64>,
     pub bursts: BTreeMap<Membership, Burst>,
     pub rejected_queries: Vec<LiveQuery>,
     /// The number of searches, and a uniform sample of them.

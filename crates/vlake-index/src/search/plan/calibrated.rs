@@ -11,6 +11,7 @@ use super::hidden_rows::HiddenRowRule;
 use super::parameters::StopParameters;
 use super::rank_rule::RankRule;
 use super::{Search, SearchPath};
+use crate::Model;
 use crate::classes::{
     FilterRegime, MAX_CURVE_EFFORT, Membership, SearchFeatures, SearchKind, TrafficClasses,
     normalize_query,
@@ -31,6 +32,14 @@ const SKEWED_EFFORT: f32 = 0.5;
 /// search. So a stratum has at least this share of that effort, at which a usual search still needs no further round. See
 /// journal/bugs/recall/seed-round-absorbs-effort-factors.md.
 const MIN_SEED_EFFORT_SHARE: f32 = 0.8;
+
+/// The least effort of a stratum for a search that routes among all clusters of `model`.
+pub fn compute_min_stratum_effort(model: &Model) -> f32 {
+    let StopParameters { seed_cell_count, cell, .. } = StopParameters::CALIBRATED;
+    let initial_count =
+        cell.initial.0 * (model.get_cluster_count() as f32).powf(cell.size_exponent.0);
+    MIN_SEED_EFFORT_SHARE * seed_cell_count.0 / initial_count
+}
 
 /// What a search needs to take the calibrated path.
 #[derive(Clone)]

@@ -77,6 +77,14 @@ impl CellRanks {
         mean_rank
     }
 
+    /// The highest rank among the cells of the first [`PROMISED_K`] of `rows`.
+    pub fn estimate_max_rank(&self, rows: &[(f32, Node)]) -> f32 {
+        let get_priority = |row: &(f32, Node)| self.ranking.compute_priority(row.1);
+        let results = rows.iter().take(PROMISED_K);
+        let last = results.min_by(|left, right| get_priority(left).total_cmp(&get_priority(right)));
+        last.map_or(0.0, |row| self.estimate_mean_rank(std::slice::from_ref(row), 0.0))
+    }
+
     /// The least number of cells that the search must scan, whatever its effort. `samples` are sorted best
     /// first.
     pub fn count_required_cells(

@@ -34,8 +34,8 @@ use vlake_core::OutlyingClusters;
 use vlake_vector::sort_by_integer;
 
 use self::bound_check::{check_bound, compute_hidden_deviation_count};
-pub use self::calibrated::CalibratedPath;
 use self::calibrated::PendingAdmission;
+pub use self::calibrated::{CalibratedPath, compute_min_stratum_effort};
 use self::common_checks::MEAN_DEVIATION_COUNT;
 use self::conservative::Opening;
 use self::filtered::FilterState;

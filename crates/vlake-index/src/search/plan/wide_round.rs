@@ -20,6 +20,10 @@ pub(super) const REQUIRED_CELL_FACTOR: f32 = 1.5;
 /// However wrong the forecast is, a shard scans no more cells than the whole search still lacks, or
 /// than this share of the target.
 const MIN_SHARD_SHARE: f32 = 0.3;
+/// Under dot, a class also admits queries that need more cells than its samples did. So a calibrated search requires this
+/// times the highest rank of its results' cells, up to the rank rule's target. A trial does not, or the measured
+/// effort would fall by as much. See journal/bugs/recall/unmeasured-queries-lose-recall-under-dot.md.
+const LAST_RESULT_RANK_FACTOR: f32 = 1.6;
 
 /// What the rounds so far show. It is the input of the checks.
 pub(super) struct Evidence<'a> {
@@ -85,6 +89,7 @@ impl Search<'_> {
     pub(super) fn plan_wide_round(&mut self, query: &Query<'_>, min_growth: f32) -> Option<Round> {
         let (hidden_count, checks) = (self.count_hidden_rows(), self.get_conservative_checks());
         let hidden_row_rule = self.create_hidden_row_rule();
+        let checks_last_result = query.is_dot() && self.get_membership().is_some();
         let Attempt {
             phase,
             routes,
@@ -141,13 +146,20 @@ impl Search<'_> {
             self.residual.unwrap_or(QueryResidual::ZERO),
             mean_rank,
         );
+        let rule_count = rule.compute_target(&rule.parameters.cell, mean_rank);
+        let last_result_count = match checks_last_result {
+            true => (LAST_RESULT_RANK_FACTOR * ranks.estimate_max_rank(&evidence.cell_rows))
+                .min(rule_count),
+            false => 0.0,
+        };
         let required_count =
-            (ranks.count_required_cells(query, clusters, &findings.moments, samples)).max(
-                checks.map_or(0.0, |it| it.count_required_cells(&evidence, clusters, &all_nodes)),
-            );
-        let target_count = rule
-            .compute_target(&rule.parameters.cell, mean_rank)
-            .max(REQUIRED_CELL_FACTOR * required_count);
+            (ranks.count_required_cells(query, clusters, &findings.moments, samples))
+                .max(last_result_count)
+                .max(
+                    checks
+                        .map_or(0.0, |it| it.count_required_cells(&evidence, clusters, &all_nodes)),
+                );
+        let target_count = rule_count.max(REQUIRED_CELL_FACTOR * required_count);
         let scanned_count = findings.work.scanned_cell_count as f32;
         let ranked_count = scanned_count - findings.work.required_cell_count as f32;
         // Under dot no nearest cluster is scanned whole, so only a round with a k-th key finds narrow cells.

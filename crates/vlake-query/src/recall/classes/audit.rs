@@ -159,9 +159,10 @@ impl RecallMonitor {
             let commit_correction = async {
                 let (mut learner, Some(measurer)) = self.lock_learner(&table, &learning).await?
                 else {
-                    return Ok(false);
+                    return self.correct_locally(&table, &learning, membership, &failure).await;
                 };
-                learner.correct_stratum(&measurer, membership, &failure).await.map(|()| true)
+                learner.correct_stratum(&measurer, membership, &failure).await?;
+                learner.commit_classes(&measurer).await.map(|()| true)
             };
             match commit_correction.await {
                 Ok(true) => {
@@ -182,7 +183,7 @@ impl RecallMonitor {
 }
 
 fn create_audit(search: AuditedSearch, snapshot: SnapshotId) -> Audit {
-    let AuditedSearch { sample, recall, effort_recalls, .. } = search;
+    let AuditedSearch { sample, recall, effort_recalls, omits_correction, .. } = search;
     let miss = effort_recalls.map(|effort_recalls| {
         let is_unreachable =
             sample.filter.is_none() && effort_recalls.iter().all(|&it| it < TARGET_RECALL);
@@ -191,5 +192,6 @@ fn create_audit(search: AuditedSearch, snapshot: SnapshotId) -> Audit {
         let unreachable_query = is_unreachable.then_some((signature, snapshot));
         Box::new(Miss { effort_recalls, unreachable_query })
     });
-    Audit { recall, filter_hash: sample.filter.map(|text| xxh3_64(text.as_bytes())), miss }
+    let filter_hash = sample.filter.map(|text| xxh3_64(text.as_bytes()));
+    Audit { recall, filter_hash, omits_correction, miss }
 }

@@ -77,7 +77,8 @@ impl Learner {
             }
             if burst.needs_only_effort {
                 let needed_count = FULL_CURVE_QUERY_COUNT;
-                self.raise_effort(measurer, membership, (MIN_EFFORT, needed_count), "burst");
+                self.raise_effort(measurer, membership, (MIN_EFFORT, needed_count), "burst")
+                    .await?;
             } else {
                 self.disable_stratum(measurer, membership, "burst");
             }
@@ -85,6 +86,7 @@ impl Learner {
         self.commit_classes(measurer).await
     }
 
+    /// It commits nothing.
     pub async fn correct_stratum(
         &mut self,
         measurer: &Measurer,
@@ -99,7 +101,8 @@ impl Learner {
         let distinct = list_distinct_queries(unreachable.map(|it| &it.0), &self.measured.classes);
         match failure.find_effort().filter(|_| membership.stratum.is_some()) {
             Some(effort) => {
-                self.raise_effort(measurer, membership, (effort, MIN_CURVE_QUERY_COUNT), "audit");
+                self.raise_effort(measurer, membership, (effort, MIN_CURVE_QUERY_COUNT), "audit")
+                    .await?;
             }
             None if membership.stratum.is_some()
                 && (1..=MAX_EXCLUDED_QUERIES_PER_FAILURE).contains(&distinct.len()) =>
@@ -114,22 +117,29 @@ impl Learner {
             }
             None => self.disable_stratum(measurer, membership, "audit"),
         }
-        self.commit_classes(measurer).await
+        Ok(())
     }
 
     /// It lasts until `needed_count` new queries are measured.
-    fn raise_effort(
+    async fn raise_effort(
         &mut self,
         measurer: &Measurer,
         membership: Membership,
         (min_effort, needed_count): (f32, usize),
         reason: &'static str,
-    ) {
+    ) -> Result<()> {
+        // The searches have had this effort, which can exceed that of the curve.
+        let min_stratum_effort = measurer.compute_min_stratum_effort().await?;
+        let class = self.measured.classes.classes.get(membership.class);
+        let least_effort =
+            class.map_or(0.0, |it| it.find_least_effort(membership, min_stratum_effort));
+        let min_effort = min_effort.max(MIN_CORRECTION_FACTOR * least_effort);
         let table = measurer.table.handle.get_name();
         tracing::info!(table, ?membership, reason, min_effort, "stratum gets more effort");
         metrics::counter!("vlake_query_raised_strata_total", "reason" => reason).increment(1);
         self.measured.raise_effort(membership, (MIN_CORRECTION_FACTOR, min_effort), needed_count);
         self.pool.clear_stratum(membership);
+        Ok(())
     }
 
     /// Its queries take the conservative path, until enough of them have been measured again.

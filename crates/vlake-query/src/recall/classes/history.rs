@@ -40,6 +40,8 @@ const NEW_STRATUM_DURATION: Duration = Duration::from_secs(10);
 pub(super) struct Audit {
     pub recall: f64,
     pub filter_hash: Option<u64>,
+    /// See [`super::sample::AuditedSearch`]. Such an audit is reported, but no further correction would raise its recall.
+    pub omits_correction: bool,
     /// `None` if `recall` is 1.
     pub miss: Option<Box<Miss>>,
 }
@@ -185,7 +187,7 @@ impl AuditHistory {
         history.is_correction_pending = false;
     }
 
-    /// For a table that cannot commit a correction. The audits go on, and report the low recall.
+    /// For a table that has no calibrated path now. Any further audits count with the earlier ones.
     pub fn cancel_correction(&mut self, membership: Membership) {
         self.strata.entry(membership).or_default().is_correction_pending = false;
     }
@@ -248,8 +250,9 @@ impl AuditHistory {
         history.audits.push_front(audit);
         history.audits.truncate(WINDOW_SIZES[WINDOW_SIZES.len() - 1]);
         history.audited_at = Some(Instant::now());
-        let same_filter = history.audits.iter().filter(|audit| audit.filter_hash == filter_hash);
-        let failure = find_failure(history.audits.iter()).or_else(|| find_failure(same_filter));
+        let audits = history.audits.iter().filter(|audit| !audit.omits_correction);
+        let same_filter = audits.clone().filter(|audit| audit.filter_hash == filter_hash);
+        let failure = find_failure(audits).or_else(|| find_failure(same_filter));
         if failure.is_some() {
             history.failure_count += 1;
             history.is_correction_pending = true;
@@ -288,15 +291,14 @@ mod tests {
         [Membership { class: 0, stratum: Some(0) }, Membership { class: 0, stratum: Some(1) }];
 
     fn create_audit(recall: f64, filter_hash: Option<u64>) -> Audit {
-        Audit { recall, filter_hash, miss: None }
+        Audit { recall, filter_hash, omits_correction: false, miss: None }
     }
 
     /// The `k` of each query is the index of its stratum.
     fn create_history(search_counts: [u64; 2]) -> AuditHistory {
         let (mut history, mut report) = (AuditHistory::default(), TrafficReport::default());
         for (k, search_count) in search_counts.into_iter().enumerate() {
-            let query =
-                LiveQuery { vector: [].into(), k, filter: None, snapshot: 1, file_id_end: 0 };
+            let query = LiveQuery { k, ..LiveQuery::default() };
             report.admitted_queries.insert(STRATA[k], (search_count, vec![query; 32]));
         }
         history.record_report(&report);

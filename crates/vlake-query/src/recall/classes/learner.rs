@@ -55,6 +55,8 @@ pub(super) struct Learner {
     /// The model of the generation from which `measured` was loaded, and its classes. `None` if it must be loaded.
     origin: Option<(ObjectRef, Option<LearnedClasses>)>,
     pub pool: Pool,
+    /// The samples of `calibrate` that await [`Self::check_admitted_samples`].
+    pub unchecked_samples: Pool,
     /// The searches since a purge began, from which its generation learns. Oldest first.
     pub purge_queries: VecDeque<LiveQuery>,
     /// Whether the last step has measured popular queries.
@@ -75,7 +77,12 @@ impl Learner {
     }
 
     pub fn estimate_size_bytes(&self) -> usize {
-        let pooled = self.pool.entries.iter().map(|entry| &entry.sample);
+        let pooled = self
+            .pool
+            .entries
+            .iter()
+            .chain(&self.unchecked_samples.entries)
+            .map(|entry| &entry.sample);
         let pool_bytes: usize = pooled
             .map(|it| {
                 size_of::<PoolEntry>() + size_of_val(&*it.truth.vector) + it.estimate_filter_bytes()
@@ -170,6 +177,11 @@ impl Learner {
             return Ok(());
         }
         let entries = measurer.observe_samples(samples).await?;
+        self.add_entries(measurer, entries).await;
+        Ok(())
+    }
+
+    pub async fn add_entries(&mut self, measurer: &Measurer, entries: Vec<PoolEntry>) {
         let memory_bytes = measurer.searcher.resources.options.memory_bytes / POOL_MEMORY_DIVISOR;
         let max_count = (memory_bytes
             / (measurer.view.snapshot.get_settings().dimension * size_of::<f32>()))
@@ -180,7 +192,6 @@ impl Learner {
         };
         self.update_pool(measurer, add_entries).await;
         measurer.learning.record_learner_size(self.estimate_size_bytes());
-        Ok(())
     }
 
     /// Measures and commits all classes if the index has changed. Returns whether it has.
@@ -454,10 +465,15 @@ impl Learner {
         let (previous, mut current) = (&self.measured, self.measured.clone());
         current
             .set_index_state(IndexState::new(&measurer.index.snapshot, &measurer.index.generation));
+        let min_stratum_effort = measurer.compute_min_stratum_effort().await?;
         let measure_samples =
             |membership| measurer.measure_samples(previous.get_samples(membership).to_vec(), false);
         for membership in previous.list_measured_strata() {
-            current.update_stratum(membership, measure_samples(membership).await?, effort_factor);
+            current.update_stratum(
+                membership,
+                measure_samples(membership).await?,
+                (effort_factor, min_stratum_effort),
+            );
         }
         for (index, class) in previous.classes.classes.iter().enumerate() {
             let membership = Membership { class: index, stratum: None };

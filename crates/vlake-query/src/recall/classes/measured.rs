@@ -133,23 +133,43 @@ impl MeasuredClasses {
     pub fn add_filter_samples(&mut self, membership: Membership, measurements: Vec<Measurement>) {
         let recalls = measurements.iter().map(|(_, recalls)| (1.0, &recalls.all));
         self.get_curve_mut(membership).limit_to_mean(recalls, 1.0);
+        self.add_samples(membership, measurements);
+    }
+
+    /// Makes the curve of a stratum keep all means of `measurements` too. Only with `keeps_samples` are they measured
+    /// again after a change of the index.
+    pub fn add_harder_samples(
+        &mut self,
+        membership: Membership,
+        mut measurements: Vec<Measurement>,
+        keeps_samples: bool,
+    ) {
+        self.exclude_unreachable_queries(membership.class, &mut measurements);
+        self.get_curve_mut(membership).limit_to(&compute_curve(&measurements).0);
+        if keeps_samples {
+            self.add_samples(membership, measurements);
+        }
+    }
+
+    fn add_samples(&mut self, membership: Membership, measurements: Vec<Measurement>) {
         let samples = self.samples.by_stratum.entry(membership).or_default();
         samples.extend(list_samples(measurements));
         samples.drain(..samples.len().saturating_sub(MAX_SAMPLE_COUNT));
     }
 
     /// Takes the `measurements` of a stratum's stored samples on a changed index, which only raise its effort. If they
-    /// are no evidence, the stratum keeps `effort_factor`, which its searches had for that change.
+    /// are no evidence, the stratum keeps `effort_factor`, which its searches had for that change. It applies to at
+    /// least `min_stratum_effort`, as it did in those.
     pub fn update_stratum(
         &mut self,
         membership: Membership,
         measurements: Vec<Measurement>,
-        effort_factor: f32,
+        (effort_factor, min_stratum_effort): (f32, f32),
     ) {
         let measured = Some(&measurements[..]).filter(|it| it.len() >= MIN_CURVE_QUERY_COUNT);
         let (measured, curve) = (measured.map(compute_curve), self.get_curve_mut(membership));
         if !measured.as_ref().is_some_and(|(_, has_evidence)| *has_evidence) {
-            curve.raise_effort(effort_factor, 0.0);
+            curve.raise_effort(effort_factor, effort_factor * min_stratum_effort);
         }
         measured.inspect(|(measured, _)| curve.limit_to(measured));
         self.samples.needed_counts.entry(membership).or_insert(FULL_CURVE_QUERY_COUNT);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use vlake_core::Result;
+use vlake_index::compute_min_stratum_effort;
 
 use super::learners::TableLearning;
 use super::pool::PoolEntry;
@@ -57,6 +58,10 @@ impl Measurer {
     pub async fn allows_calibrated_path(&self) -> Result<bool> {
         let model = self.index.load_model(&self.create_context()).await?;
         Ok(model.allows_calibrated_path() && !self.index.generation.calibration.misses_target())
+    }
+
+    pub async fn compute_min_stratum_effort(&self) -> Result<f32> {
+        Ok(compute_min_stratum_effort(&*self.index.load_model(&self.create_context()).await?))
     }
 
     /// Drops the samples that this index cannot search.

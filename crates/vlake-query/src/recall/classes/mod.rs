@@ -3,8 +3,9 @@
 //! Each coordinator reports samples of its searches to the table's calibrating node, which has its state in `learners`.
 //! There, the `learner` collects queries in its `pool`, has the `measurer` find the recall of each `sample` of a stratum,
 //! derives its effort (`measured`), and commits the result (`stored`). The admitted queries also go to the `audit`, whose
-//! `history` leads to `corrections`. A generation that can keep no classes learns its `first_classes` before its publication.
+//! `history` leads to `corrections`, which stay in memory on a `read_only` table. A generation that can keep no classes learns its `first_classes` before its publication.
 
+mod admitted_samples;
 mod audit;
 mod corrections;
 mod first_classes;
@@ -15,6 +16,7 @@ mod margin;
 mod measured;
 mod measurer;
 mod pool;
+mod read_only;
 mod sample;
 mod schedule;
 mod stored;
@@ -37,6 +39,7 @@ pub(super) use self::learners::Learners;
 use self::learners::TableLearning;
 use self::measured::MeasuredClasses;
 use self::measurer::Measurer;
+use self::read_only::EncodedCorrection;
 use self::sample::{MeasureCurve, Observe, Validate};
 use self::stored::{copy_classes, read_classes, write_classes};
 use super::RecallMonitor;
@@ -49,8 +52,8 @@ use crate::search::Searcher;
 use crate::search::sampler::{PurgeEpoch, get_purge_epoch, is_purging};
 use crate::search::traffic::{LiveQuery, MAX_REJECTED_QUERY_COUNT, REPORT_INTERVAL, TrafficReport};
 
-const REPORT_TRAFFIC: Service<(Origin, TrafficReport), ()> =
-    Service::new("query.report_traffic.v3");
+const REPORT_TRAFFIC: Service<(Origin, TrafficReport), Option<EncodedCorrection>> =
+    Service::new("query.report_traffic.v4");
 const MEASURE_CLASSES: LongService<PendingGeneration, Option<LearnedClasses>> =
     Service::new("query.measure_classes.v2");
 /// Returns the number of distinct queries that wait for more of their kind.
@@ -156,12 +159,14 @@ impl RecallMonitor {
                     MAX_REJECTED_QUERY_COUNT.div_ceil(count_query_nodes(&self.searcher));
                 report.rejected_queries.truncate(max_count);
             }
+            let get_index = || table.get_head_view(&self.searcher.cache)?.index.clone();
+            report.correction_hash =
+                get_index().and_then(|index| index.get_corrected_classes()).map(|it| it.hash);
             let request = (Origin::new(&head), report);
-            peers
-                .cluster
-                .call(&member.address, &REPORT_TRAFFIC, &request, REPORT_INTERVAL)
-                .await
-                .ok()
+            let call =
+                peers.cluster.call(&member.address, &REPORT_TRAFFIC, &request, REPORT_INTERVAL);
+            let correction = call.await.ok()??;
+            self.apply_correction(&*get_index()?, correction).await.ok()
         };
         let mut started_at = None;
         loop {
@@ -185,16 +190,18 @@ impl RecallMonitor {
     async fn accept_report(
         self: Arc<Self>,
         (origin, report): (Origin, TrafficReport),
-    ) -> Result<()> {
+    ) -> Result<Option<EncodedCorrection>> {
         let (table, view) = origin.load_head(&self.searcher.cache).await?;
         let learning = self.learners.get_or_insert(&table, &view.snapshot);
         if report.purge_epoch != learning.purge_epoch {
-            return Ok(());
+            return Ok(None);
         }
         if is_purging(&view.snapshot) {
             self.record_purge_queries(&learning, report.rejected_queries);
-            return Ok(());
+            return Ok(None);
         }
+        let correction =
+            self.encode_correction(view.index.as_deref(), report.correction_hash).await;
         learning.audits.lock().record_report(&report);
         self.learners.audit_query_added.notify_one();
         // A table that only has new queries waits until its learner fits the budget.
@@ -222,7 +229,7 @@ impl RecallMonitor {
                 self.searcher.resources.spawn_background(process);
             }
         }
-        Ok(())
+        Ok(correction)
     }
 
     /// Runs until the inbox is empty.
@@ -259,6 +266,9 @@ impl RecallMonitor {
         let (mut learner, Some(measurer)) = self.lock_learner(table, learning).await? else {
             return Ok(false);
         };
+        if learner.commit_local_corrections(&measurer).await? {
+            return Ok(true);
+        }
         let bursts = learner.record_shares(&reports);
         if !bursts.is_empty() {
             learner.handle_bursts(&measurer, bursts).await?;
@@ -366,11 +376,12 @@ impl RecallMonitor {
             })?;
             let run_step = async {
                 let has_changed = learner.measure_changed_index(&measurer).await?;
-                learner.add_queries(&measurer, std::mem::take(&mut queries)).await?;
+                learner.add_request_queries(&measurer, std::mem::take(&mut queries)).await?;
                 self.learners.evict_other_learners(&learning, true);
                 Result::<_>::Ok(
                     has_changed
-                        || learner.run_step(&measurer, QuerySource::CalibrateRequest).await?,
+                        || learner.run_step(&measurer, QuerySource::CalibrateRequest).await?
+                        || learner.check_admitted_samples(&measurer).await?,
                 )
             };
             match run_step.await {

@@ -8,6 +8,7 @@ use super::measured::MeasuredClasses;
 use super::sample::Sample;
 use crate::search::copies::{QuerySignature, ResultPositions};
 
+#[derive(Clone)]
 pub(super) struct PoolEntry {
     pub sample: Sample,
     pub observation: Observation,
@@ -62,9 +63,15 @@ impl Pool {
     /// Counts each of `entries` that repeats an earlier one, and adds the others.
     pub fn add_entries(&mut self, measured: &MeasuredClasses, entries: Vec<PoolEntry>) {
         let start = self.entries.len();
+        self.merge_entries(&measured.classes, entries);
+        self.classify_entries(measured, start);
+    }
+
+    /// As [`Self::add_entries`], but it neither assigns nor drops any.
+    pub fn merge_entries(&mut self, classes: &TrafficClasses, entries: Vec<PoolEntry>) {
         for entry in entries {
             let copy = self.entries.iter_mut().find_map(|known| {
-                Some((known.measure_copy_distance(&entry, &measured.classes)?, &mut known.sample))
+                Some((known.measure_copy_distance(&entry, classes)?, &mut known.sample))
             });
             match copy {
                 Some((distance, sample)) => {
@@ -75,7 +82,6 @@ impl Pool {
                 None => self.entries.push(entry),
             }
         }
-        self.classify_entries(measured, start);
     }
 
     /// Assigns the entries from `start` on to the classes, and drops those that their strata do not need.

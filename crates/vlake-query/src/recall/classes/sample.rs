@@ -52,6 +52,8 @@ pub(super) struct AuditedSearch {
     pub recall: f64,
     /// Measured only if `recall` is below 1.
     pub effort_recalls: Option<EffortRecalls>,
+    /// Whether it had to leave out a correction that the table could not commit.
+    pub omits_correction: bool,
 }
 
 /// A live query, with what is known of its true neighbors.
@@ -105,14 +107,15 @@ impl Sample {
     /// Returns a sample of the same search for another `vector`, without neighbors.
     pub fn replace_vector(self, vector: Arc<[f32]>) -> Self {
         let Self { k, filter, file_id_end, source_row, .. } = self;
-        Self { source_row, ..Self::new(LiveQuery { vector, k, filter, snapshot: 0, file_id_end }) }
+        let query = LiveQuery { vector, k, filter, file_id_end, ..LiveQuery::default() };
+        Self { source_row, ..Self::new(query) }
     }
 
     /// `truth` has the exact neighbors of a stored row among `row_count` rows, so the sample needs no reference search.
     pub fn for_stored_row(truth: TestQuery, metric: Metric, row_count: u64) -> Self {
         let (vector, file_id_end) = (normalize_query(metric, &truth.vector), FileId::MAX);
         let (truth, source_row) = truth.remove_own_row(metric, vector.clone());
-        let query = LiveQuery { vector, k: PROMISED_K, filter: None, snapshot: 0, file_id_end };
+        let query = LiveQuery { vector, k: PROMISED_K, file_id_end, ..LiveQuery::default() };
         let sample = Self::new(query);
         Self { truth, source_row, reference_row_count: row_count, is_validated: true, ..sample }
     }
@@ -211,7 +214,10 @@ impl Evaluator<'_> {
         query: LiveQuery,
         is_validated: bool,
     ) -> Result<Option<AuditedSearch>> {
-        let path = load_calibrated_path(self.context, self.index, Some(PROMISED_RECALL)).await?;
+        let (target, allows_correction) = (Some(PROMISED_RECALL), query.allows_local_correction);
+        let omits_correction = !allows_correction && self.index.get_corrected_classes().is_some();
+        let path =
+            load_calibrated_path(self.context, self.index, target, allows_correction).await?;
         let Some((mut sample, path)) = self.bind_sample(Sample::new(query)).ok().zip(path) else {
             return Ok(None);
         };
@@ -225,7 +231,7 @@ impl Evaluator<'_> {
             true => Some(self.measure_curve(&mut sample).await?.all),
             false => None,
         };
-        Ok(Some(AuditedSearch { membership, sample, recall, effort_recalls }))
+        Ok(Some(AuditedSearch { membership, sample, recall, effort_recalls, omits_correction }))
     }
 
     async fn measure_curve(&self, sample: &mut Sample) -> Result<QueryRecalls> {

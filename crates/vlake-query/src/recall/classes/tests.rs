@@ -19,7 +19,7 @@ fn create_query(seed: u64, spread: f32) -> LiveQuery {
     let draw_value =
         |index| spread * (draw_index(seed * DIMENSION + index, 1000) as f32 / 1000.0 - 0.5);
     let vector = (0..DIMENSION).map(draw_value).collect();
-    LiveQuery { vector, k: PROMISED_K, filter: None, snapshot: 1, file_id_end: 1 }
+    LiveQuery { vector, k: PROMISED_K, snapshot: 1, file_id_end: 1, ..LiveQuery::default() }
 }
 
 fn create_measurement(seed: u64, search_count: usize, recalls: EffortRecalls) -> Measurement {
