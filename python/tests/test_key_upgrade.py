@@ -37,7 +37,6 @@ def test_keyed_ingest_of_the_first_release_is_not_committed_again(directory: Pat
     assert (result.returncode, "an earlier release" in result.stderr) == (1, True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="081f52b did not record `defer`")
 def test_deferred_append_of_format_2_repeats_with_its_first_snapshot(directory: Path) -> None:
     with run_node(directory / "append/store") as (_, url):
         response = append_deferred_rows(url)

@@ -1,14 +1,14 @@
-# A deferred append of 081f52b returns a later snapshot when it is repeated after the upgrade (open)
+# A deferred append of 081f52b returned a later snapshot when it was repeated after the upgrade
 
-**Found by** an independent tester of upgrades (a model), and repeated once.
+**Found by** an independent tester of upgrades (a model).
 
-**Symptom.** 081f52b answered a keyed append with `defer=true` with snapshot 13. After a flush and the upgrade, its repeat got 16. It commits nothing, and
-that snapshot has the rows.
+**Symptom.** 081f52b answered a keyed append with `defer=true` with snapshot 13. After a flush and the upgrade, its repeat got 16. It committed nothing, and that snapshot has the rows.
 
-**Cause** (from reading). 081f52b did not [record that a write was deferred](../commits/repeated-key-returns-snapshot-without-its-rows.md), so the repeat returns the
-snapshot that made the rows visible.
+**Cause.** Only format version 3 began to [record in the key index](../commits/repeated-key-returns-snapshot-without-its-rows.md) that a write was deferred. A first reading concluded that 081f52b recorded it nowhere. That was wrong:
+its log entry has `limits.is_acknowledged`, and log entries are never deleted.
 
-**Not fixed**, and no fix was tried. It ends with the key, 24 hours after the write.
+**Fix.** Without a record, a deferred call reads the entry of its commit, and takes the flag from an entry of an earlier version. It finds the command by its row count, and does not read side objects.
 
-**Test.** `test_deferred_append_of_format_2_repeats_with_its_first_snapshot` in `python/tests/test_key_upgrade.py`, an expected failure on a store that
-081f52b wrote. It passes with the binary of 081f52b.
+**Cost.** At most one read, for a call with `defer=true` whose write has no record and is not the latest commit.
+
+**Test.** `test_deferred_append_of_format_2_repeats_with_its_first_snapshot` in `python/tests/test_key_upgrade.py`, on a store that 081f52b wrote.

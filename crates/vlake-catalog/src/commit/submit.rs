@@ -14,7 +14,7 @@ use crate::log::keys;
 use crate::log::objects::{Objects, REQUEST_CONCURRENCY, measure_content_bytes};
 use crate::log::{Body, Entry};
 use crate::state::State;
-use crate::state::command::{Change, Command};
+use crate::state::command::{Change, Command, Payload};
 use crate::state::keys::{CommitKey, Key};
 use crate::{DataFile, IdempotencyKey, Operation, Receipt, Snapshot, TableWriter};
 
@@ -259,7 +259,23 @@ impl TableWriter {
     pub async fn is_acknowledged_early(&self, seen: &Snapshot, receipt: Receipt) -> Result<bool> {
         let key =
             CommitKey { key: Key::for_acknowledged_write(receipt.first_file_id), content_hash: 0 };
-        Ok(self.search_head(seen, &key, None, receipt.snapshot - 1).await?.1.is_some())
+        if self.search_head(seen, &key, None, receipt.snapshot - 1).await?.1.is_some() {
+            return Ok(true);
+        }
+        if seen.get_id() <= receipt.snapshot {
+            return Ok(false);
+        }
+        // Before format version 3, only the log entry has recorded it.
+        let commands = match self.inner.log.read(receipt.snapshot).await {
+            Ok(Entry { rules_version: ..3, body: Body::Commands { commands, .. }, .. }) => commands,
+            Err(error) if error.kind() == ErrorKind::Unavailable => return Err(error),
+            _ => return Ok(false),
+        };
+        Ok(commands.iter().any(|command| {
+            let Payload::Inline(change) = &command.payload else { return false };
+            matches!(&**change, Change::Operation(operation @ Operation::GatedWrite { limits, .. })
+                if limits.is_acknowledged && operation.count_rows() == receipt.row_count)
+        }))
     }
 
     /// As [`Self::find_visible_receipt`] for a table that has been dropped since. Fails with
