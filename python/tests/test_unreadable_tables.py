@@ -12,6 +12,22 @@ def make_log_unreadable(table_directory):
     entry_path.symlink_to(entry_path.name)
 
 
+def test_list_has_the_unreadable_tables_that_are_not_dropped(tmp_path):
+    names = ["dropped", "kept", "recreated"]
+    with run_node(tmp_path, "--roles", "ingest") as (_, url), vlake.connect(url) as connection:
+        for name in names:
+            connection.create_table(name, 2)
+        for name in ["dropped", "recreated"]:
+            connection.drop_table(name)
+        connection.create_table("recreated", 2)
+    for name in names:
+        for entry_path in list((tmp_path / name / "log/0/000").iterdir()):
+            entry_path.unlink()
+            entry_path.symlink_to(entry_path.name)
+    with run_node(tmp_path, "--roles", "ingest") as (_, url), vlake.connect(url) as connection:
+        assert connection.list_tables() == ["kept", "recreated"]
+
+
 def test_table_is_indexed_beside_nine_unreadable_tables(tmp_path):
     names = [f"unreadable{index}" for index in range(9)]
     with run_node(tmp_path, "--roles", "ingest") as (_, url), vlake.connect(url) as connection:

@@ -175,12 +175,10 @@ async fn dropped_table_is_not_listed_while_reads_fail() {
     }
 }
 
-/// An open bug: see journal/bugs/commits/list-returns-dropped-tables.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the list has a dropped table")]
 async fn new_node_lists_no_dropped_table_whose_log_is_unreadable() {
     let (node, store) = start_node().await;
-    node.drop_table(TABLE, None).await.unwrap();
+    node.drop_table_with_reservation(TABLE, None, |_| true).await.unwrap();
     store.set_fault_hook(|request| request.path.starts_with("media/log/").then_some(Fault::Fail));
     let catalog = Catalog::new(Environment::for_test(2), Arc::new(store), None, Default::default());
     let names = catalog.list_tables().await.unwrap_or_default();

@@ -18,3 +18,12 @@
 | A call that revokes a key, or a number in each attempt | Either works, but only for clients that use it. |
 
 **Test.** `test_delayed_attempt_does_not_commit_after_its_repeat_was_refused`, an expected failure.
+
+**Why the node alone cannot end it.** These two histories give it the same requests in the same order:
+
+| Step | A delayed attempt | A corrected job |
+| --- | --- | --- |
+| 1 | The client sends the write, which a proxy holds | |
+| 2 | Its repeat arrives, and gets 400 | The write arrives, and gets 400 |
+| 3 | An operator ends the cause | An operator ends the cause |
+| 4 | The first attempt arrives, and must not commit | The job sends the write again with its key, and it must commit |

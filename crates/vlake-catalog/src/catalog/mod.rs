@@ -1,6 +1,7 @@
 //! The tables of one store.
 
 mod aliases;
+mod dropped_names;
 mod intent_records;
 mod memory;
 mod reservations;
@@ -250,6 +251,7 @@ impl Catalog {
         {
             return Err(error);
         }
+        let unreadable_names = &RwLock::new(names.clone());
         let is_listed = |table: Table| async move {
             match table.refresh_head().await {
                 // Only its log can tell whether a dropped table has been created again.
@@ -262,11 +264,18 @@ impl Catalog {
                 {
                     Err(error)
                 }
-                result => Ok(result.is_err() || table.get_cached_head().is_ok()),
+                Err(_) => {
+                    unreadable_names.write().push(table.get_name().to_owned());
+                    Ok(true)
+                }
+                Ok(()) => Ok(table.get_cached_head().is_ok()),
             }
         };
         names.extend(self.list_open_tables(is_listed).await?);
-        names.retain(|name| name != paths::ALIAS_LOG_NAME);
+        let unreadable_names = unreadable_names.read().clone();
+        let dropped_names =
+            Box::pin(self.select_dropped_names(unreadable_names, lists_unreadable_logs)).await?;
+        names.retain(|name| name != paths::ALIAS_LOG_NAME && !dropped_names.contains(name));
         names.sort_unstable();
         names.dedup();
         Ok(names)

@@ -16,6 +16,8 @@ use crate::state::keys::{CommitKey, Key, KeyRecord};
 use crate::{AttributeDefinition, Receipt, TableSettings};
 
 const MAX_ALIAS_COUNT: usize = 10_000;
+/// The tag of [`Key::for_dropped_name`] after a drop.
+pub(crate) const DROPPED_NAME_TAG: u64 = 1;
 
 /// The name of each alias's table.
 pub type Aliases = Arc<BTreeMap<String, Arc<str>>>;
@@ -91,6 +93,9 @@ impl State {
                 apply_alias(&mut self.aliases, name, table.as_ref())?;
                 self.alias_drop_ids.remove(name);
                 self.alias_drop_ids.extend(drop_id.map(|id| (name.clone(), id)));
+                if drop_id.is_some() {
+                    self.record_name_status(name, true);
+                }
             }
             NameAction::Reserve(intent) => {
                 self.check_not_reserved_after(name, *checked_snapshot)?;
@@ -104,13 +109,28 @@ impl State {
                 let receipt = Receipt { snapshot: self.id, row_count: 0, first_file_id: 0 };
                 let record = KeyRecord::Commit { content_hash: 0, receipt };
                 self.recent_keys.insert(Key::for_reserved_name(name), record);
+                if matches!(intent, LifecycleIntent::Create { .. }) {
+                    self.record_name_status(name, false);
+                }
             }
             NameAction::Release => {
-                let snapshot = self.reserved_names.remove(name).map(|it| it.snapshot);
+                let reservation = self.reserved_names.remove(name);
+                let snapshot = reservation.as_ref().map(|it| it.snapshot);
                 require!(snapshot == Some(*checked_snapshot), "{name:?} has another reservation");
+                if reservation.is_some_and(|it| it.intent == LifecycleIntent::Drop) {
+                    self.record_name_status(name, true);
+                }
             }
         }
         Ok(())
+    }
+
+    fn record_name_status(&mut self, name: &str, is_dropped: bool) {
+        if !self.is_entry_before(5) {
+            let version_tag = if is_dropped { DROPPED_NAME_TAG } else { 0 };
+            let record = KeyRecord::FileTag { snapshot: self.id, version_tag };
+            self.recent_keys.insert(Key::for_dropped_name(name), record);
+        }
     }
 
     /// Also finds a reservation that has been released since.

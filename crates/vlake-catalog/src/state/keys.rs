@@ -40,6 +40,11 @@ impl Key {
         Self(xxh3_128_with_seed(name.as_bytes(), 30).to_be_bytes())
     }
 
+    /// Its record tells whether a drop or a creation of `name` was the later one.
+    pub fn for_dropped_name(name: &str) -> Self {
+        Self(xxh3_128_with_seed(name.as_bytes(), 47).to_be_bytes())
+    }
+
     /// Its record has the rank of a file that has become visible after later ones.
     pub fn for_late_file(file_id: FileId) -> Self {
         Self(xxh3_128_with_seed(&file_id.to_le_bytes(), 31).to_be_bytes())
