@@ -1,12 +1,14 @@
 """A table that was opened by an alias follows it, but no call spans two tables."""
 
 import pickle
+import subprocess
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pytest
+from conftest import BINARY, run_node
 
 import vlake
 from vlake._transport import Transport
@@ -125,11 +127,6 @@ def test_append_to_a_table_that_was_created_again_adds_no_column(tmp_path: Path)
         assert rows.num_rows == 1 and "vector" not in rows.column_names
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/aliases/client-repeat-commits-into-alias-table.md",
-)
 def test_keyed_repeat_does_not_reach_the_alias_that_has_replaced_its_table(tmp_path: Path) -> None:
     rows = [{"id": 1, "vector": [1.0]}]
     with vlake.connect(tmp_path) as lake:
@@ -140,6 +137,24 @@ def test_keyed_repeat_does_not_reach_the_alias_that_has_replaced_its_table(tmp_p
         with suppress(vlake.VlakeError):
             lake.open_table("media").append(rows, idempotency_key="batch-1")
         assert new_table.count_rows() == 0
+        assert lake.open_table("media").append(rows, idempotency_key="batch-2").row_count == 1
+
+
+def test_keyed_repeat_of_a_command_does_not_reach_the_alias_of_its_name(tmp_path: Path) -> None:
+    with run_node(tmp_path) as (_, url), vlake.connect(url) as lake:
+
+        def run_ingest(key: str) -> int:
+            command = [str(BINARY), "ingest", "media", "-", "--idempotency-key", key, "--url", url]
+            rows = b'{"id": 1, "vector": [1]}\n'
+            return subprocess.run(command, input=rows, check=False).returncode
+
+        lake.create_table("media", 1)
+        assert run_ingest("batch-1") == 0
+        new_table = lake.create_table("new", 1)
+        lake.drop_table("media")
+        lake.set_alias("media", "new")
+        assert (run_ingest("batch-1"), new_table.count_rows()) == (1, 0)
+        assert (run_ingest("batch-2"), new_table.count_rows()) == (0, 1)
 
 
 @pytest.mark.parametrize("call", ["search", "get"])

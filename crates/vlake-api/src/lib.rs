@@ -63,6 +63,8 @@ pub const ID_FORMAT_HEADER: &str = "vlake-id-format";
 pub const SEEN_SNAPSHOT_HEADER: &str = "vlake-seen-snapshot";
 /// The [`TableStatus::uuid`] of the table that a call is meant for. On any other, the call gets `table_not_found`.
 pub const TABLE_UUID_HEADER: &str = "vlake-table-uuid";
+/// The alias by which the caller has found the table in the path. A key is then also scoped to that name.
+pub const ALIAS_HEADER: &str = "vlake-alias";
 /// For a registration, a snapshot from before the listing that has found its files to be new.
 pub const LISTED_SNAPSHOT_HEADER: &str = "vlake-listed-snapshot";
 pub const MAX_IDEMPOTENCY_KEY_SIZE_BYTES: usize = 256;

@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use reqwest::header::HeaderValue;
 use reqwest::{Request, Url};
 use serde::Deserialize;
-use vlake_api::TABLE_UUID_HEADER;
+use vlake_api::{ALIAS_HEADER, TABLE_UUID_HEADER};
 
 /// The fields of a status that identify its table.
 #[derive(Clone, Deserialize)]
@@ -41,7 +41,11 @@ impl PinnedTables {
         let (prefix, name, call) = split_table_path(request.url())?;
         let table = self.find_table(name)?;
         let path = format!("{prefix}{TABLES_PATH}{}{call}", table.name);
+        let alias = HeaderValue::try_from(name).ok().filter(|_| name != table.name);
         request.url_mut().set_path(&path);
+        if let Some(alias) = alias {
+            request.headers_mut().insert(ALIAS_HEADER, alias);
+        }
         request.headers_mut().insert(TABLE_UUID_HEADER, HeaderValue::try_from(table.uuid?).ok()?);
         Some(())
     }

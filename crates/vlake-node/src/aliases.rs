@@ -97,8 +97,17 @@ impl Node {
         Ok(deadline.extend_by(duration.saturating_sub(Deadline::CALL_TIMEOUT)))
     }
 
-    /// Fails if a dropped table with the name of `alias` has committed `idempotency_key`.
-    pub async fn check_alias_key(&self, alias: &str, idempotency_key: &str) -> Result<()> {
+    /// Fails if a dropped table with the name of `alias` has committed `idempotency_key`. It reads the aliases
+    /// only if this node does not know that `alias` points to `table`.
+    pub async fn check_alias_key(
+        &self,
+        alias: &str,
+        table: &str,
+        idempotency_key: &str,
+    ) -> Result<()> {
+        if self.shared.catalog.find_cached_alias(alias).as_deref() != Some(table) {
+            run_call("reading the aliases", self.shared.catalog.read_aliases()).await?;
+        }
         let check = self.shared.catalog.check_alias_key(alias, idempotency_key);
         run_call("finding the key", Box::pin(check)).await
     }

@@ -1,11 +1,16 @@
-# A client's keyed repeat commits into the table of a later alias (open)
+# A client's keyed repeat committed into the table of a later alias
 
 **Found by** an independent tester (a model).
 
-**Symptom.** A keyed append succeeds, its table is dropped, and an alias takes the name. A job that opens the name again and repeats the append commits into the alias's table. [Over HTTP](keyed-repeat-commits-into-alias-table.md) it gets 409.
+**Symptom.** A keyed append succeeded, its table was dropped, and an alias took the name. A job that opened the name again and repeated the append committed into the alias's table. [Over HTTP](keyed-repeat-commits-into-alias-table.md) it got 409.
 
-**Cause.** The node searches the dropped table's keys only for a path with the alias. Python and the command line resolve the alias first, and write by the table's name.
+**Cause.** The node searched the dropped table's keys only for a path with the alias. Python and the command line resolve the alias first, and write by the table's name.
 
-**No fix was tried.** The request would have to name the alias beside the table, and the node would have to authorize both. Sending the write through the alias would lose the receipt of a retry after the alias has changed.
+**Fix.** Both send the alias in the header `Vlake-Alias`, and the node makes the same check for it, if the token allows that name. The header can only cause a refusal.
+That alone did not stop `ingest`, whose key is in the path of its load. So the beginning of a load checks that key, also over HTTP.
 
-**Test.** `test_keyed_repeat_does_not_reach_the_alias_that_has_replaced_its_table`, an expected failure.
+**Rejected.** Sending the write through the alias would lose the receipt of a retry after the alias has changed.
+
+**Cost.** A node reads the aliases for such a write only if its cached ones do not lead to that table. A write by a table's own name has no header.
+
+**Tests.** `test_keyed_repeat_does_not_reach_the_alias_that_has_replaced_its_table` and `test_keyed_repeat_of_a_command_does_not_reach_the_alias_of_its_name` in `python/tests/test_aliases.py`.

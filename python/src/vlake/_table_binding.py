@@ -14,6 +14,7 @@ from vlake._http import StalledAttempts
 from vlake._transport import Transport
 
 _UUID_HEADER = "Vlake-Table-Uuid"
+_ALIAS_HEADER = "Vlake-Alias"
 _MAX_RECORDED_SNAPSHOT_COUNT = 4096
 
 
@@ -158,6 +159,9 @@ class BoundTransport(Transport):
         while True:
             path = get_table_path(self.table.name) + call if self._is_resolved else path
             headers = headers | {_UUID_HEADER: self.table.uuid}
+            if is_write and self.table.name != self._history.name:
+                # A dropped table with the name of the alias may have the key.
+                headers[_ALIAS_HEADER] = self._history.name
             try:
                 response = self._parent._call(method, path, body, headers, stalled_attempts)
             except TableNotFoundError as error:

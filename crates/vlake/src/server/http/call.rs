@@ -66,6 +66,12 @@ impl<'a> Call<'a> {
         Self { scope, name: table_and_name.unwrap_or_default().1, access, is_audited }
     }
 
+    /// The key in the path of a call on a load. It is the idempotency key of the load's first commit.
+    pub fn find_load_key(&self) -> Option<Cow<'a, str>> {
+        let key = self.name.strip_prefix("loads/").filter(|key| !key.contains('/'))?;
+        Some(percent_decode_str(key).decode_utf8_lossy())
+    }
+
     /// Whether the call's body adds, changes or deletes rows.
     pub fn writes_rows(&self) -> bool {
         self.access == Write

@@ -47,7 +47,7 @@ use metrics_exporter_prometheus::PrometheusHandle;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tower::ServiceExt;
-use vlake_api::IDEMPOTENCY_KEY_HEADER;
+use vlake_api::{ALIAS_HEADER, IDEMPOTENCY_KEY_HEADER};
 use vlake_catalog::{ALIAS_LOG_NAME, IdempotencyKey};
 use vlake_core::{Compute, Error, ErrorKind, Resource, Result, SlowStorePolicy};
 use vlake_node::Node;
@@ -293,12 +293,16 @@ impl Api {
         content: Bytes,
     ) -> Result<Response> {
         let catalog = self.services.node.get_catalog();
-        if call.access != Access::Read
-            && let Some(alias) = call.get_table().filter(|name| table != Some(*name))
-            && let Some(Ok(key)) =
-                parts.headers.get(IDEMPOTENCY_KEY_HEADER).map(|it| str::from_utf8(it.as_bytes()))
-        {
-            Box::pin(self.services.node.check_alias_key(alias, key)).await?;
+        if let Some(table) = table.filter(|_| call.access != Access::Read) {
+            let get_header = |name| str::from_utf8(parts.headers.get(name)?.as_bytes()).ok();
+            // A client that has resolved an alias itself writes by the table's name.
+            let named_alias = get_header(ALIAS_HEADER).filter(|alias| grant.allows_table(alias));
+            if let Some(alias) = call.get_table().filter(|name| *name != table).or(named_alias) {
+                let load_key = call.find_load_key().filter(|_| parts.method == Method::POST);
+                if let Some(key) = load_key.as_deref().or(get_header(IDEMPOTENCY_KEY_HEADER)) {
+                    Box::pin(self.services.node.check_alias_key(alias, table, key)).await?;
+                }
+            }
         }
         let binding =
             table.map_or(Ok(None), |it| TableBinding::from_request(parts, catalog, it))?;
