@@ -44,7 +44,7 @@ from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.table.update import RemoveSchemasUpdate
 from pyiceberg.transforms import BucketTransform
 from pyiceberg.typedef import Record
-from pyiceberg.types import DoubleType, LongType, StringType
+from pyiceberg.types import BinaryType, DoubleType, LongType, StringType
 
 import vlake
 
@@ -230,6 +230,20 @@ def test_attribute_of_a_column_that_was_promoted_before_its_inference_has_64_bit
         assert_equal_rows(table, source.scan().to_arrow())
         source.append(create_rows([row_id], ratio=lambda _: 0.1))
         table.sync(iceberg=source)
+
+
+@pytest.mark.parametrize("is_text", [False, True])
+def test_column_that_changes_between_string_and_binary_keeps_its_bytes(lake, catalog, is_text):
+    name, values = f"retyped{int(is_text)}", [b"cafe", "cafe"]
+    old_value, new_value = values if is_text else reversed(values)
+    table = lake.create_table(name)
+    source = create_source(catalog, name, create_rows([1]).append_column("word", [[old_value]]))
+    with source.update_schema() as update:
+        update.update_column("word", StringType() if is_text else BinaryType())
+    source.append(create_rows([2]).append_column("word", [[new_value]]))
+    table.sync(iceberg=source)
+    for rows in [table.get([1, 2], columns=["word"]), table.scan(columns=["word"]).read_all()]:
+        assert rows["word"].to_pylist() == [new_value] * 2
 
 
 def test_dropped_source_that_no_sync_has_seen_is_refused(lake, catalog):

@@ -1,4 +1,4 @@
-# Open without a replacement: a stale catalog replica restores abandoned Iceberg commits that no sync has seen
+# Without a replacement, a stale catalog replica restores abandoned Iceberg commits that no sync has seen (open)
 
 **Found by** a review of the [source binding](../../source-binding.md), and reproduced by an independent tester (a model).
 

@@ -52,6 +52,17 @@ impl DeclaredSchema {
         text.and_then(|text| serde_json::from_str(text).ok()).unwrap_or_default()
     }
 
+    /// The top-level columns of strings or of bytes. Parquet stores both alike, so a source may change one
+    /// into the other without a rewrite.
+    pub(crate) fn list_byte_types(version: &SourceVersion) -> BTreeMap<String, LeafType> {
+        let select = |(name, declared_type)| match declared_type {
+            DeclaredType::Leaf(it) if it == "string" => Some((name, LeafType::String)),
+            DeclaredType::Leaf(it) if it == "binary" => Some((name, LeafType::Binary)),
+            _ => None,
+        };
+        Self::parse_other_columns(version).into_iter().filter_map(select).collect()
+    }
+
     pub fn extend_fingerprint(&self, fingerprint: String) -> String {
         format!("{fingerprint}\n{}\n{}", json!(self), json!(self.other_columns))
     }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use parquet::basic::Type as PhysicalType;
 use vlake_api::ColumnValues;
 use vlake_core::Result;
 use vlake_filter::{ColumnBuilder, ID_ATTRIBUTE, Value};
@@ -110,6 +111,14 @@ impl FileDecoder {
                     let mut leaf = schema.leaves[index];
                     if let LeafType::Partition { is_text } = &mut leaf.leaf_type {
                         *is_text = column.is_text_partition;
+                    }
+                    // A UUID is declared as a string too, but has a fixed length.
+                    if let Some(declared_type) = read.declared_byte_types.get(&column.name)
+                        && column.has_unknown_type
+                        && matches!(leaf.leaf_type, LeafType::String | LeafType::Binary)
+                        && descriptor.column(index).physical_type() == PhysicalType::BYTE_ARRAY
+                    {
+                        leaf.leaf_type = *declared_type;
                     }
                     leaves.add_leaf(&file.layout, &metadata, index, leaf)?;
                     let entries = leaves.leaves.get_mut(&index).expect("it was added");

@@ -13,7 +13,7 @@ mod spans;
 mod stored_rows;
 mod variant;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde_json::value::RawValue;
@@ -27,7 +27,7 @@ use super::points::{self, MEMORY_LIMIT_BYTES, restore_order, sort_rows};
 use crate::attributes::AttributeWriter;
 use crate::descriptions::{describe_summary, fit_description, has_period};
 use crate::errors::{catch_decoder_panic, format_column_names};
-use crate::schema::{DeclaredSchema, encode_json_string};
+use crate::schema::{DeclaredSchema, LeafType, encode_json_string};
 use decoder::FileDecoder;
 pub(crate) use entries::LeafEntries;
 use extensions::ExtensionTypes;
@@ -45,6 +45,8 @@ pub struct ColumnRead {
     columns: Arc<[RequestedColumn]>,
     /// Is empty for a comparison of files, which reads their own fields.
     declared_schema: Arc<DeclaredSchema>,
+    /// The source's type of each column whose files disagree, if that is a string or binary.
+    declared_byte_types: Arc<BTreeMap<String, LeafType>>,
     /// The index of the vector column in `columns`, if all files have 32-bit floats there. Those are read
     /// by their offsets, and not by decoding the levels of whole pages.
     vector_index: Option<usize>,
@@ -133,11 +135,13 @@ impl ColumnRead {
                 && matches!(arrow_type, Some(ArrowType::Described(text)) if **text == *r#"{"list":"float32"}"#)
         };
         let vector_index = names.iter().position(has_plain_vectors);
-        Ok(Self {
-            declared_schema,
-            vector_index,
-            ..Self::from_names(snapshot, names, budgets, max_buffer_bytes)
-        })
+        let read = Self::from_names(snapshot, names, budgets, max_buffer_bytes);
+        let declared_byte_types = (snapshot.get_source())
+            .filter(|_| read.columns.iter().any(|column| column.has_unknown_type))
+            .map(DeclaredSchema::list_byte_types)
+            .unwrap_or_default()
+            .into();
+        Ok(Self { declared_schema, declared_byte_types, vector_index, ..read })
     }
 
     /// Also takes the columns of files that `snapshot` does not have yet.
@@ -161,6 +165,7 @@ impl ColumnRead {
         Self {
             columns: columns.collect(),
             declared_schema: Arc::default(),
+            declared_byte_types: Arc::default(),
             vector_index: None,
             is_for_arrow: false,
             dimension: snapshot.get_settings().dimension,
