@@ -332,7 +332,7 @@ fn build_attribute_column(
 }
 
 /// A type that holds all values of a column whose files may disagree, as those of JSON appends do.
-fn find_common_type(column: &Column) -> Option<DataType> {
+pub(crate) fn find_common_type(column: &Column) -> Option<DataType> {
     use AttributeType::{Float32, Float64, Integer, StringList};
     let declared_types = Vec::from_iter(column.natural_types.iterate_widest_first());
     let is_convertible = |value_type| column.convertible_types.contains(value_type);

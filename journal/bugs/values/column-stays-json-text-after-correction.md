@@ -7,6 +7,8 @@
 **Cause.** The catalog's summary of a column only grows, and a scan's schema follows from it.
 
 **Not fixed.** An update now refuses such a value where other rows would lose their type, which leaves only numbers, strings and booleans ([column-types.md](../../column-types.md)).
-A fix needs a survey of the live rows of all files and a new revision of the summary, as a change of the attributes has. That was not attempted.
+A fix needs a survey of the live rows of all files and a new revision of the summary, as a change of the attributes has. A purge could do that with the existing `ReplaceColumns`. That was designed and not built:
+the operation needs a moment without an append, abandons a running build, and gives 503 to each write that overlaps it. Each purge of a table with a mixed column would also read that column of many files.
+An update of such a column no longer [turns its text into strings](json-text-through-pandas-becomes-string.md), apart from numbers and booleans.
 
 **Test.** `test_scan_type_recovers_after_a_value_is_corrected` in `python/tests/test_value_round_trips.py` is a strict expected failure.

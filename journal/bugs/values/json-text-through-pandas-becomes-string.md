@@ -1,4 +1,4 @@
-# JSON text that is sent back through pandas becomes a string (open)
+# The JSON text of a number that is sent back through pandas becomes a string (open)
 
 **Found by** an independent tester (a model).
 
@@ -6,12 +6,18 @@
 
 **Cause.** Those forms drop `arrow.json`, and a requested string is stored as a string.
 
-**Partial fix.** A JSON column whose values have no attribute type, such as objects, refuses a requested string that is the JSON of an object, an array or a string. Python names the type of such a `str`.
+**Fixed for objects, arrays and strings.** A column refuses a requested string that is the JSON of one of those, if reads can return it as JSON text. Python names the type of such a `str`.
+At first only a column whose values had no attribute type did so. Now the scan's own rule decides, which adds columns of JSON strings and those with values of several kinds. One such value refuses the whole update.
 
-**Still open.** The text of a number or a boolean still becomes a string. So does each value of a column with a file, also a JSON one, whose values all have one attribute type: the summary does not tell that a file has the JSON type.
+**Why the rest cannot be fixed.** It takes an update whose values in that column are all numbers or booleans. The column `title` has `"Harbour"` and `1984`:
 
-**Rejected.** Parsing each string, or refusing each that is valid JSON: the title `"1984"` could then not be stored.
+| | The user | The right value |
+| --- | --- | --- |
+| 1 | scans the second row, and writes back `to_pylist()`, which is `[{"id": 1, "title": "1984"}]` | the number |
+| 2 | corrects that row with `[{"id": 1, "title": "1984"}]` | the string |
 
-**Tests.** `test_json_text_that_has_lost_its_type_is_refused` in `python/tests/test_value_round_trips.py`. `test_json_text_of_scalars_keeps_its_values_through_pandas` is a strict expected failure.
+The client gets equal objects, on equal tables. A refusal of both would refuse the plain correction, and every later title that looks like a number.
 
-**Cost.** Python must send such a string for a JSON column as JSON text with the type `pyarrow.json_()`.
+**Tests.** `test_json_text_that_has_lost_its_type_is_refused` and `test_json_text_of_scalars_keeps_its_values_through_pandas` in `python/tests/test_value_round_trips.py`. `test_json_text_of_a_number_keeps_its_value_through_pandas` is a strict expected failure.
+
+**Cost.** Python must send a string that is such JSON as JSON text with the type `pyarrow.json_()`, for those columns.

@@ -12,13 +12,14 @@ use parquet::arrow::{
 use parquet::file::metadata::{FileMetaData, KeyValue};
 use serde_json::Value;
 use serde_json::value::RawValue;
-use vlake_catalog::{ArrowType, Column, Snapshot};
+use vlake_catalog::{ArrowType, Column, Extensions, Snapshot};
 use vlake_core::Error;
 use vlake_filter::{AttributeType, TypeSet};
 
 use super::column_types::RequestedType;
 use super::json::{Cells, build_column};
 use crate::InputRules;
+use crate::arrow_rows::find_common_type;
 use crate::attributes::{convert_json, describe_attribute, summarize_type};
 use crate::descriptions::{
     describe_summary, find_common_description, fit_description, has_period, map_leaves,
@@ -187,10 +188,12 @@ impl<'a> NewColumn<'a> {
         Err(create_error(*cell, problem))
     }
 
-    /// Parquet's JSON type has neither a description nor an attribute type.
+    /// Whether a read may return the column as JSON text: it has Parquet's JSON type, or values of several kinds.
     fn is_json_column(&self) -> bool {
-        let is_untyped =
-            |it: &Column| it.has_values() && it.natural_types == TypeSet::from_iter([]);
+        let is_untyped = |it: &Column| {
+            let lacks_type = it.extensions == Extensions::None && find_common_type(it).is_none();
+            it.has_values() && (lacks_type || it.natural_types == TypeSet::from_iter([]))
+        };
         self.attribute_type.is_none()
             && self.description.is_none()
             && self.summary.is_some_and(is_untyped)
