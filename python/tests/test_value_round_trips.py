@@ -450,7 +450,6 @@ def test_json_text_that_has_lost_its_type_is_refused(create_table, text):
     assert table.scan("id = 0", columns=["value"]).read_all()["value"].to_pylist() == [text]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pandas drops the JSON type")
 @pytest.mark.parametrize("titles", [["Harbour", 1984], pa.array(['"a"', '"b"'], pa.json_())])
 def test_json_text_of_scalars_keeps_its_values_through_pandas(create_table, url, titles):
     table = create_table(2)
@@ -460,6 +459,33 @@ def test_json_text_of_scalars_keeps_its_values_through_pandas(create_table, url,
     with contextlib.suppress(vlake.InvalidArgumentError):
         table.update(table.scan(columns=["title"]).read_all().select(["id", "title"]).to_pandas())
     assert get_json_values(url, table, [0, 1], ["title"]) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pandas drops the JSON type")
+def test_json_text_of_a_number_keeps_its_value_through_pandas(create_table, url):
+    table = create_table(2)
+    for row_id, title in enumerate(["Harbour", 1984]):
+        table.append(create_rows([row_id], title=[title]))
+    expected = get_json_values(url, table, [1], ["title"])
+    rows = table.scan("id = 1", columns=["title"]).read_all().select(["id", "title"])
+    with contextlib.suppress(vlake.InvalidArgumentError):
+        table.update(rows.to_pandas())
+    assert get_json_values(url, table, [1], ["title"]) == expected
+
+
+@pytest.mark.parametrize(
+    "value", [[np.nan, 1.5, None], [np.nan], np.array([np.nan, 2], "f4"), {"score": np.nan}]
+)
+def test_update_from_dicts_keeps_a_nested_nan_as_an_upsert_does(create_table, value):
+    table = create_table(2)
+    table.append(create_rows([0, 1, 2]))
+    table.update([{"id": 0, "value": value}, {"id": 1, "value": np.nan}])
+    table.update(filter="id = 2", values={"value": value})
+    table.upsert([{"id": 3, "vector": [1.0, 0.0], "value": value}])
+    values = table.scan(columns=["value"]).read_all().sort_by("id")["value"].to_pylist()
+    # NaN differs from itself.
+    assert "nan" in repr(values[3])
+    assert repr(values) == repr([values[3], None, values[3], values[3]])
 
 
 def test_update_keeps_the_annotation_of_uuids(create_table, store):

@@ -3,6 +3,7 @@
 import json
 import subprocess
 from pathlib import Path
+from typing import Any
 from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
@@ -132,24 +133,98 @@ def test_ingest_of_an_export_is_refused_with_its_conversion(
     assert read_rows(copy) == read_rows(source)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/updates/updated-row-outlives-its-file.md",
+@pytest.mark.parametrize("form", ["pandas", "dicts"])
+@pytest.mark.parametrize("call", ["get", "search"])
+@pytest.mark.parametrize("id_column", ["id", "key"])
+def test_unmarked_result_stores_none_of_its_fields(
+    create_table: CreateTable, form: str, call: str, id_column: str
+) -> None:
+    table = create_table(2, id_column=id_column)
+    own_columns = OWN_COLUMNS | {"id": [70, 71], "query_index": [7, 8]}
+    table.append(own_columns | {id_column: [0, 1], "vector": VECTORS})
+    expected = read_rows(table)
+
+    def read_result(columns: list[str], include_vectors: bool) -> Any:
+        options: Any = {"columns": columns, "include_vectors": include_vectors}
+        rows = table.get([0, 1], **options) if call == "get" else table.search([[1, 0]], **options)
+        return rows.to_pandas() if form == "pandas" else rows.to_pylist()
+
+    for columns in [["title"], ["title", id_column, "distance"]]:
+        assert table.update(read_result(columns, include_vectors=False)).row_count == 2
+        assert read_rows(table) == expected
+    copy = create_table(2, id_column=id_column)
+    copy.append(read_result(["title", "distance"], include_vectors=True))
+    rows = copy.get([0, 1], columns=["*"], include_vectors=False).drop_columns(["file", "row"])
+    assert set(rows.column_names) == {"id", id_column, "title", "distance"}
+    assert rows["distance"].to_pylist() == OWN_COLUMNS["distance"]
+
+
+@pytest.mark.parametrize("case", ["no suffix", "plain row", "no columns"])
+def test_each_row_of_a_json_export_is_recognized(
+    create_table: CreateTable, url: str, store: Path, case: str
+) -> None:
+    table, rows = create_table(2), pa.table({"id": [0, 1], "vector": VECTORS} | OWN_COLUMNS)
+    if case == "no suffix":
+        pq.write_table(rows, store / f"{table.name}-000000_0")
+        table.add_files([f"{table.name}-000000_0"])
+    else:
+        table.append(rows)
+    expected = read_rows(table)
+    scan = [str(BINARY), "scan", table.name, "--include-vectors", "--json", "--url", url]
+    export = subprocess.check_output(scan + ["--columns", "*"] * (case != "no columns"))
+    export += b'{"id": 3, "vector": [1, 1], "title": "c"}\n' * (case == "plain row")
+    ingest = [str(BINARY), "ingest", table.name, "-", "--upsert", "--url", url]
+    result = subprocess.run(ingest, input=export, capture_output=True, check=False)
+    assert b"those of a scan" in result.stderr
+    assert read_rows(table) == expected
+
+
+@pytest.mark.parametrize(
+    ("row_format", "columns"), [("arrow", ["*"]), ("arrow", ["title"]), ("parquet", ["*"])]
 )
-@pytest.mark.parametrize("has_new_vectors", [False, True])
-def test_updated_row_follows_the_removal_of_its_file(
-    create_table: CreateTable, store: Path, has_new_vectors: bool
+def test_arrow_scan_is_refused_over_http(
+    create_table: CreateTable, url: str, row_format: str, columns: list[str]
 ) -> None:
     table = create_table(2)
-    old_name, new_name = f"{table.name}-old.parquet", f"{table.name}-new.parquet"
-    new_vectors = [[2.0, 1.0], [1.0, 2.0]]
-    pq.write_table(pa.table({"id": [0, 1], "vector": VECTORS}), store / old_name)
-    pq.write_table(pa.table({"id": [0, 1], "vector": new_vectors}), store / new_name)
-    table.add_files([old_name])
-    table.update([{"id": 0, "title": "a"}])
-    table.add_files([new_name] if has_new_vectors else [], remove=[old_name])
-    assert table.get([0, 1])["vector"].to_pylist() == (new_vectors if has_new_vectors else [])
+    table.append({"id": [0, 1], "vector": VECTORS} | OWN_COLUMNS)
+    expected, rows = read_rows(table), table.scan(columns=columns).read_all()
+    sink, content_type = pa.BufferOutputStream(), "application/vnd.apache.parquet"
+    if row_format == "parquet":
+        pq.write_table(rows, sink)
+    else:
+        content_type = "application/vnd.apache.arrow.stream"
+        with pa.ipc.new_stream(sink, rows.schema) as writer:
+            writer.write_table(rows)
+    body, headers = sink.getvalue().to_pybytes(), {"Content-Type": content_type}
+    with pytest.raises(HTTPError, match="400") as error:
+        urlopen(Request(f"{url}/v1/tables/{table.name}/upsert", body, headers))
+    with error.value as response:
+        assert b"those of a scan" in response.read()
+    assert read_rows(table) == expected
+
+
+def test_keyed_write_of_a_result_is_repeated_without_the_marks_of_its_fields(
+    create_table: CreateTable,
+) -> None:
+    source, copy = create_table(2), create_table(2)
+    source.append({"id": [0, 1], "vector": VECTORS})
+    rows = source.scan().read_all().select(["id", "vector"])
+    schema = pa.schema([it.remove_metadata() for it in rows.schema], rows.schema.metadata)
+    expected = copy.append(pa.table(rows.columns, schema=schema), idempotency_key="copy-1")
+    assert copy.append(rows, idempotency_key="copy-1") == expected
+
+
+def test_load_of_a_result_is_repeated_with_a_later_read(
+    create_table: CreateTable, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    source, copy = create_table(2), create_table(2)
+    source.append({"id": range(400), "vector": VECTORS * 200})
+    monkeypatch.setattr("vlake._writes._PART_SIZE_BYTES", 2048)
+    monkeypatch.setattr("vlake._transport.MAX_BODY_SIZE_BYTES", 4096)
+    for _ in range(2):
+        source.delete([-1])
+        copy.append(source.scan().read_all(), idempotency_key="copy-1")
+    assert copy.count_rows() == 400
 
 
 def test_result_with_new_keys_stores_no_old_key(create_table: CreateTable) -> None:

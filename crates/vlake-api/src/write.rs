@@ -39,6 +39,9 @@ pub struct AddFilesRequest {
     /// are registered, also those that such a table has deleted.
     #[serde(default, skip_serializing_if = "is_default")]
     pub allow_field_ids: bool,
+    /// Keeps the updated rows of the files of `remove`, with their old vectors.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub keep_updated_rows: bool,
 }
 
 /// The query string of a flush.

@@ -186,7 +186,8 @@ impl Client {
         remove: Vec<String>,
         idempotency_key: Option<&str>,
     ) -> Result<WriteResponse> {
-        let request = AddFilesRequest { paths, remove, allow_field_ids: false };
+        let request =
+            AddFilesRequest { paths, remove, allow_field_ids: false, keep_updated_rows: false };
         self.change_files(table, &request, idempotency_key).await
     }
 

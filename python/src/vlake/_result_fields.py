@@ -1,16 +1,21 @@
 """Lets a write take the result of a read, whose own fields are no columns of its rows."""
 
 import itertools
+import re
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from vlake._errors import InvalidArgumentError
 
 # Its value is the field's name. A column that the caller renames or replaces is no longer a field.
 _FIELD_KEY = b"vlake:field"
 _POSITION_FIELDS = ("file", "row")
+_SEARCH_FIELDS = ("query_index", "distance")
+# The path of a data file that a table has written.
+_DATA_PATH_PATTERN = r"^[^/]+/data/[0-9]+/[^/]+/[0-9]+-[0-9a-f]{16}\.parquet$"
 # By the name that a result gives a row's own column if a field has its name.
 _STORED_NAMES = {
     f"columns.{name}": name
@@ -29,6 +34,8 @@ def mark_fields(schema: pa.Schema, names: Iterable[str]) -> pa.Schema:
 def restore_columns(rows: pa.Table, id_column: str, vector_column: str) -> pa.Table:
     """Return `rows` with the columns that they have in a table, if they are a result."""
     field_names = [field.name for field in rows.schema if _is_field(field)]
+    if not field_names and _has_data_path(rows):
+        field_names = _list_unmarked_fields(rows.column_names)
     for name in field_names:
         stored_name = {"id": id_column, "vector": vector_column}.get(name)
         if stored_name is None:
@@ -49,13 +56,27 @@ def restore_columns(rows: pa.Table, id_column: str, vector_column: str) -> pa.Ta
         if name in rows.column_names and stored_name not in rows.column_names:
             rows = _rename_column(rows, name, stored_name)
     reject_unmarked_fields(rows.column_names)
+    # The hash of a keyed write covers the metadata, and an earlier release has sent none.
+    for index, field in enumerate(rows.schema):
+        if _FIELD_KEY in (metadata := field.metadata or {}):
+            metadata = {key: value for key, value in metadata.items() if key != _FIELD_KEY}
+            field = field.with_metadata(metadata) if metadata else field.remove_metadata()
+            rows = rows.set_column(index, field, rows.column(index))
     return rows
 
 
 def restore_keys(rows: Sequence[Mapping[str, Any]], id_column: str) -> Sequence[Mapping[str, Any]]:
-    """As `restore_columns`, for dicts, whose fields have no metadata."""
-    names = set(itertools.chain.from_iterable(rows))
+    """As `restore_columns`, for the dicts of an update, whose fields have no metadata."""
+    ordered_names = list(dict.fromkeys(itertools.chain.from_iterable(rows)))
+    names = set(ordered_names)
     reject_unmarked_fields(names)
+    paths = (row["file"] for row in rows if isinstance(row.get("file"), str))
+    if "row" in names and any(re.match(_DATA_PATH_PATTERN, path) for path in paths):
+        field_names = set(_list_unmarked_fields(ordered_names)) - {"vector", id_column}
+        new_names = {} if id_column in names else {"id": id_column}
+        names = {new_names.get(name, name) for name in names - (field_names - set(new_names))}
+        rows = [{new_names.get(name, name): it for name, it in row.items()} for row in rows]
+        rows = [{name: it for name, it in row.items() if name in names} for row in rows]
     if names.isdisjoint(_STORED_NAMES):
         return rows
     id_copy = _find_id_copy(names, id_column)
@@ -64,6 +85,25 @@ def restore_keys(rows: Sequence[Mapping[str, Any]], id_column: str) -> Sequence[
         names.remove(id_copy)
     new_names = {name: stored for name, stored in _STORED_NAMES.items() if stored not in names}
     return [{new_names.get(name, name): value for name, value in row.items()} for row in rows]
+
+
+def _has_data_path(rows: pa.Table) -> bool:
+    """Whether `rows` have a position in a table's own data file, as only a result does."""
+    if any(rows.column_names.count(name) != 1 for name in _POSITION_FIELDS):
+        return False
+    paths = rows["file"]
+    if not str(paths.type).removeprefix("large_").startswith("string"):
+        return False
+    paths = paths.cast(pa.large_string())
+    return bool(pc.any(pc.match_substring_regex(paths, _DATA_PATH_PATTERN)).as_py())
+
+
+def _list_unmarked_fields(names: Sequence[str]) -> list[str]:
+    """Return the fields of a result that has lost its metadata, and has a position."""
+    reject_unmarked_fields(names)
+    # A get and a scan have no such fields, so there these names are columns, which follow.
+    search_fields = [it for it in names[: names.index("file")] if it in _SEARCH_FIELDS]
+    return [*search_fields, *_POSITION_FIELDS, *(it for it in ("id", "vector") if it in names)]
 
 
 def _find_id_copy(names: Iterable[str], id_column: str) -> str | None:

@@ -208,6 +208,7 @@ class Table:
         defer: bool = False,
         skip_null_vectors: bool = False,
         allow_field_ids: bool = False,
+        keep_updated_rows: bool = False,
         idempotency_key: str | None = None,
     ) -> WriteResult:
         """Register Parquet files in place. `paths` are relative to the store, or lie in a source.
@@ -216,7 +217,8 @@ class Table:
         the table lacks are registered in several commits, so the same call resumes. See `append`.
 
         The files of `remove` leave the table, and all changes are then one commit. Rows that are
-        deleted in them stay deleted in `paths`.
+        deleted in them stay deleted in `paths`. If they have updated rows, their removal or their
+        replacement with other vectors needs `keep_updated_rows`, and those rows then stay.
 
         A file whose columns all have field ids may belong to an Iceberg table, and needs
         `allow_field_ids`. All its rows are then registered.
@@ -225,7 +227,13 @@ class Table:
         writer = TableWriter(
             self._transport, self._path, defer=defer, skip_null_vectors=skip_null_vectors
         )
-        response = writer.add_files(added, removed, allow_field_ids, idempotency_key)
+        response = writer.add_files(
+            added,
+            removed,
+            idempotency_key,
+            allow_field_ids=allow_field_ids,
+            keep_updated_rows=keep_updated_rows,
+        )
         return parse_record(WriteResult, response)
 
     @_on_one_table

@@ -31,6 +31,7 @@ _REGISTRATION_FILE_COUNT = 1000
 # An upsert waits for another load while that commits at least once in this time.
 _MAX_PROGRESS_TIMEOUT_SECONDS = 10.0
 _POLL_INTERVAL_SECONDS = 0.2
+_RESULT_METADATA_KEYS = (b"snapshot", b"searched_snapshot", b"next_cursor")
 _KEY_REUSED = "idempotency_key_reused"
 
 Response = dict[str, Any]
@@ -114,7 +115,13 @@ class TableWriter:
             sleep(_POLL_INTERVAL_SECONDS)
 
     def add_files(
-        self, paths: list[str], remove: list[str], allow_field_ids: bool, key: str | None
+        self,
+        paths: list[str],
+        remove: list[str],
+        key: str | None,
+        *,
+        allow_field_ids: bool,
+        keep_updated_rows: bool,
     ) -> Response:
         """Register files in one commit or, if `paths` has a directory, the new ones in several.
 
@@ -122,6 +129,7 @@ class TableWriter:
         """
         options = {"allow_field_ids": True} if allow_field_ids else {}
         if remove:
+            options |= {"keep_updated_rows": True} if keep_updated_rows else {}
             return self._send_json("files", {"paths": paths, "remove": remove, **options}, key)
         try:
             return self._send_json("files", {"paths": paths, **options}, key)
@@ -247,7 +255,11 @@ class TableWriter:
 
 def _compute_digest(rows: pa.Table) -> str:
     """Return a hash of `rows` that does not depend on the size of the parts that a node takes."""
-    digest = hashlib.sha256()
+    digest, metadata = hashlib.sha256(), rows.schema.metadata or {}
+    if b"snapshot" in metadata:
+        # Another read of the same rows has another snapshot.
+        kept_items = (it for it in metadata.items() if it[0] not in _RESULT_METADATA_KEYS)
+        rows = rows.replace_schema_metadata(dict(kept_items))
     for part in split_table(rows, _PART_SIZE_BYTES):
         digest.update(encode_table(part))
     return digest.hexdigest()

@@ -81,6 +81,10 @@ pub struct DataFile {
     pub modified_at: Option<(u64, u32)>,
     /// The revision of the table's columns that `new_columns` was compared with, if any.
     pub column_set_revision: Option<u32>,
+    /// By the id of a registered file, the rows that descend from its rows through updates. In a registered
+    /// file that has replaced it, the deleted rows that stand for those copies.
+    #[serde(default, skip_serializing_if = "DeletionVectors::is_empty")]
+    pub registered_sources: DeletionVectors,
 }
 
 /// The value of a column in all rows of a file. It is stored, so add variants at the end only.

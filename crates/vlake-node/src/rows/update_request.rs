@@ -87,7 +87,7 @@ impl Node {
 impl RowTarget {
     /// The caller has reserved [`ColumnTypes::estimate_check_bytes`].
     pub fn from_update(head: &Snapshot, request: UpdateRequest) -> Result<Self> {
-        reject_results(request.rows.as_deref().unwrap_or_default())?;
+        reject_results(head, request.rows.as_deref().unwrap_or_default())?;
         let mut column_types = ColumnTypes::parse(request.column_types.as_ref())?;
         column_types.check_values(head, &request)?;
         match request {
@@ -224,9 +224,15 @@ impl UpdatesById {
     }
 }
 
-fn reject_results(rows: &[ColumnValues]) -> Result<()> {
-    let is_result = |row| parse_new_values(row).is_some_and(|members| is_result_row(&members));
-    if rows.is_empty() || !rows.iter().all(is_result) {
+fn reject_results(head: &Snapshot, rows: &[ColumnValues]) -> Result<()> {
+    // Earlier releases stored the position of a result, and such values may be written back.
+    let is_path_decisive = !head.get_columns().has_column("row");
+    let is_result = |row: &ColumnValues| {
+        let members = parse_new_values(row).unwrap_or_default();
+        let find_text = |name: &str| Some(members.iter().find(|it| it.0 == name)?.1?.as_bytes());
+        is_result_row(find_text, is_path_decisive)
+    };
+    if !rows.iter().filter(|row| row.get_text().contains("\"row\"")).any(is_result) {
         return Ok(());
     }
     Err(Error::invalid_argument(

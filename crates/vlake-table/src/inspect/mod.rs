@@ -122,6 +122,9 @@ impl Inspector {
         }
         let field_names = rules.lake_file.as_ref().map_or(&[][..], |file| &file.field_names);
         let schema = FileSchema::parse(metadata.file_metadata())?.rename_fields(field_names);
+        if !rules.is_copy && rules.lake_file.is_none() {
+            crate::write::reject_prefixed_columns(&schema)?;
+        }
         let options = &rules.options;
         let block_size_bytes = options.get_block_size_bytes(footer.end);
         let [ids, vectors] =

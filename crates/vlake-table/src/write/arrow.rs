@@ -14,6 +14,7 @@ use vlake_core::{Error, Result};
 
 use super::input::ValueSizes;
 use super::parquet::count_vector_entries;
+use super::result_rows::reject_scanned_batch;
 use super::vector_chunk::get_flat_values;
 use crate::InputRules;
 use crate::errors::create_decoder_error;
@@ -79,7 +80,9 @@ pub(super) fn measure_values(rules: &InputRules, content: Bytes) -> Result<Value
     let field_count = schema.flattened_fields().len() as u64;
     let mut sizes = ValueSizes { field_count, ..ValueSizes::default() };
     for batch in batches {
-        for (field, array) in schema.fields().iter().zip(batch?.columns()) {
+        let batch = batch?;
+        reject_scanned_batch(&batch)?;
+        for (field, array) in schema.fields().iter().zip(batch.columns()) {
             let (other_entry_count, dimension) = (sizes.max_entry_count, rules.settings.dimension);
             add_value_sizes(array, &mut sizes, rules.options.max_decoded_size_bytes);
             if *field.name() == rules.settings.vector_column {

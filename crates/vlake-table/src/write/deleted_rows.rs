@@ -24,10 +24,10 @@ use super::replacement::{ReplacementPlan, explain_lost_file};
 use super::row_matching::{Group, Location, Match, Matcher, Side};
 
 /// The fingerprints of this many groups are in memory at a time.
-const COMPARED_GROUP_COUNT: usize = 4096;
+pub(super) const COMPARED_GROUP_COUNT: usize = 4096;
 /// `ambiguous_hashes` may take half as much memory as a partition.
 const AMBIGUOUS_HASHES_PER_ROW: usize = 3;
-const FILE_PAGE_SIZE: FileId = 1024;
+pub(super) const FILE_PAGE_SIZE: FileId = 1024;
 
 /// The rows of the removed files, of the added ones and of those outside the replacement.
 type Sides<'a> = [PartitionedRows<'a>; 3];

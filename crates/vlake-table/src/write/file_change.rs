@@ -8,8 +8,8 @@ use roaring::RoaringBitmap;
 use serde::Serialize;
 use vlake_api::MAX_PATH_COUNT;
 use vlake_catalog::{
-    ColumnSet, DataFile, Operation, PartitionValue, Replacement, Snapshot, SourceChange,
-    is_managed_path,
+    ColumnSet, DataFile, DeletionVectors, Operation, PartitionValue, Replacement, Snapshot,
+    SourceChange, is_managed_path,
 };
 use vlake_core::{Error, ErrorKind, FileId, Result};
 use vlake_storage::{PathScope, StallMonitor, Store, reject_failed_writeback, split_source_path};
@@ -47,6 +47,9 @@ pub struct FileChange {
     /// Accepts a file of `add` whose columns all have field ids. With `source`, they are always accepted.
     #[serde(skip)]
     pub allows_field_ids: bool,
+    /// Lets the copies that updates have made of the rows of `remove` stay without a check.
+    #[serde(skip)]
+    pub keeps_updated_rows: bool,
     /// A dry run commits nothing, so it may plan the change of a pending file.
     #[serde(skip)]
     pub is_dry_run: bool,
@@ -163,6 +166,16 @@ impl Writer {
         if let Some(deletion_vectors) = deletion_vectors {
             Box::pin(self.check_skipped_files(head, &plan, &change, &deletion_vectors)).await?;
             Box::pin(self.carry_deletes(head, &mut plan, deletion_vectors)).await?;
+        }
+        plan.checks_updated_copies = change.source.is_none()
+            && !change.keeps_updated_rows
+            && plan.removed_files.values().any(|file| !is_managed_path(&file.path));
+        if plan.checks_updated_copies {
+            Box::pin(self.check_updated_copies(head, &mut plan)).await?;
+            if plan.files.is_empty() {
+                // A later update of a removed row then conflicts.
+                plan.set_checked_snapshot(head, DeletionVectors::new());
+            }
         }
         Ok(PreparedWrite::Replacement(Box::new(plan)))
     }

@@ -25,6 +25,7 @@ use vlake_core::{Error, ErrorKind, IdType, Result};
 use super::attribute_columns::build_flat_array;
 use super::input::ValueSizes;
 use super::parquet::count_vector_entries;
+use super::result_rows::is_result_row;
 use crate::InputRules;
 use crate::inspect::{
     add_row_context, create_length_error, create_null_value_error, create_null_vector_error,
@@ -36,24 +37,6 @@ const MAX_COLUMN_COUNT: usize = 1000;
 const MAX_QUOTED_SIZE_BYTES: usize = 256;
 /// The memory of a sparse column's cell and of its parsed value.
 const CELL_SIZE_BYTES: u16 = 48;
-
-type TextPredicate = fn(&[u8]) -> bool;
-
-/// The members that identify a row of a response, each with the form of its JSON text.
-const RESULT_FIELDS: [(&str, TextPredicate); 3] = [
-    ("columns", |text| text.starts_with(b"{")),
-    ("file", |text| text.ends_with(b".parquet\"")),
-    ("row", |text| text.iter().all(u8::is_ascii_digit)),
-];
-
-/// Whether the object with `members` is a row of a scan, a get or a search.
-pub fn is_result_row(members: &[(String, Option<&str>)]) -> bool {
-    RESULT_FIELDS.iter().all(|(field, is_match)| {
-        members
-            .iter()
-            .any(|(name, text)| name == field && text.is_some_and(|it| is_match(it.as_bytes())))
-    })
-}
 
 /// The text of a column's values that are not null, each with its row.
 pub(super) type Cells<'a> = [(usize, &'a str)];
@@ -126,22 +109,25 @@ impl JsonRows {
 
     /// The rows of a response have their values in the object `columns`, beside their position in a data file.
     fn reject_results(&self, settings: &TableSettings) -> Result<()> {
-        let is_in_all_rows = |name: &str, is_match: TextPredicate| {
-            self.columns.get(name).is_some_and(|cells| {
-                cells.len() == self.row_count
-                    && cells.iter().all(|(_, range)| is_match(&self.content[range.clone()]))
-            })
-        };
         let fields = [&*settings.id_column, "id", "vector", "distance", "file", "row", "columns"];
-        if self.columns.keys().all(|name| fields.contains(&name.as_str()))
-            && RESULT_FIELDS.iter().all(|&(name, is_match)| is_in_all_rows(name, is_match))
+        let find_text = |name: &str, row: usize| {
+            let cells = self.columns.get(name)?;
+            let index = cells.binary_search_by_key(&row, |(row, _)| *row).ok()?;
+            Some(&self.content[cells[index].1.clone()])
+        };
+        let has_only_fields = |row| {
+            let is_field = |name: &String| fields.contains(&name.as_str());
+            self.columns.keys().all(|name| is_field(name) || find_text(name, row).is_none())
+        };
+        let mut rows = self.columns.get("row").into_iter().flatten().map(|(row, _)| *row);
+        if rows.any(|row| is_result_row(|name| find_text(name, row), true) && has_only_fields(row))
         {
             let [id_name, vector_name] = [&settings.id_column, &settings.vector_column]
                 .map(|name| serde_json::Value::from(&**name));
             return Err(Error::invalid_argument(format!(
                 "the rows are those of a scan, a get or a search, so the table would get the columns \
                  \"file\", \"row\" and \"columns\". Convert each line with: python3 -c 'import json, \
-                 sys; [print(json.dumps({{**row[\"columns\"], {id_name}: row[\"id\"], {vector_name}: \
+                 sys; [print(json.dumps({{**row.get(\"columns\", {{}}), {id_name}: row[\"id\"], {vector_name}: \
                  row[\"vector\"]}})) for row in map(json.loads, sys.stdin)]'"
             )));
         }

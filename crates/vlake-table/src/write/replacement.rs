@@ -44,6 +44,8 @@ pub(super) struct ReplacementPlan {
     pub has_filled_rows: bool,
     /// For a purge, whose `files` have the other rows of `removed_files` in order.
     pub omitted_rows: Option<DeletionVectors>,
+    /// Whether [`Writer::check_updated_copies`] must have seen each update of `removed_files`.
+    pub checks_updated_copies: bool,
     locker: Option<RowLocker>,
     repeated_comparison_count: usize,
     ambiguous_conflict_count: usize,
@@ -71,6 +73,7 @@ impl ReplacementPlan {
             ambiguous_hashes: None,
             has_filled_rows: false,
             omitted_rows: None,
+            checks_updated_copies: false,
             locker: None,
             repeated_comparison_count: 0,
             ambiguous_conflict_count: 0,
@@ -207,6 +210,13 @@ impl Writer {
         let Some(mut carried) = plan.replacement.carried_deletes.take_if(is_outdated) else {
             return Ok(false);
         };
+        if plan.checks_updated_copies && plan.files.is_empty() {
+            if has_row_change {
+                Box::pin(self.check_updated_copies(head, plan)).await?;
+            }
+            plan.set_checked_snapshot(head, DeletionVectors::new());
+            return Ok(true);
+        }
         plan.ambiguous_conflict_count += usize::from(has_ambiguous_delete);
         if plan.ambiguous_conflict_count > MAX_AMBIGUOUS_CONFLICT_COUNT {
             return Err(create_contention_error());
@@ -232,6 +242,7 @@ impl Writer {
             let hashes = plan.ambiguous_hashes.as_ref();
             hashes.is_none_or(|hashes| hashes.binary_search(&hash_id((*id).into())[1]).is_ok())
         };
+        let may_have_new_copies = plan.checks_updated_copies && has_row_change && has_new_rows;
         // No deletion vector records the delete of a skipped row.
         let may_lack_deletes =
             plan.has_filled_rows && carried.checked_snapshot < head.get_last_retired_snapshot();
@@ -248,16 +259,20 @@ impl Writer {
             }
             // The comparison fails unless the match was a false positive, or the id index covers the lost files.
             plan.replacement.deleted_added_rows.clear();
-            return self.carry_deletes(head, plan, deletion_vectors).await.map(|()| true);
+            self.carry_deletes(head, plan, deletion_vectors).await?;
+        } else {
+            if has_ambiguous_delete {
+                // It was a false positive of the filter, and further deletes would have more.
+                plan.replacement.ambiguous_hashes = plan.ambiguous_hashes.as_deref().map(Arc::from);
+            }
+            carried.ids.sort();
+            carried.ids.dedup();
+            carried.checked_snapshot = head.get_id();
+            plan.replacement.carried_deletes = Some(carried);
         }
-        if has_ambiguous_delete {
-            // It was a false positive of the filter, and further deletes would have more.
-            plan.replacement.ambiguous_hashes = plan.ambiguous_hashes.as_deref().map(Arc::from);
+        if may_have_new_copies {
+            Box::pin(self.check_updated_copies(head, plan)).await?;
         }
-        carried.ids.sort();
-        carried.ids.dedup();
-        carried.checked_snapshot = head.get_id();
-        plan.replacement.carried_deletes = Some(carried);
         Ok(true)
     }
 

@@ -18,6 +18,7 @@ use self::page_plan::PagePlan;
 use self::stored_file::StoredFile;
 use super::prepare::{PreparedWrite, remove_known_columns};
 use super::replacement::ReplacementPlan;
+use super::updated_copies::add_registered_sources;
 use super::validate::{MemoryShare, Validation};
 use super::{ParquetSplitter, WriteGate, Writer};
 use crate::errors::{add_file_context, catch_decoder_panic};
@@ -203,8 +204,13 @@ impl Writer {
             let Some((_, content)) = piece.transpose().map_err(add_path)? else { break };
             copies.push(self.stage_copy(head, &rules, content).await.map_err(add_path)?);
         }
-        let mut row_count = 0;
+        let (mut row_count, mut kept_rows) =
+            (0, (0..record.row_count).filter(|row| !deleted_rows.contains(*row)));
         for copy in &mut copies {
+            if !record.registered_sources.is_empty() {
+                let rows = kept_rows.by_ref().take(copy.row_count as usize).collect();
+                add_registered_sources(copy, 0, (*id, record), &rows);
+            }
             // The origins of a file that vlake wrote are consecutive, so those of its copies fit in them.
             let start = record.find_origin(RowPosition { file_id: *id, row: row_count });
             copy.origins = Some(Arc::new(RowOrigins::from_start(start)));

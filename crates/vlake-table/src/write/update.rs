@@ -12,6 +12,7 @@ use vlake_catalog::{DataFile, DeletionVectors, RowPosition, Snapshot, Table};
 use vlake_core::{Error, ErrorKind, FileId, MemoryBudget, Priority, Result, RowFormat};
 
 use super::prepare::{PreparedRows, remove_known_columns};
+use super::updated_copies::add_registered_sources;
 use super::updated_file::{NewValues, UpdatedRows, encode_updated_rows, group_parts};
 use super::{ColumnTypes, Writer};
 use crate::errors::{catch_decoder_panic, convert_input_error};
@@ -255,10 +256,16 @@ impl Staging<'_> {
         };
         let contents =
             environment.get_compute().run(self.priority, || catch_decoder_panic(encode)).await?;
-        let stage = |(indexes, content): (Vec<usize>, _)| {
-            let sources = indexes.into_iter().map(|index| &batch.sources[index]);
-            let sources = Vec::from_iter(sources.map(|it| (it.file_id, it.rows.clone())));
-            async move { Ok(StagedCopy { file: self.stage_content(content).await?, sources }) }
+        let stage = |(indexes, content): (Vec<usize>, _)| async move {
+            let file = self.stage_content(content).await?;
+            let (mut copy, mut first_row) = (StagedCopy { file, sources: Vec::new() }, 0);
+            for index in indexes {
+                let SourceRows { file_id, file, rows } = &batch.sources[index];
+                add_registered_sources(&mut copy.file, first_row, (*file_id, file), rows);
+                copy.sources.push((*file_id, rows.clone()));
+                first_row += rows.len() as u32;
+            }
+            Ok(copy)
         };
         let stagings = Vec::from_iter(contents.into_iter().map(stage));
         stream::iter(stagings).buffered(CONCURRENT_FILE_COUNT).try_collect().await

@@ -37,6 +37,9 @@ pub struct AddFiles {
     /// and added in one commit, and deleted rows stay deleted
     #[arg(long, value_name = "PATH")]
     remove: Vec<String>,
+    /// Keep the updated rows of the removed files, with their old vectors
+    #[arg(long, requires = "remove")]
+    keep_updated_rows: bool,
     #[command(flatten)]
     bulk: BulkArguments,
 }
@@ -94,7 +97,8 @@ impl Command for AddFiles {
         let commit_batch = async |paths: Vec<String>| {
             let path_count = paths.len() as u64;
             let (remove, allow_field_ids) = (self.remove.clone(), self.bulk.allow_field_ids);
-            let request = AddFilesRequest { paths, remove, allow_field_ids };
+            let keep_updated_rows = self.keep_updated_rows;
+            let request = AddFilesRequest { paths, remove, allow_field_ids, keep_updated_rows };
             let commit = || writer.change_files(&self.table, &request, None);
             let response = retry_refusals(commit).await?;
             bar.inc(path_count);

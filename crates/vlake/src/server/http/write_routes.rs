@@ -83,6 +83,7 @@ async fn add_files(
     let mut change = vlake_table::FileChange::from_paths(request.paths, request.remove);
     change.scope = scope;
     change.allows_field_ids = request.allow_field_ids;
+    change.keeps_updated_rows = request.keep_updated_rows;
     Ok(Json(services.node.change_files(&table, change, options).await?))
 }
 
