@@ -18,6 +18,8 @@ An update that commits during the call causes a conflict, and the check runs aga
 | Refuse the removal of every file with deleted positions | It refuses plain use. |
 | Refuse without an option | The ids of a lost file are unknown, so it could never be removed. |
 
+**A failed attempt.** The field was first left out while it was empty. Stored records are tagged, but a forwarded commit is positional, so no forwarded append could be decoded. The catalog's tests showed that.
+
 **What it does not cover.** A replacement whose files lack the row keeps the copy, which from then on belongs to no registered file. A compaction that drops the deleted positions, as a purge demands, sends the same request
 as an export that means to drop the row. Copies that an earlier release wrote have no record.
 

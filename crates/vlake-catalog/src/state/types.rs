@@ -83,7 +83,7 @@ pub struct DataFile {
     pub column_set_revision: Option<u32>,
     /// By the id of a registered file, the rows that descend from its rows through updates. In a registered
     /// file that has replaced it, the deleted rows that stand for those copies.
-    #[serde(default, skip_serializing_if = "DeletionVectors::is_empty")]
+    #[serde(default)]
     pub registered_sources: DeletionVectors,
 }
 
