@@ -231,19 +231,21 @@ def test_dict_filter_compares_no_other_column_than_that_of_its_key(
     assert table.count_rows() == 1
 
 
+@pytest.mark.parametrize("first_tenant", ["a", None])
 @pytest.mark.parametrize("is_indexed", [False, True])
 def test_filter_is_checked_again_after_its_attribute_has_returned(
-    create_table: CreateTable, is_indexed: bool
+    create_table: CreateTable, is_indexed: bool, first_tenant: str | None
 ) -> None:
-    table = create_table(2, attributes=["tenant"])
+    types = {"tenant": "string"}
+    table = create_table(2, attributes=["tenant"], attribute_types=types)
     reader, writer = (VlakeVectorStore(table, LiteralEmbeddings()) for _ in range(2))
-    writer.add_texts(["1 0"], [{"tenant": "a"}])
+    writer.add_texts(["1 0"], [{"tenant": first_tenant}])
     if is_indexed:
         table.request_rebuild(wait=True)
-    assert len(reader.similarity_search("1 0", filter={"tenant": "a"})) == 1
+    assert len(reader.similarity_search("1 0", filter={"tenant": first_tenant})) == 1
     table.set_attributes([])
     writer.add_texts(["0 1"], [{"tenant": "a"}])
-    table.set_attributes(["tenant"])
+    table.set_attributes(["tenant"], types)
     if is_indexed:
         table.wait_until_indexed()
     with pytest.raises(vlake.InvalidArgumentError, match="fill_attributes"):

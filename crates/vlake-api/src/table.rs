@@ -107,6 +107,9 @@ pub struct TableStatus {
     #[serde(default)]
     #[schema(value_type = BTreeMap<String, String>)]
     pub attribute_types: BTreeMap<String, AttributeType>,
+    /// An attribute that is removed and added again has another id.
+    #[serde(default)]
+    pub attribute_ids: BTreeMap<String, u32>,
     /// The attributes whose types were not declared.
     #[serde(default)]
     pub inferred_attributes: Vec<String>,

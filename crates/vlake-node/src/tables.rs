@@ -209,6 +209,7 @@ impl Node {
             attribute_types: (attributes.clone())
                 .filter_map(|it| Some((it.name.to_string(), it.value_type?)))
                 .collect(),
+            attribute_ids: attributes.clone().map(|it| (it.name.to_string(), it.id)).collect(),
             inferred_attributes,
             pending_attributes: (attributes.filter(|it| !head.is_attribute_indexed(it.id)))
                 .map(|it| it.name.to_string())

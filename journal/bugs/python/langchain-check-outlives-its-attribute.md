@@ -6,8 +6,11 @@
 
 **Cause.** The store remembered by name that no document had the key in its JSON, and forgot that only if it saw a status without the attribute.
 
-**Fix.** The status has no id of an attribute, but a new attribute is pending until the next generation. So a check holds for one generation, and for one snapshot while the attribute is not indexed.
+**Fix.** The status has `attribute_ids`, and a check holds for one id.
 
-**Cost.** One more scan of the documents without the attribute after each rebuild, and after each commit until it is indexed. It was not timed.
+**Failed attempt.** To avoid a new field, a check first held for one generation, on the guess that a new attribute is pending until the next one. A second tester showed that it is not pending if no indexed row has its column.
+That version even missed the store's own documents, which the old code had noticed.
+
+**Cost.** None.
 
 **Test.** `test_filter_is_checked_again_after_its_attribute_has_returned`.

@@ -158,6 +158,7 @@ class TableStatus:
     attributes: list[str] = field(default_factory=list)
     attribute_types: dict[str, str] = field(default_factory=dict)
     pending_attributes: list[str] = field(default_factory=list)
+    attribute_ids: dict[str, int] = field(default_factory=dict)
 
 
 _Record = TypeVar(

@@ -62,8 +62,8 @@ class VlakeVectorStore(VectorStore):
         self._embedding = embedding
         self._text_column = text_column
         self._metadata_column = metadata_column
-        # The attributes that no document has in `metadata_column`, with their `_get_version`.
-        self._checked_attributes: dict[str, object] = {}
+        # The table, name and id of each attribute that no document has in `metadata_column`.
+        self._checked_attributes: set[tuple[object, str, int | None]] = set()
 
     @property
     def embeddings(self) -> Embeddings:
@@ -232,14 +232,6 @@ class VlakeVectorStore(VectorStore):
         search = self._similarity_search_with_relevance_scores
         return await run_in_executor(None, search, query, k, **kwargs)
 
-    def _get_version(self, status: TableStatus, attribute: str) -> object:
-        """Return a value that changes if `attribute` is removed and added again.
-
-        Documents get its key in their JSON meanwhile. It is then pending until the next generation.
-        """
-        is_indexed = status.generation is not None and attribute not in status.pending_attributes
-        return self.table._identity, status.generation, None if is_indexed else status.snapshot
-
     def _list_attributes(self, status: TableStatus) -> list[str]:
         columns = (self._text_column, self._metadata_column)
         return [name for name in status.attributes if name not in columns]
@@ -260,20 +252,20 @@ class VlakeVectorStore(VectorStore):
                     f"{attributes}: to select by the id or the text, pass a SQL condition"
                 )
         for name in attributes:
-            version = self._get_version(status, name)
+            # Documents get a key in their JSON while it is no attribute, and its id then changes.
+            key = (self.table._identity, name, status.attribute_ids.get(name))
             is_filtered = isinstance(condition, str) and contains_name(condition, name)
             is_grouped = isinstance(group_by, str) and group_by.casefold() == name.casefold()
-            is_checked = uses_cache and self._checked_attributes.get(name) == version
-            if is_checked or not (is_filtered or is_grouped):
+            if (uses_cache and key in self._checked_attributes) or not (is_filtered or is_grouped):
                 continue
             for row_id in scan_unmoved_ids(self.table, status, self._metadata_column, name):
-                self._checked_attributes.pop(name, None)
+                self._checked_attributes.discard(key)
                 raise InvalidArgumentError(
                     f"{'filter' if is_filtered else 'group_by'} would miss document {row_id!r}, "
                     f"which was added before its metadata key {name!r} became an attribute: call "
                     "fill_attributes() of this store"
                 )
-            self._checked_attributes[name] = version
+            self._checked_attributes.add(key)
         return condition
 
     def _search_documents(
