@@ -58,7 +58,7 @@ No fix lowers an effort, or admits a query without a measurement that admitted i
 
 ## Result
 
-**The main job's regression is not fixed.** These are [three alternating runs](../docs/search-paths.md#measured-speed) of each commit on an idle machine, with seed 71531 and without LTO.
+**These fixes left the main job's regression.** [A later study](main-job-regression.md) found its causes. These are [three alternating runs](../docs/search-paths.md#measured-speed) of each commit on an idle machine, with seed 71531 and without LTO.
 
 | Commit | Peak | Answered a second over 30 s | Scanned rows | Calibrated answers, % | Unanswered in the first minute |
 | --- | --- | --- | --- | --- | --- |
@@ -73,8 +73,6 @@ So it may also be a state that passes, after which the search for the peak tries
 
 **That guess was wrong, or the effect is small.** With both fixes turned off, three alternating runs had peaks of 7,750, 7,500 and 8,000, against 10,000, 7,750 and 8,000 for 959e405e. The host was contended, by up to 300 s of waits a run.
 Both scanned 43,000 to 70,000 rows a search, and the highest peak had the fewest.
-
-The next step is the log of each search, as above, on an idle machine and at this size. The third run's 0.6% of conservative searches are not explained either.
 
 ## What remains
 

@@ -18,7 +18,7 @@ The constraint is cost: the conservative path is linear, so on a large table eac
 | Change | The added rows, plus a quarter of the deleted, the dropped and the folded ones, over the entries of the index. From 2% on, each 5% add the effort once more, up to six times. It is a function of the snapshot |
 | After 2%, a fold or a rebuild | The stored samples are measured, which only raises efforts. If they are no evidence, the factor for the change stays, and a rebuild adds a quarter. Each stratum is then *outdated* until 224 new distinct queries are measured, or 80 among 1,792 searches |
 | Further filter | One that has an eighth of a stratum's sampled searches, and fewer than 28 of its samples, is measured on 80 distinct queries. That only raises the effort |
-| Excluded query | One without a filter that has 2% of its stratum's searches, and misses the target at every effort. Its copies are conservative, and the stratum stays. A class has at most 32 |
+| Excluded query | One without a filter that has 2% of its stratum's searches, and misses the target at every effort. Its copies are conservative, and the stratum stays. A class has at most 32. [A later rule](bugs/searches/one-missed-neighbor-excludes-a-query.md) retains those that miss little |
 | Audit | A uniform draw within a stratum, repeated on the snapshot that answered it while that is recent. Strata have turns in proportion to the square root of their searches, and the reported recall weights them by their searches |
 | Failure | The last 16, 64, 256 or 1,024 audits of a stratum, or of one filter in it, have a mean below 0.89, 0.928, 0.946 or 0.956 |
 | Correction | Each audit that misses a row also measures its curve. The stratum gets the effort at which the failed audits reach the target, and at least twice its own, until 80 new queries are measured. If they fail at every effort, up to four queries are excluded, or else the stratum is disabled. After a second failure, new queries lower no effort until 256 audits have passed |

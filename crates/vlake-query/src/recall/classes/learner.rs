@@ -137,7 +137,7 @@ impl Learner {
     /// If `measured` are those of a changed index, the queries that were collected for its strata are no longer new.
     async fn replace_classes(&mut self, measurer: &Measurer, measured: MeasuredClasses) {
         if measured.index_state != self.measured.index_state {
-            measured.list_measured_strata().into_iter().for_each(|it| self.pool.clear_stratum(it));
+            self.pool.clear_outdated_entries(&measured);
         }
         self.measured = measured;
         self.update_pool(measurer, |pool, measured| pool.classify_entries(measured, 0)).await;

@@ -116,6 +116,15 @@ impl Pool {
         self.entries.retain(|entry| entry.membership != Some(membership));
     }
 
+    /// Drops the entries of the measured strata, after a change of the index. Those of a margin stay until they are measured
+    /// alone, because a further stratum needs more of them than may arrive between two changes.
+    pub fn clear_outdated_entries(&mut self, measured: &MeasuredClasses) {
+        self.entries.retain(|entry| {
+            let membership = entry.membership.filter(|&it| measured.find_curve(it).is_some());
+            membership.is_none_or(|it| it.is_margin() && !entry.is_measured_alone)
+        });
+    }
+
     /// Drops the oldest entries, until at most `max_count` are left, and their filters take at most `max_filter_bytes`.
     pub fn evict_entries(&mut self, max_count: usize, max_filter_bytes: usize) {
         let mut filter_bytes = 0;

@@ -1,4 +1,4 @@
-//! The rules for single frequent queries. See journal/outlier-cost.md.
+//! The rules for outliers and for single frequent queries. See journal/main-job-regression.md.
 
 use vlake_index::{
     CURVE_EFFORTS, EffortRecalls, FULL_CURVE_QUERY_COUNT, Membership, Observation, PROMISED_K,
@@ -41,13 +41,17 @@ fn create_classes() -> MeasuredClasses {
 }
 
 /// Each of `frequent_queries` has a search count, and a recall at all efforts. The other queries have one search.
-fn measure_stratum(measured: &mut MeasuredClasses, frequent_queries: &[(usize, f64)]) {
+fn measure_stratum(
+    measured: &mut MeasuredClasses,
+    membership: Membership,
+    frequent_queries: &[(usize, f64)],
+) {
     let queries = frequent_queries.iter().copied().chain(std::iter::repeat((1, 1.0)));
     let measurements =
         (0..FULL_CURVE_QUERY_COUNT as u64).zip(queries).map(|(seed, (count, recall))| {
             create_measurement(seed, count, [recall; CURVE_EFFORTS.len()])
         });
-    measured.set_stratum(FIRST_STRATUM, measurements.collect(), true);
+    measured.set_stratum(membership, measurements.collect(), true);
 }
 
 /// Adds `count` searches for the center of the class.
@@ -72,7 +76,7 @@ fn outlier_searches_count_although_their_observation_is_in_a_stratum() {
     assert_eq!(pool.entries[0].membership, Some(FIRST_STRATUM));
     assert_eq!(list_counts(&pool), [0], "a stratum without a curve rejects all searches");
 
-    measure_stratum(&mut measured, &[]);
+    measure_stratum(&mut measured, FIRST_STRATUM, &[]);
     add_searches(&mut pool, &measured, 3, Sample::new);
     assert_eq!(pool.entries.len(), 0);
     add_searches(&mut pool, &measured, 1, Sample::for_outlier);
@@ -85,7 +89,7 @@ fn outlier_searches_count_although_their_observation_is_in_a_stratum() {
 fn frequent_query_is_excluded_only_if_its_misses_matter() {
     let count_excluded_queries = |frequent_queries: &[(usize, f64)]| {
         let mut measured = create_classes();
-        measure_stratum(&mut measured, frequent_queries);
+        measure_stratum(&mut measured, FIRST_STRATUM, frequent_queries);
         let curve = measured.find_curve(FIRST_STRATUM).unwrap();
         assert!(curve.find_effort(PROMISED_RECALL).is_some(), "{frequent_queries:?}");
         measured.classes.classes[0].popular_queries.excluded.len()
@@ -106,4 +110,22 @@ fn effort_of_a_popular_query_falls_only_with_settled_neighbors() {
         measured.classes.classes[0].popular_queries.find_effort(&vector)
     };
     assert_eq!([1.0, 0.5].map(measure_effort), [Some(1.0), Some(8.0)]);
+}
+
+#[test]
+fn change_of_the_index_keeps_the_unmeasured_queries_of_a_margin() {
+    let (mut measured, mut pool) = (create_classes(), Pool::default());
+    let margin = Membership::for_margin(0);
+    measure_stratum(&mut measured, FIRST_STRATUM, &[]);
+    measure_stratum(&mut measured, margin, &[]);
+    for (membership, is_measured_alone) in [(FIRST_STRATUM, false), (margin, false), (margin, true)]
+    {
+        let sample = Sample::new(create_query(0, 1.0));
+        let mut entry = PoolEntry::new(sample, SearchFeatures::default(), Vec::new());
+        (entry.membership, entry.is_measured_alone) = (Some(membership), is_measured_alone);
+        pool.entries.push(entry);
+    }
+    pool.clear_outdated_entries(&measured);
+    let kept = Vec::from_iter(pool.entries.iter().map(|it| (it.membership, it.is_measured_alone)));
+    assert_eq!(kept, [(Some(margin), false)]);
 }
