@@ -119,6 +119,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 
 - [The query path](query-path.md)
 - [Searching from the disk cache](disk-cache-reads.md)
+- [Reads of the cache disk that do not return](hung-cache-reads.md)
 - [Merging the reads of a cold search](merged-reads.md)
 - [Loading shards without a stampede](warm-up.md)
 - [Dividing the memory limit](memory-limit.md)

@@ -1,5 +1,7 @@
 //! Thread pools for CPU work, which must not delay the I/O threads.
 
+mod worker_pool;
+
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
@@ -7,11 +9,11 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
-use crate::measure_cpu_work;
+use self::worker_pool::WorkerPool;
+use crate::{Error, measure_cpu_work};
 
 /// The niceness of background threads: they get about a tenth of a contended core.
 const BACKGROUND_NICENESS: i32 = 10;
@@ -56,11 +58,11 @@ pub struct PriorityBoost(Arc<()>);
 type JobDelay = dyn Fn(Priority, u64) -> BoxFuture<'static, ()> + Send + Sync;
 
 struct Pools {
-    foreground: ThreadPool,
-    costly: ThreadPool,
-    background: ThreadPool,
-    idle: ThreadPool,
-    disk: ThreadPool,
+    foreground: WorkerPool,
+    costly: WorkerPool,
+    background: WorkerPool,
+    idle: WorkerPool,
+    disk: WorkerPool,
     /// The jobs that the idle threads have completed.
     idle_completed_count: AtomicU64,
     fallback_end: Mutex<Option<Instant>>,
@@ -99,26 +101,13 @@ impl Compute {
     }
 
     pub fn with_threads(thread_count: usize) -> Self {
-        let create_builder = |name: &'static str| {
-            ThreadPoolBuilder::new().num_threads(thread_count).thread_name(move |_| name.to_owned())
-        };
-        let foreground = create_builder("foreground").build().expect("threads can be created");
-        let costly = create_builder("costly")
-            .start_handler(|_| lower_thread_priority(COSTLY_NICENESS))
-            .build()
-            .expect("threads can be created");
-        let background = create_builder("background")
-            .start_handler(|_| lower_thread_priority(BACKGROUND_NICENESS))
-            .build()
-            .expect("threads can be created");
-        let idle = create_builder("idle")
-            .start_handler(|_| select_idle_policy())
-            .build()
-            .expect("threads can be created");
-        let disk = create_builder("disk")
-            .start_handler(|_| lower_thread_priority(BACKGROUND_NICENESS))
-            .build()
-            .expect("threads can be created");
+        let lower_to_background = || lower_thread_priority(BACKGROUND_NICENESS);
+        let foreground = WorkerPool::new("foreground", thread_count, || ());
+        let costly =
+            WorkerPool::new("costly", thread_count, || lower_thread_priority(COSTLY_NICENESS));
+        let background = WorkerPool::new("background", thread_count, lower_to_background);
+        let idle = WorkerPool::new("idle", thread_count, select_idle_policy);
+        let disk = WorkerPool::new("disk", thread_count, lower_to_background);
         let (idle_completed_count, fallback_end, pause_end) = Default::default();
         let pools = Pools {
             foreground,
@@ -139,9 +128,20 @@ impl Compute {
             self.pools.as_deref()
         {
             for pool in [foreground, costly, background, idle, disk] {
-                pool.spawn_broadcast(move |_| job());
+                pool.broadcast_job(job);
             }
         }
+    }
+
+    /// Gives new threads to the pools whose jobs read the cache disk, because those reads hang.
+    pub fn replace_threads(&self) -> Result<(), Error> {
+        let Some(Pools { foreground, costly, background, idle, .. }) = self.pools.as_deref() else {
+            return Ok(());
+        };
+        let result = [foreground, costly, background, idle]
+            .into_iter()
+            .try_for_each(WorkerPool::replace_threads);
+        result.map_err(|error| Error::internal("cannot start compute threads").with_source(error))
     }
 
     /// The same pools, on which every job has `priority`.
@@ -160,7 +160,7 @@ impl Compute {
 
     /// The number of jobs of one priority that run at once.
     pub fn get_thread_count(&self) -> usize {
-        self.pools.as_ref().map_or(1, |pools| pools.foreground.current_num_threads())
+        self.pools.as_ref().map_or(1, |pools| pools.foreground.get_thread_count())
     }
 
     /// Runs `job` on a pool thread. The job is skipped if the future is dropped before it starts.

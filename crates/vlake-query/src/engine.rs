@@ -50,6 +50,14 @@ impl QueryEngine {
         disk_cache: Option<DiskCache>,
         options: QueryOptions,
     ) -> Self {
+        if let Some(disk_cache) = &disk_cache {
+            let compute = environment.get_compute().clone();
+            disk_cache.set_read_hang_handler(move || {
+                if let Err(error) = compute.replace_threads() {
+                    tracing::error!(%error, "hung reads of the cache disk keep their threads");
+                }
+            });
+        }
         let peers = Arc::new(Peers::new(cluster, &options));
         let (resources, shutdown_guard) = Resources::start(environment, options);
         let cache = Cache::start(resources.clone(), peers.clone(), store, catalog, disk_cache);

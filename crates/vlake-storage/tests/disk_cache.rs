@@ -327,3 +327,28 @@ fn queued_reads_are_misses_once_the_disk_is_stalled() {
     let read_count = create_small_runtime().block_on(reads).iter().flatten().count();
     assert!((1..BLOCKING_THREAD_COUNT).contains(&read_count), "{read_count} reads used the disk");
 }
+
+#[tokio::test]
+async fn reads_are_misses_until_a_hung_read_ends() {
+    let directory = tempfile::tempdir().unwrap();
+    let (cache, key) = (DiskCache::open(directory.path(), CAPACITY_BYTES).unwrap(), create_key(0));
+    let value = create_value(0, 100);
+    assert!(cache.write_value(&key, &value));
+    // A FIFO without a writer blocks the `open` of its reader.
+    let path = list_files(directory.path()).remove(0);
+    let (hung_key, (sender, receiver)) = (key, std::sync::mpsc::channel());
+    fs::remove_file(&path).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let key = create_key(1);
+    assert!(cache.write_value(&key, &value));
+    cache.set_read_hang_handler(move || sender.send(()).unwrap());
+
+    assert_eq!(cache.get(&hung_key).await, None);
+    let observed = (receiver.try_iter().count(), cache.is_failing(), cache.read_value(&key));
+    drop(fs::OpenOptions::new().write(true).open(&path).unwrap());
+    assert_eq!(observed, (1, true, None));
+    while cache.is_failing() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    assert_eq!(cache.get(&key).await, Some(value));
+}

@@ -8,6 +8,7 @@ use vlake_core::ReadMode;
 use vlake_index::{SectionKind, SegmentReader};
 use vlake_storage::DiskCache;
 
+use super::loader::Loader;
 use super::shard::{FilePart, Shard};
 
 /// A scan that misses the page cache on an I/O thread is repeated on the compute pool. Above this share of
@@ -36,6 +37,16 @@ impl MissShare {
         if has_missed || share > MAX_INLINE_MISS_SHARE / MISS_WINDOW_SIZE {
             let share = share + (f32::from(has_missed) - share) / MISS_WINDOW_SIZE;
             self.0.store(share.to_bits(), Ordering::Relaxed);
+        }
+    }
+}
+
+impl Loader {
+    /// Waits for `work`, whose pool jobs may read the disk cache. Returns `None` if a read hangs meanwhile.
+    pub async fn run_disk_reads<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        match &self.disk {
+            Some(disk) => disk.run_until_read_hangs(work).await,
+            None => Some(work.await),
         }
     }
 }

@@ -265,7 +265,7 @@ impl Loader {
             .clone()
             .zip(part)
             .filter(|(disk, part)| !disk.is_stalled() && disk.contains(&part.key))?;
-        context.compute(move || part.read_bytes(&disk)).await
+        self.run_disk_reads(context.compute(move || part.read_bytes(&disk))).await?
     }
 
     pub(super) async fn read_section<S: Section>(

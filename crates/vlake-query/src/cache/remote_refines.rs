@@ -236,5 +236,6 @@ async fn read_refines(cache: &Cache, request: Request) -> Option<Bytes> {
         Some(reads.into_iter().flat_map(|(.., output)| output).collect())
     };
     let priority = if request.is_background { Priority::Background } else { Priority::Foreground };
-    cache.resources.environment.get_compute().run(priority, read_all).await
+    let job = cache.resources.environment.get_compute().run(priority, read_all);
+    cache.loader.run_disk_reads(job).await?
 }

@@ -5,6 +5,7 @@
 
 mod file;
 mod health;
+mod read_monitor;
 
 use std::collections::HashSet;
 use std::fs::{self, File};
@@ -27,6 +28,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use self::file::{Entry, ValueFile};
 use self::health::Health;
+use self::read_monitor::ReadMonitor;
 use crate::run_blocking;
 
 /// The cache removes files only in this subdirectory. A new file layout takes a new name.
@@ -72,6 +74,7 @@ struct Shared {
     is_in_memory: bool,
     index: Mutex<Index>,
     health: Health,
+    read_monitor: Arc<ReadMonitor>,
     injected_delay_micros: AtomicU64,
     has_injected_hang: AtomicBool,
     /// The files of recent readers, by the hash of their key: opening one costs several reads.
@@ -131,9 +134,9 @@ impl DiskCache {
         self.shared.health.get_slow_read_time()
     }
 
-    /// Whether the latest reads took longer than reads from the store. A search should then not wait for the disk.
+    /// Whether a read is hung, or the latest took longer than reads from the store. A search should then not wait for the disk.
     pub fn is_stalled(&self) -> bool {
-        self.shared.health.stalled_reads.has_fault()
+        self.shared.read_monitor.is_hung() || self.shared.health.stalled_reads.has_fault()
     }
 
     /// Whether the disk is stalled or hung, or has rejected the latest writes.
@@ -151,6 +154,17 @@ impl DiskCache {
             }
         }
         None
+    }
+
+    /// Waits for `work`, which may block a thread in reads of this cache, and drops it when a read is found hung.
+    /// From then until that read ends, every read is a miss.
+    pub async fn run_until_read_hangs<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        self.shared.read_monitor.run_until_hang(work).await
+    }
+
+    /// `handler` runs at the start of each hang of reads, when no further thread can block in one.
+    pub fn set_read_hang_handler(&self, handler: impl Fn() + Send + 'static) {
+        self.shared.read_monitor.set_hang_handler(Box::new(handler));
     }
 
     /// The fault hook of tests: no write or removal ends while `is_hung`.
@@ -191,7 +205,7 @@ impl DiskCache {
         let permit = self.read_permits.clone().acquire_owned();
         let permit =
             timeout(MAX_READ_QUEUE_TIME, permit).await.ok().filter(|_| !self.is_stalled())?;
-        run_with_permit(permit, move || cache.read_value(&key)).await
+        self.run_until_read_hangs(run_with_permit(permit, move || cache.read_value(&key))).await?
     }
 
     /// Blocks.
@@ -300,6 +314,7 @@ impl Shared {
             index,
             open_files,
             health,
+            read_monitor: ReadMonitor::start()?,
             injected_delay_micros,
             has_injected_hang: AtomicBool::new(false),
             _lock: lock,
@@ -341,8 +356,10 @@ impl Shared {
     }
 
     fn open_file(&self, entry: Entry) -> Option<ValueFile> {
-        let file = ValueFile::open(&self.get_path(entry), entry);
-        file.inspect_err(|_| self.remove(entry.key_hash)).ok()
+        self.read_monitor.run_read(|| {
+            let file = ValueFile::open(&self.get_path(entry), entry);
+            file.inspect_err(|_| self.remove(entry.key_hash)).ok()
+        })?
     }
 
     fn add_open_file(&self, key: &CacheKey) -> Option<Arc<OpenFile>> {
@@ -368,14 +385,19 @@ impl Shared {
         if mode == ReadMode::NonBlocking {
             let is_slow = self.injected_delay_micros.load(Ordering::Relaxed) > 0;
             let mode = if self.is_in_memory { ReadMode::Blocking } else { mode };
-            return !is_slow && file.read_ranges(ranges, mode, output);
+            return !is_slow
+                && !self.read_monitor.is_hung()
+                && file.read_ranges(ranges, mode, output);
         }
-        let is_read = self.time_read(priority, || file.read_ranges(ranges, mode, output));
-        if !is_read {
-            metrics::counter!("vlake_disk_cache_errors_total", "kind" => "read").increment(1);
-            self.remove(file.entry.key_hash);
-        }
-        is_read
+        let read = || {
+            let is_read = self.time_read(priority, || file.read_ranges(ranges, mode, output));
+            if !is_read {
+                metrics::counter!("vlake_disk_cache_errors_total", "kind" => "read").increment(1);
+                self.remove(file.entry.key_hash);
+            }
+            is_read
+        };
+        self.read_monitor.run_read(read).unwrap_or(false)
     }
 
     /// The least recently used value. One that a reader has used gets a second chance.
@@ -500,7 +522,7 @@ impl CacheReader<'_> {
     /// near each other take one system call.
     ///
     /// Returns false, with `output` unchanged, if a range is outside the value or damaged. A
-    /// blocking read then evicts the value.
+    /// blocking read then evicts the value. Also returns false while another read is hung.
     #[must_use]
     pub fn read_ranges(
         &self,

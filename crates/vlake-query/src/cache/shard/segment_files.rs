@@ -195,7 +195,7 @@ impl GroupLoader<'_> {
         let key = group.keys[kind as usize];
         let read = move || disk.read_value_at_priority(&key, Priority::Background);
         let compute = self.context.resources.environment.get_compute();
-        let bytes = compute.run(Priority::Background, read).await?;
+        let bytes = self.loader.run_disk_reads(compute.run(Priority::Background, read)).await??;
         let slice_section = |index| bytes.slice(self.shard.locate_section(index, kind).range);
         (bytes.len() as u64 == self.measure_bytes(group, kind))
             .then(|| group.segments.clone().map(slice_section).collect())

@@ -263,12 +263,27 @@ impl Executor {
             self.index.slots[shard as usize].get().is_some_and(|it| it.refine_sources.is_some())
         };
         if round.list_shards(&self.model).any(has_sources) {
-            match self.execute_batches(context, round.clone(), true).await {
+            match self.repeat_after_hang(context, round.clone(), true).await {
                 Err(error) if error.kind() == ErrorKind::Unavailable => {}
                 result => return result,
             }
         }
-        self.execute_batches(context, round, false).await
+        self.repeat_after_hang(context, round, false).await
+    }
+
+    /// A hung read of the disk cache keeps its batch, so the round starts again, without the disk.
+    async fn repeat_after_hang(
+        &self,
+        context: &Context<'_>,
+        round: Arc<Round>,
+        uses_peers: bool,
+    ) -> Result<RoundResult> {
+        loop {
+            let batches = std::pin::pin!(self.execute_batches(context, round.clone(), uses_peers));
+            if let Some(result) = self.index.loader.run_disk_reads(batches).await {
+                return result;
+            }
+        }
     }
 
     /// Unless it `uses_peers`, it reads the refine sections that the node lacks from the store.

@@ -131,7 +131,7 @@ impl Executor {
             let query = &mut executor.create_query(&round);
             executor.execute_resident(query, &round, Some(ReadMode::Blocking))
         };
-        context.compute(job).await
+        self.index.loader.run_disk_reads(context.compute(job)).await?
     }
 
     fn create_query(&self, round: &Round) -> Query<'_> {
