@@ -2,9 +2,17 @@
 //!
 //! It has no budget of its own: the query engine and the indexer leave it free in theirs.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::time::timeout;
 use vlake_cluster::Cluster;
 use vlake_core::{Error, ErrorKind, Resource, Result};
 
+use crate::log::names::list_root_names;
+use crate::log::objects::REQUEST_CONCURRENCY;
 use crate::{ALIAS_LOG_NAME, Catalog, Snapshot, Table};
 
 /// About the memory of an idle table's handle, head and background tasks. See journal/open-tables.md.
@@ -13,6 +21,11 @@ const OPEN_TABLE_SIZE_BYTES: usize = 24 << 10;
 const TABLE_LIMIT_FACTOR: usize = 2;
 /// The memory outside the budgets holds this many tables.
 const UNBUDGETED_TABLE_COUNT: usize = 256;
+/// A creation does not count the tables that take longer to list or to read. The node's own polls find them later.
+const COUNT_READ_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The names that the store had at this node's first creation, and whose logs it may not have read.
+pub(super) type UnreadNames = tokio::sync::OnceCell<Mutex<BTreeSet<String>>>;
 
 /// The memory that the tombstones of all tables take on each node.
 #[derive(Clone, Copy, Debug)]
@@ -108,13 +121,40 @@ impl Catalog {
             + self.measure_heads(Snapshot::get_delete_size_bytes).size_bytes
     }
 
+    /// The tables and the dropped tables that this node has opened.
+    pub fn count_open_logs(&self) -> usize {
+        self.inner.tables.read().len()
+    }
+
     /// Refuses a further table, which every node would open, if the smallest one has no memory for it.
-    pub(super) fn check_table_capacity(&self) -> Result<()> {
+    pub(super) async fn check_table_capacity(&self) -> Result<()> {
         let limit_bytes = self.get_limit_bytes().saturating_mul(TABLE_LIMIT_FACTOR);
+        if limit_bytes == usize::MAX {
+            return Ok(());
+        }
         let max_count = (limit_bytes / OPEN_TABLE_SIZE_BYTES).max(UNBUDGETED_TABLE_COUNT);
-        let tables = self.inner.tables.read();
-        let exists = |it: &&Table| it.get_name() != ALIAS_LOG_NAME && it.get_cached_head().is_ok();
-        if tables.len() < max_count || tables.values().filter(exists).count() < max_count {
+        let unread_names = self.inner.unread_names.get_or_init(|| self.list_initial_names()).await;
+        let unread_count = unread_names.lock().len();
+        if self.count_open_logs() + unread_count < max_count {
+            return Ok(());
+        }
+        let has_head = |name: &String| self.find_open_table(name).is_some_and(|it| is_counted(&it));
+        let names = {
+            let mut names = unread_names.lock();
+            names.retain(|name| !has_head(name));
+            names.clone()
+        };
+        let count_tables = || self.inner.tables.read().values().filter(|it| is_counted(it)).count();
+        if count_tables() + names.len() < max_count {
+            return Ok(());
+        }
+        // A call that reaches its deadline leaves fewer names to the next one.
+        let read_head = |name: String| async move {
+            timeout(COUNT_READ_TIMEOUT, self.open_table(&name)).await.ok();
+            unread_names.lock().remove(&name);
+        };
+        stream::iter(names).for_each_concurrent(REQUEST_CONCURRENCY, read_head).boxed().await;
+        if count_tables() < max_count {
             return Ok(());
         }
         let message = format!(
@@ -123,8 +163,19 @@ impl Catalog {
         Err(Error::new(ErrorKind::TooLarge, message))
     }
 
+    async fn list_initial_names(&self) -> Mutex<BTreeSet<String>> {
+        let listing =
+            timeout(COUNT_READ_TIMEOUT, Box::pin(list_root_names(self.get_store()))).await;
+        let names = listing.into_iter().flatten().flat_map(|(names, _)| names);
+        Mutex::new(names.filter(|name| name != ALIAS_LOG_NAME).collect())
+    }
+
     fn get_limit_bytes(&self) -> usize {
         let view = self.inner.cluster.as_ref().map(Cluster::get_view);
         view.map_or(usize::MAX, |view| view.get_tombstone_limit_bytes())
     }
+}
+
+fn is_counted(table: &Table) -> bool {
+    table.get_name() != ALIAS_LOG_NAME && table.get_cached_head().is_ok()
 }

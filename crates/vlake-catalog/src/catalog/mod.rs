@@ -49,6 +49,7 @@ struct CatalogInner {
     tables: RwLock<FxHashMap<String, Table>>,
     /// For the listing of the store.
     poll_schedule: PollSchedule,
+    unread_names: memory::UnreadNames,
 }
 
 impl Catalog {
@@ -60,8 +61,8 @@ impl Catalog {
         options: CatalogOptions,
     ) -> Self {
         let objects = Arc::new(Objects::new(environment, store, options));
-        let (tables, poll_schedule) = Default::default();
-        let inner = CatalogInner { objects, cluster, tables, poll_schedule };
+        let (tables, poll_schedule, unread_names) = Default::default();
+        let inner = CatalogInner { objects, cluster, tables, poll_schedule, unread_names };
         let catalog = Self { inner: Arc::new(inner) };
         if let Some(cluster) = &catalog.inner.cluster {
             services::register_services(cluster, &catalog);
@@ -139,14 +140,19 @@ impl Catalog {
         settings.validate()?;
         validate_definitions(attributes, settings)?;
         if self.find_open_table(name).is_none_or(|table| table.get_cached_head().is_err()) {
-            if let Err(refusal) = self.check_table_capacity() {
+            let (capacity, foreign_objects) = future::join(
+                Box::pin(self.check_table_capacity()),
+                self.check_foreign_objects(name),
+            )
+            .await;
+            if let Err(refusal) = capacity {
                 // The call may be the repeat of a creation that this node has not read yet.
                 match Box::pin(self.open_table(name)).await {
                     Err(error) if error.kind() == ErrorKind::TableNotFound => return Err(refusal),
                     result => drop(result?),
                 }
             }
-            self.check_foreign_objects(name).await?;
+            foreign_objects?;
         }
         Ok(())
     }
