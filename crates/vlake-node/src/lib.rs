@@ -15,6 +15,7 @@ mod hints;
 mod index_role;
 mod lease_lock;
 mod legacy;
+mod listing_budget;
 mod loads;
 mod maintenance;
 mod options;
@@ -81,6 +82,7 @@ struct Shared {
     search_counters: SearchCounters,
     write_budget: MemoryBudget,
     verify_budget: MemoryBudget,
+    listing_budget: listing_budget::ListingBudget,
     backup_lock: tokio::sync::Mutex<()>,
     result_budget: MemoryBudget,
     exact_result_budget: MemoryBudget,
@@ -216,6 +218,7 @@ impl Node {
             verify_budget: MemoryBudget::new(
                 write_budget.get_capacity_bytes() / verify::MEMORY_DIVISOR,
             ),
+            listing_budget: listing_budget::ListingBudget::new(write_budget.clone()),
             write_budget,
             backup_lock: Default::default(),
             result_budget,

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use vlake_api::{ListStoreFilesRequest, MAX_PATH_COUNT, Registration, StoreFile, StoreFileList};
 use vlake_catalog::{canonicalize_registered_path, is_managed_path};
-use vlake_core::{Deadline, Error, ErrorKind, InactivityTimer, Result};
+use vlake_core::{Deadline, Error, ErrorKind, InactivityTimer, Reservation, Result};
 use vlake_storage::{ObjectMetadata, split_source_path};
 use vlake_table::{
     AddedFile, FileChange, is_dataset_file, is_directory, reject_metadata_file, reject_table_files,
@@ -17,6 +17,10 @@ use vlake_table::{
 use crate::Node;
 
 const LOOKUP_CONCURRENCY: usize = 32;
+/// About the memory of a listed object.
+const OBJECT_SIZE_BYTES: usize = 200;
+/// An object that is compared with a table, or encoded, also takes this many copies of its path.
+const PATH_COPY_COUNT: usize = 5;
 
 impl Node {
     /// Lists `prefix` if it is a file, and otherwise the `*.parquet` files below it that no table
@@ -27,28 +31,43 @@ impl Node {
         request: ListStoreFilesRequest,
         may_commit: bool,
     ) -> Result<StoreFileList> {
-        let listing = async {
+        Ok(self.list_store_files_with_reservations(request, may_commit).await?.0)
+    }
+
+    /// The reservations cover the list and its JSON.
+    pub async fn list_store_files_with_reservations(
+        &self,
+        request: ListStoreFilesRequest,
+        may_commit: bool,
+    ) -> Result<(StoreFileList, Vec<Reservation>)> {
+        let lookup = async {
             let (store, prefix) =
                 (&*self.shared.store, self.resolve_prefix(&request.prefix).await?);
             let object = if prefix.is_empty() { None } else { store.head(&prefix).await? };
             let is_named =
                 object.is_some() && !is_directory(store, &prefix, object.as_ref()).await?;
-            let page = match object.filter(|_| is_named) {
-                Some(object) => {
-                    reject_table_files(store, &[prefix]).await?;
-                    (vec![object], None)
-                }
-                None => self.list_directory(&prefix, request.after.as_deref()).await?,
-            };
-            Ok((page, is_named))
+            if is_named {
+                reject_table_files(store, std::slice::from_ref(&prefix)).await?;
+            }
+            Ok((prefix, object.filter(|_| is_named)))
         };
         // A source may be much slower than the node's own store.
         let timeout = match split_source_path(&request.prefix) {
             Some(_) => InactivityTimer::LONG_TIMEOUT,
             None => Deadline::CALL_TIMEOUT,
         };
-        let ((objects, mut next_after), is_named) =
-            InactivityTimer::run_operation("the listing of the files", timeout, listing).await?;
+        let operation = "the listing of the files";
+        let (prefix, named_object) =
+            InactivityTimer::run_operation(operation, timeout, lookup).await?;
+        let is_named = named_object.is_some();
+        let (objects, mut next_after, reservations) = match named_object {
+            Some(object) => (vec![object], None, Vec::new()),
+            None => {
+                let listing = self.list_directory(&prefix, request.after.as_deref());
+                let listing = InactivityTimer::run_operation(operation, timeout, listing);
+                self.run_directory_listing(&prefix, listing).await?
+            }
+        };
         let registrations = match &request.table {
             Some(table) => {
                 let page = self
@@ -62,7 +81,7 @@ impl Node {
             None => vec![None; objects.len()],
         };
         let files = objects.into_iter().zip(registrations).map(describe_object).collect();
-        Ok(StoreFileList { files, next_after })
+        Ok((StoreFileList { files, next_after }, reservations))
     }
 
     /// Replaces each directory of `change.add` by its files that the table lacks. Those include a
@@ -91,7 +110,8 @@ impl Node {
             change.remove.iter().flat_map(|path| canonicalize_registered_path(path)).collect();
         let (mut skipped_paths, mut unused_directory_file) = (BTreeSet::new(), None);
         for (AddedFile { path, .. }, prefix, _) in directories {
-            let (mut objects, next_after) = self.list_directory(&prefix, None).await?;
+            let (mut objects, next_after, _reservations) =
+                self.run_directory_listing(&prefix, self.list_directory(&prefix, None)).await?;
             if let Some(scope) = &change.scope {
                 objects = scope.check_listing(objects, |it| (&it.path, &mut it.size_bytes)).await?;
             }
@@ -142,6 +162,23 @@ impl Node {
             return Ok(String::new());
         }
         Ok(self.shared.catalog.resolve_registered_paths(&[prefix.to_owned()]).await?.remove(0))
+    }
+
+    /// Adds the reservations for the work on the objects of `listing`, which lists `prefix`.
+    async fn run_directory_listing(
+        &self,
+        prefix: &str,
+        listing: impl Future<Output = Result<(Vec<ObjectMetadata>, Option<String>)>>,
+    ) -> Result<(Vec<ObjectMetadata>, Option<String>, Vec<Reservation>)> {
+        let (budget, max_bytes) = (&self.shared.listing_budget, MAX_PATH_COUNT * OBJECT_SIZE_BYTES);
+        let _admission = match split_source_path(prefix) {
+            Some(_) => budget.admit_source_listing(max_bytes).await?,
+            None => budget.admit_listing(max_bytes).await?,
+        };
+        let (objects, next_after) = listing.await?;
+        let sizes = objects.iter().map(|it| OBJECT_SIZE_BYTES + PATH_COPY_COUNT * it.path.len());
+        let size_bytes = sizes.sum();
+        Ok((objects, next_after, budget.reserve_result(size_bytes).await?))
     }
 
     /// Also returns the `after` of the next page, if there is one.

@@ -16,6 +16,10 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Node, Tasks, resolve_limit, run_call};
 
+/// About the memory that one element takes while it is listed.
+const LISTED_TABLE_SIZE_BYTES: usize = 256;
+const LISTED_SNAPSHOT_SIZE_BYTES: usize = 512;
+
 impl Node {
     /// For a store without aliases. The server calls [`Self::create_table_with_reservation`].
     pub async fn create_table(
@@ -121,6 +125,8 @@ impl Node {
     }
 
     pub async fn list_tables(&self) -> Result<Vec<String>> {
+        let size_bytes = self.shared.catalog.count_open_logs() * LISTED_TABLE_SIZE_BYTES;
+        let _admission = self.shared.listing_budget.admit_listing(size_bytes).await?;
         InactivityTimer::run_call("the list of tables", self.shared.catalog.list_tables()).await
     }
 
@@ -143,6 +149,9 @@ impl Node {
     ) -> Result<SnapshotList> {
         let limit = resolve_limit(request.limit, 20, MAX_PAGE_SIZE)?;
         let (table, head) = self.open_snapshot(table, None).await?;
+        let snapshot_count = (head.get_id() + 1 - head.get_oldest_snapshot()).min(limit as u64);
+        let size_bytes = snapshot_count as usize * LISTED_SNAPSHOT_SIZE_BYTES;
+        let _admission = self.shared.listing_budget.admit_listing(size_bytes).await?;
         let end = request.snapshot.map(|snapshot| snapshot.saturating_add(1));
         let describe = |summary: SnapshotSummary| SnapshotInfo {
             snapshot: summary.snapshot,

@@ -59,9 +59,13 @@ impl RowPositions {
 
     /// The positions of the skipped rows and of `deleted_rows`, ascending.
     pub fn list_hidden_positions(&self, deleted_rows: &RoaringBitmap) -> Vec<u32> {
+        self.find_hidden_positions(deleted_rows).iter().collect()
+    }
+
+    pub fn find_hidden_positions(&self, deleted_rows: &RoaringBitmap) -> RoaringBitmap {
         let mut positions = self.skipped.clone().unwrap_or_default();
         positions.extend(deleted_rows.iter().map(|row| self.locate_row(row)));
-        positions.iter().collect()
+        positions
     }
 
     /// From the position of the first of `rows` to that of the last.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::http::header::CONTENT_TYPE;
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -12,6 +12,7 @@ use vlake_api::*;
 
 use super::Services;
 use super::alias_resolution::Resolver;
+use super::body::attach_reservations;
 use super::extract::{JsonBody, Parameters, TokenGrant};
 use super::response::ApiResult;
 use super::routes::{Context, Errors};
@@ -39,7 +40,7 @@ async fn list_store_files(
     services: Context,
     grant: TokenGrant,
     Parameters(mut request): Parameters<ListStoreFilesRequest>,
-) -> ApiResult<Json<StoreFileList>> {
+) -> ApiResult<Response> {
     let prefixes = std::slice::from_ref(&request.prefix);
     let scope = services.path_authorizer.authorize_paths(&grant, prefixes).await?;
     if let Some(name) = &request.table {
@@ -49,7 +50,8 @@ async fn list_store_files(
         request.table = target.as_deref().map(String::from).or(request.table);
     }
     let may_commit = grant.access >= Access::Write;
-    let mut list = services.node.list_store_files(request, may_commit).await?;
+    let (mut list, reservations) =
+        services.node.list_store_files_with_reservations(request, may_commit).await?;
     if let Some(scope) = scope {
         let listed_count = list.files.len();
         list.files = scope.check_listing(list.files, |it| (&it.path, &mut it.size_bytes)).await?;
@@ -59,7 +61,7 @@ async fn list_store_files(
             list.next_after = Some(list.files.last().ok_or_else(create_error)?.path.clone());
         }
     }
-    Ok(Json(list))
+    Ok(attach_reservations(Json(list).into_response(), reservations))
 }
 
 /// Lists the nodes of the cluster.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::Json;
+use axum::response::{IntoResponse, Response};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use vlake_api::*;
@@ -10,6 +11,7 @@ use vlake_core::Error;
 use vlake_node::ChangeOptions;
 
 use super::Services;
+use super::body::attach_reservations;
 use super::extract::{
     EmptyBody, IdempotencyKey, JsonBody, Parameters, RowWrite, Rows, TableName, TokenGrant,
 };
@@ -110,8 +112,9 @@ async fn list_files(
     services: Context,
     TableName(table): TableName,
     Parameters(request): Parameters<ListFilesRequest>,
-) -> ApiResult<Json<FileList>> {
-    Ok(Json(services.node.list_files(&table, request).await?))
+) -> ApiResult<Response> {
+    let (list, reservations) = services.node.list_files_with_reservations(&table, request).await?;
+    Ok(attach_reservations(Json(list).into_response(), reservations))
 }
 
 /// Hides every earlier row with one of the ids, or the rows that match a filter.
