@@ -36,6 +36,14 @@ CPU time in ns, of an optimized program with the two modules, in three alternati
 | The slot alone | | 5.4; 5.9; 5.3 |
 | An empty job on a pool of 4 threads | 537; 777; 559 | 639; 671; 633 |
 
+A node's CPU time for a search with `k` = 100 on 30,000 x 64 rows, in µs, with development builds of nearby commits on the same busy machine. The rounds alternate, and the differences have no consistent sign:
+
+| `--index-cache-limit` | First in each round | Before | After |
+| --- | --- | --- | --- |
+| 64 KiB | Before | 24,638; 20,855; 15,778 | 18,507; 18,944; 18,456 |
+| 1 MiB | Before | 4,289; 4,169; 4,175 | 4,477; 4,758; 4,380 |
+| 1 MiB | After | 4,209 to 4,675 in ten rounds | 4,132 to 4,607 |
+
 Calls that need the compute pool wait for about a second at the start of each hang. A blocked job keeps its buffers and its shards until its read returns, outside the budgets.
 
 ## Not covered

@@ -16,6 +16,8 @@ Aliases, loads and the purge status need none: they are small, or are built and 
 - A 413 for a page above the budget, or smaller pages: the first refuses a plain call on a small node, and the second reads a directory of a file system again for each page.
 
 **Cost.** Large listings queue, and get 429 if the queue stands still for 60 s. A node below about 1.2 GiB reads two directories of its store at once, and two of its sources.
+A node of 256 MiB compares one page of 20,000 files at a time. On a machine with ten times as many runnable threads as cores, 16 such listings took 7.4 s instead of 3.2 s, and 24 `add-files` commands took 30 s.
+There, the tester's 128 commands exceeded the script's timeout of 150 s in both runs. With 64 commands, all succeeded, and the peak was 159 MiB. The 128 `GET files` all succeeded, with a peak of 111 MiB.
 The admissions are estimates, and are no part of another budget. A page has at least one file, so a single file with tens of millions of deleted rows still takes about 20 bytes for each.
 
-**Tests.** `test_concurrent_file_listings_stay_within_the_memory_limit` and `test_concurrent_store_listings_stay_within_the_memory_limit`.
+**Tests.** `test_concurrent_file_listings_stay_within_the_memory_limit` and `test_concurrent_store_listings_stay_within_the_memory_limit`. Their peaks fell from 314 and 211 MiB to 77 MiB.
