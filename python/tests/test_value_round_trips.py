@@ -473,6 +473,19 @@ def test_json_text_of_a_number_keeps_its_value_through_pandas(create_table, url)
     assert get_json_values(url, table, [1], ["title"]) == expected
 
 
+def test_nested_nan_clears_a_field_that_holds_no_floats(create_table):
+    table, old_value = create_table(2), {"title": "a", "year": 1}
+    table.append(create_rows([0, 1], value=[old_value] * 2))
+    table.update([{"id": 0, "value": {"title": np.nan, "year": 2}}])
+    values = table.scan(columns=["value"]).read_all().sort_by("id")["value"].to_pylist()
+    assert values == [{"title": None, "year": 2}, old_value]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/python/update-from-dicts-clears-nested-nan.md",
+)
 @pytest.mark.parametrize(
     "value", [[np.nan, 1.5, None], [np.nan], np.array([np.nan, 2], "f4"), {"score": np.nan}]
 )

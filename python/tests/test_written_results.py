@@ -147,6 +147,11 @@ def test_unmarked_result_stores_none_of_its_fields(
     def read_result(columns: list[str], include_vectors: bool) -> Any:
         options: Any = {"columns": columns, "include_vectors": include_vectors}
         rows = table.get([0, 1], **options) if call == "get" else table.search([[1, 0]], **options)
+        if call == "search":
+            # Without a prefixed column of its name, a field could be the caller's own column.
+            rows = rows.drop_columns(
+                [it for it in ["query_index", "distance"] if it not in columns]
+            )
         return rows.to_pandas() if form == "pandas" else rows.to_pylist()
 
     for columns in [["title"], ["title", id_column, "distance"]]:
@@ -157,6 +162,23 @@ def test_unmarked_result_stores_none_of_its_fields(
     rows = copy.get([0, 1], columns=["*"], include_vectors=False).drop_columns(["file", "row"])
     assert set(rows.column_names) == {"id", id_column, "title", "distance"}
     assert rows["distance"].to_pylist() == OWN_COLUMNS["distance"]
+
+
+@pytest.mark.parametrize("call", ["get", "search"])
+def test_distance_that_may_be_a_field_is_neither_stored_nor_dropped(
+    create_table: CreateTable, call: str
+) -> None:
+    table = create_table(2)
+    table.append({"id": [0], "vector": VECTORS[:1], "distance": [5.0]})
+    result = table.get([0]) if call == "get" else table.search(VECTORS[0])
+    frame = result.select(["id", "file", "row"]).to_pandas()
+    frame.insert(1, "distance", result["distance"] if call == "search" else [7.0])
+    for rows in [frame, frame.to_dict("records")]:
+        with pytest.raises(vlake.InvalidArgumentError, match="'distance' may be a field"):
+            table.update(rows)
+    assert table.get([0], columns=["distance"])["distance"].to_pylist() == [5.0]
+    table.update(frame.drop(columns=["file", "row"]).assign(distance=7.0))
+    assert table.get([0], columns=["distance"])["distance"].to_pylist() == [7.0]
 
 
 @pytest.mark.parametrize("case", ["no suffix", "plain row", "no columns"])

@@ -103,6 +103,12 @@ def _list_unmarked_fields(names: Sequence[str]) -> list[str]:
     reject_unmarked_fields(names)
     # A get and a scan have no such fields, so there these names are columns, which follow.
     search_fields = [it for it in names[: names.index("file")] if it in _SEARCH_FIELDS]
+    for name in search_fields:
+        if f"columns.{name}" not in names:
+            raise InvalidArgumentError(
+                f"rows has the 'file' and 'row' of a result, and {name!r} may be a field of that "
+                f"result or a column. Drop {name!r}, or to store it drop 'file' and 'row'"
+            )
     return [*search_fields, *_POSITION_FIELDS, *(it for it in ("id", "vector") if it in names)]
 
 

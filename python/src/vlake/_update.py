@@ -35,14 +35,11 @@ def encode_update(
     vector_column: str,
 ) -> bytes:
     """Return the body of an update. A dict in a list changes only the columns that it has."""
-    request: dict[str, Any] = {"filter": filter}
-    if isinstance(values, Mapping):
-        [request["values"]], types = _convert_dicts([values])
-    else:
-        request["values"], types = _convert_value(values), {}
+    request: dict[str, Any] = {"filter": filter, "values": _convert_value(values)}
+    types = _infer_types([values] if isinstance(values, Mapping) else [])
     if isinstance(rows, Sequence) and all(isinstance(row, Mapping) for row in rows):
         dicts = [_decode_id(row, id_column) for row in restore_keys(rows, id_column)]
-        request["rows"], types = _convert_dicts(dicts)
+        request["rows"], types = _convert_value(dicts), _infer_types(dicts)
     elif rows is not None:
         table = convert_rows(rows, id_column, vector_column)
         request["rows"] = _convert_table(table, id_column)
@@ -86,28 +83,6 @@ def _convert_table(table: pa.Table, id_column: str) -> list[dict[str, Any]]:
     return [dict(zip(table.column_names, row, strict=True)) for row in zip(*columns, strict=True)]
 
 
-def _convert_dicts(rows: Sequence[Mapping[str, Any]]) -> tuple[list[Any], dict[str, Any]]:
-    """Return the JSON form of `rows`, and their types. A NaN in a list or a struct stays one."""
-    types, nan_names = _infer_types(rows), set()
-    for name, data_type in types.items():
-        values = [row.get(name) for row in rows] if data_type.num_fields else []
-        values = [None if is_missing(it, is_nan_null=True) else it for it in values]
-        if any(map(_is_nan, _iterate_leaves(values))):
-            # Beside values of another kind, such as strings, a NaN is the null of pandas.
-            with contextlib.suppress(pa.ArrowException, ValueError, TypeError, OverflowError):
-                types[name] = convert_values(values).type
-                nan_names.add(name)
-    objects = [
-        {_convert_key(name): _convert_value(it, name in nan_names) for name, it in row.items()}
-        for row in rows
-    ]
-    return objects, types
-
-
-def _is_nan(value: Any) -> bool:
-    return isinstance(value, float | np.floating) and math.isnan(value)
-
-
 def _infer_types(rows: Sequence[Mapping[str, Any]]) -> dict[str, Any]:
     """Return the type that `append` gives to each column whose JSON does not tell it."""
     types = {}
@@ -134,8 +109,6 @@ def _is_plain_json(value: Any) -> bool:
 
 
 def _iterate_leaves(value: Any) -> Iterator[Any]:
-    if isinstance(value, np.ndarray) and value.ndim > 0:
-        value = list(value)
     if isinstance(value, Mapping | list | tuple | set) and not isinstance(value, pa.Scalar):
         for item in value.values() if isinstance(value, Mapping) else value:
             yield from _iterate_leaves(item)
@@ -275,7 +248,7 @@ def _format_duration(nanoseconds: int) -> str:
     return f"{'-' if nanoseconds < 0 else ''}PT{digits}S"
 
 
-def _convert_value(value: Any, keeps_nested_nan: bool = False) -> Any:
+def _convert_value(value: Any) -> Any:
     """Return the JSON form that a response has for `value`."""
     if type(value) in (str, int, bool):
         return value
@@ -286,14 +259,11 @@ def _convert_value(value: Any, keeps_nested_nan: bool = False) -> Any:
         case pa.Scalar():
             return _convert_array(pa.repeat(cast(Any, value), 1), is_nan_null=True)[0]
         case Mapping():
-            return {
-                _convert_key(key): _convert_element(item, keeps_nested_nan)
-                for key, item in value.items()
-            }
+            return {_convert_key(key): _convert_value(item) for key, item in value.items()}
         case np.ndarray() if value.ndim == 0:
             return _convert_value(value[()])
         case list() | tuple() | set() | np.ndarray():
-            return [_convert_element(item, keeps_nested_nan) for item in value]
+            return [_convert_value(item) for item in value]
         case np.datetime64():
             return str(value)
         case np.timedelta64():
@@ -319,10 +289,6 @@ def _convert_value(value: Any, keeps_nested_nan: bool = False) -> Any:
         case uuid.UUID():
             return str(value)
     return value
-
-
-def _convert_element(value: Any, keeps_nan: bool) -> Any:
-    return "NaN" if keeps_nan and _is_nan(value) else _convert_value(value, keeps_nan)
 
 
 def _convert_key(key: Any) -> str:
