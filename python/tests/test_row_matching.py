@@ -319,7 +319,6 @@ def test_file_of_an_earlier_release_can_be_rewritten_in_place_after_an_earlier_d
         assert table.get([1], columns=["label"])["label"].to_pylist() == ["x"]
 
 
-@pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="the record is full")
 def test_compacted_upsert_beside_many_null_vectors_can_be_rewritten_in_place(create_table, store):
     table = create_table(2)
     rows = pa.table({"id": range(258), "vector": [[1.0, 2.0]] + [None] * 257})
@@ -332,6 +331,29 @@ def test_compacted_upsert_beside_many_null_vectors_can_be_rewritten_in_place(cre
     write_file(store, path, rows.append_column("label", pa.array(["x"] * 258)))
     table.add_files(path, remove=path, skip_null_vectors=True)
     assert table.get([0], columns=["label"])["label"].to_pylist() == ["x"]
+
+
+@pytest.mark.parametrize("is_folded", [False, True])
+def test_rewrite_in_place_with_many_null_vectors_returns_no_deleted_id(tmp_path, is_folded):
+    def write_rows(ids, null_ids, **columns):
+        vectors = [[1.0, 2.0]] * len(ids) + [None] * len(null_ids)
+        rows = pa.table({"id": [*ids, *null_ids], "vector": vectors, **columns})
+        return write_file(tmp_path, "a.parquet", rows)
+
+    with serve_table(tmp_path, has_index_role=is_folded) as table:
+        table.add_files(write_rows([0], range(1000, 1300)), skip_null_vectors=True)
+        table.delete([1000])
+        if is_folded:
+            fold_unrelated_delete(table)
+        # Another order and another column leave the skipped ids unchanged.
+        path = write_rows([0], range(1299, 999, -1), label=["x"] * 301)
+        table.add_files(path, remove=path, skip_null_vectors=True)
+        # This file has as many null vectors, but the deleted id has a vector.
+        write_rows([0, 1000], range(1001, 1301))
+        with pytest.raises(vlake.InvalidArgumentError, match="deleted or upserted"):
+            table.add_files(path, remove=path, skip_null_vectors=True)
+        write_rows([0], range(1299, 999, -1), label=["x"] * 301)
+        assert table.get([0, 1000])["id"].to_pylist() == [0]
 
 
 @pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="one start_snapshot")
@@ -461,6 +483,46 @@ def test_expired_side_object_refuses_only_rows_that_it_may_have_deleted(
             table.add_files(write_file(tmp_path, "b.parquet", create_rows([1001])), remove=paths[1])
         assert table.get([3, 1001]).num_rows == 2 - is_delete_expired
         assert (paths[2] in table.purge().registered_files) == is_delete_expired
+
+
+def register_many_files(table, store):
+    """The registration exceeds the size of a log entry."""
+    table.add_files([write_file(store, f"{it}.parquet", create_rows([1000])) for it in range(200)])
+
+
+@pytest.mark.parametrize("deleted_ids", [[], [2]])
+def test_expired_registration_of_other_files_refuses_no_filled_row(tmp_path, deleted_ids):
+    with serve_table(tmp_path, has_index_role=True) as table:
+        path = write_file(tmp_path, "a.parquet", ROWS_WITH_NULL_VECTOR)
+        table.add_files(path, skip_null_vectors=True)
+        register_many_files(table, tmp_path)
+        table.delete([50, *deleted_ids])
+        fold_unrelated_delete(table)
+        commit_until_checkpoint(table, tmp_path)
+    (side_object,) = tmp_path.rglob("*.change")
+    side_object.unlink()
+    with run_node(tmp_path) as (_, url):
+        table = vlake.connect(url).open_table("media")
+        refusal = pytest.raises(vlake.InvalidArgumentError, match="that id was deleted or upserted")
+        with refusal if deleted_ids else contextlib.nullcontext():
+            table.add_files(write_file(tmp_path, "b.parquet", create_rows([1, 2])), remove=path)
+        assert table.get([2]).num_rows == 1 - len(deleted_ids)
+
+
+@pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="GC has deleted its ids")
+def test_null_vector_can_be_filled_after_an_expired_delete_of_other_ids(tmp_path):
+    with serve_table(tmp_path, has_index_role=True) as table:
+        path = write_file(tmp_path, "a.parquet", ROWS_WITH_NULL_VECTOR)
+        table.add_files(path, skip_null_vectors=True)
+        table.delete(range(10**9, 10**9 + 5000))
+        fold_unrelated_delete(table)
+        commit_until_checkpoint(table, tmp_path)
+    (side_object,) = tmp_path.rglob("*.change")
+    side_object.unlink()
+    with run_node(tmp_path) as (_, url):
+        table = vlake.connect(url).open_table("media")
+        table.add_files(write_file(tmp_path, "b.parquet", create_rows([1, 2])), remove=path)
+        assert table.get([1, 2])["id"].to_pylist() == [1, 2]
 
 
 @pytest.mark.xfail(strict=True, raises=vlake.InvalidArgumentError, reason="081f52b has no record")

@@ -121,24 +121,37 @@ pub(crate) struct SkippedIds {
     pub hashes: Option<Vec<u64>>,
     /// The ids of the rows that may be copies of deleted rows that had a vector. `None` stands for any id.
     pub deleted_hashes: Option<Vec<u64>>,
+    /// For a registered file without `hashes`: the wrapping sum of the whole hashes, which tells whether another
+    /// file has the same skipped ids. It follows the other fields, where earlier releases ignore it.
+    #[serde(skip)]
+    pub digest: Option<u128>,
 }
 
 impl SkippedIds {
     /// Without a record, the rows may have any id, and every delete of the table may concern them.
     pub fn from_file(file: &DataFile) -> Self {
-        let default = Self { start_snapshot: 0, hashes: None, deleted_hashes: Some(Vec::new()) };
-        Self::decode_record(file).unwrap_or(default)
+        Self::decode_record(file).unwrap_or_else(Self::with_unknown_ids)
+    }
+
+    pub fn with_unknown_ids() -> Self {
+        Self { start_snapshot: 0, hashes: None, deleted_hashes: Some(Vec::new()), digest: None }
     }
 
     /// Returns `None` for a file that an earlier release added.
     pub fn decode_record(file: &DataFile) -> Option<Self> {
-        LAYOUT_FORMAT.decode::<(FileLayout, Self)>(&file.layout).ok().map(|(_, ids)| ids)
+        match LAYOUT_FORMAT.decode::<(FileLayout, Self, u128)>(&file.layout) {
+            Ok((_, ids, digest)) => Some(Self { digest: Some(digest), ..ids }),
+            Err(_) => LAYOUT_FORMAT.decode::<(FileLayout, Self)>(&file.layout).ok().map(|it| it.1),
+        }
     }
 
     /// `file` has no [`LakeFile`].
     pub fn write_to_layout(&self, file: &mut DataFile) -> Result<()> {
         let layout: FileLayout = LAYOUT_FORMAT.decode(&file.layout)?;
-        file.layout = LAYOUT_FORMAT.encode(&(layout, self));
+        file.layout = match self.digest {
+            Some(digest) => LAYOUT_FORMAT.encode(&(layout, self, digest)),
+            None => LAYOUT_FORMAT.encode(&(layout, self)),
+        };
         Ok(())
     }
 }

@@ -21,8 +21,8 @@ the call gets 400. The rule has exposed two more cases, which now get 400:
 **Cost.** About 10 bytes for each skipped id in the file's record, up to 4,096 ids. A second read of the ids of such files. A call that fills rows reads up to
 50,000 log entries. No format version has changed.
 
-**Limits.** A filled row is refused if the log cannot tell: after 50,000 entries, or once GC has deleted a side object other than the registration of a removed
-file. If an overwritten file has no recorded ids, because an earlier release added it or it has too many, that concerns each of its rows. A file of an earlier
+**Limits.** A filled row is refused if the log cannot tell: after 50,000 entries, or once GC has deleted a side object that [may have had deletes](expired-registration-refuses-filled-row.md).
+If an overwritten file has no recorded ids, because an earlier release added it or it has too many, that concerns each of its rows. A file of an earlier
 release has no start snapshot, so the whole log counts.
 
 **Failed attempt.** The first fix only recorded up to which file tombstones had retired. It refused [rewrites that fill

@@ -12,7 +12,6 @@ use crate::inspection::reachability::{Extent, Reachability, drop_tombstones};
 use crate::log::objects::{REQUEST_CONCURRENCY, StoredObject};
 use crate::log::{Body, Log};
 use crate::state::State;
-use crate::state::command::Payload;
 use crate::state::tombstones::TombstoneBatch;
 
 /// A report names at most this many objects.
@@ -158,8 +157,7 @@ impl Losses {
         while let Some(entry) = entries.try_next().await? {
             let Body::Commands { commands, .. } = entry.body else { continue };
             for command in commands {
-                if matches!(&command.payload, Payload::SideObject(it) if !copied_paths.contains(it))
-                {
+                if command.payload.get_side_object().is_some_and(|it| !copied_paths.contains(it)) {
                     return Ok(false);
                 }
             }
@@ -191,7 +189,7 @@ async fn list_lost_side_objects(log: &Log, id: SnapshotId) -> Result<Vec<Arc<str
     };
     let mut paths = Vec::new();
     for stored in commands {
-        let Payload::SideObject(path) = stored.payload.clone() else { continue };
+        let Some(path) = stored.payload.get_side_object().cloned() else { continue };
         match log.load_command(stored).await {
             Err(error) if error.is_damage() => paths.push(path),
             result => drop(result?),

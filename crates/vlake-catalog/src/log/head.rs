@@ -18,7 +18,6 @@ use crate::log::files;
 use crate::log::objects::{FORMAT_VERSION, Objects};
 use crate::log::{Body, Entry, LoadedEntry, Log};
 use crate::state::State;
-use crate::state::command::Payload;
 use gap_check::GapCheckSchedule;
 
 /// The number of entries that a node asks for at once when it has found that it is behind.
@@ -247,7 +246,7 @@ impl HeadCache {
             return Ok(());
         }
         let has_side_object = matches!(&entry.body, Body::Commands { commands, .. }
-            if commands.iter().any(|command| matches!(command.payload, Payload::SideObject(_))));
+            if commands.iter().any(|command| command.payload.get_side_object().is_some()));
         let cache = self.clone();
         let load = async move { cache.advance_loaded(cache.log.load_entry(entry).await?).await };
         if has_side_object { self.run_detached(load).await } else { load.await }

@@ -303,7 +303,7 @@ impl Log {
     pub async fn load_command(&self, stored: StoredCommand) -> Result<Command> {
         let (change, side_object) = match stored.payload {
             Payload::Inline(change) => (change, None),
-            Payload::SideObject(path) => {
+            Payload::SideObject(path) | Payload::SideObjectWithoutDeletes(path) => {
                 (self.objects.load(&path, || Reference::Path).await?, Some(path))
             }
         };
@@ -353,8 +353,8 @@ impl Log {
     /// An entry does not record the sizes. A missing object counts as empty, and its load fails.
     async fn estimate_side_object_bytes(&self, entry: &Entry) -> Result<usize> {
         let Body::Commands { commands, .. } = &entry.body else { return Ok(0) };
-        let estimate = async |command: &StoredCommand| match &command.payload {
-            Payload::SideObject(path) if self.objects.find_cached::<Change>(path).is_none() => {
+        let estimate = async |command: &StoredCommand| match command.payload.get_side_object() {
+            Some(path) if self.objects.find_cached::<Change>(path).is_none() => {
                 let metadata = self.objects.store.head(path).await?;
                 Ok::<_, Error>(
                     metadata.map_or(0, |it| it.size_bytes * Change::MEMORY_FACTOR) as usize

@@ -7,7 +7,7 @@ use vlake_core::SnapshotId;
 
 use super::objects::{REQUEST_CONCURRENCY, StoredObject};
 use super::{Body, Entry, Log};
-use crate::state::command::{Change, Payload};
+use crate::state::command::Change;
 use crate::state::references::Reference;
 
 /// A prefetch takes two round trips, in which this many entries load their own side objects.
@@ -20,10 +20,7 @@ impl Log {
     pub fn list_prefetch_paths(&self, entries: &[Entry], head_id: SnapshotId) -> Vec<Arc<str>> {
         let list_missing_paths = |entry: &Entry| {
             let Body::Commands { commands, .. } = &entry.body else { return None };
-            let paths = commands.iter().filter_map(|command| match &command.payload {
-                Payload::SideObject(path) => Some(path.clone()),
-                Payload::Inline(_) => None,
-            });
+            let paths = commands.iter().filter_map(|it| it.payload.get_side_object().cloned());
             let paths =
                 Vec::from_iter(paths.filter(|it| self.objects.find_cached::<Change>(it).is_none()));
             (!paths.is_empty()).then_some(paths)

@@ -9,7 +9,7 @@ use vlake_core::{Error, FileId, Result, RowId, SnapshotId};
 
 use crate::log::keys::find_records;
 use crate::log::{Body, Log};
-use crate::state::command::{Change, Command};
+use crate::state::command::{Change, Command, Payload};
 use crate::state::keys::{Key, KeyRecord};
 use crate::{DataFile, FileSet, Operation, Snapshot, TableReader};
 
@@ -34,11 +34,8 @@ impl DeleteBatch {
 
     fn from_command(snapshot: SnapshotId, command: &Command) -> Option<Self> {
         let Change::Operation(operation) = &*command.change else { return None };
-        let (ids, may_be_pending) = match operation {
-            Operation::Delete { ids } | Operation::Upsert { ids, .. } => (ids, false),
-            Operation::GatedWrite { replaced_ids: Some(ids), .. } => (ids, true),
-            _ => return None,
-        };
+        let ids = operation.get_deleted_ids()?;
+        let may_be_pending = matches!(operation, Operation::GatedWrite { .. });
         Some(Self { snapshot, ids: Some(ids.clone()), may_be_pending, is_retired: true })
     }
 }
@@ -169,20 +166,20 @@ impl TableReader {
     }
 }
 
-/// The readable commands of entry `id`, if the only unreadable one is its registration.
+/// The commands of entry `id` that may be deletes or upserts, unless one of them is unreadable. An earlier release
+/// has not marked its registrations, so a single unreadable command may be the one of `has_registration`.
 async fn read_other_commands(
     log: &Log,
     id: SnapshotId,
     has_registration: bool,
 ) -> Result<Option<Vec<Command>>> {
-    if !has_registration {
-        return Ok(None);
-    }
     let body = match log.read(id).await {
         Err(error) if error.is_damage() => return Ok(None),
         entry => entry?.body,
     };
-    let Body::Commands { commands: stored_commands, .. } = body else { return Ok(None) };
+    let Body::Commands { commands: mut stored_commands, .. } = body else { return Ok(None) };
+    let command_count = stored_commands.len();
+    stored_commands.retain(|it| !matches!(it.payload, Payload::SideObjectWithoutDeletes(_)));
     let mut commands = Vec::new();
     for stored in &stored_commands {
         match log.load_command(stored.clone()).await {
@@ -194,9 +191,10 @@ async fn read_other_commands(
         !change.get_registered_files().is_empty()
             || matches!(**change, Change::Operation(Operation::ReleaseWrite { .. }))
     };
-    let lacks_only_registration =
-        commands.len() + 1 == stored_commands.len() && !commands.iter().any(records_paths);
-    Ok(lacks_only_registration.then_some(commands))
+    let lacks_only_registration = has_registration
+        && commands.len() + 1 == command_count
+        && !commands.iter().any(records_paths);
+    Ok((commands.len() == stored_commands.len() || lacks_only_registration).then_some(commands))
 }
 
 /// Those of `keys` whose paths entry `id` has among its [`get_original_files`]. It has none if it is unreadable.

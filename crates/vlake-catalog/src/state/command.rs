@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use vlake_core::SnapshotId;
+use vlake_core::{RowId, SnapshotId};
 
 use crate::state::checkpoint::Checkpoint;
 use crate::state::keys::CommitKey;
@@ -58,11 +58,37 @@ pub(crate) struct StoredCommand {
 pub(crate) enum Payload {
     Inline(Arc<Change>),
     SideObject(Arc<str>),
+    /// Of an operation without [`Operation::get_deleted_ids`]. The entry still tells that once GC has deleted
+    /// the object.
+    SideObjectWithoutDeletes(Arc<str>),
+}
+
+impl Payload {
+    pub fn get_side_object(&self) -> Option<&Arc<str>> {
+        match self {
+            Self::Inline(_) => None,
+            Self::SideObject(path) | Self::SideObjectWithoutDeletes(path) => Some(path),
+        }
+    }
+}
+
+impl Operation {
+    /// The ids of a delete or an upsert.
+    pub(crate) fn get_deleted_ids(&self) -> Option<&Arc<[RowId]>> {
+        match self {
+            Self::Delete { ids } | Self::Upsert { ids, .. } => Some(ids),
+            Self::GatedWrite { replaced_ids, .. } => replaced_ids.as_ref(),
+            _ => None,
+        }
+    }
 }
 
 impl From<&Command> for StoredCommand {
     fn from(command: &Command) -> Self {
+        let has_no_deletes =
+            matches!(&*command.change, Change::Operation(it) if it.get_deleted_ids().is_none());
         let payload = match &command.side_object {
+            Some(path) if has_no_deletes => Payload::SideObjectWithoutDeletes(path.clone()),
             Some(path) => Payload::SideObject(path.clone()),
             None => Payload::Inline(command.change.clone()),
         };

@@ -31,6 +31,9 @@ const MAX_HASH_CAPACITY: u64 = 4096;
 /// Bounds the time of one call. The ids of earlier log entries count as unknown.
 const MAX_READ_ENTRY_COUNT: u64 = 50_000;
 
+/// The row number of a skipped row of an unreadable file that was read from an added file. Others have 0.
+const SUBSTITUTE_ROW: u32 = 1;
+
 /// An added row, and the file whose skipped row it may fill. `None` stands for each of `unknown_file_ids`.
 type FilledRow = (IdHash, Location, Option<FileId>);
 
@@ -48,7 +51,7 @@ pub(super) struct FilledRows<'a> {
     /// The skipped rows of the removed files and of the added ones, and their current partitions.
     sides: [PartitionedRows<'a>; 2],
     partitions: [Vec<HashedRow>; 2],
-    /// The removed files of which `sides` may have only the first pieces.
+    /// The removed files of which `sides` may have only the first pieces, beside any [`SUBSTITUTE_ROW`].
     unreadable_file_ids: FxHashSet<FileId>,
     unchecked_rows: Vec<FilledRow>,
     /// The [`SkippedIds::deleted_hashes`] of each added file.
@@ -60,17 +63,18 @@ fn compute_hash_capacity(file: &DataFile) -> usize {
     (file.size_bytes / FILE_BYTES_PER_HASH).clamp(MIN_HASH_CAPACITY, MAX_HASH_CAPACITY) as usize
 }
 
-/// Gives `file`, which is to be committed after `head`, its [`SkippedIds`].
+/// Gives `file`, which is to be committed after `head`, its [`SkippedIds`], with the hashes of `ids`.
 pub(super) async fn record_skipped_ids(
     head: &Snapshot,
     file: &mut DataFile,
-    hashes: Option<Vec<u64>>,
+    ids: Option<SkippedIds>,
 ) -> Result<()> {
     if file.skipped_row_count == 0 {
         return Ok(());
     }
     let start_snapshot = head.find_history_start().await?;
-    SkippedIds { start_snapshot, hashes, deleted_hashes: Some(Vec::new()) }.write_to_layout(file)
+    SkippedIds { start_snapshot, ..ids.unwrap_or_else(SkippedIds::with_unknown_ids) }
+        .write_to_layout(file)
 }
 
 impl Writer {
@@ -83,30 +87,58 @@ impl Writer {
         let indexes =
             Vec::from_iter((0..files.len()).filter(|it| files[*it].skipped_row_count > 0));
         let reads = stream::iter(indexes.clone()).map(|it| self.hash_skipped_ids(head, &files[it]));
-        let hashes: Vec<_> = reads.buffered(MIN_CONCURRENT_FILE_COUNT).try_collect().await?;
-        for (index, hashes) in indexes.into_iter().zip(hashes) {
-            record_skipped_ids(head, &mut files[index], hashes).await?;
+        let records: Vec<_> = reads.buffered(MIN_CONCURRENT_FILE_COUNT).try_collect().await?;
+        for (index, ids) in indexes.into_iter().zip(records) {
+            record_skipped_ids(head, &mut files[index], Some(ids)).await?;
         }
         Ok(())
     }
 
-    /// The [`SkippedIds::hashes`] of `file`.
-    async fn hash_skipped_ids(&self, head: &Snapshot, file: &DataFile) -> Result<Option<Vec<u64>>> {
+    /// The [`SkippedIds::hashes`] of `file`, or its [`SkippedIds::digest`] if they are too many.
+    async fn hash_skipped_ids(&self, head: &Snapshot, file: &DataFile) -> Result<SkippedIds> {
         if file.skipped_row_count as usize > compute_hash_capacity(file) {
-            return Ok(None);
+            let digest = Some(self.compute_skipped_digest(head, file).await?);
+            return Ok(SkippedIds { digest, ..SkippedIds::with_unknown_ids() });
         }
         let reader = self.create_reader(head);
         let ids = reader.stream_skipped_ids(file, &self.memory_budget)?.try_concat().await?;
         let mut hashes = Vec::from_iter(ids.iter().map(|id| hash_id(id.into())[1]));
         hashes.sort_unstable();
-        Ok(Some(hashes))
+        Ok(SkippedIds { hashes: Some(hashes), ..SkippedIds::with_unknown_ids() })
     }
 
-    /// Adds a row to `output` for each skipped row of `file`, with row number 0.
+    async fn compute_skipped_digest(&self, head: &Snapshot, file: &DataFile) -> Result<u128> {
+        let (reader, mut digest) = (self.create_reader(head), 0_u128);
+        let mut pieces = reader.stream_skipped_ids(file, &self.memory_budget)?;
+        while let Some(ids) = pieces.try_next().await? {
+            for [low, high] in ids.iter().map(|id| hash_id(id.into())) {
+                digest = digest.wrapping_add(u128::from(high) << 64 | u128::from(low));
+            }
+        }
+        Ok(digest)
+    }
+
+    /// The one of `added_files` that has the path and the skipped ids of the overwritten `file`.
+    async fn find_file_with_digest<'a>(
+        &self,
+        head: &Snapshot,
+        added_files: &'a Files,
+        file: &DataFile,
+        digest: Option<u128>,
+    ) -> Result<Option<&'a DataFile>> {
+        let is_candidate =
+            |it: &&DataFile| it.path == file.path && it.skipped_row_count == file.skipped_row_count;
+        let Some((digest, added)) = digest.zip(added_files.values().find(is_candidate)) else {
+            return Ok(None);
+        };
+        Ok((self.compute_skipped_digest(head, added).await? == digest).then_some(added))
+    }
+
+    /// Adds a row to `output` for each skipped row of `file`, each at `location`.
     async fn read_skipped_rows(
         &self,
         head: &Snapshot,
-        (file_id, file): (FileId, &DataFile),
+        (location, file): (Location, &DataFile),
         is_hidden: impl Fn(&RowId) -> bool,
         output: &mut PartitionedRows<'_>,
     ) -> Result<()> {
@@ -116,7 +148,7 @@ impl Writer {
         let reader = self.create_reader(head);
         let mut pieces = reader.stream_skipped_ids(file, &self.memory_budget)?;
         while let Some(ids) = pieces.try_next().await? {
-            let rows = ids.iter().map(|id| (hash_id(id.into()), (file_id, 0), is_hidden(id)));
+            let rows = ids.iter().map(|id| (hash_id(id.into()), location, is_hidden(id)));
             let rows = rows.collect();
             output.add_rows(rows).await?;
         }
@@ -143,11 +175,18 @@ impl<'a> FilledRows<'a> {
             let is_hidden = |id: &RowId| {
                 file.origins.is_none() && head.is_hidden_by_tombstone(id.into(), file_id, u32::MAX)
             };
-            let read = writer.read_skipped_rows(head, (file_id, file), is_hidden, &mut sides[0]);
+            let read =
+                writer.read_skipped_rows(head, ((file_id, 0), file), is_hidden, &mut sides[0]);
             match (read.await, ids.hashes.take()) {
                 (Err(error), hashes) if error.is_damage() => {
                     unreadable_file_ids.insert(file_id);
-                    unknown_file_ids.extend(hashes.is_none().then_some(file_id));
+                    match writer.find_file_with_digest(head, added_files, file, ids.digest).await? {
+                        Some(added) => {
+                            let input = ((file_id, SUBSTITUTE_ROW), added);
+                            writer.read_skipped_rows(head, input, |_| false, &mut sides[0]).await?;
+                        }
+                        None => unknown_file_ids.extend(hashes.is_none().then_some(file_id)),
+                    }
                     recorded_hashes.extend(hashes.into_iter().flatten().map(|it| (it, file_id)));
                 }
                 (result, _) => result?,
@@ -156,7 +195,7 @@ impl<'a> FilledRows<'a> {
         sides[0].finish_input().await?;
         for (&index, file) in added_files {
             writer
-                .read_skipped_rows(head, (index, file), is_hidden_in_lost_file, &mut sides[1])
+                .read_skipped_rows(head, ((index, 0), file), is_hidden_in_lost_file, &mut sides[1])
                 .await?;
         }
         sides[1].finish_input().await?;
@@ -185,8 +224,8 @@ impl<'a> FilledRows<'a> {
         added: &[HashedRow],
     ) -> Result<()> {
         let kept = self.sides[1].read_partition(|_| true).await?;
-        let is_selected = |(hash, (file_id, _), _): &HashedRow| {
-            !self.unreadable_file_ids.contains(file_id)
+        let is_selected = |(hash, (file_id, row), _): &HashedRow| {
+            (*row == SUBSTITUTE_ROW || !self.unreadable_file_ids.contains(file_id))
                 && find_rows(added, *hash).chain(find_rows(&kept, *hash)).next().is_some()
         };
         self.partitions = [self.sides[0].read_partition(is_selected).await?, kept];
