@@ -171,6 +171,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 
 - [CI in concurrent jobs](concurrent-ci.md)
 - [Tests that were weakened, and their state](weakened-tests.md)
+- [Open bugs and their tests](open-bugs.md)
 - [Deterministic simulation](simulation.md)
 - [The scripts of earlier testers, and the stores of earlier releases](reproduction-scripts.md)
 - [The black-box history check](history-check.md)

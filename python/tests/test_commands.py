@@ -757,6 +757,29 @@ def test_rerun_with_other_partition_columns_repeats_no_row(
     assert (list_ids(table), "has changed since" in result.stderr) == ([0], True)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/loads/ingest-refuses-partition-that-begins-like-a-running-load.md",
+)
+def test_ingest_loads_a_partition_that_begins_like_an_unfinished_load(
+    create_table, url, tmp_path, monkeypatch
+):
+    table = create_table(256)
+    for day in [1, 2]:
+        ids = [*range(1500), *range(day * 2000, day * 2000 + 500)]
+        path = tmp_path / str(day) / f"day={day}" / "0.parquet"
+        path.parent.mkdir(parents=True)
+        pq.write_table(pa.table({"id": ids, "vector": [[1.0] * 256] * len(ids)}), path)
+    last_rows = pa.table({"id": [9000], "vector": [[1.0] * 256]})
+    pq.write_table(last_rows, tmp_path / "1/day=1/1.parquet")
+    stop_ingest(url, table, tmp_path / "1", 1)
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other-state"))
+    result = run_command(url, "ingest", table.name, tmp_path / "2")
+    assert result.returncode == 0, result.stderr
+    assert table.get([4000]).num_rows == 1
+
+
 @pytest.mark.parametrize("is_first_stopped", [False, True])
 def test_ingest_loads_another_partition_with_the_same_first_row(
     create_table, url, tmp_path, monkeypatch, is_first_stopped

@@ -6,4 +6,6 @@
 
 **Cause.** A rerun with other partition columns used to repeat its rows, so one fingerprint of a file now omits the partitions. It covers only the first 256 KiB. That fix stays, because repeated rows are worse than a refusal.
 
-**Direction.** Add the file's size and footer to that fingerprint. No fix was tried, and there is no test yet.
+**Direction.** Add the file's size and footer to that fingerprint. No fix was tried.
+
+**Test.** `test_ingest_loads_a_partition_that_begins_like_an_unfinished_load` in `python/tests/test_commands.py` is an expected failure.

@@ -11,4 +11,4 @@ A creation then took 6.0 s. With 80 round trips, the store's first one still got
 
 **Open.** The call is slower than promised. The puts of the write token and of its record [now overlap with the reservation](../../minio-slow-writes.md), which was not timed at that distance. Both fixes stay, because the bugs that they end lose writes.
 
-**Test.** `table_is_created_and_dropped_on_a_distant_minio_but_not_awaited_on_a_stalled_one`. The 3 s have no expected failure.
+**Test.** `table_is_created_and_dropped_on_a_distant_minio_but_not_awaited_on_a_stalled_one`. `creation_ends_within_the_deadline_on_a_minio_that_is_120_ms_away` is an expected failure.

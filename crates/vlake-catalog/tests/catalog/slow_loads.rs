@@ -366,6 +366,33 @@ async fn stalled_listing_of_large_deletes_blocks_no_replay_and_no_inspection_of_
     }
 }
 
+/// An open bug: see journal/bugs/maintenance/many-listings-delay-listing-of-other-table.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the listing waits for those of the other table")]
+async fn many_long_listings_do_not_block_the_listing_of_another_table() {
+    let fixture = create_fixture_with_small_cache().await;
+    let node = fixture.start_node().await;
+    for _ in 0..20 {
+        node.delete(&Vec::from_iter(1..2000)).await;
+    }
+    node.catalog.create_table("other", create_settings(RETENTION), None).await.unwrap();
+    create_snapshot_with_tombstones(&node, &fixture.options, "other", 2000).await;
+    let (catalog, store) = create_cold_catalog(&fixture);
+    let table = catalog.open_table(TABLE).await.unwrap();
+    let other_table = catalog.open_table("other").await.unwrap();
+    store.set_fault_hook(|request| {
+        (request.kind == RequestKind::Get && request.path.ends_with(".change"))
+            .then(|| Fault::Hold(sleep(Duration::from_millis(100)).boxed()))
+    });
+    let listings = futures::future::try_join_all((0..20).map(|_| table.list_snapshots(None, 1000)));
+    let other_listing = async {
+        sleep(Duration::from_millis(500)).await;
+        let listing = timeout(Duration::from_secs(3), other_table.list_snapshots(None, 1000));
+        listing.await.expect("the listing waits for those of the other table")
+    };
+    futures::future::try_join(listings, other_listing).await.unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 async fn long_verification_or_listing_does_not_block_the_listing_of_another_table() {
     const READ_LATENCY: Duration = Duration::from_millis(100);

@@ -361,6 +361,25 @@ async fn no_table_is_upgraded_or_created_until_the_last_node_of_version_4_has_st
     }
 }
 
+/// An open bug: see journal/bugs/upgrade/killed-earlier-node-delays-first-writes.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the first write is refused: Unavailable")]
+async fn first_node_takes_writes_an_hour_after_an_earlier_node_was_killed() {
+    let store = create_active_store_of_version_4().await;
+    let [(path, heartbeat, _), _] = list_traces_of_version_4();
+    store.put(path, heartbeat).await.unwrap();
+    sleep(Duration::from_secs(3600)).await;
+    // The node that activated the fixture has meanwhile marked the entry that the setup has deleted.
+    for object in store.list_all(TABLE).await.unwrap() {
+        if object.path.ends_with(".head") {
+            store.delete(&object.path).await.unwrap();
+        }
+    }
+    let node = start_node(store, &Role::ALL).await;
+    sleep(Duration::from_secs(5)).await;
+    commit_change(&node).await.map_err(|error| error.kind()).expect("the first write is refused");
+}
+
 #[tokio::test(start_paused = true)]
 async fn outage_of_the_store_does_not_start_the_upgrade_beside_an_earlier_node() {
     for (path, content, _) in list_traces_of_version_4() {

@@ -142,6 +142,18 @@ async fn unreadable_foreign_file_that_has_replaced_the_copy_of_a_file_is_never_l
     assert_eq!(copy.0.get(path).await.unwrap(), expected);
 }
 
+/// An open bug: see journal/bugs/backup/partial-encrypted-copy-blocks-backups.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the partial copy blocks the backup: Unavailable")]
+async fn backup_replaces_its_unreadable_copy_on_a_store_without_content_etags() {
+    let (source, copy) = (create_table_with_removed_file().await, TestStore::new());
+    source.back_up(&copy).await.unwrap();
+    make_unreadable_until_put(&copy, "exports/b.parquet");
+    let result = source.back_up(&copy).await.map_err(|error| error.kind());
+    result.expect("the partial copy blocks the backup");
+    copy.assert_restores(&source.read_history().await.unwrap()).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn lease_that_is_renewed_after_its_snapshot_was_swept_does_not_stop_garbage_collection() {
     let (source, mut oldest_snapshots) = (TestNode::start(&Role::ALL).await, Vec::new());

@@ -7,6 +7,7 @@ mod cache_leases;
 mod cached_head;
 mod clock_skew;
 mod empty_table;
+mod late_calls;
 mod live_copies;
 mod load_races;
 mod loads;

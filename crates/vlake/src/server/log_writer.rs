@@ -77,3 +77,38 @@ impl Write for &LogWriter {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+
+    use super::*;
+
+    /// An open bug: see journal/bugs/server/stalled-log-drops-audit-lines.md.
+    #[test]
+    #[should_panic(expected = "audit lines were dropped")]
+    fn audit_lines_survive_a_stall_of_the_output() {
+        const LAST_LINE: &[u8] = b"end\n";
+        let (mut reader, output) = io::pipe().unwrap();
+        let writer = LogWriter::start(output).unwrap();
+        let line = format!("audit call={:1000}\n", "DELETE");
+        // The blocked write and the queue each hold up to `MAX_QUEUE_SIZE_BYTES`, and the pipe less.
+        let line_count = 4 * MAX_QUEUE_SIZE_BYTES / line.len();
+        for _ in 0..line_count {
+            (&*writer).write_all(line.as_bytes()).unwrap();
+        }
+        let (mut content, mut buffer) = (Vec::new(), vec![0; 1 << 16]);
+        let mut is_finished = false;
+        while !content.ends_with(LAST_LINE) {
+            // An empty queue has room for the last line.
+            if !is_finished && writer.queue.lock().content.is_empty() {
+                (&*writer).write_all(LAST_LINE).unwrap();
+                is_finished = true;
+            }
+            let size_bytes = reader.read(&mut buffer).unwrap();
+            content.extend(&buffer[..size_bytes]);
+        }
+        let expected = line_count * line.len() + LAST_LINE.len();
+        assert_eq!(content.len(), expected, "audit lines were dropped");
+    }
+}
