@@ -20,3 +20,5 @@ The earlier figures are from a build in which only the skipping and the timeout 
 **Limits.** The loads of shards and deltas report to no timer, so a hung index object still delays the node until their retries end.
 
 **Tests.** `object_that_fails_or_hangs_delays_readiness_by_seconds` and `node_is_not_ready_while_the_store_fails_all_reads` in `vlake-node`.
+
+A second tester measured 37 to 47 s on MinIO if the log's objects hang, against 4 s without the fault and over 60 s before the fix. By reading, each lister of the tables waits in `run_if_due`, and repeats the failed poll. That case has no test.
