@@ -4,9 +4,10 @@
 
 ## aliases
 
+- [A table and an alias could share a name in a copied store](aliases/alias-and-table-share-a-name-in-a-copy.md)
 - [Concurrent calls left an alias of a dropped table, or one that a table hid](aliases/alias-and-table-share-a-name.md)
 - [A limited token took an alias from a foreign table](aliases/alias-change-escapes-token-scope.md)
-- [A client's keyed repeat commits into the table of a later alias (open)](aliases/client-repeat-commits-into-alias-table.md)
+- [A client's keyed repeat committed into the table of a later alias](aliases/client-repeat-commits-into-alias-table.md)
 - [A drop with `Vlake-Table-Uuid` dropped a later table of that name](aliases/drop-with-uuid-drops-later-table.md)
 - [The repeat of a keyed append committed into the table of a later alias](aliases/keyed-repeat-commits-into-alias-table.md)
 - [Python answered a read of the new table's snapshot from the alias's old table](aliases/python-snapshot-reads-old-table.md)
@@ -51,7 +52,8 @@
 - [A backup of 081f52b on which an earlier node has run is upgraded (open)](backup/old-backup-on-which-a-node-has-run-is-upgraded.md)
 - [A partial copy of a registered file blocked later backups](backup/partial-copy-blocks-backups.md)
 - [A partial copy of a table of registered files took writes](backup/partial-copy-of-registered-files-takes-writes.md)
-- [A partial copy that has its activation took commits (open for a table of an earlier release)](backup/partial-copy-with-its-activation-takes-commits.md)
+- [A partial copy that has its activation took commits; one of an earlier release still can (open)](backup/partial-copy-with-its-activation-takes-commits.md)
+- [A partial copy of a registered file blocks backups to an encrypted bucket (open)](backup/partial-encrypted-copy-blocks-backups.md)
 - [A paused backup deleted the files of a table that was created in its location meanwhile](backup/paused-backup-deletes-recreated-table.md)
 - [A paused backup reported losses of an intact table](backup/paused-backup-reports-false-losses.md)
 - [A paused backup wrote purged rows back into the activated copy](backup/paused-backup-restores-purged-rows.md)
@@ -59,6 +61,7 @@
 - [A refused backup corrupted the restored table](backup/refused-backup-corrupts-restored-table.md)
 - [A repeated backup overwrote a foreign file in the destination](backup/repeated-backup-overwrites-foreign-file.md)
 - [The repeat of an interrupted backup to MinIO reported a data loss](backup/repeated-backup-reports-false-data-loss.md)
+- [A lagging replica, and a table that a copy overwrites, take writes (open)](backup/replica-or-overwritten-table-takes-writes.md)
 - [The restore of a dropped table reported success and restored nothing](backup/restore-of-dropped-table-reports-success.md)
 - [Writes after a restore under a running node were lost](backup/restore-under-running-node-loses-later-writes.md)
 - [A table that had lost a tombstone chunk became unreadable at its next checkpoint](backup/restored-copy-fails-after-next-checkpoint.md)
@@ -68,6 +71,7 @@
 - [A stale backup lease stopped garbage collection](backup/stale-backup-lease-stops-garbage-collection.md)
 - [A stale lease in a backup kept purged rows there](backup/stale-lease-in-backup-keeps-purged-rows.md)
 - [A backup destination that stopped answering blocked the appends to all tables](backup/stalled-backup-blocks-appends.md)
+- [A backup to a distant MinIO failed while a standby answered searches](backup/standby-makes-backup-to-distant-minio-fail.md)
 - [An index node committed to a table that was still being copied into its store](backup/table-copy-into-running-store-is-damaged.md)
 - [A copy of a table under another name deleted the original's files](backup/table-copy-under-other-name-deletes-live-files.md)
 - [An unreadable object that the head does not need failed every backup](backup/unneeded-object-blocks-backup.md)
@@ -84,10 +88,12 @@
 - [Some calls had no deadline](commits/calls-have-no-deadline.md)
 - [Two kinds of commit had no time left for a direct attempt](commits/calls-miss-deadline-behind-slow-committer.md)
 - [Cold searches with `k` = 1,000 exceed 3 s (not reproduced)](commits/cold-search-with-large-k-exceeds-deadline.md)
-- [Concurrent counts outlast the inactivity timeout (open)](commits/concurrent-counts-outlast-inactivity-timeout.md)
+- [A collected table delays the first keyed write to its name (open)](commits/collected-table-delays-first-keyed-write.md)
+- [Concurrent counts outlasted the inactivity timeout (open)](commits/concurrent-counts-outlast-inactivity-timeout.md)
 - [Counts never succeed on a store with slow cold objects](commits/counts-never-learn-that-cold-objects-are-slow.md)
 - [Creations of an existing table blocked its appends](commits/creation-of-existing-table-blocks-appends.md)
 - [Creations and drops get 503 on a congested store (open)](commits/creation-times-out-on-a-congested-store.md)
+- [A cut-off node misses its deadline on a distant store (open)](commits/cut-off-node-misses-deadline-on-distant-store.md)
 - [A node that was cut off starved behind a busy committer (open again on a distant MinIO)](commits/cut-off-node-starves-behind-busy-committer.md)
 - [Deleted neighbors bypassed the classification of a search (fixed)](commits/deleted-neighbors-bypass-classification.md)
 - [Writers that are far from the store and have no peer links miss their deadline (open)](commits/distant-cut-off-writers-miss-deadline.md)
@@ -97,12 +103,13 @@
 - [A delete that got 503 hid a later row](commits/failed-delete-hides-later-row.md)
 - [The first search after another node's append omitted the row that equals the query](commits/first-search-after-append-differs.md)
 - [A flush without an index node blocked appends](commits/flush-without-index-node-blocks-appends.md)
+- [A hung commit or load passes as a slow store (open)](commits/hung-commit-passes-as-slow-store.md)
 - [The repeat of a committed write got 429](commits/keyed-repeat-gets-429-beside-burst.md)
 - [Keyed repeats did not get their first answer](commits/keyed-repeat-gets-another-answer.md)
 - [The repeat of a keyed write committed into the next table of that name](commits/keyed-write-commits-again-after-drop.md)
 - [On MinIO, one late request failed the creation of a table](commits/late-name-record-fails-creation.md)
 - [A late request of a killed `ingest --upsert` overwrote a later load (partly open)](commits/late-upsert-batch-overwrites-later-load.md)
-- [The list of tables has dropped ones while reads fail (open)](commits/list-returns-dropped-tables.md)
+- [The list of tables had dropped ones while reads failed](commits/list-returns-dropped-tables.md)
 - [A new node could not notice the loss of the newest log entries for 216 s](commits/lost-newest-entries-are-undetectable.md)
 - [A committer paused for its competitors past a write's deadline](commits/pause-for-competitors-misses-deadline.md)
 - [A write on a paused node committed to a later table of its name](commits/paused-write-commits-to-recreated-table.md)
@@ -135,6 +142,7 @@
 
 ## filters
 
+- [A change of the attributes gives concurrent writes 503 (open)](filters/attribute-change-fails-concurrent-writes.md)
 - [A reader took the attributes of an earlier file with the same path](filters/attribute-reader-confuses-files-with-one-path.md)
 - [A batch on rows with many short attributes read the data files](filters/batch-with-many-attributes-reads-data-files.md)
 - [A date literal with a time or an offset selected another day than DuckDB](filters/date-filter-selects-another-day.md)
@@ -152,6 +160,7 @@
 - [A partition attribute kept the wrong type of format version 2 after an empty version](filters/partition-attribute-keeps-wrong-type-after-empty-version.md)
 - [The partitions `01234` and `1234` became one integer](filters/partition-attribute-loses-leading-zeros.md)
 - [Filters on a pending attribute got other searches refused](filters/pending-filter-blocks-other-searches.md)
+- [Filters on a pending attribute get 429 although permits are free (open)](filters/pending-filters-leave-permits-unused.md)
 - [A file that had left the table blocked an attribute](filters/removed-file-blocks-attribute.md)
 - [Text filters folded case and split words wrongly](filters/text-filters-fold-case-and-split-words-wrongly.md)
 
@@ -209,12 +218,13 @@
 - [Appends by ClickHouse to a table of format version 1 got `stale_metadata`](lake-tables/numbered-metadata-without-log-is-refused.md)
 - [An old version hint hid a newer `vN.metadata.json`](lake-tables/old-version-hint-hides-numbered-metadata-file.md)
 - [A column kept its old type after the source was overwritten](lake-tables/overwritten-column-keeps-old-type.md)
+- [A column that changed between string and binary returned other values](lake-tables/promoted-binary-column-returns-hexadecimal.md)
 - [An Iceberg `float` that was promoted to `double` returned another value](lake-tables/promoted-float-returns-other-value.md)
 - [An Iceberg source that was created again during a delayed sync was refused](lake-tables/recreated-source-is-refused-after-node-restart.md)
 - [A recursive Avro record aborted the node](lake-tables/recursive-avro-record-aborts-node.md)
 - [Two renamings over imported Iceberg files were neither refused nor applied](lake-tables/rename-over-imported-files-is-missed.md)
 - [A sync whose response is lost can apply its source twice](lake-tables/repeated-sync-applies-source-twice.md)
-- [A catalog object with the content of another one returned deleted rows](lake-tables/replaced-deletion-vectors-return-deleted-rows.md)
+- [A catalog object with the content of another one returned deleted rows; one of an earlier release still can (open)](lake-tables/replaced-deletion-vectors-return-deleted-rows.md)
 - [`--replace-source` abandons a commit that is in progress (open)](lake-tables/replacement-abandons-commit-in-progress.md)
 - [`--replace-source` abandoned the commits of a live Iceberg table](lake-tables/replacement-abandons-live-commits.md)
 - [A replacement that outlasted the retention reported a data loss](lake-tables/replacement-reports-collected-deletion-vectors.md)
@@ -232,7 +242,7 @@
 - [A stale response brought a dropped Iceberg table back after a swap back](lake-tables/stale-response-after-swap-back-returns-dropped-table.md)
 - [One stale response of a catalog kept a follower on a dropped table](lake-tables/stale-response-keeps-follower-on-dropped-table.md)
 - [One stale response for an unseen Iceberg table kept a follower on it](lake-tables/stale-response-of-unseen-table-blocks-follower.md)
-- [Open without a replacement: a stale catalog replica restores abandoned Iceberg commits that no sync has seen](lake-tables/stale-response-restores-unseen-commits.md)
+- [Without a replacement, a stale catalog replica restores abandoned Iceberg commits that no sync has seen (open)](lake-tables/stale-response-restores-unseen-commits.md)
 - [A stale response brought back an Iceberg table that a sync had replaced](lake-tables/stale-response-returns-replaced-table.md)
 - [A stale response undoes the swap of a table that was synced under its staging name](lake-tables/stale-response-undoes-swap-of-tried-table.md)
 - [After a sync by metadata file, one stale response brought the dropped source back](lake-tables/stale-response-undoes-sync-by-file.md)
@@ -274,6 +284,7 @@
 - [A late request of a stopped `ingest` duplicated the rows of `--upsert`](loads/late-ingest-request-duplicates-upserted-rows.md)
 - [`add_files` of a directory registered a file that another job had compacted meanwhile](loads/listed-file-is-registered-after-its-compaction.md)
 - [A load continued in a recreated table](loads/load-continues-in-recreated-table.md)
+- [A stopped load did not expire on a quiet table (open)](loads/load-does-not-expire-on-quiet-table.md)
 - [A long key stopped `ingest` halfway](loads/long-key-stops-ingest-halfway.md)
 - [A long idempotency key stopped a Python write after its first part](loads/long-key-stops-split-append.md)
 - [`ingest` numbered a `.npy` file from 0 beside pending rows](loads/npy-ingest-reuses-ids-of-pending-rows.md)
@@ -301,22 +312,25 @@
 - [Without an index node, an expired snapshot was answered on a slow store](maintenance/expired-snapshot-is-answered-on-slow-store.md)
 - [Without an index node, a 410 named an expired snapshot as the oldest](maintenance/expiry-error-names-expired-snapshot.md)
 - [`verify` of a damaged table exited with 0 if its output was closed](maintenance/failed-verify-exits-with-0.md)
-- [A slow first build admitted any number of uncovered rows](maintenance/first-build-admits-unbounded-rows.md)
+- [A slow first build admitted any number of uncovered rows (open)](maintenance/first-build-admits-unbounded-rows.md)
 - [After a restart, the first delta waited 40 s for the cell map](maintenance/first-commit-waits-for-cell-map.md)
 - [A future timestamp in `_cluster` hid the live nodes from a purge](maintenance/future-timestamp-hides-live-nodes.md)
 - [Open: a table of billions of rows has more deltas than release 0.1.0 planned](maintenance/large-deltas-are-not-merged.md)
+- [A large write with a slow body takes over 3 s on a slow store (open)](maintenance/large-write-with-slow-body-exceeds-deadline.md)
 - [A lost creation entry stopped garbage collection, and a damaged key pointer stopped creations](maintenance/lost-creation-entry-stops-garbage-collection.md)
 - [A lost log entry of a dropped table failed every keyed write to the next table](maintenance/lost-drop-entry-blocks-keyed-writes.md)
-- [A lost or rewritten file blocked deletes during a rebuild](maintenance/lost-file-blocks-tombstone-resolution.md)
+- [A lost or rewritten file blocked deletes during a rebuild (open)](maintenance/lost-file-blocks-tombstone-resolution.md)
 - [The loss of the newest log entry passed `verify` and backups, although it had a marker](maintenance/lost-last-entry-with-marker-passes-verify.md)
 - [One lost log entry gave an old snapshot, and lost the next write](maintenance/lost-log-entry-gives-stale-answers.md)
+- [Many listings of large deletes delay that of another table (open)](maintenance/many-listings-delay-listing-of-other-table.md)
 - [Nine unreadable tables keep a node unready, and stop its indexing](maintenance/nine-unreadable-tables-keep-node-unready.md)
 - [A table of constant size was never retrained](maintenance/no-rebuild-after-all-files-are-replaced.md)
-- [A run that is overwritten with another of its size gives wrong answers (open)](maintenance/overwritten-run-gives-wrong-answers.md)
+- [A run that is overwritten with another of its size gave wrong answers; one of an earlier release still does (open)](maintenance/overwritten-run-gives-wrong-answers.md)
 - [A panic ended one of a table's index loops silently](maintenance/panic-ends-index-loop.md)
 - [Deleted rows returned when a rebuild was published](maintenance/rebuild-returns-deleted-rows-after-fold.md)
 - [Pinned searches evicted the index of another table](maintenance/replays-evict-index.md)
 - [A restarted index node abandons an old build](maintenance/restarted-node-abandons-an-old-build.md)
+- [A build read a task's routes with one request](maintenance/routes-are-read-with-one-request.md)
 - [Searches fail during a long rebuild (not reproduced)](maintenance/searches-fail-during-long-rebuild.md)
 - [A rebuild on a slow store spent much of its time between listings](maintenance/slow-builder-waits-for-its-listings.md)
 - [Slow listings kept a table from opening on MinIO](maintenance/slow-listing-keeps-table-from-opening.md)
@@ -332,6 +346,7 @@
 - [`vlake status` failed beside an unreadable table](maintenance/status-fails-beside-unreadable-table.md)
 - [No fold began after an empty file was removed](maintenance/tombstones-stay-after-removal-of-empty-file.md)
 - [An object whose read gave an I/O error was never repaired](maintenance/unreadable-block-is-never-repaired.md)
+- [One unreadable object delayed a query node's readiness by minutes](maintenance/unreadable-object-delays-readiness.md)
 - [An unreadable log entry or side object before the checkpoint kept a table from opening](maintenance/unreadable-old-entry-blocks-table.md)
 - [A table with a read error kept a starting query node unready](maintenance/unreadable-table-keeps-node-unready.md)
 - [Deletes and upserts got 429 until a rebuild ended](maintenance/upserts-refused-during-long-rebuild.md)
@@ -350,14 +365,17 @@
 - [A batch of a crafted checkpoint could exceed the memory limit](memory/checkpoint-batch-exceeds-memory-limit.md)
 - [Index searches that returned attributes of tens of kilobytes exceeded the memory limit](memory/cold-searches-with-attributes-exceed-memory-limit.md)
 - [Concurrent counts exceeded the memory limit](memory/concurrent-counts-exceed-memory-limit.md)
+- [Concurrent listings exceeded the memory limit](memory/concurrent-listings-exceed-memory-limit.md)
 - [Concurrent replays of earlier snapshots exceeded the memory limit](memory/concurrent-replays-exceed-memory-limit.md)
 - [Concurrent samples exceeded the memory limit](memory/concurrent-samples-exceed-memory-limit.md)
+- [Dropped tables keep their memory (open)](memory/dropped-tables-keep-memory.md)
 - [Searches of many earlier snapshots exceeded the memory limit](memory/earlier-snapshots-exceed-memory-limit.md)
 - [A large exact batch blocks appends, or exceeds its budget (open)](memory/exact-batch-blocks-appends.md)
 - [Concurrent exact searches that returned attributes exceeded the memory limit](memory/exact-searches-with-attributes-exceed-memory-limit.md)
 - [One filter with a long literal exceeded the memory limit](memory/filter-literal-exceeds-memory-limit.md)
 - [A `get` of an id with many rows exceeded the memory limit](memory/get-of-repeated-ids-exceeds-memory-limit.md)
 - [A `get` waited for memory that it held itself](memory/get-waits-for-its-own-memory.md)
+- [A grouped search waited for its own reservation](memory/grouped-search-waits-for-its-own-memory.md)
 - [Thousands of idle tables exceeded the memory limit](memory/idle-tables-exceed-memory-limit.md)
 - [One invalid search took 20 times its size](memory/invalid-search-body-exceeds-memory-limit.md)
 - [After large deletes, `snapshots` and `verify` exceeded the memory limit](memory/large-deletes-make-tools-exceed-memory-limit.md)
@@ -373,7 +391,7 @@
 - [Long attribute values that only a few files have exceeded the memory limit](memory/long-values-of-few-files-exceed-memory-limit.md)
 - [A pause of MinIO made a node exceed its memory limit](memory/paused-minio-exceeds-memory-limit.md)
 - [A peer's frame took the memory that it declared](memory/peer-frame-allocates-declared-size.md)
-- [A purge exceeded the memory limit on a file with compressed text columns](memory/purge-exceeds-memory-limit.md)
+- [A purge exceeded the memory limit on a file with compressed text columns (open)](memory/purge-exceeds-memory-limit.md)
 - [Learning classes of many dimensions exceeds the memory limit (fixed)](memory/query-classes-exceed-memory-limit.md)
 - [Earlier snapshots of several tables exceeded the memory limit](memory/replays-of-many-tables-exceed-memory-limit.md)
 - [Large searches and parsed bodies took more than they had reserved](memory/reservations-are-cut-to-the-budget.md)
@@ -384,9 +402,11 @@
 - [Slow uploads took more memory than their received bytes](memory/slow-uploads-exceed-memory-limit.md)
 - [Searches beside a load overload a node of 256 MiB (open)](memory/small-node-overload.md)
 - [Deletes by filter took every node above its memory limit](memory/snapshots-copy-deleted-positions.md)
-- [Stalled counts of one table refuse those of others (open)](memory/stalled-counts-refuse-other-tables.md)
+- [Stalled counts of some tables refused those of others](memory/stalled-counts-refuse-other-tables.md)
 - [A stalled table delays the opening of others](memory/stalled-table-blocks-opening-of-others.md)
+- [A standalone node ignores the cluster's limit on tables (open)](memory/standalone-node-ignores-table-limit-of-cluster.md)
 - [A node that opened many tables after large deletes exceeded its memory limit](memory/start-with-large-deletes-exceeds-memory-limit.md)
+- [A starting node accepted creations beyond the limit on tables](memory/starting-node-ignores-table-limit.md)
 - [Reads of long ids exceeded the memory limit](memory/tombstone-resolution-exceeds-memory-limit.md)
 - [The upgrade's survey of old files exceeded the memory limit](memory/upgrade-survey-exceeds-memory-limit.md)
 - [Concurrent verifications of a backup exceeded the memory limit](memory/verifies-of-backup-exceed-memory-limit.md)
@@ -445,6 +465,10 @@
 - [`fill_attributes` turned metadata objects into strings, and refused NaN](python/fill-attributes-changes-objects-and-refuses-nan.md)
 - [`fill_attributes` failed directly after `set_attributes`](python/fill-attributes-fails-without-column.md)
 - [`fill_attributes` overwrote the metadata of other rows with the same id](python/fill-attributes-overwrites-rows-of-one-id.md)
+- [A keyed write is refused when Python repeats it on a smaller node (open)](python/keyed-repeat-is-refused-on-smaller-node.md)
+- [The key of a written result covered its metadata](python/keyed-write-of-result-covers-metadata.md)
+- [A LangChain filter missed a document after its attribute had returned](python/langchain-check-outlives-its-attribute.md)
+- [A LangChain delete by a dict deleted the wrong document](python/langchain-dict-filter-compares-another-column.md)
 - [LangChain dropped metadata and ignored arguments](python/langchain-drops-metadata-and-arguments.md)
 - [LangChain's filters and deletes missed the documents from before a key became an attribute](python/langchain-filter-misses-earlier-documents.md)
 - [A LangChain filter with backticks or comments missed earlier documents](python/langchain-filter-with-backticks-misses-documents.md)
@@ -482,7 +506,10 @@
 - [A scan ended without an error after a cancelled or failed read](python/scan-ends-silently-after-a-cancelled-read.md)
 - [A slice of a nested Polars column was stored with other rows' values](python/sliced-polars-array-stores-wrong-values.md)
 - [A write's snapshot read the alias's new table in a newly opened `Table`](python/snapshot-of-write-reads-another-table.md)
-- [A written result overwrites the table's own `id` (open)](python/written-dicts-overwrite-own-id.md)
+- [An update from dicts turns a NaN in a list into null (open)](python/update-from-dicts-clears-nested-nan.md)
+- [A write left out the caller's own `distance`](python/write-drops-own-distance.md)
+- [A written result overwrites the table's own `id` or `file` (open)](python/written-dicts-overwrite-own-id.md)
+- [Results that were written back in other forms overwrote columns](python/written-export-overwrites-columns.md)
 - [An upsert of a result set the row's own `file` or `id` to null](python/written-result-loses-own-columns.md)
 - [A write of a result stored its fields as columns](python/written-result-overwrites-columns.md)
 - [A write of a search's result overwrote the column `distance`](python/written-result-overwrites-distance.md)
@@ -492,18 +519,20 @@
 - [Appended near-duplicates were dropped as copies](recall/appended-near-duplicates-are-dropped-as-copies.md)
 - [Appended near-duplicates hid the indexed row](recall/appended-near-duplicates-hide-indexed-row.md)
 - [Audits took one budget for each table, and lost their evidence](recall/audits-of-many-tables.md)
-- [`calibrate` ignores the samples that an existing stratum admits (open)](recall/calibrate-ignores-later-samples.md)
+- [`calibrate` ignores the samples that an existing stratum admits](recall/calibrate-ignores-later-samples.md)
 - [A calibration took minutes after an owner had missed the hint](recall/calibration-reads-store-after-missed-hint.md)
 - [Fixed: deletes during the load of a generation lowered its measured recall](recall/calibration-stale-tombstones.md)
 - [Rows far larger than the median row lost their recall](recall/clamped-coordinates-lose-recall.md)
 - [A loop that deletes its results had a recall of 0.93 on one table](recall/delete-loop-loses-recall-beside-large-component.md)
 - [Under dot, long rows beyond the list of outlying clusters were missed](recall/deleted-outliers-hide-appended-rows-under-dot.md)
 - [Under `dot`, a search for a stored vector missed that row and all its near-duplicates](recall/dot-search-misses-group-of-near-duplicates.md)
+- [Samples of few effective dimensions teach no class](recall/few-dimensions-teach-no-class.md)
 - [An anti-correlated filter got the effort of a selective one](recall/filters-share-a-stratum.md)
 - [A fold lowered the recall, and nothing was measured again](recall/fold-lowers-calibrated-recall.md)
 - [Searches with a large `k` read the data files and got 429](recall/large-k-rescores-unrelated-rows.md)
 - [Above 4,096 clusters, a query in a rare direction missed its rows](recall/large-tables-miss-rare-rows.md)
 - [A step of the learner could delay a publication without limit](recall/learning-delays-publication.md)
+- [A stratum's least effort absorbs the factors that are written into its curve](recall/least-effort-absorbs-corrections.md)
 - [Under dot, a few long rows displaced true results](recall/long-rows-displace-results-under-dot.md)
 - [An index that was not shown to meet the target was searched as if it did](recall/low-recall-after-rebuild-of-emptied-table.md)
 - [Means of rows lost recall on topic vectors](recall/mean-query-on-topic-vectors-loses-recall.md)
@@ -516,7 +545,7 @@
 - [Queries on a rare direction that is no axis had a recall of 0.65 to 0.90](recall/rare-concept-queries-lose-recall-on-embeddings.md)
 - [Queries on a rare dimension missed the rows that use it](recall/rare-dimension-queries-lose-recall.md)
 - [Rare queries that resemble measured traffic have a low recall (open)](recall/rare-queries-resemble-measured-traffic.md)
-- [A read-only table cannot correct its effort (open)](recall/read-only-table-cannot-correct-its-effort.md)
+- [A read-only table cannot correct its effort for a named snapshot or a batch (open)](recall/read-only-table-cannot-correct-its-effort.md)
 - [Repeated queries are audited only once (fixed)](recall/repeated-queries-are-not-audited.md)
 - [A search for a row's own vector sometimes omitted the row](recall/search-omits-row-of-its-own-vector.md)
 - [The seed round absorbs the factors on a low effort](recall/seed-round-absorbs-effort-factors.md)
@@ -527,6 +556,7 @@
 - [Uncovered copies displaced indexed copies](recall/uncovered-copies-displace-indexed-copies.md)
 - [Uncovered copies displaced indexed near-duplicates](recall/uncovered-copies-displace-indexed-near-duplicates.md)
 - [A few uncovered near-duplicates displaced indexed copies of the query](recall/uncovered-near-duplicates-displace-copies.md)
+- [Unmeasured queries within a class lose recall under `dot`](recall/unmeasured-queries-lose-recall-under-dot.md)
 
 ## replacing-files
 
@@ -545,21 +575,27 @@
 - [A compacted file whose null vectors are filled in place returns a deleted id](replacing-files/compacted-file-filled-in-place-returns-deleted-id.md)
 - [A compaction of rows with large values got 413](replacing-files/compaction-of-large-values-gets-413.md)
 - [A compaction returned a deleted row and hid the live one](replacing-files/compaction-returns-deleted-row-with-equal-vector.md)
+- [A compaction that changes the kind of a value is refused (open)](replacing-files/compaction-that-changes-kind-of-value-is-refused.md)
 - [A compaction returned a replaced row if only one file had a column](replacing-files/compaction-with-added-column-returns-replaced-row.md)
 - [A compaction that widened a column got 400](replacing-files/compaction-with-widened-column-is-refused.md)
 - [A compaction from a directory took minutes for 300,000 wide rows](replacing-files/directory-compaction-of-wide-rows-takes-minutes.md)
 - [A compaction beside its input is refused if it converts a column (open)](replacing-files/directory-compaction-with-converted-columns-is-refused.md)
 - [`add-files DIRECTORY --remove` dropped a file whose values no added file had](replacing-files/directory-replacement-drops-file-with-other-values.md)
+- [An expired change without deletes refused a filled null vector](replacing-files/expired-registration-refuses-filled-row.md)
 - [A new export of a lost or overwritten file was refused if it had a deleted id (partly open)](replacing-files/export-of-lost-file-is-refused.md)
+- [An export of a lost file without an id index is refused if it has a deleted id (open)](replacing-files/export-of-unindexed-lost-file-is-refused.md)
 - [A filled null vector of a compacted file is refused after an earlier delete](replacing-files/filled-null-vector-is-refused-after-compaction.md)
 - [A filled null vector is refused after a folded delete of other ids](replacing-files/filled-null-vector-is-refused-after-unrelated-delete.md)
 - [A filled null vector is refused for a delete that preceded its row (open)](replacing-files/filled-null-vector-is-refused-for-earlier-delete.md)
 - [A rewrite that filled in a null vector returned a deleted id](replacing-files/filled-null-vector-returns-deleted-id.md)
 - [A filled null vector returned a deleted id after a compaction by 081f52b](replacing-files/filled-null-vector-returns-id-after-old-compaction.md)
+- [A filled null vector is refused once the log no longer shows the deletes (open)](replacing-files/filled-row-is-refused-after-log-window.md)
 - [A flush put a new row of a deferred replacement behind later rows](replacing-files/flush-reorders-new-row-of-deferred-replacement.md)
 - [Garbage collection deleted the temporary objects of a slow replacement](replacing-files/gc-deletes-hashes-of-slow-replacement.md)
-- [A rewrite in place of a file with many null vectors is refused (open)](replacing-files/in-place-rewrite-with-many-null-vectors-is-refused.md)
+- [A rewrite in place of a file with many null vectors was refused](replacing-files/in-place-rewrite-with-many-null-vectors-is-refused.md)
 - [A file with a null vector cannot be rewritten in place after a folded delete](replacing-files/in-place-rewrite-with-null-vector-is-refused.md)
+- [A rewrite in place is refused if the old skipped ids are unknown (open)](replacing-files/in-place-rewrite-with-unknown-skipped-ids-is-refused.md)
+- [A large replacement on a small node exceeds the client's timeout (open)](replacing-files/large-replacement-exceeds-client-timeout.md)
 - [A replacement that kept a skipped row hid a new row with its deleted id](replacing-files/new-row-is-taken-for-filled-row.md)
 - [An export with a numeric name was refused as an Iceberg file](replacing-files/numeric-export-name-is-refused.md)
 - [Zero-padded partitions stopped `add-files` halfway](replacing-files/padded-month-partitions-stop-add-files.md)
@@ -573,6 +609,7 @@
 - [A file that was rewritten in place lost a row whose id was deleted in another file](replacing-files/rewritten-file-loses-row-after-unrelated-delete.md)
 - [The replacement of a rewritten file never committed during upserts of other ids](replacing-files/rewritten-file-starves-during-upserts.md)
 - [The rollback of an export without rows left the table empty](replacing-files/rollback-of-empty-export-leaves-table-empty.md)
+- [A small node cannot replace a large rewritten file during constant deletes (open)](replacing-files/small-node-cannot-replace-rewritten-file-during-deletes.md)
 - [`add-files` stopped at a text partition after dates](replacing-files/text-after-date-partitions-stops-add-files.md)
 
 ## s3-servers
@@ -581,12 +618,15 @@
 - [A blob snapshot stopped garbage collection on Azure](s3-servers/azure-snapshot-stops-collection.md)
 - [Open: background work recovers slowly when the store becomes ten times slower](s3-servers/background-work-recovers-slowly-on-slower-store.md)
 - [A backup took an unreadable object of a degraded MinIO for absent](s3-servers/backup-trusts-miss-on-degraded-minio.md)
+- [Calls fail while too few of an object's drives are online (open)](s3-servers/calls-fail-while-minio-drives-are-offline.md)
 - [A creation takes over 3 s on a distant MinIO (open)](s3-servers/creation-misses-deadline-on-distant-minio.md)
+- [Drives that fail with `ENOTDIR` make a search stale for a second (open)](s3-servers/failed-drives-deny-an-entry.md)
 - [One failed part repeated a whole put of 8 to 32 MiB on MinIO](s3-servers/failed-part-repeats-whole-put.md)
 - [A flush succeeded for an object that MinIO's power loss had removed](s3-servers/flush-succeeds-for-lost-object.md)
 - [A GC round got 503 on a MinIO that throttled](s3-servers/gc-fails-on-throttled-minio.md)
 - [A hedged part failed a large put on MinIO](s3-servers/hedged-part-fails-large-put-on-minio.md)
 - [A hedged put destroyed an acknowledged file on MinIO](s3-servers/hedged-put-destroys-acknowledged-file-on-minio.md)
+- [A MinIO that is back within a second of a power loss can lose a commit (open)](s3-servers/instant-restart-loses-a-write.md)
 - [On MinIO, an interrupted creation blocked the table's name for good](s3-servers/interrupted-creation-blocks-table-name-on-minio.md)
 - [A killed MinIO server blocks the writes to a table that was searched through it (open)](s3-servers/killed-minio-server-blocks-writes.md)
 - [A killed node blocked its table on MinIO](s3-servers/killed-node-blocks-table-on-minio.md)
@@ -603,11 +643,13 @@
 - [The trials of MinIO's pools failed two storage tests](s3-servers/pool-trials-fail-storage-tests.md)
 - [A repeated drop destroyed the next table while MinIO was degraded](s3-servers/repeated-drop-commits-again-on-degraded-minio.md)
 - [Calls are slow on MinIO after paused nodes resume (open)](s3-servers/resumed-nodes-overload-minio.md)
-- [A rolling restart of MinIO lost acknowledged writes (open in one case)](s3-servers/rolling-restart-of-minio-loses-acknowledged-writes.md)
+- [A rolling restart of MinIO lost acknowledged writes, and still can within a second (open)](s3-servers/rolling-restart-of-minio-loses-acknowledged-writes.md)
 - [Searches still fail after a stall of MinIO has ended](s3-servers/searches-fail-after-minio-stall.md)
 - [Searches pause during commits on MinIO (open)](s3-servers/searches-pause-during-commits-on-minio.md)
+- [Slow puts on MinIO give writes 503 in place of 429 (open)](s3-servers/slow-puts-fail-writes-in-place-of-refusing-them.md)
 - [A stalled upload was not retried](s3-servers/stalled-upload-is-not-retried.md)
 - [A standalone writer starves on MinIO (not reproduced)](s3-servers/standalone-writer-starves-on-minio.md)
+- [A sync missed erasure sets of MinIO, and still does beyond 64 (open)](s3-servers/sync-misses-erasure-sets.md)
 - [An index object that half of MinIO's drives have lost is not rebuilt](s3-servers/unreadable-index-on-minio-is-not-rebuilt.md)
 - [A write that waited through a power loss of MinIO lost its file](s3-servers/waiting-write-loses-its-file-at-a-power-loss.md)
 - [Writes get 503 when MinIO's writes are slow (partly fixed)](s3-servers/writes-fail-on-minio-that-is-short-of-cpu.md)
@@ -616,6 +658,7 @@
 
 - [A new concentric class makes searches conservative](searches/concentric-class-makes-searches-conservative.md)
 - [Concurrent searches of different earlier snapshots got 503](searches/concurrent-earlier-snapshots-get-503.md)
+- [Many costly searches get 429 on a sharded table, and slow the others (open)](searches/costly-searches-slow-a-sharded-table.md)
 - [Cross-modal searches get 429 on a node that cannot cache the index (open)](searches/cross-modal-searches-get-429-without-cache.md)
 - [A cursor ended while rows within `max_distance` remained](searches/cursor-ends-within-max-distance.md)
 - [Deleted results of popular queries overload a large table (open)](searches/deleted-results-overload-a-large-table.md)
@@ -624,6 +667,8 @@
 - [Searches of earlier snapshots got 503 on a congested store](searches/earlier-snapshots-time-out-on-a-congested-store.md)
 - [Open: reads of delta entries grow with the number of deltas](searches/entry-reads-grow-with-delta-count.md)
 - [Searches with `exact` got other searches refused](searches/exact-searches-take-all-permits.md)
+- [The first replays of earlier snapshots wait for each other (open)](searches/first-replays-of-several-tables-time-out.md)
+- [Each generation discards the queries of the margins](searches/generation-discards-margin-queries.md)
 - [Grouped searches took up to 10 s in an overload](searches/grouped-searches-exceed-deadline-in-overload.md)
 - [A grouped answer depended on the node's free memory](searches/groups-depend-on-free-memory.md)
 - [Conservative searches with a large `k` make calibrated ones time out](searches/large-k-times-out-calibrated-searches.md)
@@ -631,16 +676,20 @@
 - [Searches in a margin displace the ordinary ones](searches/margin-searches-displace-ordinary-ones.md)
 - [A float16 returned another value if the files disagreed on the column's type](searches/mixed-float16-returns-other-value.md)
 - [Nodes with spare cores loaded moved shards without a pause](searches/moved-shards-load-unpaced.md)
+- [A new kind of traffic is slow until the table has learned it (open)](searches/new-traffic-is-slow-until-learned.md)
 - [The node refused its own cursor above 512 KiB](searches/node-refuses-its-own-cursor.md)
 - [Nodes recover slowly after a swap (open)](searches/nodes-recover-slowly-after-a-swap.md)
 - [Under dot, one row with a norm of 1e13 made searches take seconds](searches/one-large-row-makes-searches-take-seconds.md)
+- [One missed neighbor excludes a query for good](searches/one-missed-neighbor-excludes-a-query.md)
 - [Searches time out while overlays wait for the disk cache](searches/overlay-loads-wait-for-tiny-cache-files.md)
 - [Pages and groups ended early near `max_distance`](searches/pages-end-early-near-max-distance.md)
 - [Pinned searches of several tables got 503 on a node with free memory (partly open)](searches/pinned-searches-of-several-tables-fail.md)
 - [Popular outliers wait for all strata](searches/popular-outliers-wait-for-all-strata.md)
+- [A popular query's effort only rises](searches/popular-query-effort-only-rises.md)
 - [Costly calls that waited on their owner made the coordinator read the store](searches/queued-costly-calls-read-the-store.md)
 - [A restarted table of 768 dimensions refuses searches (open)](searches/restarted-768-table-refuses-searches.md)
 - [One snapshot had different results on a node that could not hold an uncovered file](searches/results-depend-on-file-cache.md)
+- [A resumed node with almost no memory for the index refuses a search (open)](searches/resumed-node-without-memory-refuses-search.md)
 - [A sample ignored most files of a table with over 1,000 files](searches/sample-omits-large-file.md)
 - [A saturated node stops the learning that would relieve it](searches/saturated-node-stops-learning.md)
 - [A search by id got 413 because of rows that it does not use](searches/search-by-id-refused-for-repeated-ids.md)
@@ -649,10 +698,14 @@
 - [Cold searches timed out on a node that had just lost its peers (likely cause fixed)](searches/searches-time-out-beside-killed-and-resumed-nodes.md)
 - [A shard that its owner declined in part returned rows twice](searches/shard-declined-in-part-returns-rows-twice.md)
 - [A sharded table of 768 dimensions refuses a fifth of its searches (open)](searches/sharded-768-table-refuses-searches.md)
+- [An exact search got 413 because of another client's search](searches/shared-scan-applies-another-searchs-value-limit.md)
 - [A slow reader of a large `get` blocked other clients](searches/slow-reader-of-rows-blocks-other-clients.md)
 - [Searches exceed 3 s when nodes restart at a publication (not reproduced)](searches/slow-searches-after-restart-at-publication.md)
 - [Samples and listings of a stalled table had no deadline, and blocked reads of other tables](searches/stalled-samples-refuse-reads-of-other-tables.md)
 - [`columns` with `*` and another name got a confusing error](searches/star-beside-other-columns-has-confusing-error.md)
+- [Nodes that are short of CPU time out searches after a peer fails (open)](searches/starved-nodes-time-out-after-a-failure.md)
+- [A stratum absorbs the outlier searches of a query](searches/stratum-absorbs-outlier-searches.md)
+- [The surviving nodes of a sharded table refuse searches near their capacity (open)](searches/surviving-nodes-lack-capacity.md)
 - [A swap on a billion rows refused searches (open)](searches/swap-on-a-billion-rows-refuses-searches.md)
 - [A search of 8,192 clusters or more can take over 3 s (open)](searches/wide-search-exceeds-deadline.md)
 - [The shares of a zone's nodes differ by a factor of two](searches/zone-shares-differ-by-a-factor-of-two.md)
@@ -665,6 +718,7 @@
 - [A node without tokens answered a foreign `Host`](server/foreign-host-header-reads-rows.md)
 - [One hung cache disk blocked its node's counts and registrations, and the cluster's rebuilds](server/hung-cache-disk-blocks-node-and-rebuilds.md)
 - [A hung cache disk took the threads of a directory store](server/hung-cache-disk-takes-the-store-threads.md)
+- [Hung reads of one cache disk blocked the node's writes and the cluster's builds](server/hung-cache-reads-block-compute-pools.md)
 - [An invalid token file put a token in the log](server/invalid-token-file-logs-token.md)
 - [One old failure made a later load visible without an index](server/old-merge-failure-releases-healthy-load.md)
 - [A panic ended a background task for good](server/panic-ends-task-for-good.md)
@@ -676,6 +730,8 @@
 - [A scan of all columns omitted those that the table had not recorded](server/scan-of-all-columns-omits-unrecorded-ones.md)
 - [A token for some tables could change the alias of another team's table](server/scoped-token-changes-alias-of-foreign-table.md)
 - [A stalled log blocked every call of a node](server/stalled-log-blocks-node.md)
+- [A stalled log drops audit lines (open)](server/stalled-log-drops-audit-lines.md)
+- [A link that appeared after the check showed a foreign file](server/swapped-link-shows-foreign-file.md)
 - [A symbolic link escaped a token's paths](server/symbolic-link-escapes-token-paths.md)
 - [A token with surrounding whitespace never matched](server/token-with-whitespace-never-matches.md)
 - [One unreadable entry of the log of aliases blocked all tables](server/unreadable-alias-log-blocks-all-tables.md)
@@ -687,25 +743,29 @@
 - [A delete by filter missed the rows of a deferred append that had returned](updates/delete-by-filter-misses-deferred-rows.md)
 - [A dry run waited 30 s, and then committed](updates/dry-run-releases-deferred-rows.md)
 - [A write that got 503 undid a later update, and escaped a later delete by filter](updates/failed-write-undoes-later-update.md)
+- [The keyed repeat of a committed update got 400](updates/keyed-repeat-is-checked-against-later-columns.md)
 - [An update or a delete by filter waits for a rebuild (open)](updates/row-change-waits-for-rebuild.md)
 - [One conflict blocked the updates of all other rows](updates/row-lock-convoy.md)
 - [An update of rows in many small files got 413, or read them one at a time](updates/update-of-many-files-gets-413.md)
 - [An update reversed the rows of one id](updates/update-reverses-rows-of-one-id.md)
 - [A JSON update with the rows of a scan overwrote the column `file`](updates/update-with-scanned-rows-overwrites-file.md)
-- [An updated row outlives its removed file (open)](updates/updated-row-outlives-its-file.md)
+- [An updated row outlived its removed file](updates/updated-row-outlives-its-file.md)
 
 ## upgrade
 
 - [After an upgrade, every `add-files DIRECTORY` read every registered file](upgrade/add-files-reads-all-files-after-upgrade.md)
-- [A deferred append of 081f52b returns a later snapshot when it is repeated after the upgrade (open)](upgrade/deferred-append-of-earlier-release-repeats-with-later-snapshot.md)
+- [A deferred append of 081f52b returned a later snapshot when it was repeated after the upgrade](upgrade/deferred-append-of-earlier-release-repeats-with-later-snapshot.md)
 - [An earlier client took a superseded sync for a successful one](upgrade/earlier-python-client-ignores-superseded-sync.md)
 - [A filled null vector returns an id that was deleted before the upgrade](upgrade/filled-null-vector-returns-id-deleted-before-upgrade.md)
+- [A filter on an upgraded table waits for the footers of its files (open)](upgrade/filter-waits-for-footers-of-earlier-files.md)
 - [Partitions that an earlier `ingest` has converted to one integer stay merged (open)](upgrade/ingested-partitions-stay-merged.md)
 - [A keyed `ingest` of a large Parquet file by 0.1.0 gets 409 from a later command](upgrade/keyed-ingest-of-first-release-gets-409.md)
 - [A keyed `.npy` upsert with one more file overwrote a row on a node of 081f52b](upgrade/keyed-npy-upsert-overwrites-row-on-old-node.md)
+- [A killed node of an earlier release delays the first writes after the upgrade (open)](upgrade/killed-earlier-node-delays-first-writes.md)
 - [An outage of the store upgraded the tables under running old nodes](upgrade/outage-upgrades-tables-under-old-nodes.md)
 - [After a failed upgrade, a restore was activated during its copy and lost a write](upgrade/restore-after-failed-upgrade-loses-writes.md)
 - [The documented way back to 0.4.0-dev broke aliases and creations](upgrade/rollback-breaks-aliases-and-creations.md)
+- [The way back left dropped tables inactive](upgrade/rollback-leaves-dropped-tables-inactive.md)
 - [Ready nodes refuse searches during the rolling upgrade from 0.2.0-dev (open)](upgrade/rolling-upgrade-refuses-searches.md)
 - [An upgrade counted as the first sync of an Iceberg source](upgrade/staged-source-is-refused-after-upgrade.md)
 - [A stale response keeps an upgraded table on the dropped source, even after a current one](upgrade/stale-response-after-upgrade-and-current-response-keeps-dropped-source.md)
@@ -735,7 +795,7 @@
 - [An update with an empty NumPy array turned a list column into JSON text](values/empty-array-turns-column-into-text.md)
 - [Equal values of a `float32` attribute formed two groups](values/float32-attribute-splits-group.md)
 - [`Vlake-Id-Format: string` left the id in `columns` a number](values/id-format-misses-id-column.md)
-- [JSON text that is sent back through pandas becomes a string (open)](values/json-text-through-pandas-becomes-string.md)
+- [The JSON text of a number that is sent back through pandas becomes a string (open)](values/json-text-through-pandas-becomes-string.md)
 - [A Python update of one float32 value changed the matches of other rows](values/python-float-widens-float32-column.md)
 - [Python's `update` changed values, or skipped rows](values/python-update-changes-values.md)
 - [A read added quotation marks to text](values/reads-add-quotation-marks.md)
