@@ -143,3 +143,50 @@ def test_concurrent_update_leaves_no_old_vector_after_a_removal(
                 assert "keep_updated_rows" in str(error)
                 expected = [[1.0, 0.0]]
             assert table.get([row_id])["vector"].to_pylist() == expected
+
+
+def test_compaction_with_keep_updated_rows_keeps_the_check_of_later_calls(
+    table: vlake.Table, write_file: WriteFile
+) -> None:
+    names = [write_file(VECTORS), *(write_file(VECTORS | {1: [7.0, 1.0]}) for _ in range(2))]
+    table.add_files(names[:1])
+    table.update(filter="id < 2", values={"title": "a"})
+    table.add_files(names[1:2], remove=names[:1], keep_updated_rows=True)
+    # The kept row 1 has another vector in both files, which needs no second confirmation.
+    table.add_files(names[2:], remove=names[1:2])
+    with pytest.raises(vlake.InvalidArgumentError, match="id 0 was updated"):
+        table.add_files([write_file(VECTORS | {0: [5.0, 1.0]})], remove=names[2:])
+    with pytest.raises(vlake.InvalidArgumentError, match="such as id 0"):
+        table.add_files(remove=names[2:])
+    assert table.get([0, 1, 2])["vector"].to_pylist() == [*VECTORS.values()]
+
+
+def test_copy_with_a_shared_id_belongs_only_to_the_file_with_its_vector(
+    table: vlake.Table, write_file: WriteFile, store: Path
+) -> None:
+    table.set_attributes(["part"])
+    vectors, old_name = [VECTORS[0], VECTORS[1]], f"{table.name}.parquet"
+    pq.write_table(pa.table({"id": [1, 1], "vector": vectors, "part": [0, 1]}), store / old_name)
+    table.add_files([old_name])
+    table.update(filter="id = 1", values={"title": "a"})
+    names = [write_file({1: vector}) for vector in vectors]
+    table.add_files(names, remove=[old_name])
+    copy_name = write_file({1: vectors[0]})
+    table.add_files([copy_name], remove=names[:1])
+    for name, vector in [(copy_name, vectors[1]), (names[1], vectors[0])]:
+        with pytest.raises(vlake.InvalidArgumentError, match="id 1 was updated"):
+            table.add_files([write_file({1: vector})], remove=[name])
+    table.delete(filter="part = 0")
+    table.add_files(remove=[copy_name])
+    assert table.scan().read_all()["vector"].to_pylist() == vectors[1:]
+
+
+def test_log_entry_of_a_repeated_update_is_small_for_many_source_files(
+    table: vlake.Table, write_file: WriteFile, store: Path
+) -> None:
+    row_ids = range(300)
+    table.add_files([write_file({row_id: [1.0, 0.0]}) for row_id in row_ids])
+    for title in "ab":
+        snapshot = table.update([{"id": row_id, "title": title} for row_id in row_ids]).snapshot
+    entry = store / table.name / "log/0/000" / str(snapshot)
+    assert entry.stat().st_size < 16 * len(row_ids)

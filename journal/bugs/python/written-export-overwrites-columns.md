@@ -10,7 +10,7 @@
 
 **Cause.** The node recognized only JSON in which all rows had `columns` and that suffix. Python recognized only the metadata of Arrow.
 
-**Fix.** The node tests each JSON row, with any path. Without `columns`, the path of a data file that a table has written tells, as it does in an Arrow stream with a scan's first fields.
+**Fix.** The node tests each JSON row, with [any name that a Parquet file usually has](own-file-and-row-are-refused.md). Without `columns`, the path of a data file that a table has written tells, as it does in an Arrow stream with a scan's first fields.
 Rows in any format are refused if they have `file`, `row` and `columns.file` or `columns.row`. Python leaves out the fields of a data frame or of dicts with such a path. A `distance` that precedes `file` is [refused](write-drops-own-distance.md) unless it is certainly a field.
 
 **Rejected.** Refusing every row with such a path. Earlier releases stored them, and the rows of those tables must stay writable.

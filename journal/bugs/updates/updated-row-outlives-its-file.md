@@ -23,7 +23,7 @@ An update that commits during the call causes a conflict, and the check runs aga
 **What it does not cover.** A replacement whose files lack the row keeps the copy, which from then on belongs to no registered file. A compaction that drops the deleted positions, as a purge demands, sends the same request
 as an export that means to drop the row. Copies that an earlier release wrote have no record.
 
-**Cost.** One bitmap for each source in a copy's record, and a field of format version 5. A removal of a table with updates reads the deletion vectors of its files. If they have any, it reads the records of all later files.
+**Cost.** [A few bytes for each source](copies-exceed-memory-limit.md) in a copy's record, and a field of format version 5. A removal of a table with updates reads the deletion vectors of its files. If they have any, it reads the records of all later files.
 A replacement then also reads the ids of the copies and of the added files, and both vectors of each updated row. None of that was timed. A removal that succeeded before can now get 400.
 
 **Tests.** `python/tests/test_updated_copies.py`. `test_updated_row_follows_the_removal_of_its_file` now asserts the refusal, follows its advice, and then asserts the same rows as its expected failure did.

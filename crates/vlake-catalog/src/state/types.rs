@@ -82,9 +82,9 @@ pub struct DataFile {
     /// The revision of the table's columns that `new_columns` was compared with, if any.
     pub column_set_revision: Option<u32>,
     /// By the id of a registered file, the rows that descend from its rows through updates. In a registered
-    /// file that has replaced it, the deleted rows that stand for those copies.
+    /// file that has replaced it, the deleted rows that stand for those copies. The catalog does not interpret it.
     #[serde(default)]
-    pub registered_sources: DeletionVectors,
+    pub registered_sources: Option<Bytes>,
 }
 
 /// The value of a column in all rows of a file. It is stored, so add variants at the end only.

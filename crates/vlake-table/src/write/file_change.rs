@@ -47,7 +47,7 @@ pub struct FileChange {
     /// Accepts a file of `add` whose columns all have field ids. With `source`, they are always accepted.
     #[serde(skip)]
     pub allows_field_ids: bool,
-    /// Lets the copies that updates have made of the rows of `remove` stay without a check.
+    /// Lets the copies that updates have made of the rows of `remove` stay without a refusal.
     #[serde(skip)]
     pub keeps_updated_rows: bool,
     /// A dry run commits nothing, so it may plan the change of a pending file.
@@ -167,8 +167,9 @@ impl Writer {
             Box::pin(self.check_skipped_files(head, &plan, &change, &deletion_vectors)).await?;
             Box::pin(self.carry_deletes(head, &mut plan, deletion_vectors)).await?;
         }
+        plan.keeps_updated_rows = change.keeps_updated_rows;
         plan.checks_updated_copies = change.source.is_none()
-            && !change.keeps_updated_rows
+            && !(change.keeps_updated_rows && plan.files.is_empty())
             && plan.removed_files.values().any(|file| !is_managed_path(&file.path));
         if plan.checks_updated_copies {
             Box::pin(self.check_updated_copies(head, &mut plan)).await?;

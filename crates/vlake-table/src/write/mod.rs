@@ -25,6 +25,7 @@ mod new_column;
 mod parquet;
 mod part_order;
 mod prepare;
+mod registered_sources;
 mod replacement;
 mod result_rows;
 mod rewrite;

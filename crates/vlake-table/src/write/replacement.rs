@@ -46,6 +46,8 @@ pub(super) struct ReplacementPlan {
     pub omitted_rows: Option<DeletionVectors>,
     /// Whether [`Writer::check_updated_copies`] must have seen each update of `removed_files`.
     pub checks_updated_copies: bool,
+    /// Whether that check only links the added files to the copies, and refuses nothing.
+    pub keeps_updated_rows: bool,
     locker: Option<RowLocker>,
     repeated_comparison_count: usize,
     ambiguous_conflict_count: usize,
@@ -74,6 +76,7 @@ impl ReplacementPlan {
             has_filled_rows: false,
             omitted_rows: None,
             checks_updated_copies: false,
+            keeps_updated_rows: false,
             locker: None,
             repeated_comparison_count: 0,
             ambiguous_conflict_count: 0,

@@ -18,9 +18,16 @@ pub fn is_result_row<'a>(
     let path = find_text("file").filter(|_| has_row);
     let path = path.and_then(|text| serde_json::from_slice::<String>(text).ok());
     path.is_some_and(|path| {
-        find_text("columns").is_some_and(|text| text.starts_with(b"{"))
+        find_text("columns").is_some_and(|text| text.starts_with(b"{")) && is_parquet_name(&path)
             || is_path_decisive && is_managed_path(&path)
     })
+}
+
+/// Hive and Athena write Parquet files without an extension. A path with another format's is a user's value.
+fn is_parquet_name(path: &str) -> bool {
+    let name = path.rsplit('/').next().unwrap_or(path).to_ascii_lowercase();
+    let is_parquet_extension = |extension| matches!(extension, "parquet" | "parq" | "pq" | "pqt");
+    !name.contains('.') || name.split('.').skip(1).any(is_parquet_extension)
 }
 
 /// A result prefixes the name of a row's own column if a field has that name.

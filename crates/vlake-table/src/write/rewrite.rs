@@ -10,15 +10,16 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use roaring::RoaringBitmap;
 use vlake_catalog::{
-    DataFile, ObjectKind, Receipt, Replacement, RowOrigins, RowPosition, Snapshot, Table,
+    DataFile, DeletionVectors, ObjectKind, Receipt, Replacement, RowOrigins, RowPosition, Snapshot,
+    Table,
 };
 use vlake_core::{Deadline, Error, ErrorKind, FileId, MemoryBudget, Priority, Result};
 
 use self::page_plan::PagePlan;
 use self::stored_file::StoredFile;
 use super::prepare::{PreparedWrite, remove_known_columns};
+use super::registered_sources::{add_registered_sources, encode_sources};
 use super::replacement::ReplacementPlan;
-use super::updated_copies::add_registered_sources;
 use super::validate::{MemoryShare, Validation};
 use super::{ParquetSplitter, WriteGate, Writer};
 use crate::errors::{add_file_context, catch_decoder_panic};
@@ -207,9 +208,11 @@ impl Writer {
         let (mut row_count, mut kept_rows) =
             (0, (0..record.row_count).filter(|row| !deleted_rows.contains(*row)));
         for copy in &mut copies {
-            if !record.registered_sources.is_empty() {
+            if record.registered_sources.is_some() {
                 let rows = kept_rows.by_ref().take(copy.row_count as usize).collect();
-                add_registered_sources(copy, 0, (*id, record), &rows);
+                let mut sources = DeletionVectors::new();
+                add_registered_sources(&mut sources, 0, (*id, record), &rows)?;
+                copy.registered_sources = encode_sources(&sources);
             }
             // The origins of a file that vlake wrote are consecutive, so those of its copies fit in them.
             let start = record.find_origin(RowPosition { file_id: *id, row: row_count });

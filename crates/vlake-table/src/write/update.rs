@@ -12,7 +12,7 @@ use vlake_catalog::{DataFile, DeletionVectors, RowPosition, Snapshot, Table};
 use vlake_core::{Error, ErrorKind, FileId, MemoryBudget, Priority, Result, RowFormat};
 
 use super::prepare::{PreparedRows, remove_known_columns};
-use super::updated_copies::add_registered_sources;
+use super::registered_sources::{add_registered_sources, encode_sources};
 use super::updated_file::{NewValues, UpdatedRows, encode_updated_rows, group_parts};
 use super::{ColumnTypes, Writer};
 use crate::errors::{catch_decoder_panic, convert_input_error};
@@ -259,12 +259,14 @@ impl Staging<'_> {
         let stage = |(indexes, content): (Vec<usize>, _)| async move {
             let file = self.stage_content(content).await?;
             let (mut copy, mut first_row) = (StagedCopy { file, sources: Vec::new() }, 0);
+            let mut sources = DeletionVectors::new();
             for index in indexes {
                 let SourceRows { file_id, file, rows } = &batch.sources[index];
-                add_registered_sources(&mut copy.file, first_row, (*file_id, file), rows);
+                add_registered_sources(&mut sources, first_row, (*file_id, file), rows)?;
                 copy.sources.push((*file_id, rows.clone()));
                 first_row += rows.len() as u32;
             }
+            copy.file.registered_sources = encode_sources(&sources);
             Ok(copy)
         };
         let stagings = Vec::from_iter(contents.into_iter().map(stage));

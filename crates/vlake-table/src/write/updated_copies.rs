@@ -14,6 +14,7 @@ use super::Writer;
 use super::deleted_rows::{COMPARED_GROUP_COUNT, FILE_PAGE_SIZE, find_rows};
 use super::fingerprints::Compared;
 use super::hashed_rows::{Files, PartitionedRows, RowSelector};
+use super::registered_sources::{decode_sources, encode_sources};
 use super::replacement::{ReplacementPlan, read_deletion_vectors};
 use super::row_matching::Location;
 
@@ -21,7 +22,7 @@ const KEEP_INSTRUCTION: &str = "To keep the copies as they are, pass --keep-upda
                                 and over HTTP, keep_updated_rows)";
 
 /// The copies that are not deleted by position. A tombstone may hide them.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Copies {
     files: Files,
     rows: DeletionVectors,
@@ -30,41 +31,28 @@ struct Copies {
 /// A live copy, and the rows of the compared files that have its id.
 type CopyMatch = (Location, Vec<Location>);
 
-/// Adds the [`DataFile::registered_sources`] of `rows` of `source` to `copy`, which has them from `first_row` on.
-pub(super) fn add_registered_sources(
-    copy: &mut DataFile,
-    first_row: u32,
-    (source_id, source): (FileId, &DataFile),
-    rows: &RoaringBitmap,
-) {
-    if !is_managed_path(&source.path) {
-        let copied_rows = copy.registered_sources.entry(source_id).or_default();
-        copied_rows.insert_range(first_row..first_row + rows.len() as u32);
-        copied_rows.optimize();
-        return;
-    }
-    for (file_id, source_rows) in &source.registered_sources {
-        let source_rows = source_rows & rows;
-        if !source_rows.is_empty() {
-            let copied_rows = copy.registered_sources.entry(*file_id).or_default();
-            copied_rows.extend(source_rows.iter().map(|row| first_row + rows.rank(row) as u32 - 1));
-            copied_rows.optimize();
-        }
-    }
-}
+/// By the index of an added file, the copies that have the id of one of its rows, but another vector.
+type DifferentCopies = BTreeMap<FileId, DeletionVectors>;
 
 impl Writer {
-    /// Fails if a live copy would outlive its removed file, or hide an added row with another vector. Otherwise it
-    /// sets the `registered_sources` of the added files. It follows [`Self::carry_deletes`].
+    /// Fails if a live copy would outlive its removed file, or hide an added row with another vector, unless `plan`
+    /// keeps updated rows. It sets the `registered_sources` of the added files, and follows [`Self::carry_deletes`].
     pub(super) async fn check_updated_copies(
         &self,
         head: &Snapshot,
         plan: &mut ReplacementPlan,
     ) -> Result<()> {
-        plan.files.iter_mut().for_each(|file| file.registered_sources.clear());
+        plan.files.iter_mut().for_each(|file| file.registered_sources = None);
         if head.get_last_row_change_snapshot() == 0 {
             return Ok(());
         }
+        match Box::pin(self.compare_copies(head, plan)).await {
+            Err(error) if error.is_damage() && plan.keeps_updated_rows => Ok(()),
+            result => result,
+        }
+    }
+
+    async fn compare_copies(&self, head: &Snapshot, plan: &mut ReplacementPlan) -> Result<()> {
         let mut removed_files = plan.removed_files.clone();
         removed_files.retain(|_, file| !is_managed_path(&file.path));
         // An update deletes the rows that it copies.
@@ -72,14 +60,26 @@ impl Writer {
             Err(error) if error.is_damage() => BTreeSet::from_iter(removed_files.keys().copied()),
             vectors => vectors?.into_keys().collect(),
         };
-        removed_files.retain(|_, file| !file.registered_sources.is_empty());
-        let mut earlier_ids = BTreeSet::from_iter(
-            removed_files.values().flat_map(|file| file.registered_sources.keys().copied()),
-        );
+        removed_files.retain(|_, file| file.registered_sources.is_some());
+        let mut earlier_ids = BTreeSet::new();
+        for file in removed_files.values() {
+            earlier_ids.extend(decode_sources(file, |_| true)?.into_keys());
+        }
         if !plan.files.is_empty() {
             source_ids.append(&mut earlier_ids);
             let copies = find_copies(head, plan, &source_ids).await?;
-            return Box::pin(self.compare_added_rows(head, plan, &copies)).await;
+            let different_copies = Box::pin(self.compare_added_rows(head, plan, &copies)).await?;
+            for (index, rows) in different_copies {
+                let mut copies = copies.clone();
+                copies.files.retain(|file_id, _| rows.contains_key(file_id));
+                copies.rows = rows;
+                let search = self.find_inherited_copy(head, removed_files.clone(), &copies);
+                if let Some(copy) = Box::pin(search).await? {
+                    let id = self.format_id(head, &copies, copy).await?;
+                    return Err(create_hidden_vector_error(&id, &plan.files[index as usize]));
+                }
+            }
+            return Ok(());
         }
         let copies = find_copies(head, plan, &source_ids).await?;
         let mut location = self.find_live_copy(head, &copies).await?;
@@ -111,24 +111,30 @@ impl Writer {
         Ok(None)
     }
 
-    /// A replacement may have divided a source among several files, so only the ids tell which of `copies`
-    /// belong to `files`. If one of those is lost, any may.
+    /// A replacement may have divided a source among several files, so only the ids and vectors tell which of
+    /// `copies` belong to `files`. If one of those is lost, any may.
     async fn find_inherited_copy(
         &self,
         head: &Snapshot,
         files: Files,
         copies: &Copies,
     ) -> Result<Option<Location>> {
-        let list_rows = |file: &DataFile| unite_rows(file.registered_sources.values());
-        let rows = DeletionVectors::from_iter(files.iter().map(|(id, it)| (*id, list_rows(it))));
+        let mut rows = DeletionVectors::new();
+        for (file_id, file) in &files {
+            rows.insert(*file_id, unite_rows(decode_sources(file, |_| true)?.values()));
+        }
         let select: RowSelector = Arc::new(move |(file_id, row), id| {
             rows[&file_id].contains(row).then(|| (hash_id(id.into()), (file_id, row), false))
         });
         let find_first = async {
-            let mut matcher = CopyMatcher::read_rows(self, head, copies, files, select).await?;
+            let mut matcher =
+                CopyMatcher::read_rows(self, head, copies, files.clone(), select).await?;
             while let Some(matches) = matcher.match_partition().await? {
-                if let Some((location, _)) = matches.first() {
-                    return Ok(Some(*location));
+                for matches in matches.chunks(COMPARED_GROUP_COUNT) {
+                    let equal_rows = self.find_equal_rows(head, copies, &files, matches).await?;
+                    if let Some((copy, _)) = equal_rows.iter().find(|(_, rows)| !rows.is_empty()) {
+                        return Ok(Some(*copy));
+                    }
                 }
             }
             Result::<_>::Ok(None)
@@ -140,17 +146,19 @@ impl Writer {
     }
 
     /// An added file may lack the row of a copy, as after a compaction that has dropped the deleted rows.
+    /// Returns the different copies of earlier sources, which may belong to a file that `plan` keeps.
     async fn compare_added_rows(
         &self,
         head: &Snapshot,
         plan: &mut ReplacementPlan,
         copies: &Copies,
-    ) -> Result<()> {
+    ) -> Result<DifferentCopies> {
+        let mut different_copies = DifferentCopies::new();
         let deleted_rows = plan.replacement.deleted_added_rows.clone();
         let deleted_ids = plan.replacement.carried_deletes.iter().flat_map(|it| &it.ids);
         let deleted_ids = FxHashSet::from_iter(deleted_ids.map(|id| hash_id(id.into())));
         if deleted_rows.is_empty() && deleted_ids.is_empty() {
-            return Ok(());
+            return Ok(different_copies);
         }
         let select: RowSelector = Arc::new(move |(index, row), id| {
             let hash = hash_id(id.into());
@@ -159,37 +167,59 @@ impl Writer {
         });
         let files: Files = (0..).zip(plan.files.clone()).collect();
         let mut matcher = CopyMatcher::read_rows(self, head, copies, files.clone(), select).await?;
+        let mut added_sources = vec![DeletionVectors::new(); files.len()];
         while let Some(matches) = matcher.match_partition().await? {
+            // The matches are ordered, so each partition decodes the sources of a copy's file once.
+            let (mut decoded_file_id, mut sources) = (None, DeletionVectors::new());
             for matches in matches.chunks(COMPARED_GROUP_COUNT) {
-                let rows = BTreeSet::from_iter(matches.iter().map(|it| it.0));
-                let copy_hashes = self.hash_row_vectors(head, &copies.files, rows).await?;
-                let rows = BTreeSet::from_iter(matches.iter().flat_map(|it| it.1.iter().copied()));
-                let added_hashes = self.hash_row_vectors(head, &files, rows).await?;
-                for (copy, rows) in matches {
-                    let Some(hash) = copy_hashes.get(copy) else { continue };
-                    let Some((index, row)) =
-                        rows.iter().find(|row| added_hashes.get(row) == Some(hash))
-                    else {
-                        return Err(Error::invalid_argument(format!(
-                            "the row with id {} was updated, and the table's copy of it would hide its \
-                             new vector in {:?}. To use the new vectors, first upsert the updated \
-                             rows with them. {KEEP_INSTRUCTION}",
-                            self.format_id(head, copies, *copy).await?,
-                            files[&rows[0].0].path
-                        )));
-                    };
-                    let mut sources = copies.files[&copy.0].registered_sources.iter();
-                    let source = sources.find(|(_, rows)| rows.contains(copy.1));
-                    let (source_id, _) = source.expect("each copy has a source");
-                    let sources = &mut plan.files[*index as usize].registered_sources;
-                    sources.entry(*source_id).or_default().insert(*row);
+                let equal_rows = self.find_equal_rows(head, copies, &files, matches).await?;
+                for (copy, rows) in equal_rows {
+                    if decoded_file_id.replace(copy.0) != Some(copy.0) {
+                        sources = decode_sources(&copies.files[&copy.0], |_| true)?;
+                    }
+                    let source = sources.iter().find(|(_, rows)| rows.contains(copy.1));
+                    let source_id = *source.expect("each copy has a source").0;
+                    if rows.is_empty() && !plan.keeps_updated_rows {
+                        let (index, _) = matches[matches.partition_point(|it| it.0 < copy)].1[0];
+                        if plan.removed_files.contains_key(&source_id) {
+                            let id = self.format_id(head, copies, copy).await?;
+                            return Err(create_hidden_vector_error(&id, &files[&index]));
+                        }
+                        let copy_rows = different_copies.entry(index).or_default();
+                        copy_rows.entry(copy.0).or_default().insert(copy.1);
+                    }
+                    for (index, row) in rows {
+                        added_sources[index as usize].entry(source_id).or_default().insert(row);
+                    }
                 }
             }
         }
-        for rows in plan.files.iter_mut().flat_map(|file| file.registered_sources.values_mut()) {
-            rows.optimize();
+        for (file, sources) in plan.files.iter_mut().zip(added_sources) {
+            file.registered_sources = encode_sources(&sources);
         }
-        Ok(())
+        Ok(different_copies)
+    }
+
+    /// Keeps the rows of `matches` that have the vector of their copy. Leaves out a damaged copy.
+    async fn find_equal_rows(
+        &self,
+        head: &Snapshot,
+        copies: &Copies,
+        files: &Files,
+        matches: &[CopyMatch],
+    ) -> Result<Vec<CopyMatch>> {
+        let rows = BTreeSet::from_iter(matches.iter().map(|it| it.0));
+        let copy_hashes = self.hash_row_vectors(head, &copies.files, rows).await?;
+        let rows = BTreeSet::from_iter(matches.iter().flat_map(|it| it.1.iter().copied()));
+        let hashes = self.hash_row_vectors(head, files, rows).await?;
+        let filter_rows = |(copy, rows): &CopyMatch| {
+            let hash = copy_hashes.get(copy)?;
+            Some((
+                *copy,
+                rows.iter().copied().filter(|row| hashes.get(row) == Some(hash)).collect(),
+            ))
+        };
+        Ok(matches.iter().filter_map(filter_rows).collect())
     }
 
     /// Leaves out the rows of a damaged file of the table.
@@ -296,6 +326,14 @@ impl<'a> CopyMatcher<'a> {
     }
 }
 
+fn create_hidden_vector_error(id: &str, added_file: &DataFile) -> Error {
+    Error::invalid_argument(format!(
+        "the row with id {id} was updated, and the table's copy of it would hide its new vector in \
+         {:?}. To use the new vectors, first upsert the updated rows with them. {KEEP_INSTRUCTION}",
+        added_file.path
+    ))
+}
+
 fn unite_rows<'a>(bitmaps: impl Iterator<Item = &'a RoaringBitmap>) -> RoaringBitmap {
     bitmaps.fold(RoaringBitmap::new(), |all_rows, rows| all_rows | rows)
 }
@@ -312,18 +350,22 @@ async fn find_copies(
         let page = head.get_files(start..end.min(start.saturating_add(FILE_PAGE_SIZE))).await?;
         let mut files: Files = (start..).zip(page).collect();
         files.retain(|file_id, file| {
-            file.registered_sources.retain(|source_id, _| source_ids.contains(source_id));
-            !file.registered_sources.is_empty()
+            file.registered_sources.is_some()
                 && is_managed_path(&file.path)
                 && head.is_file_visible(*file_id)
                 && !plan.removed_files.contains_key(file_id)
         });
+        for file in files.values_mut() {
+            let sources = decode_sources(file, |source_id| source_ids.contains(&source_id))?;
+            file.registered_sources = encode_sources(&sources);
+        }
+        files.retain(|_, file| file.registered_sources.is_some());
         let deleted_rows = match read_deletion_vectors(head, &files).await {
             Err(error) if error.is_damage() => DeletionVectors::new(),
             vectors => vectors?,
         };
         for (file_id, file) in files {
-            let mut rows = unite_rows(file.registered_sources.values());
+            let mut rows = unite_rows(decode_sources(&file, |_| true)?.values());
             deleted_rows.get(&file_id).inspect(|deleted_rows| rows -= *deleted_rows);
             if !rows.is_empty() {
                 copies.rows.insert(file_id, rows);
