@@ -298,3 +298,44 @@ The two recall tests among those were then changed, by a model that had not writ
 | `check_default_path_after_burst` | With its old condition, the foreign queries had 0.937 after the rebuild. [That bug is fixed](bugs/recall/unmeasured-queries-lose-recall-under-dot.md), and the function and the exempt sets are deleted: each set needs 0.95 from its first query |
 | `new_traffic_replaces_the_least_recently_used_of_16_classes` | Margins admit 0.19 of the replaced kind, as they should. A second run has kinds that lie twice as far apart, and requires a calibrated share below 0.1 again |
 | `read_only_table_keeps_its_recall_when_its_traffic_shifts` | Its mark is removed. It required a status below 0.93, and now one of 0.95. The expected failure for a named snapshot keeps the old assertions |
+
+## Changes of existing tests from d7b751ce to 550f0c1d
+
+An independent tester (a model) read each change that removes or alters a line of a test, or removes an expected-failure mark, and ran none. `.ci`, the simulator and the history checker are unchanged.
+No changed test asserts a loss or a wrong answer. One test is deleted, one requires something else than before, and one lost its mark with another workload.
+
+| Test | Change | Verdict | What would restore it |
+| --- | --- | --- | --- |
+| `test_updated_row_follows_the_removal_of_its_file` | Moved, and its mark is removed. The removal had to remove the updated row or give it its new vector. Now it must get 400 and change nothing | **Another requirement,** and its name no longer holds. The test itself deletes or upserts the row before the removal, so the last assertion is **weaker** for that row. It does exclude the wrong answer | Keep the old form as an expected failure, or record the refusal as the intended rule and rename the test |
+| `probes_overlap_on_a_distant_store_but_not_on_a_congested_one` | Deleted with the spacing of probes | **Weaker.** Its two cases of four overlapping probes still describe the code, and lose their unit test. The two congested cases describe the code that was undone | Keep the first two cases |
+| `read_only_table_keeps_its_recall_when_its_traffic_shifts` | Mark removed. It runs on two nodes, and requires a status of 0.95 in place of one below 0.93 | Stricter for single searches. It requires that a named snapshot and a batch keep their uncorrected results, which is the promise of repeatability. Only the named snapshot has an expected failure for its recall | An expected failure for the recall of a batch |
+| `new_node_lists_no_dropped_table_whose_log_is_unreadable` (added in this range) | Mark removed. It drops with `drop_table_with_reservation`, and no longer with `drop_table` | Right result, but **weaker in workload.** The old form is the drop of an earlier release, which is still a known issue, and for which the journal names no test | Keep the old form as an expected failure |
+| `test_json_text_of_scalars_keeps_its_values_through_pandas` | Mark removed; same body | Stricter, but it passes by a refusal, which it always allowed. Numbers alone have a new expected failure | |
+| `test_keyed_repeat_does_not_reach_the_alias_that_has_replaced_its_table` | Mark removed; same body | Stricter. It accepts any error, but requires that no row is added, and that a new key commits | |
+| `test_deferred_append_of_format_2_repeats_with_its_first_snapshot`, `test_purge_of_large_incompressible_pages_...` | Marks removed; same bodies | Stricter: they assert the first response, and the peak | |
+| `delta_that_is_overwritten_with_another_of_its_size_gives_no_wrong_search` | Mark removed; same assertions | Stricter. An error of damage is a right result. Objects of an earlier release have a new expected failure | |
+| `learned_mode.rs`, `TestTable::measure_recall` | Two marks, the exempt sets and `check_default_path_after_burst` are removed | Stricter: each set needs 0.95 from its first query | |
+| `calibrate_measures_later_samples_that_a_stratum_admits` | Mark removed; also runs in calls of 60 samples | Stricter: the mixture and the large topics both need 0.95 | |
+| `new_traffic_replaces_the_least_recently_used_of_16_classes` | A second run with twice the distance requires a calibrated share below 0.1 | Stricter. The first run is unchanged | |
+| `each_operation_allocates_at_most_its_reservations_and_a_constant` | 4 MiB in place of 8, with the same requests and 2 GiB | Stricter. The exact batch at 256 MiB is a new expected failure | |
+| `test_concurrent_counts_stay_within_the_memory_limit` | It requires a 200 with the right count. It counts `tenant = 2`, because another test deletes rows of tenant 1 | Stricter, with the same number of matches | |
+| `send_hard_queries` and the helpers beside it | Split into functions | As strict: the same thresholds | |
+| `interrupt_flush` on the mock of MinIO | Can omit the restart's delay | As strict: the delay is the default | |
+| `write_blocks`, `loaded_fold_follows_the_deltas_...`, `publish_index_that_lacks_rows` | A new argument, and copies get the tag of their path | As strict | |
+| `serve_rest_catalog` in `lake_support.py` (3611df29 to d7b751ce) | An entry of bytes is the body of a 200 | As strict: a status gives the same response as before | |
+
+### The earlier entries that were weaker
+
+| Entry | State |
+| --- | --- |
+| `check_default_path_after_burst`, and the learned mode's exempt sets | Restored |
+| `new_traffic_replaces_the_least_recently_used_of_16_classes` | Restored at twice the distance. At the old distance only the recall is checked |
+| `calibrate_measures_later_samples_that_a_stratum_admits` | Restored: no mark hides either assertion |
+| `each_operation_allocates_at_most_...` | Restored to 4 MiB |
+| `test_concurrent_counts_stay_within_the_memory_limit` | Restored. On the large table only one count must end, and all must on 2 million rows |
+| `counts_are_limited_and_a_stalled_one_...` | Its expected failure with two stalled tables now passes. The delay of the healthy count is a new expected failure |
+| The simulator's 6 s for a replacement beside a pending update | **Not restored** |
+| `.ci/with-minio`: two drives without parity | **Not restored** |
+| `injected_delay_counts_as_slow_read_time_in_the_foreground`: half of the delay on another thread | Unchanged |
+
+Since that reading, the drop without a reservation has its expected failure again. The refusal of a removal with updated rows is the intended rule. The probes' test is not restored, because the function that it called is gone.

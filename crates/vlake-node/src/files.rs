@@ -38,7 +38,8 @@ impl Node {
             true => 0,
             false => MAX_BITMAP_SIZE_BYTES.min(snapshot.get_row_count() / 2) as usize,
         };
-        let _admission = budget.admit_listing(file_count * FILE_SIZE_BYTES + bitmap_bytes).await?;
+        let _admission =
+            budget.catalog.admit_listing(file_count * FILE_SIZE_BYTES + bitmap_bytes).await;
         let listing = self.list_snapshot_files(&table, &snapshot, request, limit);
         let (mut list, bitmaps) =
             match InactivityTimer::run_call("the listing of the files", listing).await {

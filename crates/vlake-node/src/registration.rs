@@ -171,10 +171,11 @@ impl Node {
         listing: impl Future<Output = Result<(Vec<ObjectMetadata>, Option<String>)>>,
     ) -> Result<(Vec<ObjectMetadata>, Option<String>, Vec<Reservation>)> {
         let (budget, max_bytes) = (&self.shared.listing_budget, MAX_PATH_COUNT * OBJECT_SIZE_BYTES);
-        let _admission = match split_source_path(prefix) {
-            Some(_) => budget.admit_source_listing(max_bytes).await?,
-            None => budget.admit_listing(max_bytes).await?,
+        let queue = match split_source_path(prefix) {
+            Some(_) => &budget.source_directories,
+            None => &budget.store_directories,
         };
+        let _admission = queue.admit_listing(max_bytes).await;
         let (objects, next_after) = listing.await?;
         let sizes = objects.iter().map(|it| OBJECT_SIZE_BYTES + PATH_COPY_COUNT * it.path.len());
         let size_bytes = sizes.sum();

@@ -126,7 +126,7 @@ impl Node {
 
     pub async fn list_tables(&self) -> Result<Vec<String>> {
         let size_bytes = self.shared.catalog.count_open_logs() * LISTED_TABLE_SIZE_BYTES;
-        let _admission = self.shared.listing_budget.admit_listing(size_bytes).await?;
+        let _admission = self.shared.listing_budget.catalog.admit_listing(size_bytes).await;
         InactivityTimer::run_call("the list of tables", self.shared.catalog.list_tables()).await
     }
 
@@ -151,7 +151,7 @@ impl Node {
         let (table, head) = self.open_snapshot(table, None).await?;
         let snapshot_count = (head.get_id() + 1 - head.get_oldest_snapshot()).min(limit as u64);
         let size_bytes = snapshot_count as usize * LISTED_SNAPSHOT_SIZE_BYTES;
-        let _admission = self.shared.listing_budget.admit_listing(size_bytes).await?;
+        let _admission = self.shared.listing_budget.catalog.admit_listing(size_bytes).await;
         let end = request.snapshot.map(|snapshot| snapshot.saturating_add(1));
         let describe = |summary: SnapshotSummary| SnapshotInfo {
             snapshot: summary.snapshot,

@@ -185,6 +185,54 @@ async fn new_node_lists_no_dropped_table_whose_log_is_unreadable() {
     assert!(names.is_empty(), "the list has a dropped table");
 }
 
+/// An open bug for the drops of earlier releases: see journal/bugs/commits/list-returns-dropped-tables.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the list has a dropped table")]
+async fn new_node_lists_no_table_that_was_dropped_without_a_reservation() {
+    let (node, store) = start_node().await;
+    node.drop_table(TABLE, None).await.unwrap();
+    store.set_fault_hook(|request| request.path.starts_with("media/log/").then_some(Fault::Fail));
+    let catalog = Catalog::new(Environment::for_test(2), Arc::new(store), None, Default::default());
+    let names = catalog.list_tables().await.unwrap_or_default();
+    assert!(names.is_empty(), "the list has a dropped table");
+}
+
+/// Returns the time of a listing that follows `stalled_count` whose directory hangs.
+async fn measure_listing_beside_stalled_ones(stalled_count: usize) -> Duration {
+    let (node, store) = start_node().await;
+    store.put("healthy/0.parquet", "content".into()).await.unwrap();
+    store.set_fault_hook(|request| {
+        let is_stalled = request.kind == RequestKind::List && request.path.starts_with("stalled");
+        is_stalled.then(|| Fault::Hold(future::pending().boxed()))
+    });
+    let list_directory = |prefix: &str| {
+        let request = serde_json::from_value(json!({"prefix": prefix})).unwrap();
+        node.list_store_files(request, false)
+    };
+    let stalled_listings = future::join_all((0..stalled_count).map(|_| list_directory("stalled")));
+    let healthy_listing = async {
+        sleep(Duration::from_millis(10)).await;
+        let started_at = Instant::now();
+        assert_eq!(list_directory("healthy").await.unwrap().files.len(), 1);
+        started_at.elapsed()
+    };
+    future::join(stalled_listings, healthy_listing).await.1
+}
+
+#[tokio::test(start_paused = true)]
+async fn listing_does_not_wait_for_the_end_of_stalled_ones() {
+    let duration = measure_listing_beside_stalled_ones(2).await;
+    assert!(duration < Duration::from_millis(2500), "{duration:?}");
+}
+
+/// An open bug: see journal/bugs/memory/stalled-listings-delay-others.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the listing took")]
+async fn listing_beside_many_stalled_ones_ends_within_the_deadline() {
+    let duration = measure_listing_beside_stalled_ones(64).await;
+    assert!(duration < Duration::from_secs(3), "the listing took {duration:?}");
+}
+
 /// The table has one live row and one deleted row.
 async fn start_node_with_deleted_row() -> (Node, InstrumentedStore) {
     let (node, store) = start_node().await;

@@ -444,17 +444,41 @@ async fn calibrate_measures_the_samples_of_later_small_calls() {
     check_sorted_samples(60).await;
 }
 
-/// The samples are 3,000 queries of small topics and then 3,000 of large ones, in calls of `call_size`.
-async fn check_sorted_samples(call_size: usize) {
-    const TOPIC_COUNT: usize = 3000;
+/// An open bug: see journal/bugs/recall/calibrate-forgets-samples-after-growth.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "earlier samples: recall")]
+async fn calibrate_keeps_the_harder_samples_from_before_an_append() {
+    let mut draw_vectors = create_topic_source();
+    let rows = draw_vectors(7 * ROW_COUNT, 0..TOPIC_COUNT);
+    let mut table = TestTable::build_with_default_monitor(Metric::Cosine, rows).await;
+    for (index, topics) in [30..TOPIC_COUNT, 0..30, 30..TOPIC_COUNT].into_iter().enumerate() {
+        if index == 2 {
+            table.append(&draw_vectors(ROW_COUNT / 4, 0..TOPIC_COUNT)).await;
+            table.wait_until(|status| status.uncovered_row_count == 0).await;
+        }
+        let request = create_request(&draw_vectors(2000, topics), 10, None);
+        table.node.calibrate_table("t", request).await.unwrap();
+    }
+    table.check_recall("earlier samples", &draw_vectors(250, 0..30), 10).await;
+}
+
+const TOPIC_COUNT: usize = 3000;
+
+/// Draws vectors from a range of topics, whose sizes fall with their index.
+fn create_topic_source() -> impl FnMut(usize, Range<usize>) -> Vectors {
     let (centers, mut rng) =
         (generate_noise(61, (TOPIC_COUNT, DIMENSION)), Xoshiro256PlusPlus::seed_from_u64(62));
-    let mut draw_vectors = |count: usize, topics: Range<usize>| {
+    move |count, topics| {
         let weights =
             WeightedIndex::new(topics.clone().map(|it| (it as f64 + 1.0).powf(-1.15))).unwrap();
         let indexes = Vec::from_iter((0..count).map(|_| topics.start + rng.sample(&weights)));
         centers.select(Axis(0), &indexes) + 0.2 * generate_noise(rng.random(), (count, DIMENSION))
-    };
+    }
+}
+
+/// The samples are 3,000 queries of small topics and then 3,000 of large ones, in calls of `call_size`.
+async fn check_sorted_samples(call_size: usize) {
+    let mut draw_vectors = create_topic_source();
     let rows = draw_vectors(7 * ROW_COUNT, 0..TOPIC_COUNT);
     let [samples, queries] = [3000, 250].map(|count| {
         concatenate![Axis(0), draw_vectors(count, 30..TOPIC_COUNT), draw_vectors(count, 0..30)]
