@@ -373,6 +373,7 @@
 - [A large exact batch blocks appends, or exceeds its budget (open)](memory/exact-batch-blocks-appends.md)
 - [Concurrent exact searches that returned attributes exceeded the memory limit](memory/exact-searches-with-attributes-exceed-memory-limit.md)
 - [One filter with a long literal exceeded the memory limit](memory/filter-literal-exceeds-memory-limit.md)
+- [A node's first creations get 503 beside thousands of foreign directories (open)](memory/first-creation-reads-foreign-directories.md)
 - [A `get` of an id with many rows exceeded the memory limit](memory/get-of-repeated-ids-exceeds-memory-limit.md)
 - [A `get` waited for memory that it held itself](memory/get-waits-for-its-own-memory.md)
 - [A grouped search waited for its own reservation](memory/grouped-search-waits-for-its-own-memory.md)
@@ -403,6 +404,7 @@
 - [Searches beside a load overload a node of 256 MiB (open)](memory/small-node-overload.md)
 - [Deletes by filter took every node above its memory limit](memory/snapshots-copy-deleted-positions.md)
 - [Stalled counts of some tables refused those of others](memory/stalled-counts-refuse-other-tables.md)
+- [Stalled listings delay other listings (open)](memory/stalled-listings-delay-others.md)
 - [A stalled table delays the opening of others](memory/stalled-table-blocks-opening-of-others.md)
 - [A standalone node ignores the cluster's limit on tables (open)](memory/standalone-node-ignores-table-limit-of-cluster.md)
 - [A node that opened many tables after large deletes exceeded its memory limit](memory/start-with-large-deletes-exceeds-memory-limit.md)
@@ -475,6 +477,7 @@
 - [LangChain's `group_by` omitted the documents from before a key became an attribute](python/langchain-group-by-misses-earlier-documents.md)
 - [LangChain's `add_documents` refused `current_time`](python/langchain-refuses-current-time.md)
 - [The LangChain store lost metadata, and gave two documents one id](python/langchain-store-changes-metadata-and-ids.md)
+- [Own `file`, `row` and `columns` look like those of a result (open)](python/own-file-and-row-are-refused.md)
 - [An attribute of pandas periods was returned as ordinals in an upgraded table, or if its files disagreed](python/period-attribute-returns-ordinals.md)
 - [A Polars list of categories aborted the interpreter](python/polars-categorical-list-aborts-interpreter.md)
 - [A nested Polars list of categoricals raised `PanicException`](python/polars-nested-categorical-list-panics.md)
@@ -519,6 +522,7 @@
 - [Appended near-duplicates were dropped as copies](recall/appended-near-duplicates-are-dropped-as-copies.md)
 - [Appended near-duplicates hid the indexed row](recall/appended-near-duplicates-hide-indexed-row.md)
 - [Audits took one budget for each table, and lost their evidence](recall/audits-of-many-tables.md)
+- [`calibrate` forgets earlier samples once the table has grown (open)](recall/calibrate-forgets-samples-after-growth.md)
 - [`calibrate` ignores the samples that an existing stratum admits](recall/calibrate-ignores-later-samples.md)
 - [A calibration took minutes after an owner had missed the hint](recall/calibration-reads-store-after-missed-hint.md)
 - [Fixed: deletes during the load of a generation lowered its measured recall](recall/calibration-stale-tombstones.md)
@@ -740,9 +744,12 @@
 
 ## updates
 
+- [Repeated updates of rows from many files exceeded the memory limit](updates/copies-exceed-memory-limit.md)
 - [A delete by filter missed the rows of a deferred append that had returned](updates/delete-by-filter-misses-deferred-rows.md)
 - [A dry run waited 30 s, and then committed](updates/dry-run-releases-deferred-rows.md)
 - [A write that got 503 undid a later update, and escaped a later delete by filter](updates/failed-write-undoes-later-update.md)
+- [An identical copy of a file was refused for a shared id](updates/identical-copy-is-refused-for-shared-id.md)
+- [`keep_updated_rows` disabled the checks of later replacements](updates/keep-option-disables-later-checks.md)
 - [The keyed repeat of a committed update got 400](updates/keyed-repeat-is-checked-against-later-columns.md)
 - [An update or a delete by filter waits for a rebuild (open)](updates/row-change-waits-for-rebuild.md)
 - [One conflict blocked the updates of all other rows](updates/row-lock-convoy.md)

@@ -15,3 +15,5 @@
 **Cost.** Healthy listings that each take over 2 s can exceed the admissions, by one listing every 2 s.
 
 **Tests.** `listing_does_not_wait_for_the_end_of_stalled_ones`. `listing_beside_many_stalled_ones_ends_within_the_deadline` is an expected failure.
+
+The tester also found that a node of 1 GiB lists only two directories at once without any fault: the last of 64 listings on a store 100 ms away took 7.4 s, in place of 3.0 s.

@@ -23,5 +23,6 @@ The test of significance keeps repeated checks of shuffled samples from raising 
 
 **Cost.** I calibrated four tables of 300,000 x 64 with 4,000 shuffled samples of each of two kinds. Seven of the eight kinds scanned the same rows as without the check, within 0.2%.
 One scanned 20,200 in place of 17,000, with a recall of 0.981 for 0.974. Those calls took 1.3 times as long in total, on a saturated machine. Each check has 16 or 32 conservative searches, so the factor can be higher on a large table.
+A tester measured that on 1.5 million rows: 2.1 to 2.6 times the CPU time for 10,000 samples, and up to 4.4 times for a further call.
 
 **Tests.** `calibrate_measures_later_samples_that_a_stratum_admits`, which was an expected failure, and `calibrate_measures_the_samples_of_later_small_calls`. Both fail without the check.
