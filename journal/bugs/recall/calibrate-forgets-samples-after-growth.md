@@ -8,4 +8,4 @@
 
 **No fix was tried.** The effort has to fall on fresh evidence, so a fix must decide for how long earlier samples count as traffic.
 
-**Test.** `calibrate_keeps_the_harder_samples_from_before_an_append` is an expected failure.
+**Test.** `calibrate_keeps_the_harder_samples_from_before_an_append` is an expected failure, with a recall of 0.933.

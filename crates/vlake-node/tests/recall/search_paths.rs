@@ -446,7 +446,7 @@ async fn calibrate_measures_the_samples_of_later_small_calls() {
 
 /// An open bug: see journal/bugs/recall/calibrate-forgets-samples-after-growth.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "earlier samples: recall")]
+#[should_panic(expected = "earlier samples, Cosine: recall")]
 async fn calibrate_keeps_the_harder_samples_from_before_an_append() {
     let mut draw_vectors = create_topic_source();
     let rows = draw_vectors(7 * ROW_COUNT, 0..TOPIC_COUNT);
