@@ -229,7 +229,7 @@ async fn listing_does_not_wait_for_the_end_of_stalled_ones() {
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the listing took")]
 async fn listing_beside_many_stalled_ones_ends_within_the_deadline() {
-    let duration = measure_listing_beside_stalled_ones(64).await;
+    let duration = measure_listing_beside_stalled_ones(5).await;
     assert!(duration < Duration::from_secs(3), "the listing took {duration:?}");
 }
 

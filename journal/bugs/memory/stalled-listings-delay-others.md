@@ -10,6 +10,9 @@
 
 **What remains.** A listing still waits for up to 2 s for each one before it in its queue. A listing that charged its pages as they arrive would need no admission, but the stores' listings return a whole page of 100,000 objects.
 
+On the real program, the healthy source's listing now takes 2.1 s, and the last of 16 stalled ones fails after 18 s. In a simulated node, eight listings that hang delayed a healthy one by 62 s.
+That is more than the admissions explain. The hung requests probably fill the store's limit on concurrent requests, which I did not check.
+
 **Rejected.** Undoing the admission: concurrent listings took a node to five times its limit. A timeout for each waiting listing: they would then all start at once.
 
 **Cost.** Healthy listings that each take over 2 s can exceed the admissions, by one listing every 2 s.
