@@ -176,6 +176,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [The scripts of earlier testers, and the stores of earlier releases](reproduction-scripts.md)
 - [The black-box history check](history-check.md)
 - [The main job, and how it is measured](main-job.md)
+- [Why the recall fixes slowed the main job](main-job-regression.md)
 - [The baseline](baseline.md)
 - [Comparing with other indexes](peer-comparison.md)
 - [A benchmark for billions of rows on small machines](scale-run.md)

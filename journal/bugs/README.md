@@ -109,7 +109,7 @@
 - [The repeat of a keyed write committed into the next table of that name](commits/keyed-write-commits-again-after-drop.md)
 - [On MinIO, one late request failed the creation of a table](commits/late-name-record-fails-creation.md)
 - [A late request of a killed `ingest --upsert` overwrote a later load (partly open)](commits/late-upsert-batch-overwrites-later-load.md)
-- [The list of tables had dropped ones while reads failed](commits/list-returns-dropped-tables.md)
+- [The list of tables had dropped ones while reads failed (open)](commits/list-returns-dropped-tables.md)
 - [A new node could not notice the loss of the newest log entries for 216 s](commits/lost-newest-entries-are-undetectable.md)
 - [A committer paused for its competitors past a write's deadline](commits/pause-for-competitors-misses-deadline.md)
 - [A write on a paused node committed to a later table of its name](commits/paused-write-commits-to-recreated-table.md)
@@ -218,7 +218,7 @@
 - [Appends by ClickHouse to a table of format version 1 got `stale_metadata`](lake-tables/numbered-metadata-without-log-is-refused.md)
 - [An old version hint hid a newer `vN.metadata.json`](lake-tables/old-version-hint-hides-numbered-metadata-file.md)
 - [A column kept its old type after the source was overwritten](lake-tables/overwritten-column-keeps-old-type.md)
-- [A column that changed between string and binary returned other values](lake-tables/promoted-binary-column-returns-hexadecimal.md)
+- [A column that changed between string and binary returned other values (open)](lake-tables/promoted-binary-column-returns-hexadecimal.md)
 - [An Iceberg `float` that was promoted to `double` returned another value](lake-tables/promoted-float-returns-other-value.md)
 - [An Iceberg source that was created again during a delayed sync was refused](lake-tables/recreated-source-is-refused-after-node-restart.md)
 - [A recursive Avro record aborted the node](lake-tables/recursive-avro-record-aborts-node.md)
@@ -346,7 +346,7 @@
 - [`vlake status` failed beside an unreadable table](maintenance/status-fails-beside-unreadable-table.md)
 - [No fold began after an empty file was removed](maintenance/tombstones-stay-after-removal-of-empty-file.md)
 - [An object whose read gave an I/O error was never repaired](maintenance/unreadable-block-is-never-repaired.md)
-- [One unreadable object delayed a query node's readiness by minutes](maintenance/unreadable-object-delays-readiness.md)
+- [One unreadable object delayed a query node's readiness by minutes (open)](maintenance/unreadable-object-delays-readiness.md)
 - [An unreadable log entry or side object before the checkpoint kept a table from opening](maintenance/unreadable-old-entry-blocks-table.md)
 - [A table with a read error kept a starting query node unready](maintenance/unreadable-table-keeps-node-unready.md)
 - [Deletes and upserts got 429 until a rebuild ended](maintenance/upserts-refused-during-long-rebuild.md)
@@ -365,7 +365,7 @@
 - [A batch of a crafted checkpoint could exceed the memory limit](memory/checkpoint-batch-exceeds-memory-limit.md)
 - [Index searches that returned attributes of tens of kilobytes exceeded the memory limit](memory/cold-searches-with-attributes-exceed-memory-limit.md)
 - [Concurrent counts exceeded the memory limit](memory/concurrent-counts-exceed-memory-limit.md)
-- [Concurrent listings exceeded the memory limit](memory/concurrent-listings-exceed-memory-limit.md)
+- [Concurrent listings exceeded the memory limit (open)](memory/concurrent-listings-exceed-memory-limit.md)
 - [Concurrent replays of earlier snapshots exceeded the memory limit](memory/concurrent-replays-exceed-memory-limit.md)
 - [Concurrent samples exceeded the memory limit](memory/concurrent-samples-exceed-memory-limit.md)
 - [Dropped tables keep their memory (open)](memory/dropped-tables-keep-memory.md)
@@ -386,6 +386,7 @@
 - [One update of many small values exceeded the memory limit](memory/large-update-exceeds-memory-limit.md)
 - [A listing of files with large footers exceeded the memory limit](memory/listing-of-large-footers-exceeds-memory-limit.md)
 - [A replay of large deletes exceeded the memory limit](memory/log-replay-exceeds-memory-limit.md)
+- [A search that groups by rare long keys gets 413 (open)](memory/long-group-keys-are-refused.md)
 - [A batch whose results had long ids exceeded the memory limit](memory/long-ids-of-results-exceed-memory-limit.md)
 - [One long attribute refused searches that group by another](memory/long-row-refuses-grouped-searches.md)
 - [Long string ids exceeded the memory limit](memory/long-string-ids-exceed-memory-limit.md)
@@ -399,6 +400,7 @@
 - [A node that started on many small uncovered files exceeded its memory limit](memory/restart-with-many-uncovered-files-exceeds-memory-limit.md)
 - [Sampled filters with a long literal exceeded the memory limit](memory/sampled-filters-exceed-memory-limit.md)
 - [A scan held its long ids in no budget](memory/scan-of-long-ids-exceeds-memory-limit.md)
+- [The deletion vectors of long counts have no budget (open)](memory/shared-deletion-vectors-have-no-budget.md)
 - [Two slow Arrow scans made an idle node refuse batches and gets](memory/slow-arrow-scans-refuse-other-reads.md)
 - [Slow uploads took more memory than their received bytes](memory/slow-uploads-exceed-memory-limit.md)
 - [Searches beside a load overload a node of 256 MiB (open)](memory/small-node-overload.md)
@@ -744,6 +746,7 @@
 
 ## updates
 
+- [A compaction is refused if two updated rows share an id (open)](updates/compaction-is-refused-for-shared-id.md)
 - [Repeated updates of rows from many files exceeded the memory limit](updates/copies-exceed-memory-limit.md)
 - [A delete by filter missed the rows of a deferred append that had returned](updates/delete-by-filter-misses-deferred-rows.md)
 - [A dry run waited 30 s, and then committed](updates/dry-run-releases-deferred-rows.md)
@@ -756,7 +759,7 @@
 - [An update of rows in many small files got 413, or read them one at a time](updates/update-of-many-files-gets-413.md)
 - [An update reversed the rows of one id](updates/update-reverses-rows-of-one-id.md)
 - [A JSON update with the rows of a scan overwrote the column `file`](updates/update-with-scanned-rows-overwrites-file.md)
-- [An updated row outlived its removed file](updates/updated-row-outlives-its-file.md)
+- [An updated row outlived its removed file (open)](updates/updated-row-outlives-its-file.md)
 
 ## upgrade
 

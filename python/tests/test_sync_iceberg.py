@@ -246,6 +246,22 @@ def test_column_that_changes_between_string_and_binary_keeps_its_bytes(lake, cat
         assert rows["word"].to_pylist() == [new_value] * 2
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/lake-tables/promoted-binary-column-returns-hexadecimal.md",
+)
+def test_field_that_changes_from_binary_to_string_keeps_its_bytes(lake, catalog):
+    table = lake.create_table("retyped_field")
+    rows = create_rows([1], item=lambda _: {"word": b"cafe"})
+    source = create_source(catalog, "retyped_field", rows)
+    with source.update_schema() as update:
+        update.update_column("item.word", StringType())
+    source.append(create_rows([2], item=lambda _: {"word": "cafe"}))
+    table.sync(iceberg=source)
+    assert table.get([1, 2], columns=["item"])["item"].to_pylist() == [{"word": "cafe"}] * 2
+
+
 def test_dropped_source_that_no_sync_has_seen_is_refused(lake, catalog):
     table = lake.create_table("unseen")
     dropped_source = create_source(catalog, "unseen", create_rows([1]))

@@ -190,3 +190,24 @@ def test_log_entry_of_a_repeated_update_is_small_for_many_source_files(
         snapshot = table.update([{"id": row_id, "title": title} for row_id in row_ids]).snapshot
     entry = store / table.name / "log/0/000" / str(snapshot)
     assert entry.stat().st_size < 16 * len(row_ids)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=vlake.InvalidArgumentError,
+    reason="journal/bugs/updates/compaction-is-refused-for-shared-id.md",
+)
+def test_compaction_may_omit_an_updated_row_whose_id_another_updated_row_has(
+    create_table: CreateTable, store: Path
+) -> None:
+    table = create_table(2, attributes=["part"])
+    rows = pa.table({"id": [1, 1], "vector": [VECTORS[0], VECTORS[1]], "part": [0, 1]})
+    old_name, new_name = f"{table.name}-old.parquet", f"{table.name}-new.parquet"
+    pq.write_table(rows, store / old_name)
+    table.add_files([old_name])
+    table.update(filter="part = 0", values={"title": "a"})
+    pq.write_table(rows.slice(1), store / new_name)
+    table.update(filter="part = 1", values={"title": "b"})
+    table.add_files([new_name], remove=[old_name])
+    titles = table.get([1], columns=["title"]).sort_by("title")["title"].to_pylist()
+    assert titles == ["a", "b"]

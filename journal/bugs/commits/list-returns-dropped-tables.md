@@ -1,4 +1,4 @@
-# The list of tables had dropped ones while reads failed
+# The list of tables had dropped ones while reads failed (open)
 
 **Found by** an independent tester (a model), in a fix that was never released.
 
@@ -18,3 +18,4 @@ It gets 503 if a log is unreadable while its drop is still reserved, or if the l
 **Cost.** One key for each name, forever. The list reads the aliases only if a log has failed.
 
 **Tests.** `dropped_table_is_not_listed_while_reads_fail`, `new_node_lists_no_dropped_table_whose_log_is_unreadable`, which now drops its table as the server does, and `test_list_has_the_unreadable_tables_that_are_not_dropped`.
+`new_node_lists_no_table_that_was_dropped_without_a_reservation` is an expected failure.

@@ -1,4 +1,4 @@
-# A column that changed between string and binary returned other values
+# A column that changed between string and binary returned other values (open)
 
 **Found by** an independent tester (a model).
 
@@ -11,3 +11,4 @@
 **Cost.** A read of a column whose files disagree parses the source's types once more. Bytes that are not UTF-8 in a column of strings now fail the read.
 
 **Test.** `test_column_that_changes_between_string_and_binary_keeps_its_bytes` in `python/tests/test_sync_iceberg.py`.
+`test_field_that_changes_from_binary_to_string_keeps_its_bytes` is an expected failure.

@@ -1,4 +1,4 @@
-# One unreadable object delayed a query node's readiness by minutes
+# One unreadable object delayed a query node's readiness by minutes (open)
 
 **Found by** independent testers (models): a minute for a log entry with an I/O error, and about 110 s for a hung data file that was not indexed.
 

@@ -1,4 +1,4 @@
-# Concurrent listings exceeded the memory limit
+# Concurrent listings exceeded the memory limit (open)
 
 **Found by** an independent tester (a model).
 
@@ -21,3 +21,6 @@ There, the tester's 128 commands exceeded the script's timeout of 150 s in both 
 The admissions are estimates, and are no part of another budget. A page has at least one file, so a single file with tens of millions of deleted rows still takes about 20 bytes for each.
 
 **Tests.** `test_concurrent_file_listings_stay_within_the_memory_limit` and `test_concurrent_store_listings_stay_within_the_memory_limit`. Their peaks fell from 314 and 211 MiB to 77 MiB.
+
+**Open again for slow listings.** The [timeout of the admission](stalled-listings-delay-others.md) also fires beside listings that advance. A tester's 32 listings of 100,000 files, on a source with 0.15 to 0.4 s a page,
+took a node of 256 MiB to between 373 and 652 MiB. That was 167 MiB without the timeout, and 1,148 MiB on 6ef9239c. A fix would restart the timeout whenever a running listing gets a page. It was not tried, and has no test.

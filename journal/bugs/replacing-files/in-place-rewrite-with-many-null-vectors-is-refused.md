@@ -14,3 +14,5 @@ overwritten file get 500.
 **Cost.** Up to 19 bytes in the record. The registration of such a file reads its skipped ids once more, and a rewrite in place three times more. That was not timed. [Other rewrites](in-place-rewrite-with-unknown-skipped-ids-is-refused.md) are still refused.
 
 **Tests.** `test_compacted_upsert_beside_many_null_vectors_can_be_rewritten_in_place` in `python/tests/test_row_matching.py`, which was an expected failure. `test_rewrite_in_place_with_many_null_vectors_returns_no_deleted_id` checks that other ids of the same count do not pass.
+
+A tester timed the digest at S3 latency: a file of 8 million rows of 4 dimensions with 0.1% null vectors registers in 8.6 s, in place of 3.5 s. Its ids are read again, one piece after the other.

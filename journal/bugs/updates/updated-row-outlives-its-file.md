@@ -1,4 +1,4 @@
-# An updated row outlived its removed file
+# An updated row outlived its removed file (open)
 
 **Found by** an independent tester (a model).
 

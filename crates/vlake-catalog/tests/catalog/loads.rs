@@ -159,7 +159,7 @@ async fn idle_loads_expire_with_their_keys_and_free_their_capacity() {
     assert_eq!(node.get_head().await.iterate_loads().count(), MAX_OPEN_LOAD_COUNT);
 }
 
-async fn check_idle_load_expires(has_later_commit: bool) {
+async fn check_idle_load_expires(has_later_commit: bool, round_count: usize) {
     let options = CatalogOptions { key_retention: RETENTION, ..CatalogOptions::default() };
     let node = Fixture::with_options(0, options, 100 * RETENTION).await.start_node().await;
     let epoch = begin_load(&node, "stopped", 2).await;
@@ -170,8 +170,10 @@ async fn check_idle_load_expires(has_later_commit: bool) {
     let begin_upsert = async || get_error_kind(node.commit(create_begin("next", 1, true)).await);
     assert_eq!(begin_upsert().await, Some(LoadConflict));
 
-    tokio::time::sleep(RETENTION * 3 / 2).await;
-    node.table.collect_garbage().await.unwrap();
+    for _ in 0..round_count {
+        tokio::time::sleep(RETENTION * 3 / 2).await;
+        node.table.collect_garbage().await.unwrap();
+    }
     let head = node.get_head().await;
     assert!(head.is_load_inactive(head.find_load("stopped").unwrap()), "the load has not expired");
     node.expire_history().await;
@@ -181,13 +183,14 @@ async fn check_idle_load_expires(has_later_commit: bool) {
 
 #[tokio::test(start_paused = true)]
 async fn idle_load_expires_before_any_snapshot_does() {
-    check_idle_load_expires(true).await;
+    check_idle_load_expires(true, 1).await;
+    check_idle_load_expires(false, 2).await;
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the load has not expired")]
 async fn idle_load_that_made_the_head_expires_with_its_key() {
-    check_idle_load_expires(false).await;
+    check_idle_load_expires(false, 1).await;
 }
 
 #[tokio::test(start_paused = true)]
