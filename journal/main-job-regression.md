@@ -68,6 +68,11 @@ The runs were too few to time each fix alone. The last column has the rows of th
 | Give the steps for popular queries the priority of searches | Slices take a quarter of a saturated node, so a trial near the peak would fail |
 | Find the frequent queries that a pending generation makes outliers, before its publication | It would remove their first seconds on each generation. There was no time to build and measure it |
 
+## Three alternating runs
+
+The single runs suggested 0.9 times the release's speed. **Three [alternating runs](../docs/search-paths.md#measured-speed) of 3e25644e did not confirm that:** the median peak was 9,500 against 12,000, and the answers over 30 s were 8,110 against 11,400, or 0.71 times.
+That is the ratio from before these fixes, although the ratio of the peaks rose from 0.60 to 0.79. One run refused 26% at its peak, and another had a p99 of 1 s, so the cost still comes in bursts. They were not traced.
+
 ## What remains
 
 - **The strata scan 4 to 26% more rows, which is probably the price of [curves that represent the searches](representative-recall.md).** The first cross-modal stratum had an effort of 0.69 to 0.76 in place of 0.61, and the first stored-like one 0.18 to 0.23
