@@ -185,7 +185,8 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Where the time goes, on a sharded table of 768 dimensions](time-budget-768.md)
 - [100 million rows of 768 dimensions on many machines](scale-run-768.md)
 - [The live job on one node, beside the baseline](measurements/live-job.md)
-- [The final check of the promises](final-check.md)
+- [The final check of the promises, for 0.5](final-check-0.5.md)
+- [The same for 0.4](final-check.md)
 - [Long fault runs before release 0.3](long-fault-runs.md)
 - [Speed and targets before release 0.3](earlier-performance.md)
 

@@ -339,3 +339,6 @@ No changed test asserts a loss or a wrong answer. One test is deleted, one requi
 | `injected_delay_counts_as_slow_read_time_in_the_foreground`: half of the delay on another thread | Unchanged |
 
 Since that reading, the drop without a reservation has its expected failure again. The refusal of a removal with updated rows is the intended rule. The probes' test is not restored, because the function that it called is gone.
+
+A further tester (a model) read the changes from 550f0c1d to 3e25644e. The test of a nested NaN became an expected failure, because its fix was undone. `test_unmarked_result_stores_none_of_its_fields` now drops a search's ambiguous fields, which another test requires to be refused.
+The case of a load that made the head had lost its check that the load expires at all, and has it again. The other changes are as strict or stricter.

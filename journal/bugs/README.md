@@ -451,6 +451,7 @@
 - [A purge refused a file that an append had stored](purge/purge-refuses-accepted-file.md)
 - [A purge took over 120 s to settle (did not repeat)](purge/purge-settles-slowly.md)
 - [A purge ended although a read-only cache disk kept its rows](purge/read-only-cache-keeps-purged-rows.md)
+- [A refused part of a load keeps a purged row (open)](purge/refused-part-keeps-purged-row.md)
 - [A resumed build could store queries from before a purge](purge/resumed-build-stores-queries-from-before-purge.md)
 - [A resumed node stored the vectors of erased rows as sampled queries](purge/resumed-node-stores-queries-from-before-purge.md)
 - [Short-lived standalone nodes kept a purge from ending](purge/short-lived-standalone-nodes-block-purge.md)
@@ -760,6 +761,7 @@
 - [An update reversed the rows of one id](updates/update-reverses-rows-of-one-id.md)
 - [A JSON update with the rows of a scan overwrote the column `file`](updates/update-with-scanned-rows-overwrites-file.md)
 - [An updated row outlived its removed file (open)](updates/updated-row-outlives-its-file.md)
+- [A write beside concurrent row changes can miss its deadline (open)](updates/writes-beside-row-changes-miss-deadline.md)
 
 ## upgrade
 

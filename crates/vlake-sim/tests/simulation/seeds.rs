@@ -164,3 +164,12 @@ fn replacement_beside_updates_commits_within_the_deadline() {
     let report = run_row_change_scenario(Config::generate(911_000_051));
     assert!(report.violations.is_empty(), "{:#?}", report.violations);
 }
+
+/// An open bug: see journal/bugs/updates/writes-beside-row-changes-miss-deadline.md. Any change of the
+/// schedule can hide it, and then this test needs another seed.
+#[test]
+#[should_panic(expected = "write did not complete before its deadline")]
+fn write_beside_row_changes_commits_within_the_deadline() {
+    let report = run_row_change_scenario(Config::generate(951_003_740));
+    assert!(report.violations.is_empty(), "{:#?}", report.violations);
+}
